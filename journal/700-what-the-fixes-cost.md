@@ -54,11 +54,14 @@ These come from the entries, which name further and smaller costs. The times and
 | Changes of tables and views overlap other transactions | 40001 for a transaction that empties or drops a table beside writers (`load --truncate` too), a write across a rename, and a view made while it or one below it is replaced. | [430](430-truncate-removed-unseen-rows.md), [432](432-write-into-a-renamed-table.md), [433](433-drop-of-an-unseen-view.md), [434](434-two-commits-broke-a-view.md) |
 | Flight clients | 55000 for `SET` without a token. 40003 for a commit whose session is gone, even if nothing was written. A stop may wait 5 s longer. | [437](437-flight-logins-shared-a-session.md), [448](448-restart-denied-a-flight-commit.md), [449](449-stop-between-two-commit-calls.md) |
 | A voter was paused for a minute, or frozen with its clock for 5 s, or wall clocks step | It counts as restarted. If too few others can vouch for it, as with one of three dead, the catalog waits for the dead one or for `shardline gone`. | [419](419-a-voter-restored-with-its-memory.md), [426](426-what-false-alarms-cost.md) |
-| Quotients, averages and plain `numeric` columns | Flight and Parquet give them as text, unless they are cast. Computing them for each row takes several times the CPU, as below. | [636](636-a-scale-belonged-to-the-type.md) |
+| Quotients, averages and plain `numeric` columns | Flight and Parquet give a plain column as text unless it is cast, and refuse a quotient that does not fit `decimal(38,24)`. Computing them for each row takes several times the CPU, as below. | [636](636-a-scale-belonged-to-the-type.md), [642](642-averages-arrived-as-text.md) |
 | Only a slow or lossy node can take a third copy | The write waits for it, for up to 30 s. | [382](382-two-disks-after-a-short-search.md), [391](391-two-disks-beside-a-lossy-or-stalled-node.md) |
+| One sync takes 16 s or more; a replica makes no progress on a copy for 20 s | The node refuses work, or the write fails, although the disk might have finished. | [728](728-a-sync-that-hung-alone.md), [398](398-a-late-error-for-a-write-without-a-majority.md) |
+| A node's directory is moved, replaced or deleted while it runs | It confirms nothing more there, and may need a restart. | [395](395-a-directory-taken-from-under-its-node.md) |
+| Files that could be loaded wrongly | Refused: Parquet files that were joined, stray quotes, a file that is reached twice, and files that look like part of a table whose log is elsewhere. | [840](840-parquet-files-joined.md), [842](842-stray-quotes.md), [843](843-a-file-reached-twice.md), [519](519-a-table-far-from-its-log.md) |
 | A node is unfit or hardly runs | Its own clients' statements fail after 2 to 12 s, also some that would have ended. | [714](714-a-node-that-hardly-runs.md), [723](723-a-node-waited-for-its-own-answer.md) |
 | One user takes most of a node's descriptors, or of its memory for parsing | Its statement is stopped with 53000 or 53200, even an honest one. A node that stays above 80% of its budget for 5 s is not ready. | [578](578-long-statements-kept-the-memory-for-parsing.md), [683](683-one-statement-took-every-descriptor.md), [604](604-ready-without-memory.md) |
-| Queries that could be answered wrongly, or overflow a stack | Some queries of `pg_catalog`, ordered sums of floats, constant keys of `ROLLUP` under `ORDER BY`, and very deep expressions and chains of views are refused. | [469](469-catalog-queries-answered-wrongly.md), [634](634-an-ordered-sum-of-floats.md), [480](480-constant-keys-of-grouping-sets.md), [560](560-a-statement-overflowed-the-parser.md), [561](561-views-over-views.md) |
+| Queries that could be answered wrongly, or overflow a stack | Some queries of `pg_catalog`, ordered sums of floats, and very deep expressions and chains of views are refused. | [469](469-catalog-queries-answered-wrongly.md), [634](634-an-ordered-sum-of-floats.md), [763](763-catalog-positions.md), [765](765-catalog-intervals-and-floats.md), [560](560-a-statement-overflowed-the-parser.md), [561](561-views-over-views.md) |
 | Backups and restores | Rows too long to restore are refused. S3 must support `If-None-Match`. Commits wait while a failed restore is dropped. | [502](502-a-row-too-long-to-restore.md), [504](504-two-backups-into-one-folder.md), [500](500-a-restore-of-many-files.md) |
 | Few descriptors, or little memory | At a limit of 1,024 a node takes 256 SQL sessions. A small node uses fewer cores. A relay has less memory for statements. | [567](567-strangers-took-every-descriptor.md), [582](582-more-threads-than-memory.md), [620](620-rings-and-stars.md) |
 
@@ -70,8 +73,8 @@ While a failed restore of 10,000 tables was dropped, a `CREATE TABLE` waited 3 s
 
 | [format](../compatibility/README.md) | version | main changes | what was made by `adb05c9` |
 |---|---|---|---|
-| `wire` | 15 → 17 | a checksum in each frame, 5 bytes ([520](520-a-flipped-bit-between-nodes.md)); about 12 bytes of history in each request ([405](405-two-histories.md)); listings in pages ([528](528-all-listings-at-once.md)); voters' clocks ([419](419-a-voter-restored-with-its-memory.md)) | Its nodes and new ones refuse each other. |
-| `catalog` | 9 → 11 | epochs ([405](405-two-histories.md)), owners of files ([410](410-the-log-of-another-cluster.md)), conditions of a commit ([430](430-truncate-removed-unseen-rows.md)), staged restores ([500](500-a-restore-of-many-files.md)), stand-in replicas ([543](543-a-write-on-two-disks.md)), parts of lost files ([384](384-a-lost-file-stopped-a-split.md)), old records on disk ([577](577-an-open-snapshot-filled-every-node.md)) | A new node does not start on its directory. |
+| `wire` | 15 → 18 | a checksum in each frame, 5 bytes ([520](520-a-flipped-bit-between-nodes.md)); about 12 bytes of history in each request ([405](405-two-histories.md)); listings in pages ([528](528-all-listings-at-once.md)); voters' clocks ([419](419-a-voter-restored-with-its-memory.md)); about 35 bytes of lineage each way on a connection ([428](428-two-clusters-from-one-directory.md)) | Its nodes and new ones refuse each other. |
+| `catalog` | 9 → 12 | epochs ([405](405-two-histories.md)), owners of files ([410](410-the-log-of-another-cluster.md)), conditions of a commit ([430](430-truncate-removed-unseen-rows.md)), staged restores ([500](500-a-restore-of-many-files.md)), stand-in replicas ([543](543-a-write-on-two-disks.md)), parts of lost files ([384](384-a-lost-file-stopped-a-split.md)), old records on disk ([577](577-an-open-snapshot-filled-every-node.md)), lineage and identity ([428](428-two-clusters-from-one-directory.md), [429](429-an-address-is-not-a-disk.md)) | A new node does not start on its directory. |
 | `segment` | 1 → 3 | bounded row groups ([523](523-a-sparse-wide-table.md)), one more byte in each summary ([525](525-a-compaction-without-end.md)), splits ([527](527-a-split-of-added-columns.md)), numerics with their own scales ([636](636-a-scale-belonged-to-the-type.md)) | The same. |
 | `backup` | 1 → 3 | a checksum in the manifest ([503](503-a-checksum-for-the-manifest.md)), plain numerics as text ([636](636-a-scale-belonged-to-the-type.md)) | It still restores, though its manifest has no checksum. |
 

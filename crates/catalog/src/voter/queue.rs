@@ -19,7 +19,7 @@ const OVERSTAY_TICKS: usize = 4;
 /// all again would only add to the crowd.
 const CROWDED_OVERSTAY_TICKS: usize = 30;
 
-/// Several users may hold all tickets for ever. Each time that none has been granted for this many ticks, a user who holds none
+/// Several users may hold all tickets for ever. Each time that none has been granted for this many ticks, each user who holds none
 /// gets one beyond the limit, unless so many users hold some already.
 const STANDSTILL_TICKS: usize = 10;
 const MOST_USERS_AT_STANDSTILL: usize = 8;
@@ -123,9 +123,12 @@ impl Line {
             }
         }
         self.waiting.retain(|claimant| !claimant.word.is_closed());
+        let waited = self.waiting.len();
         while let Some(claimant) = self.next(lent).and_then(|at| self.waiting.remove(at)) {
             claimant.word.send_replace(Word::Granted);
             self.holders.push(claimant);
+        }
+        if self.waiting.len() < waited {
             self.stuck_ticks = 0;
         }
     }
@@ -221,6 +224,17 @@ mod tests {
             let expected = if users < MOST_USERS_AT_STANDSTILL { Granted } else { Wait };
             assert_eq!(words(&others[users - 2]), [expected]);
         }
+    }
+
+    #[test]
+    fn one_standstill_serves_all_users_who_wait() {
+        let mut queue = queue();
+        let _hogs = ["hog", "boar"].map(|user| claim_as(user, &mut queue, Class::Heavy, 1));
+        let others =
+            (2..=MOST_USERS_AT_STANDSTILL).map(|user| claim_as(&user.to_string(), &mut queue, Class::Heavy, 1));
+        let others = others.concat();
+        (0..=STANDSTILL_TICKS).for_each(|_| queue.tick());
+        assert_eq!(words(&others), [Granted, Granted, Granted, Granted, Granted, Granted, Wait]);
     }
 
     fn words(claims: &[watch::Receiver<Word>]) -> Vec<Word> {
