@@ -4,7 +4,7 @@
 
 ## Waits, bytes and memory
 
-`adb05c9` and a build from before `3799ac3`, with about half of the fixes, ran in turn, three times each, on a virtual machine of 32 cores that did nothing else. Every answer was checked and right.
+`adb05c9` and `149ad6f` ran in turn, three times each, on a virtual machine of 32 cores that did nothing else, though its host was busy. Every answer was checked and right.
 
 ```sh
 shardline bench --nodes 16 --memory 128MiB --gb 2.76 --seed 1 --dir D --idle 5
@@ -12,33 +12,36 @@ shardline bench --nodes 16 --memory 128MiB --gb 2.76 --seed 1 --dir D --per-hour
 shardline cluster up --nodes 4 --memory 128MiB --dir E    # then 300 INSERTs from one psql, each its own commit
 ```
 
-| | `adb05c9` | with the fixes | ratio of medians |
+| | `adb05c9` | `149ad6f` | ratio of medians |
 |---|---|---|---|
-| load of 2.93 GB, s | 4.7, 4.3, 4.5 | 5.2, 4.4, 5.8 | 1.16 |
-| each query alone, geometric mean: wait, ms | 34, 33, 38 | 38, 33, 42 | 1.12 |
-| CPU, s | 0.292, 0.287, 0.323 | 0.327, 0.290, 0.354 | 1.12 |
-| bytes moved, MB | 0.367, 0.368, 0.377 | 0.375, 0.371, 0.375 | 1.02 |
-| on loopback, MB | 0.478, 0.476, 0.483 | 0.490, 0.484, 0.489 | 1.02 |
-| peak of a node, with the load, MiB | 70.4, 73.1, 68.9 | 65.2, 66.5, 65.7 | 0.93 |
-| the mix of 663 queries: median of short ones, ms | 38, 39, 48 | 39, 41, 50 | 1.05 |
-| of medium ones | 80, 82, 97 | 87, 84, 107 | 1.06 |
-| of heavy ones | 95, 102, 122 | 103, 113, 133 | 1.11 |
-| slowest 1% of short ones, ms | 198, 192, 266 | 207, 240, 366 | 1.21 |
-| of medium ones | 249, 259, 454 | 322, 323, 574 | 1.25 |
-| of heavy ones | 340, 314, 417 | 333, 384, 500 | 1.13 |
-| CPU for each query, s | 0.31, 0.32, 0.36 | 0.33, 0.33, 0.36 | 1.03 |
-| peak of a node, MiB | 62.6, 63.9, 65.5 | 68.3, 68.8, 67.5 | 1.07 |
-| start of the 16 loaded nodes, s | 2.9, 1.9, 2.7 | 3.2, 2.9, 3.2 | 1.19 |
-| an idle node's CPU, % of a core | 0.366, 0.356, 0.369 | 0.492, 0.411, 0.563 | 1.34 |
-| its bytes a second | 202, 180, 1141 | 238, 4186, 232 | 1.18 |
-| its memory at most, MiB | 33.9, 36.2, 38.3 | 35.3, 31.4, 27.7 | 0.87 |
-| 300 INSERTs of one row, s | 4.01, 3.27, 4.15 | 3.25, 3.48, 4.23 | 0.87 |
+| wait for the host's cores, over all cores and the whole run, s | 4, 283, 170 | 102, 67, 19 | |
+| load of 2.93 GB, s | 4.4, 5.1, 4.4 | 4.5, 7.0, 5.5 | 1.25 |
+| each query alone, geometric mean: wait, ms | 33, 39, 35 | 36, 46, 39 | 1.11 |
+| CPU, s | 0.290, 0.328, 0.294 | 0.308, 0.348, 0.324 | 1.10 |
+| bytes moved, MB | 0.374, 0.373, 0.369 | 0.373, 0.376, 0.374 | 1.00 |
+| on loopback, MB | 0.483, 0.484, 0.478 | 0.486, 0.490, 0.486 | 1.01 |
+| peak of a node, with the load, MiB | 71.1, 73.7, 65.1 | 68.1, 64.8, 67.8 | 0.95 |
+| the mix of 663 queries: median of short ones, ms | 42, 5685, 945 | 115, 41, 42 | noise |
+| of medium ones | 91, 5835, 1115 | 208, 88, 87 | noise |
+| of heavy ones | 116, 5360, 1122 | 260, 120, 108 | noise |
+| slowest 1% of short ones, ms | 214, 6674, 1462 | 486, 242, 206 | noise |
+| of medium ones | 332, 6689, 1513 | 614, 320, 336 | noise |
+| of heavy ones | 360, 6816, 1607 | 578, 298, 330 | noise |
+| CPU for each query, s | 0.34, 0.45, 0.42 | 0.38, 0.32, 0.32 | noise |
+| peak of a node, MiB | 67.6, 74.4, 73.1 | 67.9, 59.3, 62.8 | noise |
+| start of the 16 loaded nodes, s | 2.0, 2.9, 1.9 | 2.7, 3.0, 2.9 | 1.45 |
+| an idle node's CPU, % of a core | 0.306, 0.409, 0.400 | 0.420, 0.562, 0.512 | 1.28 |
+| its bytes a second | 191, 216, 182 | 216, 245, 252 | 1.28 |
+| its memory at most, MiB | 34.6, 33.3, 38.2 | 31.7, 35.5, 30.0 | 0.92 |
+| 300 INSERTs of one row, s | 3.41, 3.97, 2.94 | 4.07, 3.33, 4.15 | 1.19 |
 
-Every run with the fixes put more on loopback, used more CPU when idle, and held more memory in the mix than any run without them. Its peak with the load was lower.
-Loads and queries were mostly slower in each pair, but the ranges overlap, so three runs do not settle by how much. The INSERTs show no difference beyond the noise.
-In the third pair the old build waited 15 s for the host's cores and the new one 47 s, where the others waited 1 to 5. The idle figures cover only 5 s soon after the load, and two runs had a burst of bytes that we did not trace.
+Every run with the fixes put more on loopback for a query alone, and used more CPU when idle, than any run without them. An idle node also sent more in each pair. The idle figures cover only 5 s soon after the load.
+The load, the queries alone and the start were slower in each pair, but the ranges overlap and the host was busy, so three runs do not settle by how much. Bytes moved, memory and the INSERTs show no difference beyond the noise.
 
-**Not measured:** more than 16 nodes, a cluster of one (which now syncs twice for each entry), spills, wide tables, Flight, TLS, backups, moves, anything under faults, later commits, and what any one fix adds.
+**The mix gives no ratio.** Its waits rose with the wait for the host's cores, which hit two runs of the old build hardest, so it does not show that the fixes made anything faster.
+In the three runs that waited least, one old and two new, the medians were alike: 42 ms against 41 and 42 for short queries, 91 against 88 and 87 for medium ones, and 116 against 120 and 108 for heavy ones.
+
+**Not measured:** the mix on a quiet host, more than 16 nodes, a cluster of one (which now syncs twice for each entry), spills, wide tables, Flight, TLS, backups, moves, anything under faults, commits after `149ad6f`, and what any one fix adds.
 
 ## Availability, and what is now refused
 
@@ -57,6 +60,7 @@ These come from the entries, which name further and smaller costs. The times and
 | Quotients, averages and plain `numeric` columns | Flight and Parquet give a plain column as text unless it is cast, and refuse a quotient that does not fit `decimal(38,24)`. Computing them for each row takes several times the CPU, as below. | [636](636-a-scale-belonged-to-the-type.md), [642](642-averages-arrived-as-text.md) |
 | Only a slow or lossy node can take a third copy | The write waits for it, for up to 30 s. | [382](382-two-disks-after-a-short-search.md), [391](391-two-disks-beside-a-lossy-or-stalled-node.md) |
 | One sync takes 16 s or more; a replica makes no progress on a copy for 20 s | The node refuses work, or the write fails, although the disk might have finished. | [728](728-a-sync-that-hung-alone.md), [398](398-a-late-error-for-a-write-without-a-majority.md) |
+| A node joins a lone voter | It is not ready until there is a second voter. | [874](874-five-nodes-and-one-voter.md) |
 | A node's directory is moved, replaced or deleted while it runs | It confirms nothing more there, and may need a restart. | [395](395-a-directory-taken-from-under-its-node.md) |
 | Files that could be loaded wrongly | Refused: Parquet files that were joined, stray quotes, a file that is reached twice, and files that look like part of a table whose log is elsewhere. | [840](840-parquet-files-joined.md), [842](842-stray-quotes.md), [843](843-a-file-reached-twice.md), [519](519-a-table-far-from-its-log.md) |
 | A node is unfit or hardly runs | Its own clients' statements fail after 2 to 12 s, also some that would have ended. | [714](714-a-node-that-hardly-runs.md), [723](723-a-node-waited-for-its-own-answer.md) |

@@ -176,6 +176,12 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [354](354-an-exception-without-a-cause.md) An exception without a cause
 - [355](355-the-promises-checked-a-third-time.md) The promises, checked a third time
 - [356](356-a-test-that-raced-the-kernel.md) A test of turns that raced the kernel
+- [358](358-a-node-s-last-lines-could-be-lost.md) A node's last lines could be lost
+- [359](359-tests-that-could-fail-by-chance.md) Tests that could fail by chance
+- [360](360-no-election-on-slow-disks.md) No election ended on slow disks
+- [870](870-a-listing-that-was-not-the-truth.md) A test took a listing of the disks for the files that must stay
+- [871](871-a-probe-taken-for-an-answer.md) A test could take a probe for an answer
+- [872](872-seeds-that-waited-for-a-core.md) Seeds of the simulation were taken to hang while they waited for a core
 
 **The catalog**
 - [400](400-a-second-catalog.md) A founder that founded again
@@ -206,6 +212,15 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [425](425-a-clock-from-outside-stopped-the-voters.md) A node that had been cut off stopped the catalog when it came back
 - [426](426-what-false-alarms-cost.md) What the false alarms of a restore cost
 - [427](427-nodes-that-join-a-lone-first-node.md) Nodes that join a first node which went on alone
+- [428](428-two-clusters-from-one-directory.md) Two clusters from one directory
+- [429](429-an-address-is-not-a-disk.md) A node that had come by a voter's address testified for it
+- [670](670-a-vote-that-had-moved.md) Voters on disks from before a vote moved
+- [671](671-an-old-catalog-beside-new-segments.md) An old catalog beside new segments
+- [672](672-a-state-without-its-log.md) A voter did not testify to a state that it had just installed
+- [673](673-the-two-proofs-again.md) The two proofs, read again
+- [674](674-a-frame-before-the-pong.md) A frame before the pong
+- [675](675-a-join-that-was-given-up.md) A join that was given up
+- [874](874-five-nodes-and-one-voter.md) A cluster of five was up with one voter
 
 **Transactions**
 - [430](430-truncate-removed-unseen-rows.md) A TRUNCATE removed rows that its transaction never saw
@@ -268,6 +283,17 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [633](633-text-beside-varchar.md) Text beside varchar
 - [634](634-an-ordered-sum-of-floats.md) An ordered sum of floats
 - [635](635-a-column-of-rounded-seconds.md) A column of rounded seconds
+- [760](760-portal-saw-later-writes.md) A portal saw writes that came after its Bind
+- [761](761-catalog-limit-lost-its-order.md) A LIMIT in a subquery on the catalog lost its ORDER BY
+- [762](762-catalog-trusted-orders.md) Queries on the catalog skipped sorts that they needed
+- [763](763-catalog-positions.md) Positions in queries on the catalog were misread
+- [764](764-catalog-unnest-of-groups.md) Rows that `unnest` had made of groups were merged
+- [765](765-catalog-intervals-and-floats.md) Queries on the catalog compared intervals and some floats wrongly
+- [766](766-infinite-range-offset.md) An infinite offset in a RANGE frame gave wrong frames
+- [767](767-read-only-could-be-undone.md) A read-only transaction could be made to write
+- [768](768-window-result-kept-a-length.md) A window function's result kept its argument's declared length
+- [769](769-rare-queries.md) Five rare queries differed from PostgreSQL
+- [770](770-constant-key-under-order-by.md) A constant key of a ROLLUP could not be sorted by
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type
@@ -275,6 +301,12 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [638](638-a-semi-join-merged-equal-values.md) A semi join merged values that its condition told apart
 - [639](639-using-showed-the-right-key.md) USING showed the right side's key
 - [640](640-a-copy-of-short-fields-with-long-values.md) A COPY of short fields with long values
+- [641](641-a-match-hid-a-failing-constant.md) A match in an IN list hid a constant that fails
+- [642](642-averages-arrived-as-text.md) Averages arrived as text
+- [643](643-computed-numerics-looked-declared.md) Computed numerics looked declared
+- [644](644-the-catalog-refused-to-group-quotients.md) Catalog queries refused to group by a quotient
+- [645](645-a-far-epoch-was-rounded-once.md) A far epoch was rounded once, and in PostgreSQL twice
+- [646](646-differences-that-had-no-test.md) Known differences had no test
 
 **Backups and loads**
 - [500](500-a-restore-of-many-files.md) A restore of many files
@@ -294,6 +326,18 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [514](514-advice-to-leave-out-a-sound-table.md) Advice to leave out a sound table
 - [515](515-a-view-of-many-tables.md) A view of many tables stopped every backup
 - [516](516-a-view-that-depends-on-the-day.md) A view that could be restored only on some days
+- [517](517-gigabytes-in-one-batch.md) A backup with gigabytes in one batch
+- [518](518-a-view-that-cannot-be-bound-again.md) A view that could not be bound again
+- [519](519-a-table-far-from-its-log.md) A table far from its log
+- [840](840-parquet-files-joined.md) Parquet files that were joined end to end
+- [841](841-an-index-that-was-no-column.md) An index of pandas that was no column
+- [842](842-stray-quotes.md) Stray quotes that swallowed rows
+- [843](843-a-file-reached-twice.md) A file that was reached twice
+- [844](844-empty-and-hidden-files.md) An empty gzip file, and hidden names
+- [845](845-why-a-transaction-still-counts-its-files.md) Why a transaction still counts its files
+- [846](846-a-listing-that-ended-early.md) A listing that ended early
+- [847](847-a-manifest-without-files.md) A manifest without its files
+- [848](848-pages-that-are-no-listing.md) Pages that are no listing
 
 **Segments**
 - [520](520-a-flipped-bit-between-nodes.md) A flipped bit between two nodes
@@ -344,6 +388,14 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [392](392-a-majority-that-finishes-no-copy.md) A write waited for ever for a majority that finished no copy
 - [393](393-advice-used-up-a-commits-last-seconds.md) Asking who is down could use up a commit's last seconds
 - [394](394-a-statement-that-lay-unread.md) A node that hardly ran gave its error after 30.2 seconds
+- [395](395-a-directory-taken-from-under-its-node.md) A directory was taken from under its running node, which went on confirming writes
+- [396](396-whole-frames-out-of-place.md) A whole frame that was repeated, left out or overtaken passed its checksum
+- [397](397-two-nodes-on-one-folder-of-segments.md) Two nodes on one folder of segments deleted each other's files
+- [398](398-a-late-error-for-a-write-without-a-majority.md) A write whose majority finished no copy got its error late
+- [399](399-commits-shared-their-files.md) All commits compared their deletions under one allowance of files
+- [800](800-a-lone-voter-on-a-slow-disk.md) A lone voter on a slow disk was never elected
+- [801](801-one-key-made-the-scrub-skip-files.md) A row with one particular key made the scrub skip files
+- [802](802-stand-ins-that-finish-no-copy.md) A write fails late if its stand-ins finish no copy either (open)
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack
@@ -372,6 +424,17 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [683](683-one-statement-took-every-descriptor.md) One statement took every file descriptor
 - [684](684-what-users-can-still-keep-from-others.md) What users can still keep from others
 - [685](685-a-canceled-copy-waited-for-a-thread.md) A canceled COPY waited for a thread
+- [686](686-sums-of-tiny-numerics-passed-the-budget.md) Sums of tiny numerics took a node past its budget
+- [687](687-two-users-took-all-threads-and-tickets.md) Two users took all session threads, or all tickets
+- [688](688-queued-plans-kept-long-statements-out.md) One user's queued plans kept others' long statements out
+- [689](689-the-longest-statement-waited-for-a-smaller-one.md) The longest statement waited for a smaller one
+- [690](690-millions-of-values-were-freed-one-by-one.md) Millions of values were freed one by one (taken back)
+- [691](691-nested-nullif-could-not-be-stopped.md) Nested nullif in CREATE TABLE AS could not be stopped
+- [692](692-hostile-runs-on-fresh-seeds.md) Hostile runs on fresh seeds
+- [693](693-short-nested-texts-were-parsed-after-their-timeout.md) Short, deeply nested texts were parsed after their timeout
+- [694](694-packed-groups-needed-the-disk.md) Packed groups needed the disk, although they fitted into memory
+- [695](695-a-test-took-a-parse-for-granted.md) A test took a Parse for granted
+- [873](873-ten-seconds-for-each-user.md) A standstill served one user at a time
 
 **Memory**
 - [580](580-empty-fields-of-a-copy.md) Empty fields of a COPY
@@ -443,3 +506,11 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [725](725-slow-answers-added-up.md) Slow answers of the catalog added up
 - [726](726-three-stalls-that-are-left.md) Three stalls that are left
 - [727](727-a-starved-leader-on-a-busy-machine.md) A starved leader on a busy machine
+- [728](728-a-sync-that-hung-alone.md) A sync that hung on one file
+- [729](729-a-starved-node-among-busy-peers.md) A starved node did not stand out among busy peers
+- [730](730-a-lossy-node-was-never-silent.md) A node on a lossy link could not be silent
+- [731](731-several-nodes-behind-a-narrow-link.md) Several nodes behind one link that loses large packets
+- [732](732-rings-and-stars-again.md) Rings and stars: an attempt that was taken back
+- [733](733-a-slow-leader.md) A leader that is slow is not replaced
+- [734](734-late-errors-of-a-starved-node.md) A starved node's errors can still be late
+- [735](735-a-sync-blamed-while-all-disks-stood-still.md) A node was blamed for a sync while all disks stood still

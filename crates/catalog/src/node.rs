@@ -37,7 +37,7 @@ use crate::{
     watch::BALLAST_BYTES,
 };
 
-/// A node that should vote waits at most this long until it can, and then serves queries all the same.
+/// A node that should vote waits at most this long until it can, and then serves queries all the same, unless there is only one voter.
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// All that the catalog is on one node. Its tasks run on the transport's thread, so none waits behind a join.
@@ -156,8 +156,17 @@ impl CatalogNode {
                 )
             }),
         );
-        let _ = timeout(MEMBERSHIP_TIMEOUT, self.await_membership()).await;
+        while timeout(MEMBERSHIP_TIMEOUT, self.await_membership()).await.is_err() && self.is_due_the_second_vote() {
+            tracing::warn!("this node waits for its vote, since the catalog is on one disk until then");
+        }
         Ok(())
+    }
+
+    /// A lone voter confirms commits by itself, and an old copy of its disk loses them. That must end before another node is up.
+    fn is_due_the_second_vote(&self) -> bool {
+        let snapshot = self.follower.latest();
+        matches!(snapshot.voters()[..], [voter] if voter != self.id)
+            && snapshot.member(self.id).is_some_and(|me| me.state == MemberState::Active)
     }
 
     pub fn other_seeds(&self) -> impl Iterator<Item = SocketAddr> {

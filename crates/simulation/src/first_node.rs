@@ -146,3 +146,38 @@ fn a_first_node_that_the_others_can_reach_catches_up_without_being_told_of_them(
         cluster.execute(1, "SELECT * FROM v").unwrap();
     });
 }
+
+/// The disks of the nodes that join take seconds for any work, so they get their votes late. In the later seeds they are
+/// down meanwhile, for long enough to be out of service.
+#[test]
+fn no_second_node_is_up_while_the_first_is_the_only_voter() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1);
+        let others = [cluster.add_machine(), cluster.add_machine()];
+        others.into_iter().for_each(|machine| cluster.join(machine, [1]));
+        let is_one_up = |cluster: &Cluster| others.iter().any(|&machine| cluster.is_up(machine));
+        for turn in 0..60 {
+            if seed >= 4 && turn == 6 * (seed - 3) {
+                others.into_iter().for_each(|machine| cluster.kill(machine));
+                cluster.run_for(Duration::from_secs(70));
+                others.into_iter().for_each(|machine| cluster.join(machine, [1]));
+            }
+            others.into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
+            cluster.run_until(Duration::from_secs(2 + seed % 4), is_one_up);
+            others.into_iter().for_each(|machine| cluster.set_disk_hung(machine, false));
+            if cluster.run_until(Duration::from_micros(100), is_one_up) {
+                break;
+            }
+        }
+        assert!(cluster.run_until(SETTLE, is_one_up));
+        assert!(cluster.voters_known_to(1).len() > 1, "one disk holds the catalog");
+
+        let old = cluster.copy_disk(1);
+        create(&mut cluster, 1, "v");
+        cluster.cut_power(1);
+        cluster.restore_disk(1, &old);
+        cluster.join(1, others);
+        cluster.await_all_up();
+        all_have(&mut cluster, "v");
+    });
+}
