@@ -10,4 +10,4 @@
 
 **Cost.** A second node that cannot vote, as on a full disk, is never ready. On slow disks a new cluster starts later.
 
-The first node still serves as a cluster of one until then. Wait for the others to be ready before you load data.
+Until then the first node confirms commits alone, and writes that need the waiting node's replicas cannot succeed. Wait for the others to be ready before you load data.

@@ -221,6 +221,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [674](674-a-frame-before-the-pong.md) A frame before the pong
 - [675](675-a-join-that-was-given-up.md) A join that was given up
 - [874](874-five-nodes-and-one-voter.md) A cluster of five was up with one voter
+- [875](875-one-stuck-joiner-kept-all-votes.md) One joining node that was stuck kept the others from their votes
 
 **Transactions**
 - [430](430-truncate-removed-unseen-rows.md) A TRUNCATE removed rows that its transaction never saw

@@ -181,3 +181,25 @@ fn no_second_node_is_up_while_the_first_is_the_only_voter() {
         all_have(&mut cluster, "v");
     });
 }
+
+/// The seeds differ in how far the third node has come when its disk hangs for good.
+#[test]
+fn a_joining_node_whose_disk_hangs_keeps_no_other_from_the_second_vote() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1);
+        let stuck = cluster.add_machine();
+        cluster.join(stuck, [1]);
+        for _ in 0..=seed {
+            cluster.set_disk_hung(stuck, false);
+            cluster.run_for(Duration::from_micros(100));
+            cluster.set_disk_hung(stuck, true);
+            cluster.run_for(Duration::from_secs(1));
+        }
+        if cluster.voters_known_to(1).len() == 1 {
+            let sound = cluster.add_machine();
+            cluster.join(sound, [1]);
+            assert!(cluster.run_until(Duration::from_secs(60), |cluster| cluster.is_up(sound)), "it waits");
+            assert!(cluster.voters_known_to(1).len() > 1, "one disk holds the catalog");
+        }
+    });
+}

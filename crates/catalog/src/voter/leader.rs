@@ -17,6 +17,9 @@ use crate::{Member, MemberState, Snapshot, Step, node::CatalogNode, state::Comma
 
 const TICK: Duration = timeouts::LEADER_TICK;
 
+/// After so many tries in a row, a lone voter appoints those that have caught up, and leaves out the rest.
+const OVERDUE_AFTER_FAILURES: u64 = 10;
+
 /// Raising the GC watermark is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
 
@@ -194,13 +197,16 @@ impl Voter {
     }
 
     async fn keep_voters(&self, node: &CatalogNode) -> Infallible {
-        let mut changes = node.follower.changes();
+        let (mut changes, mut failures) = (node.follower.changes(), 0);
         loop {
             changes.mark_unchanged();
             // Until the feed has come this far, the members that it lists may be long out of date.
             if node.follower.version() >= self.machine.applied().borrow().version {
                 let snapshot = node.follower.latest();
-                if let Ok(Err(error)) = timeout(timeouts::VOTER_CHANGE, self.appoint_voters(&snapshot)).await {
+                let is_overdue = failures >= OVERDUE_AFTER_FAILURES;
+                let outcome = timeout(timeouts::VOTER_CHANGE, self.appoint_voters(&snapshot, is_overdue)).await;
+                failures = if matches!(outcome, Ok(Ok(()))) { 0 } else { failures + 1 };
+                if let Ok(Err(error)) = outcome {
                     tracing::debug!("the voters could not be changed just now: {error}");
                 }
                 let removals = removals(&snapshot);
@@ -212,7 +218,7 @@ impl Voter {
         }
     }
 
-    async fn appoint_voters(&self, snapshot: &Snapshot) -> Result<()> {
+    async fn appoint_voters(&self, snapshot: &Snapshot, is_overdue: bool) -> Result<()> {
         let membership = self.raft.server_metrics().borrow_watched().membership_config.membership().clone();
         let current: BTreeSet<_> = membership.voter_ids().collect();
         let wanted = self.wanted_voters(snapshot, &current);
@@ -248,7 +254,18 @@ impl Voter {
             wanted.difference(&current).all(has_goal)
                 && in_service.iter().filter(|node| has_goal(node)).count() > wanted.len() / 2
         };
-        self.raft.wait(Some(TICK)).metrics(caught_up, "new voters catch up").await.map_err(Error::internal)?;
+        // No other node is up while there is one voter, so the sound ones must not wait for one that never catches up.
+        let is_urgent = is_overdue && current.len() == 1;
+        let patience = if is_urgent { timeouts::VOTER_CHANGE / 2 } else { TICK };
+        if let Err(error) = self.raft.wait(Some(patience)).metrics(caught_up, "new voters catch up").await {
+            let matched = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+            let has_goal = |node: &NodeId| matched.get(node).is_some_and(|matched| *matched >= goal);
+            let ready: BTreeSet<_> = wanted.into_iter().filter(has_goal).collect();
+            return match is_urgent && ready.len() > 1 && current.is_subset(&ready) {
+                true => self.change(ChangeMembers::ReplaceAllVoters(ready)).await,
+                false => Err(Error::internal(error)),
+            };
+        }
         self.change(ChangeMembers::ReplaceAllVoters(wanted)).await
     }
 

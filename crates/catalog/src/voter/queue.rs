@@ -230,11 +230,10 @@ mod tests {
     fn one_standstill_serves_all_users_who_wait() {
         let mut queue = queue();
         let _hogs = ["hog", "boar"].map(|user| claim_as(user, &mut queue, Class::Heavy, 1));
-        let others =
-            (2..=MOST_USERS_AT_STANDSTILL).map(|user| claim_as(&user.to_string(), &mut queue, Class::Heavy, 1));
+        let others = (0..MAX_WAITING).map(|user| claim_as(&user.to_string(), &mut queue, Class::Heavy, 1));
         let others = others.concat();
         (0..=STANDSTILL_TICKS).for_each(|_| queue.tick());
-        assert_eq!(words(&others), [Granted, Granted, Granted, Granted, Granted, Granted, Wait]);
+        assert_eq!(words(&others), [Granted; MAX_WAITING]);
     }
 
     fn words(claims: &[watch::Receiver<Word>]) -> Vec<Word> {
