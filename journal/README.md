@@ -181,7 +181,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [360](360-no-election-on-slow-disks.md) No election ended on slow disks
 - [870](870-a-listing-that-was-not-the-truth.md) A test took a listing of the disks for the files that must stay
 - [871](871-a-probe-taken-for-an-answer.md) A test could take a probe for an answer
-- [872](872-seeds-that-waited-for-a-core.md) Seeds of the simulation were taken to hang while they waited for a core
+- [872](872-seeds-that-waited-for-a-core.md) Seeds of the simulation spun for a lock of the kernel
 
 **The catalog**
 - [400](400-a-second-catalog.md) A founder that founded again

@@ -1,13 +1,15 @@
 //! Runs a test once for each seed, each time in a fresh process, so that no global of any library carries over.
 
 use std::{
-    env, fmt, fs,
+    env, fmt, fs, mem,
     ops::Range,
     path::{Path, PathBuf},
     process::{self, Command, Stdio},
+    sync::LazyLock,
     thread,
 };
 
+use nix::libc;
 use parking_lot::{Condvar, Mutex};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
@@ -19,30 +21,47 @@ const HANG_AFTER_SECONDS: u32 = 900;
 /// Planning is recursive, and all nodes share one stack.
 const STACK_BYTES: usize = 16 << 20;
 
-/// The seeds that all tests of this process are running. With more of them than cores, a seed's real time would be mostly that of the others.
-static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+/// The cores on which no seed of this process runs. Seeds start and end threads all the time, which takes a lock of the whole
+/// kernel. On a virtual machine whose cores are often descheduled, they would mostly spin for it if they used every core.
+static FREE_CORES: LazyLock<Mutex<Vec<usize>>> = LazyLock::new(|| Mutex::new(cores_for_seeds()));
+static CORE_FREED: Condvar = Condvar::new();
 
-/// A seed's place among those that are running.
-struct Turn;
+/// A core for one seed. Only one of a seed's threads runs at a time.
+struct Turn(usize);
 
 impl Turn {
+    /// Binds the calling thread to the core, and so the process that it starts.
+    #[expect(unsafe_code, reason = "the features of nix that we use have no wrapper for it")]
     fn wait() -> Self {
-        let (cores, mut running) = (cores(), RUNNING.0.lock());
-        RUNNING.1.wait_while(&mut running, |running| *running >= cores);
-        *running += 1;
-        Self
+        let mut free = FREE_CORES.lock();
+        CORE_FREED.wait_while(&mut free, |free| free.is_empty());
+        let core = free.pop().unwrap();
+        // SAFETY: the set is plain data, and its size is given.
+        unsafe {
+            let mut set = mem::zeroed();
+            libc::CPU_SET(core, &mut set);
+            libc::sched_setaffinity(0, size_of_val(&set), &set);
+        }
+        Self(core)
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        *RUNNING.0.lock() -= 1;
-        RUNNING.1.notify_one();
+        FREE_CORES.lock().push(self.0);
+        CORE_FREED.notify_one();
     }
 }
 
-fn cores() -> usize {
-    thread::available_parallelism().map_or(1, usize::from)
+/// Every second one of those that the process may use.
+#[expect(unsafe_code, reason = "the features of nix that we use have no wrapper for it")]
+fn cores_for_seeds() -> Vec<usize> {
+    // SAFETY: the set is plain data, and its size is given.
+    unsafe {
+        let mut set = mem::zeroed();
+        assert_eq!(libc::sched_getaffinity(process::id() as libc::pid_t, size_of_val(&set), &mut set), 0);
+        (0..libc::CPU_SETSIZE as usize).filter(|&core| libc::CPU_ISSET(core, &set)).step_by(2).collect()
+    }
 }
 
 pub struct Runner {
@@ -96,7 +115,7 @@ impl Runner {
                 runs.lock().push(Run { seed, passed: ended.status.success(), output });
             }
         };
-        thread::scope(|scope| (0..cores().div_ceil(2)).for_each(|_| drop(scope.spawn(work))));
+        thread::scope(|scope| cores_for_seeds().iter().for_each(|_| drop(scope.spawn(work))));
         let mut runs = runs.into_inner();
         runs.sort_by_key(|run| run.seed);
         runs
