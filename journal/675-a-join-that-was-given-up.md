@@ -8,4 +8,4 @@
 
 **Test.** `simulation`: `nodes_that_have_given_up_a_join_accept_the_next_node_with_its_id`. One of its four seeds fails without the fix.
 
-**Cost.** None. By reading, a join that commits before both voters have finished that start can still stop one of them, which deletes nothing.
+**Cost.** None. A join that committed before both voters had finished that start could still stop one of them, until [877](877-a-join-during-the-start.md).

@@ -245,6 +245,29 @@ impl CatalogNode {
         self.membership.voter_at(self, address).await.map(Some).ok_or_else(no_majority)
     }
 
+    /// A starting voter may still know of a join that an operator has given up. It votes already, and would take the next
+    /// node with that id for one of another cluster. One or two voters must all answer for the join to commit anyway.
+    async fn check_next_id_is_free(&self) -> Result<()> {
+        let snapshot = self.follower.latest();
+        for &voter in snapshot.voters().iter().filter(|_| snapshot.voters().len() <= placement::MAX_VOTERS / 2) {
+            let lineage = match self.directory.addresses_of(voter).first() {
+                _ if voter == self.id => Some(self.transport.lineage()),
+                Some(&address) => {
+                    let other = timeout(timeouts::MAJORITY_SHOWS_WITHIN, self.who_is_at(address)).await.ok().flatten();
+                    other.filter(|other| other.badge.node == voter).map(|other| other.lineage)
+                }
+                None => None,
+            };
+            if lineage.is_none_or(|lineage| lineage.is_ahead_of(self.follower.latest().lineage())) {
+                return Err(Error::new(
+                    SqlState::NODE_UNAVAILABLE,
+                    format!("node {voter} is silent or still starting"),
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// The member that joined in a voter's place, and answers at its address. That voter's disk is taken for lost.
     /// One that has merely come by the address says nothing of that disk.
     pub async fn successor_of(&self, voter: NodeId) -> Option<NodeId> {
@@ -312,6 +335,7 @@ impl CatalogNode {
                 return Err(Error::new(SqlState::NODE_UNAVAILABLE, "it is still starting"));
             }
             Knock::Join { token, profile } => {
+                self.check_next_id_is_free().await?;
                 let node = NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?);
                 // The welcome must tell of the cluster as this join has left it.
                 let pinned: Pinned = self.client.ask(Request::Pin { loans: None }).await?;

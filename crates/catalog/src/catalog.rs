@@ -80,7 +80,7 @@ impl Catalog {
         );
         let node = started.await.map_err(Error::internal)?.expect("only this function can cancel it")?;
         // Not on the catalog's own threads, which a disk that hangs must leave free for the feed.
-        memory::spawn(TheNode, node.closed.clone().run_until_cancelled_owned(node.clone().keep_memo()));
+        memory::spawn(TheNode, node.closed.clone().run_until_cancelled_owned(node.clone().keep_memos()));
         Ok(Self { node, _closes_with_the_last_handle: Arc::new(guard) })
     }
 

@@ -8,11 +8,15 @@
 use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 
 use futures::future::join_all;
-use memory::TheNode;
 use model::{Error, Incarnation, NodeId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
-use crate::{history::claimed, memo::Memo, node::CatalogNode, protocol::Request};
+use crate::{
+    history::claimed,
+    memo::{Memo, MemoFile},
+    node::CatalogNode,
+    protocol::Request,
+};
 
 const HINT: &str = "Never run two copies of one directory. To move a node, stop it first. To add a node, give it an \
                     empty directory. This directory is left as it is.";
@@ -29,7 +33,7 @@ impl CatalogNode {
             self.greet_voters(&[], false).await?;
         }
         let incarnation = self.transport.incarnate();
-        self.write_memo().await;
+        self.write_memos().await;
         Ok(incarnation)
     }
 
@@ -43,30 +47,38 @@ impl CatalogNode {
             Some(reason) = halted => reason,
         };
         if self.transport.incarnation().is_some() {
-            self.write_memo().await;
+            self.write_memos().await;
         }
         reason
     }
 
-    pub async fn keep_memo(self: Arc<Self>) -> Infallible {
-        let mut seen = self.client.seen.subscribe();
-        loop {
-            self.write_memo().await;
-            sleep(timeouts::MEMO_EVERY).await;
-            let _ = seen.changed().await;
-        }
+    /// It also looks at the files while nothing changes, since a write may have failed, or the copy been deleted.
+    pub async fn keep_memos(self: Arc<Self>) {
+        let keep = async |file| {
+            let mut seen = self.client.seen.subscribe();
+            loop {
+                self.write_memo(file).await;
+                sleep(timeouts::MEMO_EVERY).await;
+                let _ = timeout(timeouts::MEMO_CHECK_AFTER, seen.changed()).await;
+            }
+        };
+        join_all(self.memos.files().map(keep)).await;
     }
 
-    async fn write_memo(&self) {
-        let (file, transport, seen, me) =
-            (self.memo.clone(), self.transport.clone(), self.client.seen.clone(), self.id);
-        // One write at a time, so that a disk that hangs takes up one thread.
-        let write = async move {
-            let turn = self.writing_memo.clone().lock_owned().await;
-            let latest = move || Memo { incarnation: transport.latest_incarnation(me), seen: *seen.borrow() };
-            memory::spawn_blocking(TheNode, move || (file.write(&latest), turn).0).await?
+    /// One after the other, since this may run on the catalog's own threads, and a disk that hangs must not take both.
+    async fn write_memos(&self) {
+        let write = async {
+            for file in self.memos.files() {
+                self.write_memo(file).await;
+            }
         };
-        if let Ok(Err(error)) = timeout(timeouts::MEMO_EVERY, write).await {
+        let _ = timeout(timeouts::MEMO_EVERY, write).await;
+    }
+
+    async fn write_memo(&self, file: &MemoFile) {
+        let (transport, seen, me) = (self.transport.clone(), self.client.seen.clone(), self.id);
+        let latest = move || Memo { incarnation: transport.latest_incarnation(me), seen: *seen.borrow() };
+        if let Err(error) = file.write(latest).await {
             tracing::debug!("the memo for this node's next start could not be written: {error}");
         }
     }

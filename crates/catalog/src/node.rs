@@ -29,7 +29,7 @@ use crate::{
     holdings::Holdings,
     identity::Identity,
     member::Profile,
-    memo::MemoFile,
+    memo::Memos,
     mirror::Mirror,
     protocol::{Answer, Request},
     request_limiter::RequestLimiter,
@@ -55,8 +55,7 @@ pub struct CatalogNode {
     pub is_founding: watch::Sender<bool>,
     /// Another node has shown another digest, as is usual for a moment after an election.
     doubts_history: AtomicBool,
-    pub memo: Arc<MemoFile>,
-    pub writing_memo: Arc<tokio::sync::Mutex<()>>,
+    pub memos: Memos,
     pub transport: Transport,
     pub directory: Arc<Directory>,
     pub client: Client,
@@ -89,8 +88,7 @@ impl CatalogNode {
             seeds: start.seeds().to_vec(),
             outsiders: Mutex::new(identity.drained.iter().copied().collect()),
             is_founding: watch::Sender::new(identity.founding),
-            memo: Arc::new(MemoFile::new(&dir, segments_dir.as_deref(), badge)),
-            writing_memo: Arc::default(),
+            memos: Memos::new(&dir, segments_dir.as_deref(), badge),
             doubts_history: AtomicBool::new(false),
             client: Client::new(badge.node, transport.clone(), directory.clone()),
             membership: Membership::new(dir.clone(), transport.clone()),
@@ -104,7 +102,7 @@ impl CatalogNode {
             held_up_users: Default::default(),
             closed,
         });
-        let memo = node.memo.read()?;
+        let memo = node.memos.read()?;
         node.transport.fence(node.id, memo.incarnation);
         node.client.seen.send_replace(memo.seen);
         tokio::select! {
@@ -134,8 +132,14 @@ impl CatalogNode {
         self.report(&identity, &self.seeds).await?;
         self.directory.distrust_hearsay();
         self.directory.follow(&self.follower.latest());
-        // The identity may name a join that an operator has given up since, and that id will be given again.
-        self.transport.set_lineage(self.cluster, self.follower.latest().lineage().clone());
+        // The identity may name a join that an operator has given up since, and that id will be given again. That
+        // happens as soon as no voter tells of the join, so it must first be gone from the disk.
+        let lineage = self.follower.latest().lineage().clone();
+        if identity.lineage.is_ahead_of(&lineage) {
+            identity.lineage = lineage.clone();
+            identity.save(&dir)?;
+        }
+        self.transport.set_lineage(self.cluster, lineage);
         if std::mem::take(&mut identity.founding) {
             identity.save(&dir)?;
             self.is_founding.send_replace(false);

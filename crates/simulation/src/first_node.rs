@@ -203,3 +203,45 @@ fn a_joining_node_whose_disk_hangs_keeps_no_other_from_the_second_vote() {
         }
     });
 }
+
+/// Adds a node that answers calls and passes its probes, but cannot make its voter's file.
+fn add_node_that_cannot_vote(cluster: &mut Cluster) {
+    let (stuck, file) = (cluster.add_machine(), cluster.voter_file(cluster.machines().len()));
+    cluster.join(stuck, [1]);
+    let has_joined = |_: &Cluster| catalog::owner_of(file.parent().unwrap()).unwrap().is_some();
+    cluster.set_disk_hung(stuck, true);
+    assert!(cluster.run_until(SETTLE, has_joined));
+    std::os::unix::fs::symlink("missing/voter.redb", &file).unwrap();
+    cluster.set_disk_hung(stuck, false);
+}
+
+/// The sound nodes join one after another, so each needs a change of its own.
+#[test]
+fn a_node_that_cannot_vote_keeps_no_other_from_a_later_vote() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1 + seed as usize % 2);
+        add_node_that_cannot_vote(&mut cluster);
+        while cluster.machines().len() < 5 {
+            let sound = cluster.add_machine();
+            cluster.join(sound, [1]);
+            let is_due = |cluster: &Cluster| cluster.voters_known_to(1).len() == sound - 1 && cluster.is_up(sound);
+            assert!(cluster.run_until(2 * SETTLE, is_due), "the voters are {:?}", cluster.voters_known_to(1));
+        }
+        create(&mut cluster, 1, "v");
+    });
+}
+
+#[test]
+fn a_node_that_cannot_vote_keeps_no_other_from_the_vote_of_a_dead_voter() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        add_node_that_cannot_vote(&mut cluster);
+        let sound = cluster.add_machine();
+        cluster.join(sound, [1]);
+        cluster.await_all_up();
+        let voters = cluster.voters_known_to(1);
+        cluster.kill(2);
+        let has_moved = cluster.run_until(4 * SETTLE, |cluster| cluster.voters_known_to(1) != voters);
+        known_bug::shows("a dead voter gives its vote to a node that can take it", has_moved);
+    });
+}

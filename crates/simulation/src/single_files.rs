@@ -101,6 +101,27 @@ fn a_node_whose_catalog_folder_alone_is_old_stops_until_the_commits_are_given_up
     });
 }
 
+/// Nothing is committed between the loss of the folder and the end of the process.
+#[test]
+fn a_node_whose_segments_were_deleted_under_it_still_notices_an_old_catalog_folder() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1);
+        cluster.may_halt = true;
+        cluster.run_for(SETTLE / 10);
+        let old = cluster.copy_disk(1).join("catalog");
+        create(&mut cluster, 1, "v");
+        cluster.run_for(SETTLE);
+        fs::remove_dir_all(cluster.voter_file(1).parent().unwrap().with_file_name("shards")).unwrap();
+        cluster.run_for(SETTLE / 3);
+        cluster.kill(1);
+        for name in FILES {
+            crate::disk::put_back(&old.join(name), &cluster.voter_file(1).with_file_name(name));
+        }
+        cluster.start(1);
+        assert!(cluster.run_until(SETTLE, |cluster| !cluster.exits(1).is_empty()), "it has not noticed");
+    });
+}
+
 /// The identities still say who got the id 3, which the catalog has forgotten and gives again.
 #[test]
 fn nodes_that_have_given_up_a_join_accept_the_next_node_with_its_id() {
@@ -126,6 +147,37 @@ fn nodes_that_have_given_up_a_join_accept_the_next_node_with_its_id() {
         cluster.start(third);
         all_have(&mut cluster, "v");
         assert!(cluster.machines().into_iter().all(|machine| cluster.exits(machine).is_empty()));
+    });
+}
+
+/// A new node knocks all through the voters' start. In the later seeds one of them loses its power just after the join.
+#[test]
+fn a_node_that_joins_while_the_voters_give_up_a_join_stops_neither() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 2);
+        create(&mut cluster, 1, "v");
+        let old = [1, 2].map(|machine| (machine, cluster.copy_disk(machine)));
+        let third = cluster.add_machine();
+        cluster.start(third);
+        cluster.await_all_up();
+        cluster.run_for(SETTLE / 10);
+        cluster.machines().into_iter().for_each(|machine| cluster.kill(machine));
+        for (machine, old) in old {
+            let file = cluster.voter_file(machine);
+            crate::disk::put_back(&old.join("catalog/voter.redb"), &file);
+            fs::remove_file(file.with_file_name("memo")).unwrap();
+            cluster.start(machine);
+        }
+        let (new, asked) = (cluster.add_machine(), 1 + seed as usize % 2);
+        cluster.join(new, [asked]);
+        cluster.run_for(SETTLE / 10);
+        cluster.write_off(1, third);
+        if seed >= 4 {
+            assert!(cluster.run_until(PATIENCE, |cluster| cluster.transport(new).lineage() != Default::default()));
+            cluster.cut_power(3 - asked);
+            cluster.join(3 - asked, [asked]);
+        }
+        all_have(&mut cluster, "v");
     });
 }
 

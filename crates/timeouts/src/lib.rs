@@ -110,6 +110,9 @@ pub const LOOK_FOR_VOTERS_AFTER: Duration = seconds(4);
 /// A node notes the latest version that it has seen on its disk at most this often, and waits no longer for the disk.
 pub const MEMO_EVERY: Duration = seconds(1);
 
+/// If it has seen nothing new for this much longer, it checks that the notes are there.
+pub const MEMO_CHECK_AFTER: Duration = seconds(3);
+
 /// A starting node greets the others at least this often, until one answers.
 pub const GREETING_EVERY: Duration = seconds(1);
 

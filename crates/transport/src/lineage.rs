@@ -31,6 +31,11 @@ impl Lineage {
         self.0.drain(..self.0.len().saturating_sub(KEPT_JOINS));
     }
 
+    /// Whether it names a later join than any that `other` has.
+    pub fn is_ahead_of(&self, other: &Self) -> bool {
+        self.last() > other.last()
+    }
+
     /// The first id that the two have given to different nodes.
     fn parts_from(&self, other: &Self) -> Option<NodeId> {
         let differs = |(node, draw): &&(NodeId, u64)| other.0.iter().any(|it| it.0 == *node && it.1 != *draw);
@@ -63,7 +68,7 @@ impl Transport {
     pub fn learn_lineage(&self, lineage: &Lineage) {
         let descent = {
             let mut known = self.0.incarnations.descent.lock();
-            if lineage.last() <= known.1.last() && lineage.parts_from(&known.1).is_none() {
+            if !lineage.is_ahead_of(&known.1) && lineage.parts_from(&known.1).is_none() {
                 return;
             }
             known.1 = lineage.clone();

@@ -67,7 +67,7 @@ impl Cluster {
         let transport = self.transports[node].insert(Transport::bind(address, None).unwrap()).clone();
         Config {
             dir: self.dir(node),
-            segments_dir: None,
+            segments_dir: Some(self.segments_dir(node)),
             transport,
             start,
             name: format!("n{node}"),
@@ -107,6 +107,11 @@ impl Cluster {
 
     pub fn dir(&self, node: usize) -> PathBuf {
         self.dir.path().join(node.to_string())
+    }
+
+    /// It does not exist, unless the test makes it.
+    pub fn segments_dir(&self, node: usize) -> PathBuf {
+        self.dir(node).with_extension("shards")
     }
 
     pub fn copy_disk(&self, node: usize) -> Vec<(PathBuf, Vec<u8>)> {

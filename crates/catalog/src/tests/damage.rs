@@ -121,3 +121,30 @@ async fn the_log_of_another_cluster_is_refused_with_or_without_an_identity_besid
     }
     assert_eq!(ours.node(0).pin().await.unwrap().snapshot().members().len(), 3);
 }
+
+/// To open a pipe for writing waits until it has a reader.
+#[tokio::test]
+async fn a_node_keeps_its_memo_while_the_write_of_the_copy_hangs() {
+    /// Ends the wait, also if the test fails, since a runtime waits for its threads.
+    struct Reader(std::path::PathBuf);
+    impl Drop for Reader {
+        fn drop(&mut self) {
+            let _open = fs::File::options().read(true).write(true).open(&self.0);
+            let _ = fs::remove_file(&self.0);
+        }
+    }
+
+    let mut cluster = Cluster::stopped(1);
+    let pipe = Reader(cluster.segments_dir(0).join("memo"));
+    fs::create_dir(cluster.segments_dir(0)).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe.0).status().unwrap().success());
+    cluster.restart(&[0]).await;
+    let version = cluster.load(0, &cluster.create_table(0, "orders").await).await.unwrap();
+    cluster.node(0).pin().await.unwrap();
+    let badge = crate::identity::Identity::load(&cluster.dir(0)).unwrap().unwrap().badge.unwrap();
+    let has_it = |dir: &Path| crate::memo::Memos::new(dir, None, badge).read().unwrap().seen.version >= version;
+    eventually(async || has_it(&cluster.dir(0))).await;
+
+    drop(pipe);
+    eventually(async || has_it(&cluster.segments_dir(0))).await;
+}

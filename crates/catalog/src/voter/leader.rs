@@ -17,7 +17,7 @@ use crate::{Member, MemberState, Snapshot, Step, node::CatalogNode, state::Comma
 
 const TICK: Duration = timeouts::LEADER_TICK;
 
-/// After so many tries in a row, a lone voter appoints those that have caught up, and leaves out the rest.
+/// After so many tries in a row, a leader that only adds voters appoints those that have caught up, and leaves out the rest.
 const OVERDUE_AFTER_FAILURES: u64 = 10;
 
 /// Raising the GC watermark is a write to the log, so it waits until this many ticks have passed since the last time.
@@ -254,14 +254,14 @@ impl Voter {
             wanted.difference(&current).all(has_goal)
                 && in_service.iter().filter(|node| has_goal(node)).count() > wanted.len() / 2
         };
-        // No other node is up while there is one voter, so the sound ones must not wait for one that never catches up.
-        let is_urgent = is_overdue && current.len() == 1;
+        // A node that is stuck in its start is never found unwell, and the sound ones must not wait for it for ever.
+        let is_urgent = is_overdue && current.is_subset(&wanted);
         let patience = if is_urgent { timeouts::VOTER_CHANGE / 2 } else { TICK };
         if let Err(error) = self.raft.wait(Some(patience)).metrics(caught_up, "new voters catch up").await {
             let matched = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
             let has_goal = |node: &NodeId| matched.get(node).is_some_and(|matched| *matched >= goal);
             let ready: BTreeSet<_> = wanted.into_iter().filter(has_goal).collect();
-            return match is_urgent && ready.len() > 1 && current.is_subset(&ready) {
+            return match is_urgent && ready.len() > current.len() && current.is_subset(&ready) {
                 true => self.change(ChangeMembers::ReplaceAllVoters(ready)).await,
                 false => Err(Error::internal(error)),
             };
