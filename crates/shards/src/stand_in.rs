@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs::File,
     time::Duration,
 };
 
@@ -15,7 +16,8 @@ use model::{Error, NodeId, Replica, Result, Shard, SqlState, hash::remix};
 use parking_lot::Mutex;
 use placement::REPLICAS;
 use timeouts::{
-    Deadline, LEAST_TIME_AFTER_A_HANG, PROMISED_DELAY, STRAGGLER_WAIT, SUSPECTS_READ_EVERY, timeout_in_ticks,
+    Deadline, LEAST_TIME_AFTER_A_HANG, LEAST_TIME_FOR_STAND_INS, PROMISED_DELAY, STALL_LIMIT, STRAGGLER_WAIT,
+    SUSPECTS_READ_EVERY, timeout_in_ticks,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -131,6 +133,39 @@ impl Shards {
                 Err(_) => self.0.note_stall(node),
             }
         }
+    }
+
+    /// `find_stand_ins` for a write that has `waited` in vain for a majority, and whose client must hear in time if no
+    /// other node helps. All tries share one limit, toward which the time in which a copy moves does not count.
+    pub(crate) async fn make_up_for_majority(
+        &self,
+        segment: &Segment,
+        source: &File,
+        holders: &mut Vec<Replica>,
+        waited: Duration,
+    ) -> Result<()> {
+        let limit = (STALL_LIMIT + LEAST_TIME_FOR_STAND_INS).saturating_sub(waited);
+        let limit = limit.clamp(LEAST_TIME_FOR_STAND_INS, STALL_LIMIT);
+        let (deadline, awaited) = (&Deadline::with_left(limit), &Mutex::new(None));
+        let copy = |stand_in: Replica| async move {
+            let left = deadline.left();
+            *awaited.lock() = Some(stand_in.node);
+            let copied = self.store(segment, source, stand_in, || STRAGGLER_WAIT, || deadline.set_left(left)).await;
+            *awaited.lock() = None;
+            copied.inspect(|()| deadline.set_left(limit))
+        };
+        if let Some(searched) = deadline.wait_for(self.find_stand_ins(segment, holders, copy)).await {
+            return searched;
+        }
+        // The next write asks another node first.
+        if let Some(node) = *awaited.lock() {
+            self.0.note_stall(node);
+        }
+        if holders.len() >= REPLICAS {
+            return Ok(());
+        }
+        let message = format!("too few nodes have taken the new rows of shard {} in time", segment.shard);
+        Err(Error::new(SqlState::NODE_UNAVAILABLE, message).overdue())
     }
 
     /// Some wanted nodes that have room and answer, shunned or not. It gives none only if there are none.

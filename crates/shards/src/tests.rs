@@ -29,6 +29,7 @@ use crate::{
 mod commits;
 mod copies;
 mod losses;
+mod no_majority;
 
 const POOL_BYTES: usize = 8 << 20;
 

@@ -115,10 +115,14 @@ impl Shards {
         source: &File,
         replica: Replica,
         patience: impl Fn() -> Duration,
+        on_chunk: impl Fn(),
     ) -> Result<()> {
         let has_moved = AtomicBool::new(false);
         let storing = async {
-            let sending = self.send_to_store(segment, source, replica, || has_moved.store(true, Ordering::Relaxed));
+            let sending = self.send_to_store(segment, source, replica, || {
+                has_moved.store(true, Ordering::Relaxed);
+                on_chunk()
+            });
             let (mut sending, mut idle_ticks) = (pin!(sending), 0);
             while idle_ticks < ticks(patience(), DEADLINE_TICK) {
                 match timeout(DEADLINE_TICK, &mut sending).await {

@@ -80,7 +80,7 @@ impl Shards {
             waiting.iter().copied().filter(|it| it.node != self.0.me && self.0.is_suspect(it.node)).collect();
 
         // Without a majority the statement makes no progress, and its client must hear of that in time.
-        let majority_at = OnceLock::new();
+        let (began, majority_at) = (Instant::now(), OnceLock::new());
         let patience = || if majority_at.get().is_some() { STRAGGLER_WAIT } else { STALL_LIMIT };
         let mut stores = FuturesUnordered::new();
         match ours {
@@ -92,7 +92,8 @@ impl Shards {
         let is_unwell = |node| self.0.transport.health().read(|monitor| monitor.unwell().contains_key(&node));
         let mut reserves: Vec<_> =
             waiting.extract_if(.., |replica| Some(*replica) != ours && is_unwell(replica.node)).collect();
-        let store = |replica| self.store(&segment, &source, replica, patience).map(move |done| (replica, done)).boxed();
+        let store =
+            |replica| self.store(&segment, &source, replica, patience, || ()).map(move |done| (replica, done)).boxed();
         stores.extend(waiting.iter().copied().filter(|&replica| Some(replica) != ours).map(store));
 
         let (mut holders, mut failure) = (Vec::new(), None::<Error>);
@@ -123,13 +124,15 @@ impl Shards {
             }
         }
         drop(stores);
-        let copy = |stand_in| self.store(&segment, &source, stand_in, || STRAGGLER_WAIT);
+        let copy = |stand_in| self.store(&segment, &source, stand_in, || STRAGGLER_WAIT, || ());
         let has_all = replicas.iter().filter(|replica| holders.contains(replica)).count()
             >= replicas.len().max(placement::REPLICAS);
         if majority_at.get().is_some_and(|at| at.elapsed() >= STRAGGLER_WAIT) {
             waiting.iter().for_each(|replica| self.0.note_stall(replica.node));
         }
-        if !has_all {
+        if majority_at.get().is_none() {
+            self.make_up_for_majority(&segment, &source, &mut holders, began.elapsed()).await?;
+        } else if !has_all {
             self.find_stand_ins(&segment, &mut holders, copy).await?;
         }
         let latest = self.0.catalog.latest();

@@ -303,6 +303,9 @@ pub const LEAST_TIME_FOR_OTHER_REPLICAS: Duration = seconds(8);
 /// A statement that has waited for a disk which hung for long gets only this long, for another attempt or for the catalog.
 pub const LEAST_TIME_AFTER_A_HANG: Duration = seconds(4);
 
+/// However long a write has waited in vain for a majority, its stand-ins may go this long without progress.
+pub const LEAST_TIME_FOR_STAND_INS: Duration = seconds(7);
+
 /// Whatever a statement has lost so far, its commit gets this long. So it can still be refused once, and be mended.
 pub const LEAST_TIME_FOR_COMMIT: Duration = seconds(6);
 
@@ -398,6 +401,8 @@ const _: () = {
     let two_more_replicas = sum(&[CONNECTION_TICK; 2]);
     assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_FOR_OTHER_REPLICAS, RETRY_PAUSE], PROMISED_ERROR));
     assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_AFTER_A_HANG, RETRY_PAUSE], ERROR_DUE));
+    assert!(fits(&[STALL_LIMIT, LEAST_TIME_FOR_STAND_INS, DEADLINE_TICK, DEADLINE_TICK], PROMISED_ERROR));
+    assert!(fits(&[ELECTION, CATALOG_RETRY_LONGEST], LEAST_TIME_FOR_STAND_INS));
     assert!(fits(&[ABORT_COMMIT_WITH, DEADLINE_TICK], LEAST_TIME_FOR_COMMIT));
     assert!(fits(&[ELECTION, CATALOG_RETRY_LONGEST], LEAST_TIME_AFTER_A_HANG));
     assert!(

@@ -14,19 +14,19 @@ use crate::{
 
 impl Cluster {
     /// As if each node had looked for lost files, without which it answers no probe.
-    fn answer_probes(&self) {
+    pub(super) fn answer_probes(&self) {
         self.nodes.iter().for_each(|shards| shards.0.has_reported_losses.store(true, Relaxed));
     }
 
     /// A node that has no replica of the replicated table's shard, and the positions of those that have.
-    fn outsider_and_replicas(&self, segment: &Segment) -> (usize, Vec<usize>) {
+    pub(super) fn outsider_and_replicas(&self, segment: &Segment) -> (usize, Vec<usize>) {
         let latest = self.nodes[0].0.catalog.latest();
         let replicas =
             Vec::from_iter(latest.shard(segment.shard).unwrap().replicas.iter().map(|it| self.position(it.node)));
         ((0..self.nodes.len()).find(|at| !replicas.contains(at)).unwrap(), replicas)
     }
 
-    fn set_creates_files(&self, node: usize, creates_files: bool) {
+    pub(super) fn set_creates_files(&self, node: usize, creates_files: bool) {
         let partial = self.nodes[node].0.disk.note_path("partial");
         match creates_files {
             true => fs::remove_file(&partial).and_then(|()| fs::create_dir(&partial)).unwrap(),
@@ -321,18 +321,6 @@ async fn a_write_whose_majority_finishes_no_copy_goes_to_stand_ins_or_fails() {
         written.map(|written| written.segments[0].holders.len()).map_err(|error| error.state)
     };
     assert_eq!(tokio::join!(write_among(3), write_among(5)), (Err(SqlState::NODE_UNAVAILABLE), Ok(3)));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_write_fails_in_time_although_its_stand_ins_finish_no_copy_either() {
-    let cluster = Cluster::start(4, Distribution::Replicated).await;
-    cluster.answer_probes();
-    let writer = cluster.position(cluster.load(0, 0..1000).await[0].holders[0].node);
-    (0..4).filter(|&node| node != writer).for_each(|node| cluster.answer_only_probes(node, Duration::MAX));
-    let written = tokio::time::timeout(timeouts::PROMISED_ERROR, cluster.write(writer, rows(0..1000, 1))).await;
-    assert!(!matches!(written, Ok(Ok(_))));
-    // It does not show if a stall makes the stand-in look silent.
-    crate::known_bug::may_show("a write that no node finishes fails within 30 seconds", written.is_ok());
 }
 
 /// The others are listed for the segment, but what they have is damaged. The file of the one that leaves is sound.
