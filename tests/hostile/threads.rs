@@ -239,6 +239,22 @@ async fn a_client_that_sends_much_and_asks_for_no_reply_is_probed_though_its_soc
     assert_eq!(client.ask(&[b"QSELECT 1\0"]).await, "T D:1 C:SELECT 1 Z:I");
 }
 
+/// Or the message of a client that has left would keep its place in the line, and then be carried out.
+#[tokio::test]
+async fn a_client_whose_long_message_waits_for_room_is_probed() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB").await;
+    // The node has room for about eight of these, and none of them ever ends.
+    let begun = [&b"Q"[..], &1_000_000_u32.to_be_bytes(), &[b' '; 16 << 10]].concat();
+    let mut clients = Vec::new();
+    for _ in 0..12 {
+        let mut client = RawClient::connect(&cluster).await;
+        client.0.write_all(&begun).await.unwrap();
+        clients.push(client);
+    }
+    let replies = clients.iter_mut().map(|client| Box::pin(patiently(client.0.read_u8())));
+    assert_eq!(futures::future::select_all(replies).await.0.unwrap(), b'S');
+}
+
 #[tokio::test]
 async fn a_statement_that_is_stopped_in_the_middle_of_a_long_row_sends_its_error_after_that_row() {
     let cluster = Cluster::start_with(1, "--memory 2GiB").await;

@@ -55,7 +55,8 @@ impl Interrupts {
     /// The socket need not be full at this moment: its window may be small, so that it runs dry again and again.
     pub fn probe_if_ahead(&self) {
         let State { has_begun, is_waiting, .. } = *self.state.lock();
-        let is_ahead = has_begun && (self.socket.is_flooded() || !is_waiting && self.stream.has_backlog());
+        let is_reading = is_waiting && !self.socket.waits_for_room();
+        let is_ahead = has_begun && (self.socket.is_flooded() || !is_reading && self.stream.has_backlog());
         if is_ahead && self.socket.probe().is_err() {
             self.connection.cancel();
         }

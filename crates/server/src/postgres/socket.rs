@@ -55,6 +55,8 @@ struct Shared {
     unsent_probe: &'static [u8],
     /// Received since anything was last sent.
     unanswered_messages: usize,
+    /// The session reads no further until the node has room for its next message.
+    waits_for_room: bool,
 }
 
 enum Layer {
@@ -72,6 +74,7 @@ impl Socket {
             is_between_messages: false,
             unsent_probe: &[],
             unanswered_messages: 0,
+            waits_for_room: false,
         })))
     }
 
@@ -117,6 +120,14 @@ impl Socket {
     /// Whether the client sends on and on, and is sent nothing.
     pub fn is_flooded(&self) -> bool {
         self.0.lock().unanswered_messages >= FLOOD_MESSAGES
+    }
+
+    pub fn set_waits_for_room(&self, waits_for_room: bool) {
+        self.0.lock().waits_for_room = waits_for_room;
+    }
+
+    pub fn waits_for_room(&self) -> bool {
+        self.0.lock().waits_for_room
     }
 
     pub async fn write(&mut self, output: &[u8]) -> io::Result<usize> {

@@ -219,7 +219,10 @@ impl Wire {
             // The bytes as they arrive, their decoded copy, and the list of a Bind's parameters, which may each be a mere length.
             let parameters = if self.last_type == MESSAGE_TYPE_BYTE_BIND { bytes / size_of::<i32>() } else { 0 };
             let list_bytes = parameters.min(u16::MAX.into()) * size_of::<Option<Bytes>>();
-            self.message_room = Some(self.memory().for_message(2 * bytes + list_bytes).await?);
+            self.socket.set_waits_for_room(true);
+            let room = self.memory().for_message(2 * bytes + list_bytes).await;
+            self.socket.set_waits_for_room(false);
+            self.message_room = Some(room?);
         }
         Ok(())
     }
