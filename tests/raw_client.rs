@@ -176,6 +176,42 @@ async fn a_portal_reads_the_tables_as_they_were_when_it_was_bound() {
 }
 
 #[tokio::test]
+async fn a_simple_query_closes_the_unnamed_portal_without_running_it() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    client.ask(&[b"QBEGIN; CREATE TABLE zero AS SELECT 0 AS a\0"]).await;
+    assert_eq!(client.ask(&[b"P\0SELECT 1 / a FROM zero\0\0\0", BIND, SYNC]).await, "1 2 Z:T");
+    assert_eq!(client.ask(&[b"QDELETE FROM zero\0"]).await, "C:DELETE 1 Z:T");
+    assert_eq!(client.ask(&[EXECUTE, SYNC]).await, "E:34000 Z:E");
+}
+
+#[tokio::test]
+async fn parameters_of_the_types_name_and_char_are_cut() {
+    const CHAR: u8 = 18;
+    const NAME: u8 = 19;
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    for (oid, is_binary, value, expected) in [
+        (NAME, false, "x".repeat(70), format!("D:{}", "x".repeat(63))),
+        (NAME, false, "é".repeat(40), format!("D:{}", "é".repeat(31))),
+        (NAME, true, "x".repeat(63), format!("D:{}", "x".repeat(63))),
+        (NAME, true, "x".repeat(64), "E:42622".into()),
+        (CHAR, false, "abc".into(), "D:a".into()),
+        (CHAR, false, r"\101".into(), "D:A".into()),
+        (CHAR, false, "é".into(), r"D:\303".into()),
+        (CHAR, true, "r".into(), "D:r".into()),
+        (CHAR, true, "ab".into(), "E:22P03".into()),
+    ] {
+        let parse = [b"P\0SELECT $1::text\0\0\x01\0\0\0", &[oid][..]].concat();
+        let counts = [0, 1, 0, is_binary.into(), 0, 1, 0, 0, 0, value.len() as u8];
+        let bind = [b"B\0\0", &counts[..], value.as_bytes(), b"\0\0"].concat();
+        let replies = client.ask(&[&parse, &bind, EXECUTE, SYNC]).await;
+        let expected = expected.as_bytes().escape_ascii().to_string();
+        assert!(replies.split(' ').any(|reply| reply == expected), "{value}: {replies}");
+    }
+}
+
+#[tokio::test]
 async fn each_statement_of_a_pipeline_has_its_own_start() {
     let cluster = Cluster::start(1).await;
     let mut client = RawClient::connect(&cluster).await;

@@ -262,3 +262,24 @@ SELECT count(DISTINCT (n - 3) * 0::float8) FROM c -- refused
 SELECT CASE WHEN n < 3 THEN interval '1 day' ELSE interval '25 hours' END FROM c ORDER BY 1 -- refused
 SELECT max(CASE WHEN n < 3 THEN interval '1 day' ELSE interval '25 hours' END) FROM c -- refused
 SELECT DISTINCT CASE WHEN n < 3 THEN interval '1 day' ELSE interval '24 hours' END FROM c -- refused
+
+-- Distinct values come sorted.
+SELECT array_agg(DISTINCT n), array_agg(DISTINCT name), array_agg(DISTINCT p), array_agg(DISTINCT n > 2), array_agg(DISTINCT -n::bigint) FROM c
+SELECT t, array_agg(DISTINCT l), string_agg(DISTINCT name, ', '), string_agg(DISTINCT l::text, '-') FROM c GROUP BY t
+SELECT string_agg(DISTINCT name, NULL), string_agg(DISTINCT name, ',') FILTER (WHERE n > 2), string_agg(DISTINCT '', ',') FROM c
+SELECT array_agg(DISTINCT n), string_agg(DISTINCT name, ',') FROM c WHERE n > 1000
+SELECT array_agg(DISTINCT name), array_agg(name ORDER BY n DESC, t) FROM c
+SELECT t FROM c GROUP BY t HAVING string_agg(DISTINCT nullable, '') = 'NOYES'
+SELECT t, (SELECT string_agg(DISTINCT name, ',') FROM c d WHERE d.t = c.t) FROM c WHERE n = 1
+SELECT array_agg(DISTINCT relkind), array_agg(DISTINCT relname) FROM pg_class WHERE relnamespace = 's'::regnamespace AND relkind IN ('r', 'v')
+SELECT count(DISTINCT n) OVER () FROM c
+-- A constant key is a position, or an error.
+SELECT n FROM c ORDER BY -1
+SELECT n FROM c ORDER BY (0)
+SELECT n FROM c ORDER BY 'n'
+SELECT count(*) FROM c GROUP BY -1
+SELECT count(*) FROM c GROUP BY NULL
+SELECT n FROM c ORDER BY -(-1) -- refused
+SELECT t, count(*) FROM c GROUP BY ALL t
+SELECT -(-2147483648), -(2147483648), -(-(-n)), -(-1.50), -(-(-3)) / 2, E'\xc3\xa9' FROM c
+SELECT '{a}'::text ARRAY FROM c -- refused

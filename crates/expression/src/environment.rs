@@ -19,6 +19,8 @@ pub struct Environment {
     /// When the statement began, where `now` is when its transaction did.
     pub statement_start: i64,
     pub time_zone: TimeZone,
+    /// Whether the statement computes anything by `time_zone`. Reading a quoted time does not count.
+    pub zone_was_used: Arc<AtomicBool>,
     pub user: String,
     pub database: String,
     pub backend_pid: i32,
@@ -40,6 +42,12 @@ pub struct LiteralClock {
 }
 
 impl Environment {
+    /// The time zone, for a computation whose result may depend on it.
+    pub fn use_zone(&self) -> TimeZone {
+        self.zone_was_used.store(true, std::sync::atomic::Ordering::Relaxed);
+        self.time_zone
+    }
+
     /// Makes a view that is being created keep the time of its creation.
     pub fn note_clock_read(&self) {
         self.literal_clock.iter().for_each(|clock| clock.was_read.store(true, std::sync::atomic::Ordering::Relaxed));
@@ -53,6 +61,7 @@ impl Default for Environment {
             now: 0,
             statement_start: 0,
             time_zone: TimeZone::default(),
+            zone_was_used: Arc::default(),
             user,
             database,
             backend_pid: 0,

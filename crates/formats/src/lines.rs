@@ -26,7 +26,8 @@ pub struct Lines {
     line_end_bytes: Option<usize>,
     /// The end marker has been seen, and the rest is ignored.
     ended: bool,
-    has_end_marker: bool,
+    /// A file has no end marker, and its line ends may be mixed.
+    is_file: bool,
     most_rows: usize,
 }
 
@@ -75,7 +76,7 @@ impl Lines {
             in_header: options.header,
             line_end_bytes: None,
             ended: false,
-            has_end_marker: true,
+            is_file: false,
             most_rows: BATCH_ROWS,
         }
     }
@@ -86,7 +87,7 @@ impl Lines {
 
     /// A file ends where its bytes do, so a line `\.` is a row like any other.
     pub fn of_file(options: &CopyOptions) -> Self {
-        Self { has_end_marker: false, ..Self::new(options) }
+        Self { is_file: true, ..Self::new(options) }
     }
 
     fn find_newline(&mut self) -> Option<usize> {
@@ -142,11 +143,19 @@ impl Lines {
         let line_end_bytes = next - self.start - line.len();
         let before = self.line_end_bytes.replace(line_end_bytes);
         // As in PostgreSQL, the marker needs a line end, and the same as the line before. Otherwise it may be data.
-        if self.has_end_marker && line == b"\\." && next > end {
+        if !self.is_file && line == b"\\." && next > end {
             if before.is_some_and(|before| before != line_end_bytes) {
                 return Err(bad_format("end-of-copy marker does not match previous newline style"));
             }
             self.ended = true;
+        } else if !self.is_file && line_end_bytes > 0 && before.is_some_and(|it| it != line_end_bytes || next == end) {
+            // The odd carriage return, or the odd newline, may have been meant as data.
+            let how = if self.options.format == CopyFormat::Csv { "unquoted" } else { "literal" };
+            let what = if next > end && line_end_bytes == 1 { "newline" } else { "carriage return" };
+            let line = self.newlines + newlines(&self.buffer[..self.start]) + 1;
+            return Err(bad_format(format!("{how} {what} found in data"))
+                .with_hint("All lines must end as the first one does.")
+                .with_context(format!("COPY, line {line}")));
         } else if std::mem::take(&mut self.in_header) {
             // With other line ends, or a quote that is never closed, all rows would pass for a part of the header.
             let mut fields = Fields::new(&self.options);

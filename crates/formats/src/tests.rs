@@ -75,7 +75,7 @@ fn a_column_can_be_forced_to_null_or_from_it() {
 
 #[test]
 fn quotes_hide_delimiters_and_line_ends() {
-    let input = "\"a,b\",\"c\r\nd\"\r\n\"say \"\"é\"\"\", x\"y,\"z \n\"\\.\",\"\n\\.\n\"\n";
+    let input = "\"a,b\",\"c\r\nd\"\n\"say \"\"é\"\"\", x\"y,\"z \n\"\\.\",\"\n\\.\n\"\n";
     assert_eq!(read(&csv(), input).unwrap(), ["a,b|c\r\nd", "say \"é\"| xy,z ", "\\.|\n\\.\n"]);
 }
 
@@ -98,7 +98,7 @@ fn the_escape_may_differ_from_the_quote() {
 
 #[test]
 fn text_undoes_backslashes() {
-    let input = "\\N\t\\\\N\r\n\ta\\tb\\nc\\\td\\\ne\n\\101\\x42\\xg\\303\\251\t\"\\\\\n";
+    let input = "\\N\t\\\\N\n\ta\\tb\\nc\\\td\\\ne\n\\101\\x42\\xg\\303\\251\t\"\\\\\n";
     assert_eq!(read(&text(), input).unwrap(), ["NULL|\\N", "|a\tb\nc\td\ne", "ABxgé|\"\\"]);
 }
 
@@ -124,6 +124,19 @@ fn only_a_whole_line_like_the_others_is_the_end_marker() {
     for input in ["1\t2\n\\.", "1\t2\r\n\\.\n3\t4\r\n", "1\t2\n\\.\r\n3\t4\n", "1\t2\\.\n3\t4\n"] {
         assert!(read(&text(), input).unwrap_err().message.starts_with("end-of-copy marker"), "{input}");
     }
+}
+
+#[test]
+fn all_lines_end_as_the_first_one_does() {
+    for options in [csv(), CopyOptions { header: true, ..csv() }, CopyOptions { delimiter: b',', ..text() }] {
+        for input in ["1,2\r\n3,4\n", "1,2\n3,4\r\n", "1,2\n3,4\r", "1,2\r\n3,4\r"] {
+            let error = read(&options, input).unwrap_err();
+            assert_eq!((error.state, error.context), (SqlState::BAD_COPY_FORMAT, Some("COPY, line 2".into())));
+        }
+    }
+    assert_eq!(read(&csv(), "\"a\nb\",\"c\r\nd\"\r\n1,\r\n3,4").unwrap(), ["a\nb|c\r\nd", "1|NULL", "3|4"]);
+    assert_eq!(read(&text(), "\\N\t\\\\N\r\n1\t\\N\r\n").unwrap(), ["NULL|\\N", "1|NULL"]);
+    assert_eq!(read(&text(), "1\t2\n3\t4\\\r\n").unwrap(), ["1|2", "3|4\r"]);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::{
 
 use arrow::array::RecordBatch;
 use coordinator::Outcome;
+use expression::{Environment, TimeZone};
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::{Account, Spool, held_bytes};
 use model::{Batches, Error, Result, SqlState, Type};
@@ -44,6 +45,8 @@ struct Cursor {
     position: u64,
     with_hold: bool,
     is_committed: bool,
+    /// The time zone by which its rows were computed, if they depend on one. See `check_zone`.
+    zone: Option<TimeZone>,
     /// How many fetches have not been read to their end. Each holds a clone for as long as it may yet be.
     unread: Arc<AtomicUsize>,
 }
@@ -60,7 +63,13 @@ impl Cursors {
         Ok(())
     }
 
-    pub fn declare(&mut self, declared: &Declaration, answer: Outcome, memory: &ClientMemory) -> Result<()> {
+    pub fn declare(
+        &mut self,
+        declared: &Declaration,
+        answer: Outcome,
+        environment: &Environment,
+        memory: &ClientMemory,
+    ) -> Result<()> {
         let Outcome::Rows { columns, batches } = answer else { return Err(Error::internal("a query without rows")) };
         let columns_bytes = columns.iter().map(|column| size_of_val(column) + column.0.len()).sum();
         let cursor = Cursor {
@@ -74,6 +83,7 @@ impl Cursors {
             position: 0,
             with_hold: declared.with_hold,
             is_committed: false,
+            zone: environment.zone_was_used.load(Relaxed).then_some(environment.time_zone),
             unread: Arc::default(),
         };
         self.open.insert(declared.name.clone(), cursor);
@@ -87,6 +97,18 @@ impl Cursors {
     /// Each with whether it outlives its transaction.
     pub fn list(&self) -> Vec<(String, bool)> {
         self.open.iter().map(|(name, cursor)| (name.clone(), cursor.with_hold)).collect()
+    }
+
+    /// PostgreSQL computes a cursor's rows when they are fetched, or at the commit that it outlives, by the zone of that
+    /// moment. Ours are computed already. A commit in the right zone clears `zone`, since it matters no more.
+    pub fn check_zone(&self, name: &str, current: TimeZone) -> Result<()> {
+        match self.open.get(name) {
+            Some(&Cursor { zone: Some(zone), is_committed, .. }) if is_committed || zone != current => {
+                Err(Error::unsupported("changing the time zone under a cursor whose rows depend on it")
+                    .with_hint("Set the time zone before DECLARE."))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A cursor that fails, or whose fetch is dropped halfway, is gone: going on could only skip rows.
@@ -140,9 +162,12 @@ impl Cursors {
         self.open.retain(|_, cursor| cursor.number < mark);
     }
 
-    pub fn end_transaction(&mut self, committed: bool) {
+    pub fn end_transaction(&mut self, committed: bool, zone: TimeZone) {
         self.open.retain(|_, cursor| {
-            cursor.is_committed |= committed && cursor.with_hold;
+            if committed && cursor.with_hold && !cursor.is_committed {
+                cursor.is_committed = true;
+                cursor.zone.take_if(|used| *used == zone);
+            }
             cursor.is_committed
         });
     }

@@ -150,6 +150,7 @@ impl Session {
             literal_clock: None,
             decimals: self.settings.decimals,
             time_zone: self.settings.time_zone,
+            zone_was_used: Arc::default(),
             user: self.login.name().into(),
             database: self.database.clone(),
             backend_pid: self.backend_pid,
@@ -286,7 +287,7 @@ impl Session {
     /// Undoes whatever is left of the transaction.
     fn end_transaction(&mut self, committed: bool) {
         self.transaction = UserTransaction::default();
-        self.cursors.end_transaction(committed);
+        self.cursors.end_transaction(committed, self.settings.time_zone);
         if let Some(at_end) = self.settings_at_end.take() {
             self.settings = if committed { at_end.on_commit } else { at_end.on_rollback };
         }
@@ -311,7 +312,7 @@ impl Session {
         outcome = self.engine.while_allowed(&self.login, outcome);
         if let Some(cursor) = parsed.declares() {
             let answer = mem::replace(&mut outcome, Outcome::done("DECLARE CURSOR"));
-            self.cursors.declare(cursor, answer.counted(&self.memory)?, &self.memory)?;
+            self.cursors.declare(cursor, answer.counted(&self.memory)?, &request.caller.environment, &self.memory)?;
         }
         self.transaction.work.is_interactive |= !matches!(outcome, Outcome::Done { .. });
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.

@@ -135,6 +135,8 @@ impl Request {
         parameters: Parameters<'_>,
         refusal: Error,
     ) -> Result<Answer> {
+        // The clerk does not say whether it needed the zone.
+        self.caller.environment.use_zone();
         let settings = self.settings.all().map(|(name, value)| (name.into(), value.into())).collect();
         let session = SessionState { settings, cursors: self.cursors.clone() };
         system::answer_from_pg_catalog(&self.engine.system, &self.caller, session, view, parsed, parameters, refusal)

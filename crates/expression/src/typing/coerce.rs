@@ -45,7 +45,7 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
             Expr::call(Function::Cast, [cast(expr, Type::Text, coercion, environment)?], to)
         }
         (expr, _) if from != Type::Unknown && (from == Type::TimestampTz || to == Type::TimestampTz) => {
-            builtins::special(builtins::CAST_IN_ZONE, vec![expr, text(environment.time_zone)], to)
+            builtins::special(builtins::CAST_IN_ZONE, vec![expr, text(environment.use_zone())], to)
         }
         (expr, _) => Expr::call(Function::Cast, [expr], to),
     };

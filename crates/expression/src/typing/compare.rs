@@ -55,7 +55,7 @@ pub fn narrowed(literal: &Expr, to: Type, environment: &Environment) -> Option<E
         (&Expr::Literal(Value::Int(time), ty), Type::Date | Type::Timestamp) => {
             // With summer time, local times and instants do not keep the same order.
             let is_local =
-                ty == Type::Timestamp || ty == Type::TimestampTz && environment.time_zone == Default::default();
+                ty == Type::Timestamp || ty == Type::TimestampTz && environment.use_zone() == Default::default();
             match to {
                 Type::Timestamp if is_local => Value::Int(time),
                 _ if is_local && time % DAY_MICROS == 0 => Value::Int(calendar::day_of(time).into()),

@@ -94,7 +94,7 @@ fn comparison_named(name: &str) -> Option<Comparison> {
 
 /// These become literals, so every node and every stage of a statement sees the same value.
 fn connection_value(name: &str, environment: &Environment) -> Option<Expr> {
-    let local = || environment.time_zone.to_local(environment.now);
+    let local = || environment.use_zone().to_local(environment.now);
     let time = |value, ty| {
         environment.note_clock_read();
         Expr::Literal(Value::Int(value), ty)

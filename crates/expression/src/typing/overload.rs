@@ -86,7 +86,7 @@ fn bind(builtin: &Builtin, args: Vec<Expr>, environment: &Environment) -> Result
     };
     let mut args = args.into_iter().zip(builtin.params).map(pass).collect::<Result<Vec<_>>>()?;
     if args.len() < builtin.params.len() {
-        args.push(text(environment.time_zone));
+        args.push(text(environment.use_zone()));
     }
     let ty = (builtin.returns)(&args);
     Ok(Expr::call(Function::Builtin(builtin.id()), args, ty))

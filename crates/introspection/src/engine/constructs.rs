@@ -5,9 +5,10 @@ use std::{mem, ops::ControlFlow};
 use datafusion::{common::DataFusionError, error::Result};
 use model::Type;
 use sqlparser::ast::{
-    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Function,
-    FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause, Query, Select, SelectItem, SetExpr, Subscript,
-    TableAlias, TableFactor, TrimWhereField, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, DuplicateTreatment,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause, Query, Select, SelectItem,
+    SetExpr, Subscript, TableAlias, TableFactor, TrimWhereField, UnaryOperator, Value, ValueWithSpan, VisitMut,
+    VisitorMut,
 };
 
 use super::{
@@ -22,6 +23,8 @@ const PROCEDURE_COLUMNS: [&str; 7] =
     ["typanalyze", "typinput", "typmodin", "typmodout", "typoutput", "typreceive", "typsend"];
 
 const MAKE_ARRAY: &str = "make_array";
+/// DataFusion's `array_sort`, which PostgreSQL 15 does not have.
+pub const SORTED: &str = "sorted items of";
 const JSON: &str = "json_build_object";
 
 pub fn translate(query: &mut Query) -> Result<()> {
@@ -128,6 +131,10 @@ fn construct(expr: Expr) -> Result<Expr, String> {
         E::Array(array) => call(MAKE_ARRAY, array.elem),
         // The sign is part of a literal.
         E::UnaryOp { op: UnaryOperator::Minus, expr: ref inner } if matches!(**inner, E::Value(_)) => expr,
+        E::UnaryOp { op, .. } if let Some(signed) = sql::signed_number(&expr) => match signed.strip_prefix('-') {
+            Some(digits) => E::UnaryOp { op, expr: Box::new(E::value(Value::Number(digits.into(), false))) },
+            None => E::value(Value::Number(signed, false)),
+        },
         E::UnaryOp { op, expr } => call(&op.to_string().to_lowercase(), [*expr]),
         E::IsDistinctFrom(left, right) => call("is distinct from", [*left, *right]),
         E::IsNotDistinctFrom(left, right) => call("is not distinct from", [*left, *right]),
@@ -209,12 +216,35 @@ fn function(mut function: Function) -> Expr {
     let sum = || with("sum", |value| call(SUMMAND, [value]));
     match (name.as_str(), &function.args) {
         ("array", FunctionArguments::Subquery(query)) => call(ARRAY_MARKER, [Expr::Subquery(query.clone())]),
+        ("array_agg" | "string_agg", FunctionArguments::List(list))
+            if list.duplicate_treatment == Some(DuplicateTreatment::Distinct) && list.clauses.is_empty() =>
+        {
+            in_order(function)
+        }
         ("sum", _) => sum(),
         ("avg", _) => call(AVERAGE, [sum(), with("count", |value| value)]),
         // DataFusion's gives an array.
         ("generate_series", _) => call("unnest", [Expr::Function(function)]),
         _ => Expr::Function(function),
     }
+}
+
+/// PostgreSQL finds an aggregate's distinct values by sorting them, and people rely on that order. They are sorted
+/// afterwards, since an ORDER BY within the aggregate would be refused beside another.
+fn in_order(aggregate: Function) -> Expr {
+    let mut items = Function { name: quoted("array_agg").into(), ..aggregate.clone() };
+    let separator = match &mut items.args {
+        FunctionArguments::List(list) if list.args.len() == 2 && last_part(&aggregate.name) == "string_agg" => {
+            plain_arguments(&mut list.args.split_off(1)).map(|args| args[0].clone())
+        }
+        _ if last_part(&aggregate.name) == "array_agg" => None,
+        _ => return Expr::Function(aggregate),
+    };
+    let sorted = call(SORTED, [Expr::Function(items), text("ASC"), text("NULLS LAST")]);
+    let Some(separator) = separator else { return sorted };
+    let joined = call("array_to_string", [sorted, call("coalesce", [separator, text("")])]);
+    // The aggregate itself checks its arguments, and knows whether there was any value.
+    call(CASE, [Expr::IsNotNull(Box::new(Expr::Function(aggregate))), joined, null()])
 }
 
 fn plain_arguments(args: &mut [FunctionArg]) -> Option<Vec<&mut Expr>> {

@@ -81,6 +81,7 @@ async fn answer(library: &Library, question: Question, memory_bytes: u64, out: &
     let Question { text, parameters, inventory } = question;
     let parsed = parse(&text, memory_bytes)?;
     let query = parsed.first().and_then(|parsed| parsed.query()).ok_or_else(|| Error::internal("not a query"))?;
+    refusals::check_constant_keys(query)?;
     let (query, parameter_types) = rewrite::with_parameters(query.clone(), &parameters)?;
     let plan = Planner::new(library, inventory)?.plan(query).await.map_err(output::error)?;
     let columns = output::columns(&plan.schema());

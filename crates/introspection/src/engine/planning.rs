@@ -59,6 +59,7 @@ impl<'a> Planner<'a> {
             statement_start: inventory.statement_start,
             literal_clock: None,
             time_zone: TimeZone::parse(&inventory.time_zone)?,
+            zone_was_used: Arc::default(),
             user: inventory.user.clone(),
             database: inventory.database.clone(),
             backend_pid: inventory.backend_pid,
@@ -132,6 +133,8 @@ impl ContextProvider for Planner<'_> {
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
         if name == "unnest" || is_among(AGGREGATES, name) || is_among(WINDOW_FUNCTIONS, name) {
             None
+        } else if name == constructs::SORTED {
+            self.state.scalar_functions().get("array_sort").cloned()
         } else if is_among(ARRAY_FUNCTIONS, name) {
             self.state.scalar_functions().get(name).cloned()
         } else {

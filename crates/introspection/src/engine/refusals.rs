@@ -11,17 +11,56 @@ use datafusion::{
     error::Result,
     logical_expr::{self, ExprSchemable, LogicalPlan, utils::merge_schema},
 };
+use model::{Error, SqlState};
 use sqlparser::ast::{
     Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArguments, JoinConstraint, JoinOperator, NamedWindowDefinition, NamedWindowExpr, OrderByKind, Query,
-    Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TableWithJoins, UnaryOperator, Value, Visit,
-    Visitor, WindowSpec, WindowType, visit_expressions,
+    FunctionArguments, GroupByExpr, JoinConstraint, JoinOperator, NamedWindowDefinition, NamedWindowExpr, OrderByKind,
+    Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TableWithJoins, UnaryOperator, Value,
+    Visit, Visitor, WindowSpec, WindowType, visit_expressions,
 };
 
 use super::syntax::{last_part, unnested};
 
 pub fn check_syntax(query: &Query) -> Result<()> {
     query.visit(&mut Finder).break_value().map_or(Ok(()), refuse)
+}
+
+/// DataFusion would sort or group by a constant that is no position. This must come before parameters become constants.
+pub fn check_constant_keys(query: &Query) -> model::Result<()> {
+    query.visit(&mut ConstantKeys).break_value().map_or(Ok(()), Err)
+}
+
+struct ConstantKeys;
+
+impl Visitor for ConstantKeys {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        match query.order_by.as_ref().map(|order| &order.kind) {
+            Some(OrderByKind::Expressions(keys)) => keys.iter().try_for_each(|key| check_key(&key.expr, "ORDER BY")),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        match &select.group_by {
+            GroupByExpr::Expressions(keys, _) => keys.iter().try_for_each(|key| check_key(key, "GROUP BY")),
+            GroupByExpr::All(_) => ControlFlow::Break(Error::unsupported("GROUP BY ALL")),
+        }
+    }
+}
+
+fn check_key(key: &Expr, clause: &str) -> ControlFlow<Error> {
+    let is_literal = matches!(unnested(key), Expr::Value(it) if !matches!(it.value, Value::Placeholder(_)));
+    ControlFlow::Break(match sql::signed_number(key).map(|digits| digits.parse::<i32>()) {
+        None if !is_literal => return ControlFlow::Continue(()),
+        Some(Ok(1..)) if is_literal => return ControlFlow::Continue(()),
+        Some(Ok(1..)) => Error::unsupported("a position with signs in a query on the catalog"),
+        Some(Ok(at)) => {
+            Error::new(SqlState::INVALID_COLUMN_REFERENCE, format!("{clause} position {at} is not in select list"))
+        }
+        _ => Error::new(SqlState::SYNTAX_ERROR, format!("non-integer constant in {clause}")),
+    })
 }
 
 /// Where PostgreSQL reads a text as another type, DataFusion turns the other into text, or into an array of one item.
@@ -161,6 +200,8 @@ fn check_window_call(function: &Function) -> ControlFlow<&'static str> {
     let inherits = matches!(function.over, Some(WindowType::WindowSpec(WindowSpec { window_name: Some(_), .. })));
     refuse_if(inherits, INHERITED_WINDOW)?;
     let FunctionArguments::List(list) = &function.args else { return ControlFlow::Continue(()) };
+    let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+    refuse_if(is_distinct && function.over.is_some(), "DISTINCT in a window function")?;
     // It would read this constant as a position among the arguments.
     let sorts_by_number = |clause: &FunctionArgumentClause| matches!(clause, FunctionArgumentClause::OrderBy(keys) if keys.iter().any(|key| is_number(&key.expr)));
     refuse_if(list.clauses.iter().any(sorts_by_number), "a number in the ORDER BY of an aggregate")?;

@@ -219,6 +219,7 @@ impl Connection {
         }
         while let Some(statement) = statements.pop_front() {
             self.send_completed()?;
+            self.prepared.close_unnamed_portal();
             let deadline = self.session.times_out_at();
             if super::extended::changes_answers(&statement) {
                 Box::pin(self.run_bound_queries()).await?;

@@ -74,6 +74,11 @@ impl Prepared {
         self.portals.retain(|_, portal| portal.number < session.portals_before_savepoint());
     }
 
+    /// In PostgreSQL each statement of a simple query takes its place.
+    pub fn close_unnamed_portal(&mut self) {
+        self.portals.remove("");
+    }
+
     /// No name means all named statements.
     pub fn deallocate(&mut self, name: Option<&str>) -> Result<()> {
         match name {
@@ -182,12 +187,11 @@ impl Connection {
         let mut memory = vec![self.session.memory().hold(bytes, "another portal")?];
 
         let (environment, mut parameters) = (self.session.environment(), Vec::with_capacity(supplied));
-        let mut parse = |(at, (bytes, &(_, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
+        let mut parse = |(at, (bytes, &(oid, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
             memory::check()?;
             let value = match bytes {
                 None => Ok(Value::Null),
-                Some(bytes) if given.is_binary(at) => expression::parse_binary(bytes, ty),
-                Some(bytes) => expression::parse_text(bytes, ty, &environment),
+                Some(bytes) => types::parameter(bytes, given.is_binary(at), (oid, ty), &environment),
             };
             let value = value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?;
             // An exponent makes kilobytes of a numeric of a few characters.

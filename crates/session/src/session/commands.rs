@@ -46,6 +46,7 @@ impl Session {
                 "RESET"
             }
             SessionCommand::Fetch { name, motion, gives_rows } => {
+                self.cursors.check_zone(name, self.settings.time_zone)?;
                 let Scope { canceller, deadline, .. } = self.scope();
                 // A held cursor is read in a new transaction, which must heed every change of users before it.
                 canceller.guard(deadline, crate::turns::in_turn(self.snapshot())).await?;

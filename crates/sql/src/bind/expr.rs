@@ -13,11 +13,7 @@ use crate::{
 impl Binder<'_> {
     /// An expression that is about to be converted to `ty`.
     pub fn expr_for(&mut self, expr: &ast::Expr, ty: Type) -> Result<Expr> {
-        let digits = match unnested(expr) {
-            ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => number(expr).map(|digits| format!("-{digits}")),
-            other => number(other).map(String::from),
-        };
-        let Some(digits) = digits else { return self.expr(expr) };
+        let Some(digits) = signed_number(expr) else { return self.expr(expr) };
         number_for(self.counted(&digits)?, ty)
     }
 
@@ -57,9 +53,9 @@ impl Binder<'_> {
             }
             E::UnaryOp { op: UnaryOperator::Not, expr } => Ok(tree::not(self.condition(expr, "NOT")?)),
             // The sign is part of the literal, or else the least integer would be a bigint.
-            E::UnaryOp { op: UnaryOperator::Minus, expr } => match number(expr) {
-                Some(digits) => expression::number_literal(&format!("-{}", self.counted(digits)?)),
-                None => self.call_on("-", [&**expr]),
+            E::UnaryOp { op: UnaryOperator::Minus, expr: operand } => match signed_number(expr) {
+                Some(digits) => expression::number_literal(self.counted(&digits)?),
+                None => self.call_on("-", [&**operand]),
             },
             E::UnaryOp { op, expr } => self.call_on(&op.to_string(), [&**expr]),
             E::BinaryOp { left, op, right } => self.binary(left, op, right),
@@ -351,9 +347,13 @@ pub fn unnested(mut expr: &ast::Expr) -> &ast::Expr {
     expr
 }
 
-fn number(expr: &ast::Expr) -> Option<&str> {
+/// As in PostgreSQL, all minus signs before a number are part of it.
+pub fn signed_number(expr: &ast::Expr) -> Option<String> {
     match unnested(expr) {
-        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, false), .. }) => Some(digits),
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, false), .. }) => Some(digits.clone()),
+        ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+            signed_number(expr).map(|digits| digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), Into::into))
+        }
         _ => None,
     }
 }

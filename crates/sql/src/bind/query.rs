@@ -173,9 +173,7 @@ impl Binder<'_> {
                 };
             }
             ast::Expr::Value(value) if !matches!(value.value, ast::Value::Placeholder(_)) => value.to_string(),
-            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } if matches!(**expr, ast::Expr::Value(_)) => {
-                format!("-{expr}")
-            }
+            _ if let Some(digits) = super::signed_number(item) => digits,
             _ => return self.expr(item),
         };
         let Ok(position) = constant.parse::<i32>() else {

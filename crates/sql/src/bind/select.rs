@@ -6,7 +6,9 @@ use model::{Error, Expr, Result, SqlState, Type, logical::Logical};
 use sqlparser::ast;
 
 use super::{
-    Binder, RowOrder, Rows, fail,
+    Binder, RowOrder, Rows,
+    expr::{signed_number, unnested},
+    fail,
     from::Relation,
     query::{Order, sort_keys},
     refuse,
@@ -91,8 +93,11 @@ impl Binder<'_> {
         plan = self.filter(plan, having.unwrap_or(Expr::TRUE))?;
         self.add_windows(&mut plan, windows, &arrival)?;
 
-        let repeated =
-            self.repeated_by_series(&mut plan, &mut outputs, &mut order, !distinct && !select.from.is_empty())?;
+        let written_on = if let Some(ast::Distinct::On(items)) = &select.distinct { &items[..] } else { &[] };
+        let shares = !distinct && distinct_on.is_empty();
+        let keys = order_by.iter().map(|item| &item.expr).zip(order.iter_mut().map(|key| &mut key.expr));
+        self.draw_keys(&mut plan, &mut outputs, keys.chain(written_on.iter().zip(&mut distinct_on)), shares)?;
+        let repeated = self.repeated_by_series(&mut plan, &outputs, &order, !distinct && !select.from.is_empty())?;
         self.project(&mut plan, &mut outputs, &mut order, &mut distinct_on, distinct)?;
         let order = sort_keys(&order, order.iter().flat_map(|key| key.expr.columns()));
         let order = if distinct {
@@ -111,8 +116,48 @@ impl Binder<'_> {
         Ok(Rows { plan, outputs, order })
     }
 
-    /// Turns all these expressions into columns. A key that repeats an output becomes the same column, so that
-    /// `SELECT random() AS r .. ORDER BY r` is sorted.
+    /// Makes a column of each volatile key, given with its text, before any series repeats the rows. It stands for the
+    /// output that the key names, or else for the first that repeats it. Under a plain ORDER BY, PostgreSQL also
+    /// `shares` a key's value with every other place in the select list that repeats it.
+    fn draw_keys<'k>(
+        &mut self,
+        plan: &mut Logical,
+        outputs: &mut [(String, Expr)],
+        keys: impl Iterator<Item = (&'k ast::Expr, &'k mut Expr)>,
+        shares: bool,
+    ) -> Result<()> {
+        // Each with the position of its output, or one past the last.
+        let mut drawn: Vec<(usize, Expr, Expr)> = Vec::new();
+        for (written, key) in keys {
+            if !expression::is_volatile(key) || self.has_series(key) {
+                continue;
+            }
+            let name = if let ast::Expr::Identifier(name) = unnested(written) { Some(identifier(name)) } else { None };
+            let position = signed_number(written).and_then(|digits| digits.parse::<usize>().ok());
+            let is_named = |&at: &usize| position == Some(at + 1) || name.as_ref() == Some(&outputs[at].0);
+            let mut alike = outputs.iter().positions(|(_, output)| output == key);
+            let at = alike.clone().find(is_named).or_else(|| alike.next()).unwrap_or(outputs.len());
+            *key = match drawn.iter().find(|(earlier, expr, _)| *earlier == at && expr == key) {
+                Some((.., column)) => column.clone(),
+                None => {
+                    let column = Expr::from(self.compute(plan, vec![key.clone()])?[0]);
+                    drawn.push((at, key.clone(), column.clone()));
+                    column
+                }
+            };
+        }
+        drawn.sort_by_key(|(at, ..)| *at);
+        for (at, (_, output)) in outputs.iter_mut().enumerate() {
+            if let Some((.., column)) = drawn.iter().find(|(own, ..)| *own == at) {
+                *output = column.clone();
+            } else if shares && !drawn.is_empty() {
+                *output = output.replace(&mut |part| drawn.iter().find(|it| it.1 == *part).map(|it| it.2.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns all these expressions into columns. A key that repeats an output becomes the same column.
     fn project(
         &mut self,
         plan: &mut Logical,

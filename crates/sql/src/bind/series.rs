@@ -53,8 +53,8 @@ impl Binder<'_> {
     pub fn repeated_by_series(
         &mut self,
         plan: &mut Logical,
-        outputs: &mut [(String, Expr)],
-        order: &mut [Order],
+        outputs: &[(String, Expr)],
+        order: &[Order],
         may_look_alike: bool,
     ) -> Result<Vec<Column>> {
         if !self.block().has_series {
@@ -65,14 +65,6 @@ impl Binder<'_> {
         let mut exprs = outputs.iter().map(|(_, expr)| expr).chain(order.iter().map(|key| &key.expr));
         refuse(&[(exprs.any(is_lost), UNUSED)])?;
         let is_pending = self.block().series_order.is_none();
-        // A random sort key is drawn once for all copies of a row.
-        for key in order.iter_mut().filter(|key| is_pending && expression::is_volatile(&key.expr)) {
-            if !self.has_series(&key.expr) {
-                let drawn = Expr::from(self.compute(plan, vec![key.expr.clone()])?[0]);
-                outputs.iter_mut().find(|(_, expr)| *expr == key.expr).into_iter().for_each(|it| it.1 = drawn.clone());
-                key.expr = drawn;
-            }
-        }
         let present = tree::delivered(plan);
         let read = outputs.iter().flat_map(|(_, output)| self.reads(output));
         let mut shown = read.filter(|it| present.contains(it)).unique().collect_vec();

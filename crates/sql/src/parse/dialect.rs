@@ -1,7 +1,7 @@
 use std::{any::TypeId, cell::Cell};
 
 use sqlparser::{
-    ast::{BinaryOperator, Expr, TypedString, UnaryOperator},
+    ast::{BinaryOperator, CastKind, Expr, TypedString, UnaryOperator},
     dialect::{Dialect, PostgreSqlDialect, Precedence},
     keywords::Keyword,
     parser::{Parser, ParserError},
@@ -118,6 +118,7 @@ impl Dialect for Postgres {
             word if is_any(word, &["operator"]) && parser.peek_nth_token_ref(1).token != Token::LParen => Some(Ok(0)),
             word if is_any(word, &["operator"]) => Some(Ok(self.prec_value(Precedence::PgOther))),
             word if is_any(word, &["isnull"]) => Some(Ok(self.prec_value(Precedence::Is))),
+            word if is_any(word, &["array"]) => Some(Ok(self.prec_value(Precedence::DoubleColon))),
             _ => BASE.get_next_precedence(parser),
         }
     }
@@ -174,6 +175,12 @@ impl Dialect for Postgres {
         } else if parser.parse_keyword(COLLATE) {
             // `sqlparser` reads it only right after an operand, and so not after a cast.
             Some(parser.parse_object_name(false).map(|collation| Expr::Collate { expr: boxed(), collation }))
+        } else if let Expr::Cast { kind: CastKind::DoubleColon, expr, data_type, .. } = left
+            && parser.parse_keyword(ARRAY)
+        {
+            // `sqlparser` reads this part of a type only within CAST, and would take it for an alias.
+            let (expr, data_type) = (expr.clone(), data_type.clone());
+            Some(Ok(Expr::Cast { kind: CastKind::Cast, expr, data_type, array: true, format: None }))
         } else if is_at_bracketed_list(parser) {
             Some(Self::in_list(parser, left))
         } else if is_any(&parser.peek_token_ref().token, &["isnull"]) {

@@ -6,6 +6,7 @@ mod copy;
 mod cursors;
 mod depth;
 mod dialect;
+mod escapes;
 mod modify;
 mod names;
 mod reader;

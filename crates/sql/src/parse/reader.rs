@@ -21,6 +21,7 @@ pub struct Reader<'a> {
 
 /// Runs `read`, which must consume all of `text`.
 pub fn read_all<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
+    let text = &*super::escapes::with_bytes_decoded(text)?;
     let tokens = tokens::tokenize(text)?;
     let dialect = Postgres::for_tokens(&tokens);
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_DEPTH).with_tokens_with_locations(tokens);

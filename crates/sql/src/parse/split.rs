@@ -166,7 +166,7 @@ fn weigh(text: &str) -> (usize, usize) {
 }
 
 /// The length of the white space or the comment at the start of `rest`.
-fn blank_length(rest: &[u8]) -> Option<usize> {
+pub fn blank_length(rest: &[u8]) -> Option<usize> {
     match rest {
         [b'-', b'-', ..] => Some(rest.iter().position(|byte| b"\r\n".contains(byte)).unwrap_or(rest.len())),
         [b'/', b'*', ..] => {
@@ -185,7 +185,7 @@ fn blank_length(rest: &[u8]) -> Option<usize> {
     }
 }
 
-fn token_length(rest: &[u8]) -> usize {
+pub fn token_length(rest: &[u8]) -> usize {
     let is_letter = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
     let quoted = |mut at: usize, quote: u8, backslashes: bool| loop {
         match rest.get(at) {

@@ -74,7 +74,13 @@ impl Reader<'_> {
             self.drop()
         } else if self.eat("truncate") {
             self.eat("table");
-            let names = self.list(Self::name)?;
+            let names = self.list(|reader| {
+                // No table inherits from another.
+                if matches!(reader.peek(1), Token::Word(_)) {
+                    reader.eat("only");
+                }
+                reader.name()
+            })?;
             // With no sequences and no foreign keys, these have nothing to act on.
             self.eat_any(&["restart identity", "continue identity"]);
             self.eat_any(&["cascade", "restrict"]);

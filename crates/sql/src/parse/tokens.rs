@@ -88,6 +88,11 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         } else if is("only") && last.is_some_and(|last| is_any(last, &["from", "join"])) {
             // No table inherits from another.
             continue;
+        } else if is("all") && last.is_some_and(|last| is_any(last, &["by"])) && starts_key(raw.as_slice()) {
+            // This is the default of GROUP BY. `sqlparser` knows only the ALL that stands for the keys.
+            if tokens.iter().nth_back(1).is_some_and(|it| is_any(&it.token, &["group"])) {
+                continue;
+            }
         } else if is("by") && before(&["distinct"]) {
             return Err(Error::unsupported("GROUP BY DISTINCT"));
         } else if let Token::Word(word) = &mut token.token
@@ -177,6 +182,12 @@ impl Brackets {
 pub fn is_any(token: &Token, words: &[&str]) -> bool {
     matches!(token, Token::Word(word)
         if word.quote_style.is_none() && words.iter().any(|wanted| word.value.eq_ignore_ascii_case(wanted)))
+}
+
+/// As opposed to what may follow the keys of a GROUP BY.
+fn starts_key(rest: &[TokenWithSpan]) -> bool {
+    let clauses = ["having", "window", "order", "limit", "offset", "fetch", "for", "union", "intersect", "except"];
+    rest.first().is_some_and(|next| next.token != Token::RParen && !is_any(&next.token, &clauses))
 }
 
 /// As opposed to what follows a column that is called `table`.
