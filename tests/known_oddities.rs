@@ -14,6 +14,15 @@ const ODDITIES: &[(&str, &str)] = &[
         "SELECT variance(x) FROM (SELECT 1 / n::float8 AS x FROM generate_series(1, 3) n ORDER BY n) q",
         "0.12037037037037035",
     ),
+    (
+        "SELECT a = b FROM (SELECT random() a, random() b FROM generate_series(1, 1) n GROUP BY ROLLUP (n) ORDER BY b) q",
+        "t",
+    ),
+    (
+        "SELECT a = b FROM (SELECT DISTINCT ON (n) random() a, random() b FROM generate_series(1, 1) n ORDER BY n, a) q",
+        "t",
+    ),
+    ("SELECT count(DISTINCT a) FROM (SELECT DISTINCT random() a, generate_series(1, 3) ORDER BY a) q", "3"),
     ("SELECT n FROM (SELECT relkind, count(*) n FROM pg_class GROUP BY relkind) q GROUP BY relkind", "42803"),
 ];
 

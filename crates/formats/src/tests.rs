@@ -131,7 +131,7 @@ fn all_lines_end_as_the_first_one_does() {
     for options in [csv(), CopyOptions { header: true, ..csv() }, CopyOptions { delimiter: b',', ..text() }] {
         for input in ["1,2\r\n3,4\n", "1,2\n3,4\r\n", "1,2\n3,4\r", "1,2\r\n3,4\r"] {
             let error = read(&options, input).unwrap_err();
-            assert_eq!((error.state, error.context), (SqlState::BAD_COPY_FORMAT, Some("COPY, line 2".into())));
+            assert_eq!((error.state, error.context.as_deref()), (SqlState::BAD_COPY_FORMAT, Some("COPY, line 2")));
         }
     }
     assert_eq!(read(&csv(), "\"a\nb\",\"c\r\nd\"\r\n1,\r\n3,4").unwrap(), ["a\nb|c\r\nd", "1|NULL", "3|4"]);
