@@ -245,3 +245,29 @@ fn a_node_that_cannot_vote_keeps_no_other_from_the_vote_of_a_dead_voter() {
         known_bug::shows("a dead voter gives its vote to a node that can take it", has_moved);
     });
 }
+
+/// The node that cannot vote keeps the other a learner for a while. Its clock goes on, and that of the voters begins anew.
+#[test]
+fn voters_that_all_restart_beside_a_running_learner_go_on() {
+    Runner::new(0..3).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1 + seed as usize % 3);
+        let voters = cluster.machines();
+        create(&mut cluster, 1, "v");
+        cluster.run_for(2 * SETTLE);
+        add_node_that_cannot_vote(&mut cluster);
+        let learner = cluster.add_machine();
+        cluster.join(learner, [1]);
+        cluster.run_for(SETTLE / 10);
+        assert_eq!(cluster.voters_known_to(1).len(), voters.len());
+        voters.iter().for_each(|&machine| cluster.kill(machine));
+        voters.iter().for_each(|&machine| cluster.start(machine));
+        cluster.run_for(SETTLE / 2);
+        for turn in 0..20 {
+            let began = cluster.now();
+            create(&mut cluster, 1, &format!("later{turn}"));
+            assert!(cluster.now() - began < Duration::from_secs(1), "the voters start again and again");
+            cluster.run_for(Duration::from_millis(200));
+        }
+        all_have(&mut cluster, "v");
+    });
+}

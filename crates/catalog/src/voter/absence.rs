@@ -13,7 +13,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use model::{Error, Result, SqlState};
+use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use timeouts::{LONGEST_VOTER_PAUSE, MISSED_TIME_SHOWS, RAFT_ANSWER};
@@ -24,9 +24,20 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Steady clocks gain or lose less than one part in so many. That adds up only while a voter hears no other.
 const DRIFT_IS_ONE_IN: u32 = 1000;
 
-/// Holds nothing while this node has no part in Raft.
 #[derive(Clone, Default)]
-pub struct AbsenceDetector(Arc<Mutex<Option<Clocks>>>);
+pub struct AbsenceDetector {
+    /// None while this node has no part in Raft.
+    clocks: Arc<Mutex<Option<Clocks>>>,
+    /// It is kept until Raft starts again.
+    alarm: Arc<Mutex<Option<Alarm>>>,
+}
+
+/// The answer that showed an absence.
+struct Alarm {
+    from: NodeId,
+    common: Duration,
+    heard_at: Instant,
+}
 
 /// What a running voter sends with its messages and answers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,7 +66,15 @@ impl AbsenceDetector {
     pub fn begin(&self) {
         let (steady, wall) = (Instant::now(), SystemTime::now());
         let (common, silence, wall_clock_stepped_at, is_running, absence) = Default::default();
-        *self.0.lock() = Some(Clocks { steady, wall, common, silence, wall_clock_stepped_at, is_running, absence });
+        *self.clocks.lock() =
+            Some(Clocks { steady, wall, common, silence, wall_clock_stepped_at, is_running, absence });
+    }
+
+    /// Once the witnesses have been heard. A learner is none of them, and may have its clock from before all voters restarted.
+    /// If that is why this voter has started again, it takes the clock on, or the learner's next answer would stop it too.
+    pub fn catch_up_with_learner(&self, is_voter: impl FnOnce(NodeId) -> bool) {
+        let Some(alarm) = self.alarm.lock().take().filter(|alarm| !is_voter(alarm.from)) else { return };
+        self.look(|clocks| clocks.common = clocks.common.max(Some(alarm.common + alarm.heard_at.elapsed())));
     }
 
     /// When Raft starts.
@@ -64,7 +83,7 @@ impl AbsenceDetector {
     }
 
     pub fn end(&self) {
-        *self.0.lock() = None;
+        *self.clocks.lock() = None;
     }
 
     /// A process that wakes up may take its tasks in any order, so each of them asks before it acts as a voter.
@@ -107,8 +126,16 @@ impl AbsenceDetector {
         }
     }
 
+    pub fn hear_answer(&self, from: NodeId, reading: Option<Reading>) -> Result<()> {
+        let (was_present, heard) = (self.absence().is_none(), self.hear(reading));
+        if let Some(Reading { common, .. }) = reading.filter(|_| was_present && self.absence().is_some()) {
+            *self.alarm.lock() = Some(Alarm { from, common, heard_at: Instant::now() });
+        }
+        heard
+    }
+
     fn look<T>(&self, then: impl FnOnce(&mut Clocks) -> T) -> Option<T> {
-        let mut clocks = self.0.lock();
+        let mut clocks = self.clocks.lock();
         let clocks = clocks.as_mut()?;
         let (steady, wall) = (Instant::now(), SystemTime::now());
         let passed = steady - std::mem::replace(&mut clocks.steady, steady);

@@ -243,6 +243,7 @@ impl Membership {
             *network.vote_fence.lock() = vote_fence;
         }
 
+        self.absence.catch_up_with_learner(|other| own.voters.voter_ids().any(|voter| voter == other));
         self.absence.run();
         let raft = Raft::new(node.id, Arc::new(raft_config()), network.clone(), log, machine.clone())
             .await

@@ -136,7 +136,7 @@ impl Peer {
 
     async fn receive_answer<T: DeserializeOwned>(&self, channel: &mut Channel) -> Result<Result<T>> {
         let (reading, answer): (Option<Reading>, Bytes) = receive(channel).await?;
-        self.network.absence.hear(reading)?;
+        self.network.absence.hear_answer(self.node, reading)?;
         self.check_presence()?;
         model::decode(&answer)
     }
