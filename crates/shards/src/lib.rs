@@ -16,6 +16,10 @@ mod commit;
 mod compact;
 mod cut;
 mod gate;
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../../../tests/known_bug.rs"]
+mod known_bug;
 mod load;
 mod node;
 mod piece;

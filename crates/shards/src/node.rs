@@ -20,7 +20,7 @@ use crate::{
     piece::{NO_HASHES, deletions_within, narrowed, scan_for, widen},
     place::{FileId, fingerprint},
     room::Room,
-    stand_in::Stalls,
+    stand_in::{CutShort, Stalls},
     stats::Statistics,
     throttle::{Pace, Throttle},
     transfer::FETCHES,
@@ -50,6 +50,7 @@ pub(crate) struct StorageNode {
     pub verifying: tokio::sync::Mutex<()>,
     pub room: Room,
     pub stalls: Stalls,
+    pub cut_short: CutShort,
     /// Each write that is running holds a clone.
     pub writing: Arc<()>,
     /// Whether this process has told the catalog which files its disk has lost.
@@ -83,6 +84,7 @@ impl Shards {
             verifying: Default::default(),
             room: Room::default(),
             stalls: Stalls::default(),
+            cut_short: CutShort::default(),
             writing: Arc::default(),
             has_reported_losses: AtomicBool::new(false),
             account,

@@ -42,6 +42,11 @@ pub(crate) const SHORT_TRY: Duration = PROMISED_DELAY;
 #[derive(Default)]
 pub(crate) struct Stalls(Mutex<BTreeMap<NodeId, Stall>>);
 
+/// When a write last ran out of time while it waited for each stand-in. Such a node may be sound, and have had little of
+/// that time. So it is only asked last: taking it for stalled would cost later writes their third copy.
+#[derive(Default)]
+pub(crate) struct CutShort(Mutex<BTreeMap<NodeId, Instant>>);
+
 struct Stall {
     first: Instant,
     last: Instant,
@@ -65,6 +70,11 @@ impl StorageNode {
 
     pub fn note_copy(&self, node: NodeId) {
         self.stalls.0.lock().remove(&node);
+        self.cut_short.0.lock().remove(&node);
+    }
+
+    fn is_asked_last(&self, node: NodeId) -> bool {
+        self.is_suspect(node) || self.cut_short.0.lock().get(&node).is_some_and(|at| at.elapsed() < STALL_REMEMBERED)
     }
 }
 
@@ -82,7 +92,7 @@ impl Shards {
         loop {
             let mut latest = catalog.latest();
             let shard = latest.shard_at(segment.hashes.0).clone();
-            let is_out = |node| tried.contains(&node) || self.0.is_suspect(node) && !answering.contains(&node);
+            let is_out = |node| tried.contains(&node) || self.0.is_asked_last(node) && !answering.contains(&node);
             let is_short = holders.len() < REPLICAS || !latest.are_enough(&shard, holders);
             let lacks = |node| !tried.contains(&node) && holders.iter().all(|holder| holder.node != node);
             let mut replicas = shard.replicas.iter().chain(latest.incoming(shard.id)).map(|replica| replica.node);
@@ -159,7 +169,7 @@ impl Shards {
         }
         // The next write asks another node first.
         if let Some(node) = *awaited.lock() {
-            self.0.note_stall(node);
+            self.0.cut_short.0.lock().insert(node, Instant::now());
         }
         if holders.len() >= REPLICAS {
             return Ok(());

@@ -47,7 +47,10 @@ struct Cluster {
 impl Cluster {
     /// With one table of an id and a text.
     async fn start(count: usize, distribution: Distribution) -> Self {
-        let dir = tempfile::tempdir().unwrap();
+        Self::start_in(tempfile::tempdir().unwrap(), count, distribution).await
+    }
+
+    async fn start_in(dir: TempDir, count: usize, distribution: Distribution) -> Self {
         let governor = Governor::new(POOL_BYTES, dir.path().join("spill")).unwrap();
         let mut nodes: Vec<Shards> = Vec::new();
         for at in 0..count {

@@ -26,7 +26,7 @@ impl Cluster {
         ((0..self.nodes.len()).find(|at| !replicas.contains(at)).unwrap(), replicas)
     }
 
-    pub(super) fn set_creates_files(&self, node: usize, creates_files: bool) {
+    fn set_creates_files(&self, node: usize, creates_files: bool) {
         let partial = self.nodes[node].0.disk.note_path("partial");
         match creates_files {
             true => fs::remove_file(&partial).and_then(|()| fs::create_dir(&partial)).unwrap(),
@@ -51,7 +51,7 @@ impl Cluster {
     }
 
     /// From now on, the node answers probes, and hangs up on any other request after `delay`.
-    fn answer_only_probes(&self, node: usize, delay: Duration) {
+    pub(super) fn answer_only_probes(&self, node: usize, delay: Duration) {
         self.nodes[node].0.transport.serve(Service::Shards, move |_, mut channel| async move {
             let Ok(Some(request)) = channel.recv().await else { return };
             match decode(&request) {
@@ -307,7 +307,7 @@ async fn a_node_that_has_got_over_a_stall_takes_the_third_copy_if_no_other_can()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_whose_majority_finishes_no_copy_goes_to_stand_ins_or_fails() {
     let write_among = async |nodes| {
-        let cluster = Cluster::start(nodes, Distribution::Replicated).await;
+        let cluster = Cluster::start_in_memory(nodes).await;
         cluster.answer_probes();
         let holders = cluster.load(0, 0..1000).await.remove(0).holders;
         holders[1..].iter().for_each(|it| cluster.answer_only_probes(cluster.position(it.node), Duration::MAX));

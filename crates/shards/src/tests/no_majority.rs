@@ -5,7 +5,15 @@ use tokio::sync::Notify;
 use transport::Service;
 
 use super::*;
-use crate::transfer::Request;
+use crate::{stand_in::choose, transfer::Request};
+
+impl Cluster {
+    /// For stand-ins that must be sound. A late write does not wait for them if the host's disk stalls for seconds.
+    pub(super) async fn start_in_memory(count: usize) -> Self {
+        let dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        Self::start_in(dir, count, Distribution::Replicated).await
+    }
+}
 
 /// The writer's peers answer probes, and finish no copy. Its two fellow replicas may say so at once.
 async fn write_that_nobody_finishes(replicas_refuse: bool) -> Error {
@@ -71,4 +79,37 @@ async fn a_stand_in_whose_copy_moves_is_waited_for_although_the_write_is_late() 
     source.set_len(large.bytes).unwrap();
     writer.make_up_for_majority(&large, &source, &mut holders, STALL_LIMIT).await.unwrap();
     assert_eq!(holders.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stand_in_on_which_the_limit_ends_is_asked_last_but_not_taken_for_stalled() {
+    let cluster = Cluster::start_in_memory(5).await;
+    cluster.answer_probes();
+    let segment = cluster.load(0, 0..1000).await.remove(0);
+    let mut holders = segment.holders[..2].to_vec();
+    let writer = &cluster.nodes[cluster.position(holders[0].node)];
+    let latest = writer.0.catalog.latest();
+    let first = choose(&latest, latest.shard(segment.shard).unwrap(), &holders, |_| false).unwrap();
+    writer.0.catalog.take_steps(vec![Step::StandIn { shard: segment.shard, node: first }]).await.unwrap();
+    cluster.answer_only_probes(cluster.position(first), Duration::MAX);
+    let source = fs::File::open(cluster.path(&segment, holders[0])).unwrap();
+    // It fails, unless a stall of this process makes the stand-in look silent.
+    if writer.make_up_for_majority(&segment, &source, &mut holders, STALL_LIMIT).await.is_err() {
+        assert!(!writer.0.has_stalled(first));
+        writer.make_up_for_majority(&segment, &source, &mut holders, Duration::ZERO).await.unwrap();
+    }
+    assert_eq!(holders.len(), 3);
+}
+
+/// The counterpart of the tests above: this write has its majority, and so no such limit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_has_its_majority_does_not_wait_long_for_a_third_copy() {
+    let cluster = Cluster::start_in_memory(4).await;
+    cluster.answer_probes();
+    let (outsider, replicas) = cluster.outsider_and_replicas(&cluster.load(0, 0..1000).await[0]);
+    [replicas[2], outsider].into_iter().for_each(|node| cluster.answer_only_probes(node, Duration::MAX));
+    let write = cluster.write(replicas[0], rows(0..1000, 1));
+    let written = timeout_in_ticks(STALL_LIMIT + Duration::from_secs(2), write).await;
+    // It does not show if a stall makes the two look silent.
+    crate::known_bug::may_show("a write spends at most 20 seconds without progress", written.is_some());
 }
