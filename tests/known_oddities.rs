@@ -22,7 +22,6 @@ const ODDITIES: &[(&str, &str)] = &[
         "SELECT a = b FROM (SELECT DISTINCT ON (n) random() a, random() b FROM generate_series(1, 1) n ORDER BY n, a) q",
         "t",
     ),
-    ("SELECT count(DISTINCT a) FROM (SELECT DISTINCT random() a, generate_series(1, 3) ORDER BY a) q", "3"),
     ("SELECT n FROM (SELECT relkind, count(*) n FROM pg_class GROUP BY relkind) q GROUP BY relkind", "42803"),
 ];
 

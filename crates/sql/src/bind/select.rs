@@ -126,6 +126,15 @@ impl Binder<'_> {
         keys: impl Iterator<Item = (&'k ast::Expr, &'k mut Expr)>,
         shares: bool,
     ) -> Result<()> {
+        let keys = keys.collect_vec();
+        // But a series that is itself sorted or made distinct comes first, so that each copy of a row draws anew.
+        if keys.iter().any(|(_, key)| expression::is_volatile(key) && !self.has_series(key)) {
+            let compared = keys.iter().map(|(_, key)| &**key).chain(outputs.iter().map(|it| &it.1).filter(|_| !shares));
+            let mut parts = compared.flat_map(|expr| self.placeholders(expr)).collect_vec().into_iter().map(Expr::from);
+            if let Some(series) = parts.find(|part| self.has_series(part)) {
+                self.resolve(plan, series)?;
+            }
+        }
         // Each with the position of its output, or one past the last.
         let mut drawn: Vec<(usize, Expr, Expr)> = Vec::new();
         for (written, key) in keys {
