@@ -1,10 +1,14 @@
 //! Waiting for nodes to serve.
 
-use std::time::{Duration, Instant};
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, anyhow, bail};
 use memory::TheNode;
 use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     time::{sleep, timeout},
 };
@@ -49,7 +53,7 @@ fn none_of(removed: &[String]) -> Result<()> {
     bail!("{name} was removed from the cluster. `cluster up` takes it out of cluster.json")
 }
 
-/// With the names of those that were removed. A node's SQL port accepts only once it serves.
+/// With the names of those that were removed. A node's SQL port answers only once it serves.
 async fn still_starting(mut nodes: Vec<Started>, patience: Duration) -> Result<(Vec<Started>, Vec<String>)> {
     let mut removed = Vec::new();
     let mut last_progress = Instant::now();
@@ -59,7 +63,7 @@ async fn still_starting(mut nodes: Vec<Started>, patience: Duration) -> Result<(
         for mut node in nodes {
             if node.was_removed()? {
                 removed.push(node.name);
-            } else if TcpStream::connect(node.sql).await.is_ok() {
+            } else if answers(node.sql).await {
                 last_progress = Instant::now();
             } else {
                 starting.push(node);
@@ -68,6 +72,17 @@ async fn still_starting(mut nodes: Vec<Started>, patience: Duration) -> Result<(
         nodes = starting;
     }
     Ok((nodes, removed))
+}
+
+/// A connection alone proves nothing: a transparent proxy accepts one for a node that does not listen yet.
+async fn answers(sql: SocketAddr) -> bool {
+    const SSL_REQUEST: u64 = 8 << 32 | 80_877_103;
+    let ask = async {
+        let mut stream = TcpStream::connect(sql).await?;
+        stream.write_u64(SSL_REQUEST).await?;
+        stream.read_u8().await
+    };
+    matches!(timeout(SHORT_PATIENCE, ask).await, Ok(Ok(b'S' | b'N')))
 }
 
 /// Waits until the catalog has all its voters. Before that, losing the first node would stop the cluster.
@@ -103,4 +118,18 @@ async fn voters(layout: &Layout, asked: usize) -> Result<(usize, usize), tokio_p
         |member: &&Row| !["draining", "drained"].contains(&member.get(2)) && layout.position(member.get(0)).is_ok();
     let voters = members.iter().filter(|member| member.get(1)).count();
     Ok((voters, members.iter().filter(stays).count().min(VOTERS)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_port_that_accepts_and_hangs_up_is_no_node_that_serves() {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (serves, ()) = tokio::join!(answers(proxy.local_addr().unwrap()), async { drop(proxy.accept().await) });
+        assert!(!serves);
+    }
 }
