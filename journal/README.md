@@ -222,6 +222,10 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [675](675-a-join-that-was-given-up.md) A join that was given up
 - [874](874-five-nodes-and-one-voter.md) A cluster of five was up with one voter
 - [875](875-one-stuck-joiner-kept-all-votes.md) One joining node that was stuck kept the others from their votes
+- [876](876-memos-that-fell-behind.md) Memos that fell behind
+- [877](877-a-join-during-the-start.md) A join during the start that gives up another
+- [878](878-a-node-that-cannot-vote.md) A node that could not vote kept the catalog at two voters
+- [879](879-a-learner-kept-the-old-clock.md) A learner's clock made the voters start again and again
 
 **Transactions**
 - [430](430-truncate-removed-unseen-rows.md) A TRUNCATE removed rows that its transaction never saw
@@ -295,6 +299,17 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [768](768-window-result-kept-a-length.md) A window function's result kept its argument's declared length
 - [769](769-rare-queries.md) Five rare queries differed from PostgreSQL
 - [770](770-constant-key-under-order-by.md) A constant key of a ROLLUP could not be sorted by
+- [771](771-name-parameters-were-not-cut.md) Parameters of the types name and "char" were not cut
+- [772](772-a-cursor-kept-its-time-zone.md) A cursor kept the time zone of its DECLARE
+- [773](773-volatile-sort-keys.md) Volatile sort keys stood for the wrong outputs
+- [774](774-distinct-items-on-the-catalog.md) Distinct items on the catalog were not sorted
+- [775](775-the-unnamed-portal-outlived-a-simple-query.md) The unnamed portal outlived a simple query
+- [776](776-mixed-line-ends.md) COPY accepted mixed line ends
+- [777](777-array-became-an-alias.md) ARRAY after a cast became an alias
+- [778](778-constant-keys-on-the-catalog.md) The catalog accepted constant keys, and DISTINCT in a window
+- [779](779-two-signs-before-a-number.md) Only one sign was part of a number
+- [780](780-three-valid-spellings.md) Three valid spellings were syntax errors
+- [781](781-what-stays-different.md) What stays different
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type
@@ -339,6 +354,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [846](846-a-listing-that-ended-early.md) A listing that ended early
 - [847](847-a-manifest-without-files.md) A manifest without its files
 - [848](848-pages-that-are-no-listing.md) Pages that are no listing
+- [849](849-the-launcher-behind-a-proxy.md) The launcher took a proxy for a node that serves
 
 **Segments**
 - [520](520-a-flipped-bit-between-nodes.md) A flipped bit between two nodes
@@ -396,7 +412,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [399](399-commits-shared-their-files.md) All commits compared their deletions under one allowance of files
 - [800](800-a-lone-voter-on-a-slow-disk.md) A lone voter on a slow disk was never elected
 - [801](801-one-key-made-the-scrub-skip-files.md) A row with one particular key made the scrub skip files
-- [802](802-stand-ins-that-finish-no-copy.md) A write fails late if its stand-ins finish no copy either (open)
+- [802](802-stand-ins-that-finish-no-copy.md) A write fails late if its stand-ins finish no copy either
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack
@@ -515,3 +531,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [733](733-a-slow-leader.md) A leader that is slow is not replaced
 - [734](734-late-errors-of-a-starved-node.md) A starved node's errors can still be late
 - [735](735-a-sync-blamed-while-all-disks-stood-still.md) A node was blamed for a sync while all disks stood still
+- [830](830-one-limit-for-all-stand-ins.md) A write without a majority has one limit for all of its stand-ins
+- [831](831-clients-left-while-their-messages-waited.md) Clients that had left were served if their messages waited for room
+- [832](832-the-wait-for-a-third-copy.md) A write that has its majority waits long for a third copy (open)
+- [839](839-a-stand-in-that-had-little-time.md) A stand-in that had little time was taken for stalled
