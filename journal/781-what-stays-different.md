@@ -27,4 +27,8 @@ Arrow needs the type before the first value, and no decimal of 38 digits holds a
 
 The driver sends the old values again, just as when they are passed again ([447](447-empty-parameters-wrote-again.md)). A node could refuse that only by refusing every honest repetition of a row.
 
-**Tests.** `tests/known_oddities.rs` has the first two, and the README names those of the others. All are expected to fail.
+## Found late, with no fix tried
+
+None gives a wrong value. The unnamed statement outlives a simple query. On the catalog `string_agg` takes a `smallint`, and some array expressions get other column names. `name'abc'` and `OPERATOR(pg_catalog.=) ANY` are syntax errors.
+
+**Tests.** `tests/known_oddities.rs` has the first two and the last, and the README names those of the others. All are expected to fail.

@@ -310,6 +310,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [779](779-two-signs-before-a-number.md) Only one sign was part of a number
 - [780](780-three-valid-spellings.md) Three valid spellings were syntax errors
 - [781](781-what-stays-different.md) What stays different
+- [782](782-a-sorted-series-shared-one-random-key.md) A sorted series shared one random key
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type

@@ -5,6 +5,7 @@ use tokio_postgres::SimpleQueryMessage;
 use crate::{
     harness::{Client, Cluster, patiently},
     known_bug,
+    raw_client::{BIND, RawClient},
 };
 
 /// Each statement, with the first value that PostgreSQL 15 gives, or its error.
@@ -23,6 +24,10 @@ const ODDITIES: &[(&str, &str)] = &[
         "t",
     ),
     ("SELECT n FROM (SELECT relkind, count(*) n FROM pg_class GROUP BY relkind) q GROUP BY relkind", "42803"),
+    ("SELECT string_agg(DISTINCT attnum, ',') FROM pg_attribute WHERE attnum = 1", "42883"),
+    ("SELECT array_agg FROM (SELECT (array_agg(attnum))[1] FROM pg_attribute WHERE attnum = 1) q", "1"),
+    ("SELECT count(*) > 0 FROM pg_class WHERE relkind OPERATOR(pg_catalog.=) ANY (ARRAY['r', 'v'])", "t"),
+    ("SELECT name'abc'", "abc"),
 ];
 
 async fn first_value(client: &Client, sql: &str) -> Option<String> {
@@ -43,4 +48,13 @@ async fn rare_queries_give_postgresql_s_answers() {
         let answer = first_value(&client, sql).await;
         known_bug::shows(&format!("{sql} gives {expected}"), answer.as_deref() == Some(expected));
     }
+}
+
+#[tokio::test]
+async fn a_simple_query_closes_the_unnamed_statement() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    client.ask(&[b"P\0SELECT 1\0\0\0", b"S"]).await;
+    client.ask(&[b"QSELECT 2\0"]).await;
+    known_bug::shows("the unnamed statement is gone", client.ask(&[BIND, b"S"]).await == "E:26000 Z:I");
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use timeouts::{PROMISED_AVOIDANCE, PROMISED_DELAY, PROMISED_ERROR};
 
-use crate::{history::History, known_bug, runner::Runner, scenarios::Scene};
+use crate::{cluster::Cluster, history::History, known_bug, runner::Runner, scenarios::Scene};
 
 /// Its packets leave 0.9 seconds late, or its disk takes 1.5 seconds for any work.
 #[test]
@@ -64,5 +64,22 @@ fn a_leader_that_is_starved_among_overloaded_peers_is_replaced() {
         let has_succeeded = sent.iter().all(|(_, reply)| reply.get().is_some_and(|(_, outcome)| outcome.is_ok()));
         let were_prompt = has_succeeded && latest <= PROMISED_AVOIDANCE + PROMISED_DELAY;
         known_bug::may_show("statements go around a starved leader within 10 seconds under overload", were_prompt);
+    });
+}
+
+/// Every disk takes a second for any work.
+#[test]
+fn a_cluster_on_slow_disks_is_founded_within_a_minute() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1);
+        let others = [(); 4].map(|()| cluster.add_machine());
+        others.into_iter().for_each(|machine| cluster.join(machine, [1]));
+        for _ in 0..60 {
+            for (is_hung, lasts) in [(true, Duration::from_secs(1)), (false, Duration::from_micros(100))] {
+                cluster.machines().into_iter().for_each(|machine| cluster.set_disk_hung(machine, is_hung));
+                cluster.run_for(lasts);
+            }
+        }
+        known_bug::may_show("all nodes are up", others.into_iter().all(|machine| cluster.is_up(machine)));
     });
 }
