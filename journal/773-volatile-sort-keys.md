@@ -6,7 +6,7 @@
 
 **Fix.** `draw_keys` gives each volatile key the output that it names. Without `DISTINCT`, other mentions of the same expression in the select list take its value, as in PostgreSQL 15.
 
-**What stays.** PostgreSQL's sharing follows from where its plan has a projection. With grouping sets or `DISTINCT ON`, this rule does not match it. Each number is still random, and the rows are sorted by the key. `tests/known_oddities.rs` shows both. A series is in [782](782-a-sorted-series-shared-one-random-key.md).
+**Later.** A series is in [782](782-a-sorted-series-shared-one-random-key.md). Grouping sets and `DISTINCT ON` are in [783](783-random-keys-under-grouping-sets-and-distinct-on.md).
 
 **Test.** `tests/sql/spellings.slt`.
 

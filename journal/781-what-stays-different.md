@@ -19,6 +19,8 @@ Using it only for sorted rows is no better, as the third row shows. Over unsorte
 In `SELECT n FROM (SELECT k, count(*) n .. GROUP BY k) q GROUP BY k`, DataFusion sees that `k` decides `n`, and adds `n` to the keys. The rows are those of `GROUP BY k, n`, where PostgreSQL gives 42803.
 It adds such keys while it builds the plan, and there they look like written ones. A check of our own would have to resolve the names of the query a second time, and could refuse valid queries of tools. It was not built.
 
+We tried by hand to write the keys as `GROUPING SETS ((k))`, for which DataFusion adds none. It then does reject the query, but with 0A000, and the catalog refuses positions within grouping sets. So ordinary queries cannot be rewritten that way.
+
 ## A quotient that does not fit its decimal
 
 Arrow needs the type before the first value, and no decimal of 38 digits holds all quotients. Text was tried and was concatenated by pandas, and a double drops digits ([642](642-averages-arrived-as-text.md)). The explicit 22003 stays.
@@ -27,8 +29,12 @@ Arrow needs the type before the first value, and no decimal of 38 digits holds a
 
 The driver sends the old values again, just as when they are passed again ([447](447-empty-parameters-wrote-again.md)). A node could refuse that only by refusing every honest repetition of a row.
 
-## Found late, with no fix tried
+## The unnamed statement
 
-None gives a wrong value. The unnamed statement outlives a simple query. On the catalog `string_agg` takes a `smallint`, and some array expressions get other column names. `name'abc'` and `OPERATOR(pg_catalog.=) ANY` are syntax errors.
+It outlives a simple query, so a Bind that PostgreSQL rejects runs the statement that the client prepared last. Dropping it is easy, but can only turn a right answer into an error, and we could not show that no driver relies on it. No fix was built.
 
-**Tests.** `tests/known_oddities.rs` has the first two and the last, and the README names those of the others. All are expected to fail.
+## The name of a cast on the catalog
+
+`'pg_class'::regclass` is called `?column?`. The value is right. Naming it after its type would make outputs called `oid` or `name` beside the catalog's own columns of those names, in the very queries that tools send. It was found last, and no fix was built.
+
+**Tests.** `tests/known_oddities.rs` has the first two and the last two, and the README names those of the others. All are expected to fail.

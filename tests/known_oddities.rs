@@ -15,19 +15,8 @@ const ODDITIES: &[(&str, &str)] = &[
         "SELECT variance(x) FROM (SELECT 1 / n::float8 AS x FROM generate_series(1, 3) n ORDER BY n) q",
         "0.12037037037037035",
     ),
-    (
-        "SELECT a = b FROM (SELECT random() a, random() b FROM generate_series(1, 1) n GROUP BY ROLLUP (n) ORDER BY b) q",
-        "t",
-    ),
-    (
-        "SELECT a = b FROM (SELECT DISTINCT ON (n) random() a, random() b FROM generate_series(1, 1) n ORDER BY n, a) q",
-        "t",
-    ),
     ("SELECT n FROM (SELECT relkind, count(*) n FROM pg_class GROUP BY relkind) q GROUP BY relkind", "42803"),
-    ("SELECT string_agg(DISTINCT attnum, ',') FROM pg_attribute WHERE attnum = 1", "42883"),
-    ("SELECT array_agg FROM (SELECT (array_agg(attnum))[1] FROM pg_attribute WHERE attnum = 1) q", "1"),
-    ("SELECT count(*) > 0 FROM pg_class WHERE relkind OPERATOR(pg_catalog.=) ANY (ARRAY['r', 'v'])", "t"),
-    ("SELECT name'abc'", "abc"),
+    ("SELECT regclass FROM (SELECT 'pg_class'::regclass) q", "pg_class"),
 ];
 
 async fn first_value(client: &Client, sql: &str) -> Option<String> {

@@ -283,3 +283,22 @@ SELECT n FROM c ORDER BY -(-1) -- refused
 SELECT t, count(*) FROM c GROUP BY ALL t
 SELECT -(-2147483648), -(2147483648), -(-(-n)), -(-1.50), -(-(-3)) / 2, E'\xc3\xa9' FROM c
 SELECT '{a}'::text ARRAY FROM c -- refused
+-- Only texts are joined.
+SELECT string_agg(DISTINCT attnum, ',') FROM pg_attribute WHERE attnum = 1
+SELECT string_agg(n, ',') FROM c
+SELECT string_agg(n > 2, ',') OVER () FROM c
+SELECT string_agg(n::text, ',' ORDER BY n), string_agg(NULL, ',') FROM c
+-- An item of an array is named after the array.
+SELECT array_agg FROM (SELECT (array_agg(attnum))[1] FROM pg_attribute WHERE attnum = 1) q
+SELECT a, q.array FROM (SELECT d.a[2], ARRAY[n] FROM (SELECT ARRAY[p, n] a, n FROM c) d) q
+SELECT a[1], a[2], a FROM (SELECT ARRAY[n, -n] a FROM c) d ORDER BY a[2] -- in order
+SELECT a[1], count(*) FROM (SELECT ARRAY[n, -n] a FROM c) d GROUP BY a[1] HAVING a[1] > 1
+SELECT a[1] FROM (SELECT ARRAY[n, -n] a FROM c) d WHERE a[2] < -1 GROUP BY a HAVING a[2] < -2
+SELECT DISTINCT ON (a[2]) a[1] FROM (SELECT ARRAY[n, -n] a FROM c) d
+SELECT a[1], rank() OVER (ORDER BY a[2]) FROM (SELECT ARRAY[n, -n] a FROM c) d
+SELECT *, a[1], ARRAY[1], ARRAY[2] FROM (SELECT ARRAY[n, -n] a FROM c) d
+SELECT DISTINCT a[1] FROM (SELECT ARRAY[n, -n] a FROM c) d ORDER BY a[1] -- refused
+-- Rare spellings.
+SELECT n, n OPERATOR(pg_catalog.=) ANY (ARRAY[1, 3]), n OPERATOR(pg_catalog.<) ALL (SELECT p FROM c WHERE p > 0) FROM c
+SELECT relname FROM pg_class WHERE relkind OPERATOR(pg_catalog.=) ANY (ARRAY['r', 'v']) AND relnamespace = 's'::regnamespace
+SELECT name'abc', name FROM c WHERE t <> name 'abc'

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use datafusion::{
     arrow::datatypes::DataType,
     common::{
-        DataFusionError,
+        DFSchema, DataFusionError,
         tree_node::{TreeNode, TreeNodeRecursion},
     },
     error::Result,
@@ -19,7 +19,10 @@ use sqlparser::ast::{
     Visit, Visitor, WindowSpec, WindowType, visit_expressions,
 };
 
-use super::syntax::{last_part, unnested};
+use super::{
+    output::raise,
+    syntax::{last_part, unnested},
+};
 
 pub fn check_syntax(query: &Query) -> Result<()> {
     query.visit(&mut Finder).break_value().map_or(Ok(()), refuse)
@@ -96,11 +99,25 @@ pub fn check_types(plan: &LogicalPlan) -> Result<()> {
                 logical_expr::Expr::Cast(cast) if cast.expr.get_type(&schema)?.is_string() => {
                     refuse("a cast from text to an array")
                 }
+                logical_expr::Expr::AggregateFunction(call) => {
+                    check_joined(call.func.name(), &call.params.args, &schema)
+                }
+                logical_expr::Expr::WindowFunction(call) => check_joined(call.fun.name(), &call.params.args, &schema),
                 _ => Ok(TreeNodeRecursion::Continue),
             })
         })
     })
     .map(drop)
+}
+
+/// DataFusion's `string_agg` would turn a number or a boolean into text.
+fn check_joined(function: &str, args: &[logical_expr::Expr], schema: &DFSchema) -> Result<TreeNodeRecursion> {
+    let is_no_text =
+        |arg: &logical_expr::Expr| arg.get_type(schema).is_ok_and(|ty| ty.is_numeric() || ty == DataType::Boolean);
+    if function == "string_agg" && args.iter().any(is_no_text) {
+        return Err(raise(Error::new(SqlState::UNDEFINED_FUNCTION, "function string_agg takes only text")));
+    }
+    Ok(TreeNodeRecursion::Continue)
 }
 
 pub fn refuse<T>(what: &str) -> Result<T> {

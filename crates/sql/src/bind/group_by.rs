@@ -64,20 +64,31 @@ type Spelling = Vec<(Discriminant<ast::Expr>, Option<String>)>;
 impl Binder<'_> {
     /// In `SELECT x AS a, x AS b .. GROUP BY a, ROLLUP (b)` there are two keys, and a grouping set may leave out one of
     /// them. So each repetition of an output gets a placeholder of its own. So does a constant, which as a key must not
-    /// be taken for equal constants elsewhere.
-    pub fn tell_outputs_apart(&mut self, group_by: &[ast::Expr], outputs: &mut [(String, Expr)]) -> Result<()> {
+    /// be taken for equal constants elsewhere. Gives the placeholders.
+    pub fn tell_outputs_apart(&mut self, group_by: &[ast::Expr], outputs: &mut [(String, Expr)]) -> Result<Vec<Expr>> {
         use ast::Expr::{Cube, GroupingSets, Rollup};
         if !group_by.iter().any(|item| matches!(item, GroupingSets(_) | Rollup(_) | Cube(_))) {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let mut seen = HashSet::new();
+        let (mut seen, mut placeholders) = (HashSet::new(), Vec::new());
         for (name, expr) in outputs {
             if !seen.insert(expr.clone()) || is_typed_constant(expr) {
                 let value = self.typed(expr.clone())?;
                 *expr = self.defer(name, Work::Once(value));
+                placeholders.push(expr.clone());
             }
         }
-        Ok(())
+        Ok(placeholders)
+    }
+
+    /// A volatile output that has not become a key needs no placeholder, which would hide it from `draw_keys`.
+    pub fn restore_volatile<'e>(&self, told_apart: &[Expr], by: &GroupBy, exprs: impl Iterator<Item = &'e mut Expr>) {
+        for expr in exprs.filter(|expr| told_apart.contains(expr)) {
+            let original = self.original(expr);
+            if expression::is_volatile(original) && !by.keys.iter().any(|key| self.original(key) == original) {
+                *expr = original.clone();
+            }
+        }
     }
 
     pub fn group_by(&mut self, items: &[ast::Expr], outputs: &[(String, Expr)]) -> Result<GroupBy> {

@@ -42,6 +42,14 @@ fn own_name(expr: &ast::Expr) -> Option<String> {
         E::Nested(expr) | E::Cast { expr, .. } | E::Collate { expr, .. } => return own_name(expr),
         E::Case { else_result, .. } => return own_name(else_result.as_ref()?),
         E::Subquery(query) => return first_output_name(&query.body),
+        E::CompoundFieldAccess { root, access_chain } => {
+            let field = access_chain.iter().rev().find_map(|access| match access {
+                ast::AccessExpr::Dot(field) => Some(field),
+                ast::AccessExpr::Subscript(_) => None,
+            });
+            return own_name(field.unwrap_or(root));
+        }
+        E::Array(_) => "array",
         E::Exists { negated: false, .. } => "exists",
         E::AtTimeZone { .. } => "timezone",
         E::Extract { .. } => "extract",

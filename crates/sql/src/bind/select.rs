@@ -49,7 +49,7 @@ impl Binder<'_> {
             plan = self.filter(plan, condition)?;
             self.block().subqueries = subqueries;
         }
-        self.tell_outputs_apart(group_by, &mut outputs)?;
+        let told_apart = self.tell_outputs_apart(group_by, &mut outputs)?;
         let having = |having| self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"));
         let mut having = select.having.as_ref().map(having).transpose()?;
         let mut order = self.order_by(order_by, &outputs)?;
@@ -70,6 +70,8 @@ impl Binder<'_> {
         if group_by.is_empty() {
             self.reuse_window_keys(&mut outputs, &mut order, &mut distinct_on);
         }
+        let exprs = outputs.iter_mut().map(|(_, expr)| expr).chain(order.iter_mut().map(|key| &mut key.expr));
+        self.restore_volatile(&told_apart, &keys, exprs.chain(&mut distinct_on));
 
         let block = self.block();
         let grouped =
@@ -94,7 +96,7 @@ impl Binder<'_> {
         self.add_windows(&mut plan, windows, &arrival)?;
 
         let written_on = if let Some(ast::Distinct::On(items)) = &select.distinct { &items[..] } else { &[] };
-        let shares = !distinct && distinct_on.is_empty();
+        let shares = !distinct && !order_by.is_empty();
         let keys = order_by.iter().map(|item| &item.expr).zip(order.iter_mut().map(|key| &mut key.expr));
         self.draw_keys(&mut plan, &mut outputs, keys.chain(written_on.iter().zip(&mut distinct_on)), shares)?;
         let repeated = self.repeated_by_series(&mut plan, &outputs, &order, !distinct && !select.from.is_empty())?;
@@ -117,8 +119,8 @@ impl Binder<'_> {
     }
 
     /// Makes a column of each volatile key, given with its text, before any series repeats the rows. It stands for the
-    /// output that the key names, or else for the first that repeats it. Under a plain ORDER BY, PostgreSQL also
-    /// `shares` a key's value with every other place in the select list that repeats it.
+    /// output that the key names, or else for the first that repeats it. Under an ORDER BY with no plain DISTINCT,
+    /// PostgreSQL also `shares` a key's value with every other place in the select list that repeats it.
     fn draw_keys<'k>(
         &mut self,
         plan: &mut Logical,

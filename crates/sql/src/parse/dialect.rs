@@ -55,6 +55,21 @@ impl Postgres {
         Ok(Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }))
     }
 
+    /// `OPERATOR(pg_catalog.=) ANY (..)`, of which `quantified_operator` has seen the first eight tokens.
+    fn qualified_quantifier(parser: &mut Parser, value: &Expr, compare_op: BinaryOperator) -> Parse<Expr> {
+        let is_all = is_any(&parser.peek_nth_token_ref(6).token, &["all"]);
+        (0..7).for_each(|_| parser.advance_token());
+        let right = match parser.parse_prefix()? {
+            Expr::Nested(inner) => inner,
+            query => Box::new(query),
+        };
+        let left = Box::new(value.clone());
+        Ok(match is_all {
+            true => Expr::AllOp { left, compare_op, right },
+            false => Expr::AnyOp { left, compare_op, right, is_some: false },
+        })
+    }
+
     fn symmetric(parser: &mut Parser, value: &Expr, negated: bool) -> Parse<Expr> {
         let Expr::Between { expr, low, high, .. } = parser.parse_between(value.clone(), false)? else {
             unreachable!("parse_between gives a BETWEEN")
@@ -142,6 +157,12 @@ impl Dialect for Postgres {
         if parser.peek_keyword(Keyword::INTERVAL) && parser.peek_nth_token_ref(1).token == Token::LParen {
             return Some(Self::typed_string(parser));
         }
+        // `sqlparser` reads a literal only after the types that it knows.
+        if is_any(&parser.peek_token_ref().token, &["name"])
+            && matches!(parser.peek_nth_token_ref(1).token, Token::SingleQuotedString(_))
+        {
+            return Some(Self::typed_string(parser));
+        }
         let (op, precedence) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, Precedence::Caret),
             Token::Plus => (UnaryOperator::Plus, Precedence::Caret),
@@ -181,6 +202,8 @@ impl Dialect for Postgres {
             // `sqlparser` reads this part of a type only within CAST, and would take it for an alias.
             let (expr, data_type) = (expr.clone(), data_type.clone());
             Some(Ok(Expr::Cast { kind: CastKind::Cast, expr, data_type, array: true, format: None }))
+        } else if let Some(op) = quantified_operator(parser) {
+            Some(Self::qualified_quantifier(parser, left, op))
         } else if is_at_bracketed_list(parser) {
             Some(Self::in_list(parser, left))
         } else if is_any(&parser.peek_token_ref().token, &["isnull"]) {
@@ -221,6 +244,24 @@ fn is_at_disguised_query(parser: &Parser) -> bool {
     // In `sum((..) ORDER BY ..)`, the order is the aggregate's.
     let in_call = matches!(token(start - 2), Token::Word(_)) && !is_any(token(start - 2), &["any", "all", "some"]);
     is_any(next, &["union", "intersect", "except", "limit", "offset", "fetch"]) || is_any(next, &["order"]) && !in_call
+}
+
+/// The comparison, if `OPERATOR(pg_catalog.=) ANY (` or the like follows. `sqlparser` takes only a bare one there.
+fn quantified_operator(parser: &Parser) -> Option<BinaryOperator> {
+    let token = |ahead: usize| &parser.token_at(parser.index() + ahead).token;
+    let follows = is_any(token(0), &["operator"])
+        && is_any(token(2), &["pg_catalog"])
+        && is_any(token(6), &["any", "some", "all"])
+        && [1, 3, 5, 7].map(token) == [&Token::LParen, &Token::Period, &Token::RParen, &Token::LParen];
+    match follows.then(|| token(4))? {
+        Token::Eq => Some(BinaryOperator::Eq),
+        Token::Neq => Some(BinaryOperator::NotEq),
+        Token::Lt => Some(BinaryOperator::Lt),
+        Token::LtEq => Some(BinaryOperator::LtEq),
+        Token::Gt => Some(BinaryOperator::Gt),
+        Token::GtEq => Some(BinaryOperator::GtEq),
+        _ => None,
+    }
 }
 
 /// Whether `[NOT] IN ((..), ..` follows, whose first item `sqlparser` would take for the whole if it is a query.
