@@ -61,6 +61,10 @@ These come from the entries, which name further and smaller costs. The times and
 | Only a slow or lossy node can take a third copy | The write waits for it, for up to 30 s. | [382](382-two-disks-after-a-short-search.md), [391](391-two-disks-beside-a-lossy-or-stalled-node.md) |
 | One sync takes 16 s or more; a replica makes no progress on a copy for 20 s | The node refuses work, or the write fails, although the disk might have finished. | [728](728-a-sync-that-hung-alone.md), [398](398-a-late-error-for-a-write-without-a-majority.md) |
 | A node joins a lone voter | It is not ready until there is a second voter. | [874](874-five-nodes-and-one-voter.md) |
+| A node joins one or two voters | It waits while one of them is silent or still starting. | [877](877-a-join-during-the-start.md) |
+| All voters restart beside a node that catches up for its vote | Each starts once more, which took 2 to 5 s in the simulation. | [879](879-a-learner-kept-the-old-clock.md) |
+| A write has had no majority for 20 s | Its stand-ins get 7 s without progress between them, so it can fail although a slow one would have finished. | [830](830-one-limit-for-all-stand-ins.md) |
+| A cursor's time zone is changed under it; `COPY` data mixes line ends | The `FETCH` gets 0A000 if its query uses the zone, and the `COPY` gets 22P04. | [772](772-a-cursor-kept-its-time-zone.md), [776](776-mixed-line-ends.md) |
 | A node's directory is moved, replaced or deleted while it runs | It confirms nothing more there, and may need a restart. | [395](395-a-directory-taken-from-under-its-node.md) |
 | Files that could be loaded wrongly | Refused: Parquet files that were joined, stray quotes, a file that is reached twice, and files that look like part of a table whose log is elsewhere. | [840](840-parquet-files-joined.md), [842](842-stray-quotes.md), [843](843-a-file-reached-twice.md), [519](519-a-table-far-from-its-log.md) |
 | A node is unfit or hardly runs | Its own clients' statements fail after 2 to 12 s, also some that would have ended. | [714](714-a-node-that-hardly-runs.md), [723](723-a-node-waited-for-its-own-answer.md) |
