@@ -311,6 +311,10 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [780](780-three-valid-spellings.md) Three valid spellings were syntax errors
 - [781](781-what-stays-different.md) What stays different
 - [782](782-a-sorted-series-shared-one-random-key.md) A sorted series shared one random key
+- [783](783-random-keys-under-grouping-sets-and-distinct-on.md) Random sort keys were not shared under grouping sets or DISTINCT ON
+- [784](784-string-agg-of-numbers-on-the-catalog.md) On the catalog, string_agg took numbers
+- [785](785-names-of-array-columns.md) On the catalog, arrays and their items had no names
+- [786](786-two-spellings-were-syntax-errors.md) Two valid spellings were syntax errors
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type
