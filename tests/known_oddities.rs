@@ -17,6 +17,7 @@ const ODDITIES: &[(&str, &str)] = &[
     ),
     ("SELECT n FROM (SELECT relkind, count(*) n FROM pg_class GROUP BY relkind) q GROUP BY relkind", "42803"),
     ("SELECT regclass FROM (SELECT 'pg_class'::regclass) q", "pg_class"),
+    ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY b", "42P10"),
 ];
 
 async fn first_value(client: &Client, sql: &str) -> Option<String> {
