@@ -539,4 +539,5 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [830](830-one-limit-for-all-stand-ins.md) A write without a majority has one limit for all of its stand-ins
 - [831](831-clients-left-while-their-messages-waited.md) Clients that had left were served if their messages waited for room
 - [832](832-the-wait-for-a-third-copy.md) A write that has its majority waits long for a third copy (open)
+- [833](833-an-uneven-overload.md) An uneven overload got sound nodes blamed (open)
 - [839](839-a-stand-in-that-had-little-time.md) A stand-in that had little time was taken for stalled

@@ -338,3 +338,12 @@ fn a_link_is_quarantined_until_it_is_as_fast_as_another() {
         ["0.1 n2 LossyLink", "0.1 n3 LossyLink", "0.1 bulletin lossy n2 lossy n3", "45.1 n2 well", "45.1 n3 well"];
     assert_eq!(court.transcript(), expected);
 }
+
+/// As on a machine whose file system serves some of its 400 nodes long before the others.
+#[test]
+fn an_overload_that_stalls_two_fifths_of_the_nodes_first_blames_nobody() {
+    let mut court = Court::new(400, 1);
+    court.disks_stall(&Vec::from_iter(0..160), 4, 12);
+    // The peers that are surveyed are drawn at random.
+    crate::known_bug::may_show("no node is blamed for an overload of all", court.verdicts.is_empty());
+}
