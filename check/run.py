@@ -215,6 +215,8 @@ if __name__ == "__main__":
     parser.add_argument("--calm-seconds", type=float, default=10, help="of rebalancing alone, before the first fault")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--faults", help=f"only these, with commas between: {', '.join(schedule.STEPS)}; or all stalls")
+    # Leaves out no fault; its time was not measured. Off because the run then has no fixed length. Turn it on to cover
+    # a list of faults, as every_fault.py does (journal 353).
     parser.add_argument("--once", action="store_true", help="make each of the faults once, however long that takes")
     parser.add_argument("--aimed-every", type=int, default=AIMED_EVERY, help="faults between SIGTERMs and blows at the leader")
     parser.add_argument("--encrypt", choices=["none", "some", "all"], default="some", help="which nodes ask for it")

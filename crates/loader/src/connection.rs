@@ -30,6 +30,9 @@ pub struct Address {
     /// PGPORT, PGUSER, PGPASSWORD and PGPASSFILE, or else is shardline@127.0.0.1:5433
     #[arg(long, env = "SHARDLINE_DSN", hide_env_values = true)]
     dsn: Option<String>,
+    // Rules out an unencrypted connection and a false server. Its cost was not measured, and no journal entry covers
+    // it. Off because a node has no certificate by default. Give it when the nodes' certificate is from your own
+    // authority.
     /// Insist on TLS, with a certificate that this authority has signed. By default the system's authorities are trusted
     #[arg(long, value_name = "FILE", env = "PGSSLROOTCERT")]
     ca: Option<PathBuf>,

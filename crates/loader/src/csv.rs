@@ -22,6 +22,8 @@ pub struct Dialect {
     /// What stands for NULL when it is not in quotes [default: nothing]
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     pub null: String,
+    // Keeps the first row of a file that has no header; there is no gain to measure. Off because most files have one.
+    // Turn it on for those that do not. No journal entry covers it.
     /// The first line is a row, and not the names of the columns
     #[arg(long)]
     pub no_header: bool,

@@ -20,6 +20,8 @@ pub struct Without {
     /// Leave out this table or view, named as in SQL. It may be given many times
     #[arg(long = "without", value_name = "NAME")]
     names: Vec<String>,
+    // With `names`, gets the tables through when a view cannot be saved or restored; there is no gain to measure. Off
+    // because the result is incomplete. Use them when an error names such an object (journal 502).
     /// Leave out all views
     #[arg(long)]
     without_views: bool,

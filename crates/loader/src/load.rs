@@ -32,24 +32,34 @@ pub struct Load {
     /// Files and folders, here or as s3://bucket/key. CSV may be compressed with gzip or Zstandard
     #[arg(required = true)]
     sources: Vec<String>,
+    // Spares writing the table's definition. Off because it guesses the key (journal 336), and reading 1.97 GB of CSV
+    // for the types took 5.6 s (journal 225). Turn it on for a first look at new files.
     /// Create the table, with the columns and types that the files have. CSV is read twice for it
     #[arg(long)]
     create: bool,
     /// The new table's distribution key [default: its first column]
     #[arg(long, value_name = "COLUMNS", requires = "create")]
     distributed_by: Option<String>,
+    // Joins with the table then move none of its rows. That gain was not measured for this option, and no journal entry
+    // covers it. Off because every node stores every row. Turn it on for small tables that many queries join.
     /// Keep the new table on every node
     #[arg(long, requires = "create", conflicts_with = "distributed_by")]
     replicated: bool,
+    // Lets the guessed key and types be corrected first (journal 336 has a bad guess); there is no gain to measure. Off
+    // because it loads nothing. Turn it on before creating a table that is to last.
     /// Only print the CREATE TABLE statement. This needs no cluster
     #[arg(long, requires = "create")]
     dry_run: bool,
+    // Readers see the old rows or the new ones, and never an empty table; there is no gain to measure. Off because it
+    // deletes, and fails with 40001 beside other writers (journal 430). Turn it on for a full reload.
     /// Remove the rows that the table has, in the same transaction
     #[arg(long, conflicts_with = "create")]
     truncate: bool,
     /// [default: by each file's name]
     #[arg(long)]
     format: Option<Format>,
+    // Overrides signs that can be wrong; there is no gain to measure. Off because the files of such a table, read
+    // without its log, give deleted and repeated rows. Turn it on only for files that belong to no table (journal 519).
     /// Load Parquet that is written as the files of Iceberg, Hudi or Delta Lake are, if it is in no table that can be seen
     #[arg(long)]
     plain_files: bool,

@@ -36,6 +36,8 @@ const NAME_POLL: Duration = Duration::from_millis(250);
 pub struct Restore {
     /// The backup's folder, here or as s3://bucket/key
     source: String,
+    // Finds a bad backup before it is needed; its time was not measured. Off because it restores nothing. Turn it on
+    // after each backup, and before an upgrade (journal 502, 503).
     /// Only check that every statement and every row could be restored. This needs no cluster. If one is named, its
     /// nodes' memory decides how long a row may be
     #[arg(long)]

@@ -55,6 +55,10 @@ const SETTINGS: &[Setting] = &[
         expected: "on or off",
         apply: |settings, value| switch(&mut settings.planner.adaptive, value),
     },
+    // Gives computed numerics a fixed scale, so that Arrow and Parquet get decimals and not text. No speed was
+    // measured. Off because it makes a quotient of 1e14 or more, and most below 1e-8, error 22003, and PostgreSQL's
+    // clients do not need it. Turn it on for answers that become Arrow, as Flight and Parquet exports do themselves
+    // (journal 642).
     Setting {
         name: "shardline.decimals",
         default: "off",
@@ -166,6 +170,8 @@ const SETTINGS: &[Setting] = &[
         expected: "repeatable read, or a weaker level",
         apply: |_, value| one_of(value, &["read uncommitted", "read committed"], "repeatable read"),
     },
+    // Guards a session against its own writes, which is no measured gain. Off as in PostgreSQL, since sessions could
+    // not write otherwise. Turn it on for reports. It is no right: the session can turn it off (journal 435, 767).
     Setting {
         name: "default_transaction_read_only",
         default: "off",

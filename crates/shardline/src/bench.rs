@@ -65,6 +65,8 @@ pub struct Arguments {
     /// How many sets of literals to use. Asked alone, a query runs once with each
     #[arg(long, default_value = "3", help_heading = "The queries")]
     variants: NonZeroUsize,
+    // Measures idle nodes, and gains nothing else. Off because it lengthens the run. Turn it on after a change to
+    // background work (journal 700).
     /// First ask nothing for this many seconds, and report what idle nodes cost
     #[arg(long, value_name = "SECONDS", conflicts_with = "dsn", help_heading = "The queries")]
     idle: Option<u64>,
@@ -81,6 +83,8 @@ pub struct Arguments {
     /// after a tenth of the run]
     #[arg(long, value_name = "SECOND:EVENT,...", value_delimiter = ',', value_parser = timed_event, requires = "per_hour", help_heading = "The mix")]
     at: Vec<(Duration, Event)>,
+    // Makes two builds easier to compare; by how much was not measured. Off because a warehouse also loads and
+    // rebalances. Turn it on to measure what a change costs queries (journal 341, 700).
     /// Let nothing happen but queries
     #[arg(long, conflicts_with = "at", requires = "per_hour", help_heading = "The mix")]
     calm: bool,

@@ -37,15 +37,21 @@ pub struct Arguments {
     /// Only attacks of one family: functions, statements, messages, flight or http
     #[arg(long, value_parser = family)]
     only: Option<Family>,
+    // Shows that old breaches stay mended; the time that it saves was not measured. Off because it finds no new ones.
+    // Turn it on after a change, as CI does (journal 606).
     /// Make the attacks that once found a bug, and no random ones
     #[arg(long, conflicts_with_all = ["seed", "only", "attacks"])]
     known: bool,
     /// It is a breach if a node works on for longer than this after its clients have stopped
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 1000)]
     stop_within: u64,
+    // Finds templates that attack nothing because they never parse, as three of the first did. Off because it delays
+    // the attacks, by a time that was not measured. Turn it on after changing a template or the grammar (journal 340).
     /// First check that the nodes accept each template of a statement at its smallest
     #[arg(long)]
     check_templates: bool,
+    // Shows what came before a breach, which is no measured gain. Off because breaches would drown in it. Turn it on to
+    // study a seed. Journal 340 describes the fuzzer, but not this option.
     /// Print every attack, and not only the breaches
     #[arg(long)]
     verbose: bool,

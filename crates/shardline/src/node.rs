@@ -42,12 +42,19 @@ pub struct Arguments {
     /// Where PostgreSQL clients connect: HOST:PORT, or a port on loopback
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:5433", value_parser = address)]
     sql: SocketAddr,
+    // Gains the console, metrics and health checks. Off because it is one more open port. Turn it on wherever a node is
+    // monitored. An open console on 400 nodes costs about 70 KB a second, and took its node from 12 to 23 MiB (journal
+    // 216).
     /// Where browsers and monitors connect, for the console, metrics and health checks [default: nowhere]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     http: Option<SocketAddr>,
+    // Reads answers faster: 2.43 million rows a second, against 1.08 for binary COPY and 0.27 for text. Loads gain
+    // little. Off because it is one more open port. Turn it on for clients that want Arrow (journal 210).
     /// Where Arrow Flight SQL clients connect [default: nowhere]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     flight: Option<SocketAddr>,
+    // Makes the first catalog, so there is no gain to measure. Off because a node that founded one unasked could start
+    // a second cluster. Give it only to the first node of a new cluster (journal 081, 400).
     /// Found a new cluster. Give this to one node, once
     #[arg(long, group = "start")]
     init: bool,
@@ -57,6 +64,9 @@ pub struct Arguments {
     /// The most memory that the process may use [default: three quarters of the machine's, or the container's]
     #[arg(long, value_name = "SIZE", value_parser = budget)]
     memory: Option<Size>,
+    // Finds the steps that can break the budget (journal 590). Off because its backtraces are the likely cause of two
+    // breaches, at 67 and 68 of 64 MiB (journal 606). Its cost in time was not measured. Turn it on only to hunt a
+    // breach.
     /// For tests: report whatever allocates more than this between two checks of a statement
     #[arg(long, hide = true, env = "SHARDLINE_TRACE_STEPS", value_name = "SIZE")]
     trace_steps: Option<Size>,

@@ -26,11 +26,16 @@ const PASSWORD_CHARACTERS: usize = 24;
 
 #[derive(Args)]
 pub struct Security {
+    // Keeps strangers out. Off so that a cluster on loopback needs no setup. Give it whenever another machine or
+    // account can reach a node. Opening the connections of 100 nodes took 2.6% more bytes than a pass of the benchmark
+    // without it, and open ones cost nothing more (journal 220, 221).
     /// The cluster's secret, as `shardline secret` makes it. With it, nodes prove themselves and clients need passwords
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
     #[command(flatten)]
     encryption: Encryption,
+    // Spares a cluster on several machines its secret. That gains next to nothing: 2.6% of the bytes of a first pass on
+    // 100 nodes (journal 221). Off because it opens all data to the network. Use it only for tests on a closed one.
     /// Listen beyond loopback without a secret. Whoever reaches the node can then read and change everything
     #[arg(long)]
     insecure: bool,
@@ -39,9 +44,16 @@ pub struct Security {
 /// The launcher hands these on to its nodes.
 #[derive(Args, Clone, Default, Serialize, Deserialize)]
 pub struct Encryption {
+    // Keeps others from reading or changing what nodes send. Off because of the handshakes: a first pass of the
+    // benchmark on 100 nodes took 52% more bytes, later ones 2%, and 800 connections take 6 to 11 MB (journal 221). On
+    // 63 machines its cost in time was below the noise, and a load was not measured (journal 174). Turn it on unless
+    // the network between the nodes is trusted.
     /// Encrypt all traffic with other nodes
     #[arg(long)]
     encrypt: bool,
+    // With `tls_key`, protects clients' passwords and rows on the network. Its cost was not measured. Off because only
+    // the operator can supply a certificate. Give it when clients are on other machines. Logins are in journal 220, but
+    // no entry covers this option.
     /// The certificate that clients are shown, as PEM. Clients on other machines must then use TLS
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,

@@ -2,6 +2,8 @@
 
 use std::{env, fs, path::PathBuf, process, sync::LazyLock, time::Duration};
 
+/// Tests can then force a race in the binary that users get; the gain was not measured. Off because a file in that
+/// directory stalls the node's work. Set it only in tests (journal 102).
 static GATES: LazyLock<Option<PathBuf>> = LazyLock::new(|| env::var_os("SHARDLINE_GATES").map(PathBuf::from));
 
 const POLL: Duration = Duration::from_millis(20);

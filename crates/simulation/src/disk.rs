@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
 
 /// A planted bug: every sync returns at once and saves nothing.
+/// It shows that the simulation notices lost writes, which is no measured gain. Off because it loses data. Only the
+/// test of the simulation itself turns it on (journal 130).
 pub static SYNCS_ARE_IGNORED: AtomicBool = AtomicBool::new(false);
 
 /// By inode, which a file system in memory never uses twice.

@@ -87,6 +87,8 @@ fn versions_with(versions: &str, description: &str) -> String {
 
 #[test]
 fn every_format_is_as_its_last_version_says() {
+    // `UPDATE_FORMATS` records the changed formats under new versions; there is no gain to measure. Off so that a
+    // change by accident fails. Set it after a change that you meant (journal 335).
     let (is_updating, mut changes) = (env::var_os("UPDATE_FORMATS").is_some(), Vec::new());
     for (name, description) in formats() {
         let path = |ending| root().join(format!("compatibility/{name}.{ending}"));
