@@ -3,7 +3,8 @@
 use std::{fs, process::Command};
 
 use crate::{
-    harness::{Client, Cluster, eventually},
+    harness::{Client, Cluster, eventually, patiently},
+    known_bug,
     shop::{Errors, Shop, balanced},
 };
 
@@ -72,6 +73,32 @@ async fn a_node_with_an_empty_disk_is_filled_under_load() {
     balanced(&client, 3).await;
     crowd.leave().await;
     assert_suffices_alone(&cluster, &shop, &client).await;
+}
+
+#[tokio::test]
+async fn an_open_transaction_reads_replicas_that_were_made_after_it_began() {
+    let cluster = Cluster::start(4).await;
+    let (client, reader) = (cluster.connect(1).await, cluster.connect(1).await);
+    client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").await;
+    balanced(&client, 4).await;
+    let elsewhere = "SELECT shard FROM shardline.shards GROUP BY shard HAVING bool_and(node <> 'n1')";
+    assert!(!client.rows(elsewhere).await.is_empty());
+    reader.run("BEGIN; SELECT sum(n) FROM t").await;
+    let all_vote = "SELECT count(*) >= 3 AND bool_and(state = 'up') FROM shardline.nodes WHERE is_voter";
+    for number in [2, 3, 4] {
+        eventually("a voter can be spared", async || client.row(all_vote).await == "t").await;
+        let known = client.row("SELECT max(id) FROM shardline.nodes").await;
+        cluster.kill([number]).await;
+        fs::remove_dir_all(cluster.node(number).data).unwrap();
+        cluster.launcher(&format!("restart --node n{number}")).await;
+        let is_replaced = format!("SELECT max(id) > {known} FROM shardline.nodes WHERE state = 'up'");
+        eventually("the node has joined anew", async || client.row(&is_replaced).await == "t").await;
+        balanced(&client, 4).await;
+    }
+    assert_eq!(client.row("SELECT sum(n) FROM t").await, "500500");
+    let answer = patiently(reader.query_one("SELECT sum(n)::bigint FROM t", &[])).await;
+    assert!(answer.iter().all(|row| row.get::<_, i64>(0) == 500_500));
+    known_bug::shows("an open transaction reads the replicas that repair has made", answer.is_ok());
 }
 
 /// Waits, without a query that could make it fetch them, until the third node has its files, and deletes the others'.
