@@ -2,7 +2,7 @@ use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use catalog::{Change, Intent, IntentId, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
-use model::{Error, NodeId, Result, SqlState, Table, TableColumn, TableId, interrupt};
+use model::{Error, NodeId, Result, SegmentKind, SqlState, Table, TableColumn, TableId, interrupt};
 use scheduler::{ClientMemory, Held};
 use shards::Written;
 use timeouts::Deadline;
@@ -94,13 +94,22 @@ impl View {
     }
 
     /// The transaction's changes that a node must know of to read these tables.
+    ///
+    /// Every node gets them with every stage, from any number of coordinators, so the segments' bounds are left out.
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
             Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
             _ => !tables.is_empty(),
         };
-        self.uncommitted.iter().filter(matters).cloned().collect()
+        let mut changes: Vec<_> = self.uncommitted.iter().filter(matters).cloned().collect();
+        for change in &mut changes {
+            let Change::AddSegments(segments) = change else { continue };
+            for segment in segments.iter_mut().filter(|segment| segment.kind == SegmentKind::Loaded) {
+                segment.summary = shards::without_bounds(&segment.summary);
+            }
+        }
+        changes
     }
 }
 

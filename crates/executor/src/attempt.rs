@@ -49,7 +49,7 @@ pub struct Finished {
 impl Executor {
     /// `snapshot` is the one that `terms` describe.
     pub fn attempt(&self, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Attempt> {
-        let participant = Participant::new(&self.0, terms, snapshot, account)?;
+        let participant = Participant::new(&self.0, terms, snapshot, account, None)?;
         Ok(Attempt { participant, held: HashMap::new(), freed: Vec::new(), past_stages: Vec::new() })
     }
 }

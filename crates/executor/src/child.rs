@@ -54,9 +54,9 @@ async fn relay(
     let Down::Start { orders: packed, below } = model::decode(&first)? else {
         return Err(Error::internal("a stage did not begin with its orders"));
     };
-    let orders = unpack(node, &packed).await?;
+    let mut orders = unpack(node, &packed).await?;
     Span::current().record("query", tracing::field::display(orders.terms.id.query));
-    let participant = Participant::join(node, &orders.terms).await?;
+    let participant = Participant::join(node, &mut orders.terms).await?;
     let branch = branch.insert(Branch::start(participant, Arc::new(orders), packed, &below).await?);
     loop {
         tokio::select! {

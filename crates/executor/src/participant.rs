@@ -1,15 +1,18 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use catalog::Snapshot;
-use memory::{Account, Spooled};
+use catalog::{Change, Segment, Snapshot};
+use memory::{Account, Reservation, Spooled};
 use model::{
-    Assignment, Batches, HeldId, NodeId, Result, ShardId, SqlState,
+    Assignment, Batches, Error, HeldId, NodeId, Result, ShardId, SqlState,
     plan::{Nodes, Scan},
 };
 use parking_lot::Mutex;
 use timeouts::{Deadline, STAGE_CATCH_UP};
 
 use crate::{Answer, ExecutorState, Progress, Terms};
+
+/// About two thousand segments, which fit in the slack of the smallest node.
+const SMALL_LISTINGS_BYTES: usize = 1 << 20;
 
 /// What one node keeps for an attempt from one stage to the next. Dropping it frees all of it.
 pub struct Participant {
@@ -24,11 +27,14 @@ pub struct Participant {
     /// Only on the coordinator: the rows from the client, and those for it.
     pub input: Mutex<Option<Batches>>,
     pub answer: Mutex<Option<Answer>>,
+    /// For the uncommitted segments in `snapshot`. On the coordinator, their transaction pays for them.
+    _listings: Option<Reservation>,
 }
 
 impl Participant {
-    /// The one that an earlier stage made, or else a new one.
-    pub async fn join(node: &Arc<ExecutorState>, terms: &Terms) -> Result<Arc<Self>> {
+    /// The one that an earlier stage made, or else a new one. It takes the uncommitted changes out of `terms`.
+    pub async fn join(node: &Arc<ExecutorState>, terms: &mut Terms) -> Result<Arc<Self>> {
+        let uncommitted = std::mem::take(&mut terms.uncommitted);
         if let Some(known) = node.participants.lock().get(&terms.id).and_then(|known| known.upgrade()) {
             return Ok(known);
         }
@@ -40,8 +46,9 @@ impl Participant {
                 _ => error,
             },
         )?;
-        let snapshot = snapshot.with_uncommitted(&terms.uncommitted)?;
-        Self::new(node, terms.clone(), snapshot, node.governor.account_within(terms.memory_kib))
+        let account = node.governor.account_within(terms.memory_kib);
+        let listings = reserve_listings(&uncommitted, &account)?;
+        Self::new(node, terms.clone(), snapshot.with_uncommitted(&uncommitted)?, account, Some(listings))
     }
 
     pub fn new(
@@ -49,6 +56,7 @@ impl Participant {
         terms: Terms,
         snapshot: Arc<Snapshot>,
         account: Account,
+        listings: Option<Reservation>,
     ) -> Result<Arc<Self>> {
         let assignment = Arc::new(Assignment::new(snapshot.shard_map(), &terms.avoided)?);
         node.shards.suspect(&terms.avoided);
@@ -63,6 +71,7 @@ impl Participant {
             held: Mutex::default(),
             input: Mutex::default(),
             answer: Mutex::default(),
+            _listings: listings,
         });
         node.participants.lock().insert(participant.terms.id, Arc::downgrade(&participant));
         Ok(participant)
@@ -84,6 +93,22 @@ impl Participant {
             .filter(|shard| scan.shards.as_ref().is_none_or(|only| only.contains(shard)))
             .collect()
     }
+}
+
+/// They are copied on a thread that cannot wait for memory, so many of them must be known to fit.
+fn reserve_listings(changes: &[Change], account: &Account) -> Result<Reservation> {
+    let segments = changes.iter().flat_map(|change| match change {
+        Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => &segments[..],
+        _ => &[],
+    });
+    let bytes = segments.map(|segment| 2 * size_of::<Segment>() + segment.summary.len()).sum();
+    if bytes > SMALL_LISTINGS_BYTES && !account.governor().has_headroom(bytes) {
+        let message = "a node has no memory for the list of files that this transaction has written";
+        return Err(Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Commit before reading them."));
+    }
+    let mut listings = account.reservation();
+    listings.resize(bytes);
+    Ok(listings)
 }
 
 impl Drop for Participant {

@@ -41,6 +41,6 @@ mod windows;
 mod write;
 
 pub use node::Shards;
-pub use storage::{Groups, ScanRequest};
+pub use storage::{Groups, ScanRequest, without_bounds};
 pub use upkeep::Policy;
 pub use write::Written;

@@ -107,6 +107,16 @@ pub fn is_large_when_decoded(summary: &[u8]) -> bool {
     start.is_ok_and(|(version, _, _, is_large)| version == u64::from(SEGMENT.version) && is_large)
 }
 
+/// The summary of a loaded segment, less the bounds that make up most of it. A scan then prunes by the index alone.
+pub fn without_bounds(summary: &Bytes) -> Bytes {
+    match model::decode::<(u64, Extent, usize, bool)>(summary) {
+        Ok((version, index, groups, is_large)) if version == u64::from(SEGMENT.version) => {
+            Summary { index, groups, is_large, columns: Vec::new() }.encode()
+        }
+        _ => summary.clone(),
+    }
+}
+
 impl Index {
     pub fn memory_bytes(&self) -> usize {
         // A string range has two short strings beside it.

@@ -23,7 +23,7 @@ mod tests;
 
 pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
-pub use index::is_large_when_decoded;
+pub use index::{is_large_when_decoded, without_bounds};
 pub use request::{RuntimeFilter, ScanRequest};
 pub use scan::{Groups, Repair, Scanner, SegmentFile};
 pub use segment_writer::{FinishedSegment, SegmentWriter, slices};
