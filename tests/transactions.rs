@@ -1,6 +1,9 @@
 //! Transactions that run side by side.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use futures::future::join_all;
 use nix::sys::signal::Signal;
@@ -234,6 +237,52 @@ async fn one_statement_makes_more_attempts_than_a_byte_counts() {
     client.run("ANALYZE").await;
     let attempts = "SELECT attempts >= 270 FROM shardline.queries WHERE query = 'ANALYZE'";
     assert_eq!(client.row(attempts).await, "t");
+}
+
+#[tokio::test]
+async fn two_transactions_of_hundreds_of_deletions_are_compared_exactly_and_without_a_stall() {
+    const STATEMENTS: usize = 500;
+    let cluster = Cluster::start(1).await;
+    let clients = join_all([1; 4].map(|node| cluster.connect(node))).await;
+    clients[0].run("CREATE TABLE t AS SELECT n FROM generate_series(0, 99999) n").await;
+    // The first two share no row. The last two each share one row with one of those, in their last statement.
+    let delete = async |(side, client): (usize, &Client)| {
+        client.run("BEGIN").await;
+        for at in 0..if side < 2 { STATEMENTS } else { 130 } {
+            client.run(&format!("DELETE FROM t WHERE n % 2000 = {}", side * STATEMENTS + at)).await;
+        }
+    };
+    join_all(clients.iter().enumerate().map(delete)).await;
+    clients[2].run("DELETE FROM t WHERE n = 98499").await;
+    clients[3].run("DELETE FROM t WHERE n = 500").await;
+    clients[0].run("COMMIT").await;
+    let began = Instant::now();
+    clients[1].run("COMMIT").await;
+    assert!(began.elapsed() < Duration::from_secs(20), "the commit took {:?}", began.elapsed());
+    assert_eq!(clients[2].state("COMMIT").await, "40001");
+    assert_eq!(clients[3].state("COMMIT").await, "40001");
+    assert_eq!(clients[0].row("SELECT count(*), min(n % 2000) FROM t").await, "50000|1000");
+}
+
+#[tokio::test]
+async fn a_transaction_that_reads_its_own_files_sends_each_node_little_about_them() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(1).await;
+    let rows = |batch: usize| {
+        let columns: String = (0..31).map(|at| format!(", md5(i || '-{at}') AS c{at}")).collect();
+        format!("SELECT i{columns} FROM generate_series({}, {}) i", batch * 200, batch * 200 + 199)
+    };
+    client.run(&format!("BEGIN; CREATE TABLE t AS {}", rows(0))).await;
+    for batch in 1..20 {
+        client.run(&format!("INSERT INTO t {}", rows(batch))).await;
+    }
+    assert_eq!(client.row("SELECT count(*) FROM t WHERE c3 = md5('3999-3') OR i < 5").await, "6");
+    assert_eq!(client.row("SELECT count(*) FROM t WHERE c30 IS NULL").await, "0");
+    assert_eq!(client.row("SELECT sum(i) FROM t").await, "7998000");
+    client.run("COMMIT").await;
+    // Two nodes hear of 240 files, whose bounds alone take over 100 KB.
+    let sent = client.row("SELECT bytes_moved FROM shardline.queries WHERE query = 'SELECT sum(i) FROM t'").await;
+    assert!(sent.parse::<u64>().unwrap() < 80_000, "{sent} bytes were sent");
 }
 
 #[tokio::test]

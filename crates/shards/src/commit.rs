@@ -1,4 +1,8 @@
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
 use futures::{
@@ -14,6 +18,9 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Shards, Written, piece::starts, transfer::Request};
+
+/// So many deletion vectors of each side are described and compared at once.
+const COMPARED_VECTORS: usize = 128;
 
 /// Refusals after which no segment gained or lost a holder, as when replicas stay out of reach.
 const FRUITLESS_TRIES: usize = 8;
@@ -203,12 +210,17 @@ impl Shards {
         crate::gate::pass("check_deletions").await;
         // An account of its own, or reads that hang in some commits would use up the files that all may open.
         let (latest, account) = (self.0.catalog.latest(), self.0.account.governor().account());
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        ours.iter().for_each(|vector| by_shard.entry((vector.table, vector.shard)).or_default().push(vector));
         while checked < latest.version() {
             let deletions = self.0.catalog.deletions(checked, latest.version()).await?;
-            for theirs in deletions.vectors {
-                for ours in ours.iter().filter(|ours| ours.overlaps(&theirs)) {
-                    let (files, repair) = self.files(self.placed(&latest, [&theirs, ours]), 0);
-                    if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &account, repair).await? {
+            // Many vectors at once, or two transactions of N statements would make N times N comparisons for each shard.
+            for ours in by_shard.values().flat_map(|ours| ours.chunks(COMPARED_VECTORS)) {
+                let theirs: Vec<_> =
+                    deletions.vectors.iter().filter(|theirs| ours.iter().any(|it| it.overlaps(theirs))).collect();
+                for theirs in theirs.chunks(COMPARED_VECTORS) {
+                    let (files, repair) = self.files(self.placed(&latest, ours.iter().chain(theirs).copied()), 0);
+                    if self.0.scanner.share_a_row(files, ours.len(), &account, repair).await? {
                         return Err(concurrent_update());
                     }
                 }

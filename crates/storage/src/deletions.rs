@@ -24,6 +24,9 @@ const WORD_BITS: u64 = 64;
 /// A set of ids is full at this many words, which take 3 MiB. They hold six million ids in a row, or as many as these far apart.
 const FULL_WORDS: usize = 100_000;
 
+/// A commit compares about this many words of its ids at once. It is little, since any number of commits may do so together.
+const COMPARED_WORDS: usize = 8192;
+
 /// The ids in the two columns from `position` on.
 pub fn row_ids(batch: &RecordBatch, position: usize) -> impl Iterator<Item = RowId> {
     let ids = integers(batch, position).zip(integers(batch, position + 1));
@@ -31,22 +34,34 @@ pub fn row_ids(batch: &RecordBatch, position: usize) -> impl Iterator<Item = Row
 }
 
 impl Scanner {
-    /// Whether two deletion vectors name a common row. `repair` knows them as positions 0 and 1.
-    pub async fn share_a_row(&self, vectors: [SegmentFile; 2], account: &Account, repair: Repair) -> Result<bool> {
-        let [one, other] = vectors;
-        let mut batches = self.ids_within(vec![(0, one)], other.ids, account, repair.clone())?;
-        while let Some(batch) = batches.try_next().await? {
-            let mut named = RowSet::new(account);
-            named.add(&batch);
-            let Some(ids) = RowIds::of(row_ids(&batch, 0)) else { continue };
-            let mut others = self.ids_within(vec![(1, other.clone())], ids, account, repair.clone())?;
-            while let Some(batch) = others.try_next().await? {
+    /// Whether one of the first `ours` deletion vectors names a row that one of the rest names too.
+    pub async fn share_a_row(
+        &self,
+        vectors: Vec<SegmentFile>,
+        ours: usize,
+        account: &Account,
+        repair: Repair,
+    ) -> Result<bool> {
+        let mut some: Vec<_> = vectors.into_iter().enumerate().collect();
+        let others = some.split_off(ours);
+        let Some(of_others) = others.iter().map(|(_, file)| file.ids).reduce(RowIds::with) else { return Ok(false) };
+        let mut unread = self.ids_within(some, of_others, account, repair.clone())?.fuse();
+        loop {
+            let (mut named, mut range) = (RowSet::new(account), None);
+            while named.words.len() < COMPARED_WORDS
+                && let Some(batch) = unread.try_next().await?
+            {
+                named.add(&batch);
+                range = range.into_iter().chain(RowIds::of(row_ids(&batch, 0))).reduce(RowIds::with);
+            }
+            let Some(range) = range else { return Ok(false) };
+            let mut batches = self.ids_within(others.clone(), range, account, repair.clone())?;
+            while let Some(batch) = batches.try_next().await? {
                 if row_ids(&batch, 0).any(|id| named.contains(id)) {
                     return Ok(true);
                 }
             }
         }
-        Ok(false)
     }
 
     /// For each segment a bit for each row, set unless `named` has its id. Each file comes with its position.
