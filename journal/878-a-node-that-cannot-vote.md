@@ -10,5 +10,4 @@
 
 **Cost.** While such a node is there, the leader plans its changes of voters every six seconds, not every two.
 
-**Left.** If that node is chosen for the vote of a dead voter, the vote does not move: `a_node_that_cannot_vote_keeps_no_other_from_the_vote_of_a_dead_voter` is expected to fail.
-No fix was tried. The leader would have to remember whom it has passed over, and tell such a node from one that is slowly receiving a large catalog.
+**Left.** If that node was chosen for the vote of a dead voter, the vote did not move. [850](850-a-stuck-learner-is-passed-over.md) mends that.

@@ -231,18 +231,40 @@ fn a_node_that_cannot_vote_keeps_no_other_from_a_later_vote() {
     });
 }
 
+/// The seeds differ in who dies, which may be the leader or two voters, and in how many nodes cannot vote.
 #[test]
 fn a_node_that_cannot_vote_keeps_no_other_from_the_vote_of_a_dead_voter() {
-    Runner::new(0..1).expect_no_failure(|seed, root| {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (dead, stuck) = [(&[2][..], 1), (&[1], 1), (&[2], 2), (&[2, 3], 1)][seed as usize % 4];
         let mut cluster = Cluster::found(seed, root, 5);
-        add_node_that_cannot_vote(&mut cluster);
+        (0..stuck).for_each(|_| add_node_that_cannot_vote(&mut cluster));
         let sound = cluster.add_machine();
         cluster.join(sound, [1]);
         cluster.await_all_up();
-        let voters = cluster.voters_known_to(1);
+        create(&mut cluster, 1, "v");
+        dead.iter().for_each(|&machine| cluster.kill(machine));
+        let heir = cluster.transport(sound).me();
+        let is_done = |voters: Vec<_>| voters.len() == 5 && voters.contains(&heir);
+        let has_moved = cluster.run_until((3 + stuck) * SETTLE, |cluster| is_done(cluster.voters_known_to(5)));
+        assert!(has_moved, "the voters are {:?}", cluster.voters_known_to(5));
+        cluster.execute(sound, "SELECT * FROM v").unwrap();
+        create(&mut cluster, sound, "later");
+    });
+}
+
+/// Neither can take the vote when it is due. The seeds differ in which is mended then.
+#[test]
+fn a_node_that_was_passed_over_gets_the_vote_of_a_dead_voter_once_it_is_mended() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        (0..2).for_each(|_| add_node_that_cannot_vote(&mut cluster));
+        cluster.await_all_up();
+        let (voters, mended) = (cluster.voters_known_to(1), 6 + seed as usize % 2);
         cluster.kill(2);
-        let has_moved = cluster.run_until(4 * SETTLE, |cluster| cluster.voters_known_to(1) != voters);
-        known_bug::shows("a dead voter gives its vote to a node that can take it", has_moved);
+        assert!(!cluster.run_until(6 * SETTLE, |cluster| cluster.voters_known_to(1) != voters));
+        std::fs::remove_file(cluster.voter_file(mended)).unwrap();
+        let heir = cluster.transport(mended).me();
+        assert!(cluster.run_until(SETTLE, |cluster| cluster.voters_known_to(1).contains(&heir)));
     });
 }
 

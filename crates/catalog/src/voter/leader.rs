@@ -9,16 +9,19 @@ use health::{Evidence, Judge, Verdict};
 use model::{Error, Incarnation, NodeId, Result};
 use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
 use timeouts::DEAF_AFTER;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use transport::Channel;
 
-use super::{Voter, epochs::Proposal, leases::Leases, queue::Queue};
+use super::{LogId, Voter, epochs::Proposal, leases::Leases, queue::Queue, trimming::Transfers};
 use crate::{Member, MemberState, Snapshot, Step, node::CatalogNode, state::Command, ticket::Word};
 
 const TICK: Duration = timeouts::LEADER_TICK;
 
 /// After so many tries in a row, a leader that only adds voters appoints those that have caught up, and leaves out the rest.
 const OVERDUE_AFTER_FAILURES: u64 = 10;
+
+/// A learner that is behind, and has taken nothing for this long, is passed over for another node.
+const LEARNER_STUCK_AFTER: Duration = Duration::from_secs(20);
 
 /// Raising the GC watermark is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
@@ -44,6 +47,8 @@ pub struct Office {
     pub leases: Leases,
     pub queue: Queue,
     pub judge: Judge,
+    /// The learners that are behind: how far the log of each has come, and since when.
+    lagging: BTreeMap<NodeId, (Option<LogId>, Instant)>,
 }
 
 impl Voter {
@@ -204,7 +209,8 @@ impl Voter {
             if node.follower.version() >= self.machine.applied().borrow().version {
                 let snapshot = node.follower.latest();
                 let is_overdue = failures >= OVERDUE_AFTER_FAILURES;
-                let outcome = timeout(timeouts::VOTER_CHANGE, self.appoint_voters(&snapshot, is_overdue)).await;
+                let appoint = self.appoint_voters(&snapshot, &node.membership.transfers, is_overdue);
+                let outcome = timeout(timeouts::VOTER_CHANGE, appoint).await;
                 failures = if matches!(outcome, Ok(Ok(()))) { 0 } else { failures + 1 };
                 if let Ok(Err(error)) = outcome {
                     tracing::debug!("the voters could not be changed just now: {error}");
@@ -218,15 +224,24 @@ impl Voter {
         }
     }
 
-    async fn appoint_voters(&self, snapshot: &Snapshot, is_overdue: bool) -> Result<()> {
+    async fn appoint_voters(&self, snapshot: &Snapshot, transfers: &Transfers, is_overdue: bool) -> Result<()> {
         let membership = self.raft.server_metrics().borrow_watched().membership_config.membership().clone();
         let current: BTreeSet<_> = membership.voter_ids().collect();
-        let wanted = self.wanted_voters(snapshot, &current);
+        let stuck = self.stuck_learners(membership.non_write_voter_ids(), transfers);
+        let first_choice = self.wanted_voters(snapshot, &current, &BTreeSet::new());
+        let is_settled = first_choice == current;
+        // To pass a node over must not cost the catalog a voter.
+        let wanted = Some(self.wanted_voters(snapshot, &current, &stuck)).filter(|it| it.len() >= current.len());
+        let wanted = wanted.unwrap_or(first_choice);
         if let [_, goal] = &membership.get_joint_config()[..] {
             return self.change(ChangeMembers::ReplaceAllVoters(goal.clone())).await;
         }
-        let needless: BTreeSet<_> =
-            membership.non_write_voter_ids().filter(|learner| !wanted.contains(learner)).collect();
+        // One that is passed over stays a learner while a vote is to be had, so it is wanted again once it gets further.
+        let is_active = |node| snapshot.member(node).is_some_and(|member| member.state == MemberState::Active);
+        let stays = |learner: &NodeId| {
+            wanted.contains(learner) || !is_settled && stuck.contains(learner) && is_active(*learner)
+        };
+        let needless: BTreeSet<_> = membership.non_write_voter_ids().filter(|learner| !stays(learner)).collect();
         if !needless.is_empty() {
             self.change(ChangeMembers::RemoveNodes(needless)).await?;
         }
@@ -236,6 +251,8 @@ impl Voter {
         let new = wanted.iter().filter(|&node| membership.get_node(node).is_none());
         let new: BTreeMap<_, _> = new.map(|&node| (node, EmptyNode::default())).collect();
         if !new.is_empty() {
+            // What they were sent for an earlier vote says nothing of them now.
+            new.keys().for_each(|&node| transfers.give_up(node));
             self.change(ChangeMembers::AddNodes(new)).await?;
         }
         // A node gets its vote only once it has caught up, and so has shown that it is there. So must a majority of all
@@ -273,12 +290,34 @@ impl Voter {
         self.raft.change_membership(change, false).await.map(drop).map_err(Error::internal)
     }
 
-    fn wanted_voters(&self, snapshot: &Snapshot, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    /// Such a node may pass all its probes, as when it cannot open its voter's file. One that is being sent the state is
+    /// not stuck, however long that takes.
+    fn stuck_learners(&self, learners: impl Iterator<Item = NodeId>, transfers: &Transfers) -> BTreeSet<NodeId> {
+        let goal = self.raft.data_metrics().borrow_watched().last_log;
+        let matched = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let lagging = &mut self.office.lock().lagging;
+        let earlier = std::mem::take(lagging);
+        for learner in learners.filter(|&learner| !transfers.is_under_way(learner)) {
+            let reached = matched.get(&learner).copied().flatten();
+            if reached < goal {
+                let unchanged = earlier.get(&learner).copied().filter(|(before, _)| *before == reached);
+                lagging.insert(learner, unchanged.unwrap_or((reached, Instant::now())));
+            }
+        }
+        lagging.iter().filter(|(_, (_, since))| since.elapsed() >= LEARNER_STUCK_AFTER).map(|(node, _)| *node).collect()
+    }
+
+    fn wanted_voters(
+        &self,
+        snapshot: &Snapshot,
+        current: &BTreeSet<NodeId>,
+        passed_over: &BTreeSet<NodeId>,
+    ) -> BTreeSet<NodeId> {
         let office = self.office.lock();
         let active: Vec<_> = snapshot.members().iter().filter_map(Member::placeable).collect();
         let is_fit = |node: &NodeId| match office.judge.out_of_service_for(*node) {
             Some(time) => current.contains(node) && time < REPLACE_VOTER_AFTER,
-            None => true,
+            None => !passed_over.contains(node),
         };
         let fit: Vec<_> = active.iter().copied().filter(|node| is_fit(&node.id)).collect();
         let mut wanted = placement::choose_voters(&fit, current);

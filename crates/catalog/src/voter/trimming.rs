@@ -33,6 +33,10 @@ impl Transfers {
         self.sent_bytes.lock().remove(&to);
     }
 
+    pub fn is_under_way(&self, to: NodeId) -> bool {
+        self.sent_bytes.lock().contains_key(&to)
+    }
+
     /// Whether one of them needs entries up to `cut`, which are not yet more than it would take to send the state again.
     fn need(&self, metrics: &RaftMetrics<Types>, cut: u64, grown_bytes: usize) -> bool {
         let matched = |voter: &NodeId| metrics.replication.as_ref()?.get(voter).copied();
