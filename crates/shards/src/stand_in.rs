@@ -16,10 +16,10 @@ use model::{Error, NodeId, Replica, Result, Shard, SqlState, hash::remix};
 use parking_lot::Mutex;
 use placement::REPLICAS;
 use timeouts::{
-    Deadline, LEAST_TIME_AFTER_A_HANG, LEAST_TIME_FOR_STAND_INS, PROMISED_DELAY, STALL_LIMIT, STRAGGLER_WAIT,
-    SUSPECTS_READ_EVERY, timeout_in_ticks,
+    Deadline, LEAST_TIME_AFTER_A_HANG, LEAST_TIME_FOR_STAND_INS, PROMISED_AVOIDANCE, PROMISED_DELAY, STALL_LIMIT,
+    STRAGGLER_WAIT, SUSPECTS_READ_EVERY, timeout_in_ticks,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Shards, node::StorageNode, transfer::Request};
 
@@ -143,6 +143,35 @@ impl Shards {
                 Err(_) => self.0.note_stall(node),
             }
         }
+    }
+
+    /// For a write that has its majority and is still `waiting` for replicas, when they would have a verdict if they were
+    /// unwell. It asks one stand-in beside them, and gives it once it has the segment. If that fails they lose no time.
+    pub(crate) async fn overtake(
+        &self,
+        segment: &Segment,
+        source: &File,
+        holders: &[Replica],
+        waiting: &[Replica],
+        majority_at: Instant,
+    ) -> Option<Replica> {
+        sleep_until(majority_at + PROMISED_AVOIDANCE).await;
+        let mut latest = self.0.catalog.latest();
+        let shard = latest.shard_at(segment.hashes.0).clone();
+        let node = choose(&latest, &shard, holders, |node| self.0.is_asked_last(node))?;
+        let domain = |node| latest.member(node).map(|member| &member.domain);
+        let adds_domain = |node| holders.iter().all(|holder| domain(holder.node) != domain(node));
+        if !adds_domain(node) && waiting.iter().any(|replica| adds_domain(replica.node)) {
+            return None;
+        }
+        if latest.stand_ins(shard.id).iter().all(|stand_in| stand_in.node != node) {
+            // The write may yet do without it, so this must not use up the statement's time.
+            let step = self.0.catalog.take_steps(vec![Step::StandIn { shard: shard.id, node }]);
+            latest = Deadline::default().within(step).await.ok()?;
+        }
+        let stand_in = *latest.stand_ins(shard.id).iter().find(|stand_in| stand_in.node == node)?;
+        drop(latest);
+        self.store(segment, source, stand_in, || STRAGGLER_WAIT, || ()).await.ok().map(|()| stand_in)
     }
 
     /// `find_stand_ins` for a write that has `waited` in vain for a majority, and whose client must hear in time if no

@@ -107,6 +107,12 @@ impl Shards {
                     biased;
                     next = stores.next() => next,
                     _ = timeout_at(at + STRAGGLER_WAIT, self.0.give_up_on(&waiting, &shunned, at)) => None,
+                    Some(stand_in) = self.overtake(&segment, &source, &holders, &waiting, at) => {
+                        holders.push(stand_in);
+                        // The next segments go to the stand-in at once.
+                        self.suspect(&Vec::from_iter(waiting.iter().map(|replica| replica.node)));
+                        None
+                    }
                 },
                 None => stores.next().await,
             };

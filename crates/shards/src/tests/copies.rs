@@ -216,6 +216,18 @@ async fn a_write_waits_for_a_slow_node_if_no_other_can_take_the_third_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_replica_takes_the_third_copy_if_the_stand_in_that_is_asked_beside_it_fails() {
+    let cluster = Cluster::start_in_memory(4).await;
+    cluster.answer_probes();
+    let (outsider, replicas) = cluster.outsider_and_replicas(&cluster.load(0, 0..1000).await[0]);
+    cluster.set_creates_files(outsider, false);
+    cluster
+        .before_each_request(replicas[2], || tokio::time::sleep(timeouts::PROMISED_AVOIDANCE + Duration::from_secs(2)));
+    let (_, written) = cluster.write(replicas[0], rows(0..1000, 1)).await.unwrap();
+    assert_eq!(written.segments[0].holders.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_commit_of_many_segments_waits_only_once_for_a_node_that_finishes_no_copy() {
     let cluster = Cluster::start(3, hashed()).await;
     let (writer, account) = (&cluster.nodes[0], cluster.governor.account());

@@ -101,6 +101,18 @@ async fn a_stand_in_on_which_the_limit_ends_is_asked_last_but_not_taken_for_stal
     assert_eq!(holders.len(), 3);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stand_in_ends_the_wait_for_a_third_replica_that_finishes_no_copy() {
+    let cluster = Cluster::start_in_memory(4).await;
+    cluster.answer_probes();
+    let (_, replicas) = cluster.outsider_and_replicas(&cluster.load(0, 0..1000).await[0]);
+    cluster.answer_only_probes(replicas[2], Duration::MAX);
+    // In ticks, so that no stall of this process counts.
+    let written = timeout_in_ticks(STALL_LIMIT, cluster.write(replicas[0], rows(0..1000, 1))).await;
+    let segment = cluster.commit(replicas[0], written.expect("it waits").unwrap()).await.remove(0);
+    assert_eq!(segment.holders.iter().filter(|&&holder| cluster.is_sound(&segment, holder)).count(), 3);
+}
+
 /// The counterpart of the tests above: this write has its majority, and so no such limit.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_that_has_its_majority_does_not_wait_long_for_a_third_copy() {
