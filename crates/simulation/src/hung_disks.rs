@@ -165,6 +165,20 @@ fn when_two_fifths_of_the_disks_hang_for_good_all_are_found_and_every_statement_
     });
 }
 
+/// The old leader's Raft waits for its disk, so it never learns that it has a successor.
+#[test]
+fn a_deposed_leader_whose_disk_hangs_erases_no_verdict_of_its_successor() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut cluster, mut history) = start(seed, root, 5);
+        [1, 5].into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
+        history.write(&mut cluster, 1);
+        cluster.run_for(2 * PROMISED_AVOIDANCE);
+        let unwell = |cluster: &Cluster| cluster.transport(2).health().read(|monitor| monitor.unwell().clone());
+        let has_forgotten = cluster.run_until(3 * PROMISED_AVOIDANCE, |cluster| unwell(cluster).len() < 2);
+        assert!(!has_forgotten, "only {:?} are unwell", unwell(&cluster));
+    });
+}
+
 /// Of five nodes, some shard has both. The voters keep their majority. Gives the nodes that have no replica of it.
 fn hang_two_replicas(cluster: &mut Cluster) -> Vec<usize> {
     let replicas = "SELECT substr(node, 2)::int FROM shardline.shards \

@@ -99,6 +99,14 @@ impl Voter {
                 if bulletin.unwell.iter().all(|(unwell, _)| *unwell != node.id) {
                     continue;
                 }
+                // Each bulletin replaces the last. If a successor has named this node and more, that one must stand.
+                let is_left_out = |other: &NodeId| bulletin.unwell.iter().all(|(unwell, _)| unwell != other);
+                let knows_more = |monitor: &Monitor| {
+                    monitor.unwell().contains_key(&node.id) && monitor.unwell().keys().any(is_left_out)
+                };
+                if node.transport.health().read(knows_more) {
+                    continue;
+                }
                 (bulletin.silent, bulletin.lossy) = Default::default();
             }
             // Everybody needs the leader, so it is replaced and not suspected. Its heir will come to the same verdict.
