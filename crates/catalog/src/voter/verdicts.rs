@@ -21,7 +21,8 @@ use crate::{
 
 impl Voter {
     pub(super) async fn judge_nodes(&self, node: &CatalogNode) -> Infallible {
-        self.office.lock().judge = node.transport.health().read(|monitor| Judge::succeeding(monitor.unwell()));
+        self.office.lock().judge =
+            node.transport.health().read(|monitor| Judge::succeeding(monitor.unwell())).on(node.id);
         // The last leader may have lost its office because it is too slow to say that it is unwell.
         let predecessor = node.client.leader().filter(|&leader| leader != node.id);
         self.office.lock().judge.hear(node.id, Evidence::Failed(Vec::from_iter(predecessor)));
@@ -96,6 +97,14 @@ impl Voter {
             if self.may_be_cut_off() {
                 // A starved leader has heard no majority for long whenever it gets to run. It may still accuse itself.
                 if bulletin.unwell.iter().all(|(unwell, _)| *unwell != node.id) {
+                    continue;
+                }
+                // Each bulletin replaces the last. If a successor has named this node and more, that one must stand.
+                let is_left_out = |other: &NodeId| bulletin.unwell.iter().all(|(unwell, _)| unwell != other);
+                let knows_more = |monitor: &Monitor| {
+                    monitor.unwell().contains_key(&node.id) && monitor.unwell().keys().any(is_left_out)
+                };
+                if node.transport.health().read(knows_more) {
                     continue;
                 }
                 (bulletin.silent, bulletin.lossy) = Default::default();
