@@ -229,6 +229,63 @@ def test_a_crowd_of_loaders_and_of_readers_that_stall(cluster, sql):
     assert sql("SELECT count(*) FROM t").fetchone() == (12 * 16_000,)
 
 
+def test_loaders_that_share_a_connection_do_not_stop_each_other(cluster, sql):
+    """The node has room for only one of these messages at a time."""
+    sql("CREATE TABLE t (v text)")
+    large = messages(pa.table({"v": [f"{at:1000}" for at in range(10_000)]}))
+    loaders = [Raw(cluster) for _ in range(4)]
+    for loader in loaders:
+        loader.channel = loaders[0].channel
+    with within_budget(cluster), ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(lambda loader: loader.ingest(large), loaders)) == [None] * 4
+    assert sql("SELECT count(*) FROM t").fetchone() == (4 * 10_000,)
+
+
+def test_what_waiting_calls_have_sent_is_counted_and_is_never_loaded_in_part(start_cluster):
+    cluster = start_cluster("--memory", f"{BUDGET >> 20}MiB", "--threads", "2", nodes=1)
+    sql = psycopg.connect(cluster.dsn, autocommit=True)
+    sql.execute("CREATE TABLE t (v text)")
+    schema, batch = messages(pa.table({"v": ["x" * 1000] * 10}))
+    loaders, done = [Raw(cluster) for _ in range(12)], threading.Event()
+
+    def never_ending():
+        done.wait()
+        yield from ()
+
+    def is_full():
+        sql.execute("DEALLOCATE ALL")
+        refusals = [sql.pgconn.prepare(b"s%d" % at, b"SELECT 1 -- " + b"x" * 100_000) for at in range(5)]
+        return b"no room to keep" in refusals[-1].error_message
+
+    # These take all of the node's places for calls.
+    blockers = [it.channel.stream_stream(SERVICE + "Handshake")(never_ending(), metadata=it.headers) for it in loaders * 6]
+    with within_budget(cluster):
+        try:
+            calls = [loader.start_ingest([schema] + [batch] * 20) for loader in loaders for _ in range(14)]
+            eventually(is_full)
+        finally:
+            done.set()
+        for call in calls:
+            with contextlib.suppress(grpc.RpcError):
+                list(call)
+        outcomes = [dict(call.trailing_metadata()).get("sqlstate", call.code()) for call in calls]
+    del blockers
+    assert set(outcomes) <= {grpc.StatusCode.OK, "53200"}
+    assert sql.execute("SELECT count(*) FROM t").fetchone() == (200 * outcomes.count(grpc.StatusCode.OK),)
+
+
+@pytest.mark.timeout(300)
+def test_a_call_behind_the_unread_answers_of_its_connection_gets_an_error(cluster):
+    client = Raw(cluster)
+    answers = [client.query("SELECT lpad(n::text, 1000) FROM generate_series(1, 10000) n") for _ in range(16)]
+    for answer in answers:
+        next(answer)
+    assert client.ingest([], timeout=150) == "53200"
+    answers.pop().cancel()
+    assert len(list(client.query("SELECT 1"))) == 2
+    client.channel.close()
+
+
 def test_narrow_values_count_with_the_width_that_they_are_cast_to(start_cluster):
     cluster = start_cluster("--memory", f"{BUDGET >> 20}MiB", "--threads", "2", nodes=1)
     sql = psycopg.connect(cluster.dsn, autocommit=True).execute

@@ -215,6 +215,17 @@ def test_an_empty_batch_of_parameters_does_not_write_the_last_ones_again(cluster
     assert ids() == [1]
 
 
+@pytest.mark.parametrize(
+    "text, saved", [("INSERT INTO t VALUES ($1); SELECT count(*) FROM t", [1]), ("SELECT $1 + 1", [])]
+)
+def test_an_empty_batch_of_parameters_does_not_use_the_last_ones_for_a_text_that_gives_rows(cluster, ids, text, saved):
+    with adbc(cluster, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute(text, [1]).fetchall()
+        with pytest.raises(Error, match="42P02"):
+            cursor.execute(text, pa.record_batch({"id": pa.array([], pa.int64())}))
+    assert ids() == saved
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="a known bug: the driver sends its last parameters again")
 def test_an_empty_list_of_parameters_does_not_write_the_last_ones_again(cluster, ids):
     with adbc(cluster, autocommit=True) as connection, connection.cursor() as cursor:

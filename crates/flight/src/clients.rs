@@ -130,8 +130,8 @@ impl State {
 pub struct Attached {
     from: IpAddr,
     sessions: Mutex<VecDeque<(Option<HeaderValue>, Arc<Attachment>)>>,
-    /// The connection's place on the node, which it takes with its first session.
-    place: OnceLock<(Grant, memory::HeldDescriptor)>,
+    /// The connection's place on the node, which it takes with its first session, and its part of that user's quota.
+    place: OnceLock<((Grant, memory::HeldDescriptor), ClientMemory)>,
     pub logged_in: Notify,
 }
 
@@ -145,8 +145,9 @@ impl Attached {
         self.sessions.lock().front().map(|(_, attachment)| attachment.0.login.clone())
     }
 
-    pub fn is_logged_in(&self) -> bool {
-        self.place.get().is_some()
+    /// For what the connection itself holds. None until somebody has logged in.
+    pub fn memory(&self) -> Option<&ClientMemory> {
+        self.place.get().map(|(_, memory)| memory)
     }
 }
 
@@ -216,7 +217,7 @@ impl Clients {
         // Locked first, so that whoever hears of the login finds its session.
         let mut attached = sessions.lock();
         if place.get().is_none() {
-            place.set(frontend.limits.for_connection(&client.user)?).ok();
+            place.set((frontend.limits.for_connection(&client.user)?, engine.client_memory(&client.user))).ok();
             logged_in.notify_one();
         }
         // Of two first calls that come at once, both keep their sessions.

@@ -11,6 +11,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    sync::Semaphore,
 };
 use transport::Place;
 
@@ -18,16 +19,19 @@ use crate::{
     FlightFrontend, answer,
     clients::{self, Attached, Caller},
     grpc::{Incoming, Outgoing, lost, timeout_of},
-    intake::Intake,
+    intake::{Intake, WINDOW_BYTES},
     service::{self, Call},
     status,
 };
 
-/// What a client may send ahead of our reading, on all of a connection's calls together. We queue as much for each call.
-const WINDOW_BYTES: u32 = 128 << 10;
+/// Drivers make one call at a time, beside the answers that they are still reading.
+const CALLS_PER_CONNECTION: usize = 16;
 
-/// Drivers make one call at a time, beside the answers that they are still reading. Further calls wait in the client.
-const CALLS_PER_CONNECTION: u32 = 16;
+/// A call beyond these waits in its client, where nothing would end its wait. So a few may come in and wait here.
+const STREAMS_PER_CONNECTION: usize = CALLS_PER_CONNECTION + 4;
+
+/// A call that the client resets no longer counts for HTTP/2, but its task has yet to notice.
+const TASKS_PER_CONNECTION: usize = 2 * STREAMS_PER_CONNECTION;
 
 const HEADERS_BYTES: u32 = 4 << 10;
 
@@ -76,24 +80,24 @@ async fn converse(
     let (reader, writer) = tokio::io::split(socket);
     let (mut intake, reader) = Intake::new(reader);
     let handshake = h2::server::Builder::new()
-        .initial_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        .max_concurrent_streams(CALLS_PER_CONNECTION)
-        .max_send_buffer_size(WINDOW_BYTES as usize)
+        .initial_window_size(WINDOW_BYTES as u32)
+        // Calls that wait must not use it up: they may be waiting for one that is in the middle of a message.
+        .initial_connection_window_size((TASKS_PER_CONNECTION * WINDOW_BYTES) as u32)
+        .max_concurrent_streams(STREAMS_PER_CONNECTION as u32)
+        .max_send_buffer_size(WINDOW_BYTES)
         .max_header_list_size(HEADERS_BYTES)
         // An honest client may send many small frames, and with the intake none of them waits in `h2`.
         .data_frame_budget(usize::MAX)
         .handshake(tokio::io::join(reader, writer));
     let mut connection = handshake.await.map_err(lost)?;
-    let mut calls = Tasks::default();
+    let (mut calls, places) = (Tasks::default(), Arc::new(Semaphore::new(CALLS_PER_CONNECTION)));
     loop {
         tokio::select! {
-            accepted = poll_fn(|context| intake.poll(attached.is_logged_in(), || connection.poll_accept(context))) => {
+            accepted = poll_fn(|context| intake.poll(attached.memory(), || connection.poll_accept(context))) => {
                 let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
-                // A call that the client resets no longer counts for HTTP/2, but its task has yet to notice.
-                if calls.len() < 2 * CALLS_PER_CONNECTION as usize {
+                if calls.len() < TASKS_PER_CONNECTION {
                     let request = request.map(|stream| Incoming::new(intake.add(stream)));
-                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), request, response));
+                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places.clone(), request, response));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
                 }
@@ -107,6 +111,7 @@ async fn converse(
 async fn call(
     frontend: Arc<FlightFrontend>,
     attached: Arc<Attached>,
+    places: Arc<Semaphore>,
     request: Request<Incoming>,
     mut response: SendResponse<Bytes>,
 ) {
@@ -125,7 +130,7 @@ async fn call(
         token.clone_from(&offered);
         let timeout = timeout_of(&head.headers);
         // A driver's commit is two actions: it ends one transaction, and begins the next.
-        let place = frontend.limits.for_call(&client.user).await.inspect_err(|_| {
+        let place = frontend.limits.for_call(&client.user, places).await.inspect_err(|_| {
             follows_commit |= method == "DoAction" && client.state.lock().has_just_committed();
         })?;
         let (threads, engine, frontend, method) =

@@ -12,10 +12,10 @@ use http::{
 use memory::{Account, Reservation};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
-use session::{ClientMemory, Grant, MessageGrant};
+use session::{ClientMemory, MessageGrant};
 use tokio::time::timeout;
 
-use crate::{intake::Body, status};
+use crate::{intake::Body, limits::CallPlace, status};
 
 pub const PREFIX_BYTES: usize = 5;
 
@@ -38,8 +38,12 @@ impl Incoming {
 
     /// False only if the client has said that it is done. A call that was reset or cut off is an error.
     pub async fn has_more(&mut self) -> Result<bool> {
+        self.take(usize::MAX).await
+    }
+
+    async fn take(&mut self, most_bytes: usize) -> Result<bool> {
         if self.unread.is_empty() {
-            self.unread = poll_fn(|context| self.body.lock().poll_take(context)).await?.unwrap_or_default();
+            self.unread = poll_fn(|context| self.body.lock().poll_take(context, most_bytes)).await?.unwrap_or_default();
         }
         Ok(!self.unread.is_empty())
     }
@@ -70,7 +74,8 @@ impl Incoming {
     pub async fn peek(&mut self, bytes: usize) -> &[u8] {
         while self.unread.len() < bytes {
             let start = std::mem::take(&mut self.unread);
-            let has_more = matches!(timeout(STALL, self.has_more()).await, Ok(Ok(true)));
+            // The call may have no place yet, so the rest stays with the intake, which counts it.
+            let has_more = matches!(timeout(STALL, self.take(bytes)).await, Ok(Ok(true)));
             if !start.is_empty() {
                 self.unread = [&start[..], &self.unread[..]].concat().into();
             }
@@ -105,7 +110,7 @@ impl Incoming {
 pub struct Outgoing {
     stream: SendStream<Bytes>,
     /// None for a call that only has an error to tell.
-    place: Option<Arc<Grant>>,
+    place: Option<Arc<CallPlace>>,
     account: Account,
 }
 
@@ -113,7 +118,7 @@ pub struct Outgoing {
 /// so each keeps the call's place and its own memory until it has been written.
 struct Unwritten {
     message: Bytes,
-    _place: Option<Arc<Grant>>,
+    _place: Option<Arc<CallPlace>>,
     _memory: Reservation,
 }
 
@@ -127,7 +132,7 @@ impl Outgoing {
     pub fn start(
         mut response: SendResponse<Bytes>,
         token: Option<&str>,
-        place: Option<Grant>,
+        place: Option<CallPlace>,
         account: Account,
     ) -> Result<Self> {
         let mut head = Response::builder().header(CONTENT_TYPE, "application/grpc");

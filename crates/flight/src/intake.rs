@@ -3,6 +3,8 @@
 //! The window bounds the bytes of a call's DATA frames. But `h2` queues each as a slice of a read buffer, so a frame of one
 //! byte can keep 16 KiB alive. So `h2` may read only a little at a time, and after each read the frames are copied out,
 //! whatever their calls are waiting for.
+//!
+//! Each call has a window of its own. The limit on connections allows for one, and the rest is counted as it arrives.
 
 use std::{
     io,
@@ -16,11 +18,15 @@ use std::{
 
 use bytes::Bytes;
 use h2::RecvStream;
-use model::Result;
+use model::{Error, Result};
 use parking_lot::Mutex;
+use session::{ClientMemory, Held};
 use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::grpc::lost;
+
+/// What a client may send ahead of our reading, on each call. We queue as much for each call.
+pub const WINDOW_BYTES: usize = 128 << 10;
 
 /// What `h2` reads between two copyings. It keeps the room that it once needed for so many bytes of tiny frames.
 const STEP_BYTES: usize = 8 << 10;
@@ -33,6 +39,8 @@ pub struct Intake {
     allowance: Arc<AtomicUsize>,
     allowed_bytes: usize,
     bodies: Vec<Weak<Mutex<Body>>>,
+    /// For what the bodies hold beyond one window.
+    held: Option<Held>,
 }
 
 /// The reading half of a connection.
@@ -52,7 +60,7 @@ pub struct Body {
 impl Intake {
     pub fn new<R>(socket: R) -> (Self, Rationed<R>) {
         let allowance = Arc::new(AtomicUsize::new(STEP_BYTES));
-        let intake = Self { allowance: allowance.clone(), allowed_bytes: STEP_BYTES, bodies: Vec::new() };
+        let intake = Self { allowance: allowance.clone(), allowed_bytes: STEP_BYTES, bodies: Vec::new(), held: None };
         (intake, Rationed { socket, allowance })
     }
 
@@ -62,12 +70,15 @@ impl Intake {
         body
     }
 
-    /// Polls the connection, through `accept`, for as long as there is more to read.
-    pub fn poll<T>(&mut self, is_logged_in: bool, mut accept: impl FnMut() -> Poll<T>) -> Poll<T> {
+    /// Polls the connection, through `accept`, for as long as there is more to read. It has `memory` once somebody has logged in.
+    pub fn poll<T>(&mut self, memory: Option<&ClientMemory>, mut accept: impl FnMut() -> Poll<T>) -> Poll<T> {
         loop {
             let accepted = accept();
             self.bodies.retain(|body| body.upgrade().map(|body| body.lock().copy_frames()).is_some());
-            let may_go_on = is_logged_in || self.allowed_bytes < OPENING_BYTES;
+            if let Some(memory) = memory {
+                self.count_bodies(memory);
+            }
+            let may_go_on = memory.is_some() || self.allowed_bytes < OPENING_BYTES;
             if accepted.is_ready() || self.allowance.load(Relaxed) > 0 || !may_go_on {
                 return accepted;
             }
@@ -75,15 +86,39 @@ impl Intake {
             self.allowed_bytes = self.allowed_bytes.saturating_add(STEP_BYTES);
         }
     }
+
+    /// Without room, the calls that hold most fail. To stop reading would stop the calls that they are waiting for too.
+    fn count_bodies(&mut self, memory: &ClientMemory) {
+        let held = self.held.get_or_insert_with(|| memory.nothing());
+        let bodies = || self.bodies.iter().filter_map(Weak::upgrade);
+        let size = |body: &Arc<Mutex<Body>>| body.lock().bytes.capacity();
+        loop {
+            let bytes = bodies().map(|body| size(&body)).sum::<usize>().saturating_sub(WINDOW_BYTES);
+            if bytes == held.bytes() {
+                return;
+            }
+            if let Err(error) = held.resize(bytes, "what the waiting calls of this connection have sent")
+                && let Some(largest) = bodies().max_by_key(size)
+            {
+                largest.lock().fail(error);
+            }
+        }
+    }
 }
 
 impl Body {
     fn copy_frames(&mut self) {
-        while self.end.is_none()
-            && let Poll::Ready(frame) = self.stream.poll_data(&mut Context::from_waker(Waker::noop()))
-        {
+        while let Poll::Ready(frame) = self.stream.poll_data(&mut Context::from_waker(Waker::noop())) {
             match frame {
-                Some(Ok(frame)) => self.bytes.extend_from_slice(&frame),
+                // The client of a call that has failed may go on to the end of its window.
+                Some(Ok(_)) if self.end.is_some() => {}
+                _ if self.end.is_some() => return,
+                Some(Ok(frame)) => {
+                    // Doubling from any other size would overshoot the window.
+                    let capacity = (self.bytes.len() + frame.len()).next_power_of_two();
+                    self.bytes.reserve_exact(capacity - self.bytes.len());
+                    self.bytes.extend_from_slice(&frame);
+                }
                 Some(Err(error)) => self.end = Some(Err(lost(error))),
                 None if self.stream.is_end_stream() => self.end = Some(Ok(())),
                 None => self.end = Some(Err(lost("the call was cut off"))),
@@ -92,11 +127,21 @@ impl Body {
         }
     }
 
+    fn fail(&mut self, error: Error) {
+        (self.bytes, self.end) = (Vec::new(), Some(Err(error)));
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+
     /// None only if the client has said that it is done. A call that was reset or cut off is an error.
-    pub fn poll_take(&mut self, context: &Context) -> Poll<Result<Option<Bytes>>> {
+    pub fn poll_take(&mut self, context: &Context, most_bytes: usize) -> Poll<Result<Option<Bytes>>> {
         if !self.bytes.is_empty() {
-            self.stream.flow_control().release_capacity(self.bytes.len()).map_err(lost)?;
-            return Poll::Ready(Ok(Some(std::mem::take(&mut self.bytes).into())));
+            self.stream.flow_control().release_capacity(self.bytes.len().min(most_bytes)).map_err(lost)?;
+            let taken = if self.bytes.len() > most_bytes {
+                self.bytes.drain(..most_bytes).collect()
+            } else {
+                std::mem::take(&mut self.bytes)
+            };
+            return Poll::Ready(Ok(Some(taken.into())));
         }
         self.reader = Some(context.waker().clone());
         self.end.clone().map_or(Poll::Pending, |end| Poll::Ready(end.map(|()| None)))

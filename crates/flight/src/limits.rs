@@ -5,9 +5,12 @@ use std::{sync::Arc, time::Duration};
 use memory::{Account, Governor, HeldDescriptor};
 use model::{Error, Result, SqlState};
 use session::{Grant, Quota, QuotaLimits};
-use tokio::time::timeout;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout_at},
+};
 
-/// One connection may be open for each this much of the pool. It holds a quarter of that at most: its window, its
+/// One connection may be open for each this much of the pool. It holds a quarter of that at most: one call's window, its
 /// buffers and the headers of its calls.
 const POOL_BYTES_PER_CONNECTION: usize = 1 << 20;
 
@@ -29,6 +32,12 @@ pub struct Limits {
     calls: Quota,
     /// For the messages that are being sent. One for all clients: with one each, a crowd of them would shrink every query's share to nothing.
     pub account: Account,
+}
+
+/// A call is in progress until this is dropped.
+pub struct CallPlace {
+    _on_connection: OwnedSemaphorePermit,
+    _on_node: Grant,
 }
 
 impl Limits {
@@ -58,10 +67,16 @@ impl Limits {
         !self.calls.is_unused()
     }
 
-    pub async fn for_call(&self, user: &str) -> Result<Grant> {
-        timeout(PATIENCE, self.calls.take(user, 1))
-            .await
-            .map_err(|_| busy("this node is serving too many Flight calls"))
+    /// `places` are those of the call's connection.
+    pub async fn for_call(&self, user: &str, places: Arc<Semaphore>) -> Result<CallPlace> {
+        let deadline = Instant::now() + PATIENCE;
+        let Ok(Ok(_on_connection)) = timeout_at(deadline, places.acquire_owned()).await else {
+            return Err(Error::new(SqlState::OUT_OF_MEMORY, "this connection has too many Flight calls in progress")
+                .with_hint("Read its answers to their end, close their cursors, or open another connection."));
+        };
+        let on_node = timeout_at(deadline, self.calls.take(user, 1)).await;
+        let _on_node = on_node.map_err(|_| busy("this node is serving too many Flight calls"))?;
+        Ok(CallPlace { _on_connection, _on_node })
     }
 }
 

@@ -33,7 +33,7 @@ pub struct Prepared {
     pub text: String,
     /// Drivers go on using it in the transactions that follow, but it must never commit by itself.
     needs_transaction: bool,
-    parameters: Mutex<Option<Arc<(Row, Held)>>>,
+    parameters: Mutex<Option<(Row, Held)>>,
     _memory: Held,
 }
 
@@ -69,13 +69,10 @@ impl<'a> Call<'a> {
     }
 
     pub async fn run_prepared(self, name: &[u8]) -> Result<Ran> {
+        // ADBC sends no parameters at all for an empty batch, and the last ones would be used again.
+        let parameters = self.prepared(name)?.parameters.lock().take();
         let (prepared, mut turn) = self.turn_of(name).await?;
-        let parameters = prepared.parameters.lock().clone();
         let ran = self.execute(&mut turn, &prepared.text, parameters.as_ref().map_or(&[], |kept| &kept.0)).await?;
-        // ADBC sends no parameters at all for an empty batch, and the last ones would be written again.
-        if matches!(ran, Ran::Changed(_)) {
-            *prepared.parameters.lock() = None;
-        }
         ran.commit(turn).await
     }
 
@@ -99,7 +96,7 @@ impl<'a> Call<'a> {
         turn.commit().await.map(|()| changed)
     }
 
-    /// Keeps the parameters for the executions that follow, up to the first that is no query.
+    /// Keeps the parameters for the next execution.
     pub async fn bind(self, name: &[u8], upload: &mut Upload<'_>) -> Result<()> {
         let (prepared, mut bound) = (self.prepared(name)?, None);
         *prepared.parameters.lock() = None;
@@ -110,7 +107,7 @@ impl<'a> Call<'a> {
             let row = row(upload, &batch, 0);
             let memory =
                 self.client.memory.hold(size_of_val(&row[..]) + memory::batch_bytes(&batch), "these parameters")?;
-            bound = Some(Arc::new((row, memory)));
+            bound = Some((row, memory));
         }
         *prepared.parameters.lock() = bound;
         Ok(())

@@ -4,7 +4,7 @@ use access::Authenticator;
 use catalog::{Catalog, Replication};
 use coordinator::Coordinator;
 use model::Error;
-use scheduler::{ClientQuotas, RequestLimiter};
+use scheduler::{ClientMemory, ClientQuotas, RequestLimiter};
 use system::{System, Tally, Vitals};
 use transport::Transport;
 
@@ -17,7 +17,7 @@ const ANSWERS_DESCRIPTORS_DIVISOR: usize = 12;
 pub struct Engine {
     pub(crate) coordinator: Arc<Coordinator>,
     pub(crate) system: System,
-    pub(crate) client_quotas: ClientQuotas,
+    client_quotas: ClientQuotas,
     pub(crate) turns: Turns,
     authenticator: Authenticator,
     limiter: Arc<RequestLimiter>,
@@ -45,6 +45,11 @@ impl Engine {
     /// All frontends share it.
     pub fn limiter(&self) -> &RequestLimiter {
         &self.limiter
+    }
+
+    /// A new part of the quota on what `user`'s sessions keep.
+    pub fn client_memory(&self, user: &str) -> ClientMemory {
+        self.client_quotas.for_session(user)
     }
 
     pub fn catalog(&self) -> &Catalog {

@@ -70,7 +70,7 @@ pub enum TransactionStatus {
 
 impl Session {
     pub(crate) fn new(engine: Arc<Engine>, login: Login, database: &str) -> Self {
-        let memory = engine.client_quotas.for_session(login.name());
+        let memory = engine.client_memory(login.name());
         Self {
             settings_memory: memory.nothing(),
             memory,
