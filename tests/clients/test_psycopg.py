@@ -113,3 +113,52 @@ def test_types_are_looked_up(connection):
     found = psycopg.types.TypeInfo.fetch(connection, "double precision")
     assert (found.name, found.oid, found.array_oid, found.regtype) == ("float8", 701, 1022, "double precision")
     assert psycopg.types.TypeInfo.fetch(connection, "hstore") is None
+
+
+@pytest.mark.parametrize("call, second", [("lag(n, %s)", 1), ("lead(n, %s)", 3), ("nth_value(n, %s)", 1), ("ntile(%s)", 1)])
+def test_the_count_of_a_window_function_may_be_a_parameter_of_open_type(connection, call, second):
+    rows = connection.execute(f"select {call} over (order by n) from generate_series(1, 3) n order by n", ["1"])
+    assert rows.fetchall()[1] == (second,)
+
+
+def test_the_ends_of_a_series_of_times_may_be_parameters_of_open_type(connection):
+    rows = connection.execute("select * from generate_series(%s, %s, interval '1 day')", ["2024-01-01 00:00Z", "2024-01-02 00:00Z"])
+    assert rows.fetchall() == [(datetime(2024, 1, day, tzinfo=timezone.utc),) for day in (1, 2)]
+
+
+def test_the_text_with_which_asyncpg_resets_a_pooled_connection(connection):
+    connection.execute("set search_path = nowhere")
+    connection.execute("SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;")
+    assert connection.execute("show search_path").fetchone() != ("nowhere",)
+
+
+def rolled_up(connection, outputs, keys, value):
+    text = f"select {outputs} from generate_series(1, 1) k where k + 1 > 0 group by {keys}"
+    return sorted(connection.execute(text, {"p": value, "q": 1}), key=str)
+
+
+@pytest.mark.parametrize(
+    "outputs, keys, rows",
+    [
+        ("%(p)s::int, grouping(1::int), count(*)", "rollup (1::int)", [(2, 0, 1), (2, 1, 1)]),
+        ("k, (k + 1) * 2", "k, rollup (k + %(p)s)", [(1, 4), (1, 4)]),
+        ("k, k + %(q)s", "k, rollup (k + %(p)s)", [(1, 2), (1, 2)]),
+        ("k + 1 as a, k + %(p)s as b, grouping(k + 1)", "rollup (b), a", [(2, 3, 0), (2, None, 0)]),
+    ],
+)
+def test_a_parameter_does_not_make_a_key_of_a_rollup_out_of_another_expression(connection, outputs, keys, rows):
+    assert rolled_up(connection, outputs, keys, 2) == rows
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        rolled_up(connection, outputs, keys, 1)
+
+
+@pytest.mark.parametrize(
+    "outputs, keys, rows",
+    [
+        ("k + %(p)s, sum(k + 1)", "rollup (1)", [(2, 2), (None, 2)]),
+        ("%(p)s::int, k + 1", "rollup (1, 2)", [(1, 2), (1, None), (None, None)]),
+        ("case when %(p)s = 1 then k + 1 else k end, count(*)", "rollup (1)", [(2, 1), (None, 1)]),
+    ],
+)
+def test_a_key_of_a_rollup_may_have_a_parameter(connection, outputs, keys, rows):
+    assert rolled_up(connection, outputs, keys, 1) == rows

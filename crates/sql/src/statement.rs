@@ -140,6 +140,8 @@ pub enum SessionCommand {
         name: Option<String>,
     },
     DiscardAll,
+    /// It does nothing, since there is no LISTEN. Pools send it when they take a connection back.
+    Unlisten,
     /// Without `gives_rows`, it is MOVE.
     Fetch {
         name: String,

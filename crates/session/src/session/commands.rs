@@ -67,6 +67,7 @@ impl Session {
                 })?;
                 "DISCARD ALL"
             }
+            SessionCommand::Unlisten => "UNLISTEN",
             SessionCommand::Deallocate { name: Some(_) } => "DEALLOCATE",
             SessionCommand::Deallocate { name: None } => "DEALLOCATE ALL",
             SessionCommand::Begin(modes) => {

@@ -20,7 +20,7 @@ impl Binder<'_> {
     pub fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
         let has_series = |binder: &Self| binder.blocks.last().is_some_and(|block| block.has_series);
         let had_series = has_series(self);
-        let bound = self.expr_of_any_kind(expr)?;
+        let bound = self.with_origin(expr, |binder| binder.expr_of_any_kind(expr))?;
         if has_series(self) && !had_series {
             check_takes_series(expr)?;
         }

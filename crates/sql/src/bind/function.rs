@@ -78,7 +78,7 @@ impl Binder<'_> {
             return self.window_function(&call, over);
         }
         if aggregate::NAMES.contains(&name) {
-            return self.aggregate(&call);
+            return self.without_origins(|binder| binder.aggregate(&call));
         }
         if window::NAMES.contains(&name) {
             return fail(SqlState::WRONG_OBJECT_TYPE, format!("window function {name} requires an OVER clause"));
@@ -97,6 +97,8 @@ impl Binder<'_> {
         }
         match (name, type_named(name)) {
             ("generate_series", _) => self.series_in_select_list(args),
+            // Pools call it when they take a connection back. No session can have such a lock.
+            ("pg_advisory_unlock_all", _) if args.is_empty() => Ok(Expr::Literal(Value::Text("".into()), Type::Text)),
             ("row", _) => Err(Error::unsupported("a row as a value, outside a comparison,")),
             ("all", _) => Err(Error::unsupported("LIKE ALL")),
             // These mention an argument twice.

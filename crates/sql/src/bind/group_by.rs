@@ -66,8 +66,7 @@ impl Binder<'_> {
     /// them. So each repetition of an output gets a placeholder of its own. So does a constant, which as a key must not
     /// be taken for equal constants elsewhere. Gives the placeholders.
     pub fn tell_outputs_apart(&mut self, group_by: &[ast::Expr], outputs: &mut [(String, Expr)]) -> Result<Vec<Expr>> {
-        use ast::Expr::{Cube, GroupingSets, Rollup};
-        if !group_by.iter().any(|item| matches!(item, GroupingSets(_) | Rollup(_) | Cube(_))) {
+        if !has_sets(group_by) {
             return Ok(Vec::new());
         }
         let (mut seen, mut placeholders) = (HashSet::new(), Vec::new());
@@ -273,6 +272,11 @@ impl Binder<'_> {
         let name = self.builder.names.of(placeholder).to_owned();
         Ok(self.defer(&name, work))
     }
+}
+
+pub fn has_sets(group_by: &[ast::Expr]) -> bool {
+    use ast::Expr::{Cube, GroupingSets, Rollup};
+    group_by.iter().any(|item| matches!(item, GroupingSets(_) | Rollup(_) | Cube(_)))
 }
 
 /// One bit for each argument, which is set where the row's grouping set leaves that argument out.

@@ -17,6 +17,7 @@ mod guards;
 mod join;
 mod modify;
 mod naming;
+mod origins;
 mod parameters;
 mod query;
 mod relations;

@@ -28,6 +28,10 @@ impl<'a> Inference<'a> {
         matches!(self.given, Parameters::Declared(_)) && !self.types.is_empty()
     }
 
+    pub fn has_values(&self) -> bool {
+        matches!(self.given, Parameters::Values([_, ..]))
+    }
+
     /// A cast around a stand-in tells its type. From then on it is a NULL of that type.
     pub fn learn(&mut self, expr: Expr) -> Expr {
         if self.stand_ins.is_empty() {

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use model::{Column, Error, Expr, Result, SqlState};
 use sqlparser::ast;
 
-use super::{Binder, RowOrder, aggregate::Part, fail, window::WindowPart};
+use super::{Binder, RowOrder, aggregate::Part, fail, origins::Origins, window::WindowPart};
 
 /// One level of a query: the names of its FROM, and what its expressions have asked of it so far.
 pub struct Block {
@@ -25,6 +25,8 @@ pub struct Block {
     pub has_series: bool,
     /// The order of the select list's series, once that has been joined to the rows.
     pub series_order: Option<RowOrder>,
+    /// Kept only under grouping sets, in a statement that has parameters.
+    pub origins: Option<Origins>,
 }
 
 /// Where in its block an expression stands, which decides whether it may hold aggregates and window functions.
@@ -102,6 +104,7 @@ impl Binder<'_> {
             window_keys: Vec::new(),
             has_series: false,
             series_order: None,
+            origins: None,
         });
         let result = bind(self);
         self.blocks.pop();

@@ -10,6 +10,7 @@ use super::{
     expr::{signed_number, unnested},
     fail,
     from::Relation,
+    group_by::has_sets,
     query::{Order, sort_keys},
     refuse,
     scope::{Clause, Field},
@@ -40,12 +41,15 @@ impl Binder<'_> {
         let ast::GroupByExpr::Expressions(group_by, _) = &select.group_by else {
             return Err(Error::unsupported("GROUP BY ALL"));
         };
+        self.block().origins = (self.parameters.has_values() && has_sets(group_by)).then(Default::default);
         // The clauses are bound in PostgreSQL's order, because the first use of a parameter gives it its type.
         self.name_windows(&select.named_window)?;
         let (mut outputs, scales) = self.select_list(&select.projection)?;
         if let Some(condition) = &select.selection {
             let subqueries = std::mem::take(&mut self.block().subqueries);
-            let condition = self.in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
+            let condition = self.in_clause(Clause::Plain("WHERE"), |binder| {
+                binder.without_origins(|binder| binder.condition(condition, "WHERE"))
+            })?;
             plan = self.filter(plan, condition)?;
             self.block().subqueries = subqueries;
         }
@@ -67,6 +71,7 @@ impl Binder<'_> {
             "generate_series in a select list with DISTINCT ON",
         )])?;
         let keys = self.group_by(group_by, &outputs)?;
+        self.check_origins(&keys)?;
         if group_by.is_empty() {
             self.reuse_window_keys(&mut outputs, &mut order, &mut distinct_on);
         }

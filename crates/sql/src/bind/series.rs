@@ -102,7 +102,9 @@ impl Binder<'_> {
             (_, Ok(BigInt), [_, _] | [_, _, _]) => (BigInt, BigInt),
             (_, Ok(ty @ (Numeric(_) | LongNumeric)), [_, _] | [_, _, _]) => (ty, LongNumeric),
             (Ok(Timestamp), _, [_, _, Interval | Unknown]) => (Timestamp, Interval),
-            (Ok(Date | TimestampTz), _, [_, _, Interval | Unknown]) => (TimestampTz, Interval),
+            (Ok(Date | TimestampTz), _, [_, _, Interval | Unknown]) | (_, _, [Unknown, Unknown, Interval]) => {
+                (TimestampTz, Interval)
+            }
             _ => return no_such_function("generate_series", &args),
         };
         if args.len() == 2 {

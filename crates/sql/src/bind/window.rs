@@ -103,7 +103,11 @@ impl Binder<'_> {
     ) -> Result<(Option<WindowFunction>, Vec<Expr>, Type)> {
         let plain = |function, ty| Ok((Some(function), Vec::new(), ty));
         let mut number = |arg: &Expr| match arg.ty() {
-            Type::SmallInt | Type::Integer | Type::Unknown => self.constant_integer(arg.clone(), name),
+            Type::SmallInt | Type::Integer | Type::Unknown => {
+                // A parameter takes the type of its first cast.
+                let arg = self.cast(arg.clone(), Type::Integer, Coercion::Implicit)?;
+                self.constant_integer(arg, name)
+            }
             _ => no_such_function(name, &args),
         };
         let positive = |number: i64, state| match number {

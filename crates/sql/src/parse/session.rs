@@ -34,6 +34,11 @@ impl Reader<'_> {
         } else if self.eat("deallocate") {
             self.eat("prepare");
             SessionCommand::Deallocate { name: if self.eat("all") { None } else { Some(self.word()?) } }
+        } else if self.eat("unlisten") {
+            if !self.eat_token(Token::Mul) {
+                self.word()?;
+            }
+            SessionCommand::Unlisten
         } else if self.eat("discard") {
             self.refuse(&["plans", "sequences", "temp", "temporary"], "DISCARD")?;
             self.expect("all")?;

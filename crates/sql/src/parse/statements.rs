@@ -14,7 +14,7 @@ use super::{
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
     "call", "checkpoint", "cluster", "comment", "do", "execute", "grant", "import", "listen", "load", "lock", "merge",
-    "notify", "prepare", "reassign", "refresh", "reindex", "revoke", "security", "unlisten", "vacuum",
+    "notify", "prepare", "reassign", "refresh", "reindex", "revoke", "security", "vacuum",
 ];
 
 /// Says what to do instead, where there is something.
