@@ -3,7 +3,9 @@
 import base64
 import contextlib
 import os
+import select
 import signal
+import socket
 import threading
 import time
 from pathlib import Path
@@ -20,6 +22,8 @@ from test_flight import SERVICE, Raw, descriptor, field, messages
 
 BASIC = "adbc.flight.sql.authorization_header"
 COMMIT, ROLLBACK = b"\x10\x01", b"\x10\x02"
+# How the message of a DoGet starts: gRPC's prefix, and the tag and length of a ticket.
+TICKET = b"\0\0\0\0\x0b\x0a\x09"
 
 pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 
@@ -339,3 +343,120 @@ def test_a_commit_that_must_wait_for_copies_is_not_canceled_with_the_call_before
         eventually(lambda: other.execute("SELECT bool_and(state = 'ready') FROM shardline.shards").fetchone()[0])
         connection.commit()
         assert other.execute("SELECT count(*) FROM t").fetchone() == (1000,)
+
+
+class Proxy:
+    """Passes all on, but for one fault when the client sends the bytes in `fault`: the connection breaks, or the node
+    hears of the call only after it has been reset, or the client hears no reply until `mend`."""
+
+    def __init__(self, cluster):
+        host, port = cluster.nodes[0]["flight"].split(":")
+        self.node, self.login, self.fault = (host, int(port)), credentials(cluster.nodes[0]), None
+        self.listener, self.mended = socket.create_server(("127.0.0.1", 0)), threading.Event()
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def connect(self, autocommit=False, **timeouts):
+        options = {f"adbc.flight.sql.rpc.timeout_seconds.{kind}": str(seconds) for kind, seconds in timeouts.items()}
+        url = f"grpc://127.0.0.1:{self.listener.getsockname()[1]}"
+        return flightsql.connect(url, db_kwargs=self.login | options, autocommit=autocommit)
+
+    def mend(self):
+        self.mended.set()
+
+    def accept(self):
+        while True:
+            threading.Thread(target=self.serve, args=(self.listener.accept()[0],), daemon=True).start()
+
+    def serve(self, client):
+        with contextlib.suppress(OSError), client, socket.create_connection(self.node) as node:
+            is_mute = False
+            while True:
+                heard = [client] if is_mute and not self.mended.is_set() else [client, node]
+                for sender in select.select(heard, [], [], 0.05)[0]:
+                    if not (data := sender.recv(1 << 16)):
+                        return
+                    if sender is client and self.fault and self.fault[1] in data:
+                        (kind, _), self.fault = self.fault, None
+                        if kind == "break":
+                            return
+                        is_mute = kind == "mute"
+                        if kind == "delay":
+                            self.mended.wait()
+                            with contextlib.suppress(BlockingIOError):
+                                data += client.recv(1 << 16, socket.MSG_DONTWAIT)
+                    (node if sender is client else client).sendall(data)
+
+
+def write_without_a_commit(connection):
+    """Any of it may be refused."""
+
+    def is_connected():
+        try:
+            return connection.cursor().execute("SELECT 1").fetchall()
+        except Error as error:
+            return "25P02" in str(error)
+
+    eventually(is_connected)
+    with contextlib.suppress(Error):
+        connection.cursor().execute("INSERT INTO t VALUES (1)")
+    with contextlib.suppress(Error):
+        connection.cursor().adbc_ingest("t", pa.table({"id": [2]}), mode="append")
+
+
+@pytest.mark.parametrize("end", ["commit", "rollback"])
+@pytest.mark.parametrize("fault", ["break", "delay"])
+def test_no_write_commits_by_itself_when_the_next_transaction_could_not_begin(cluster, ids, end, fault):
+    proxy = Proxy(cluster)
+    connection = proxy.connect(update=15)
+    proxy.fault = (fault, b"BeginTransaction")
+    with pytest.raises(Error):
+        getattr(connection, end)()
+    proxy.mend()
+    write_without_a_commit(connection)
+    assert ids() == []
+
+
+@pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
+@pytest.mark.parametrize(
+    "fault",
+    [
+        ("break", b"CommandGetSqlInfo"),
+        ("delay", b"CommandGetSqlInfo"),
+        ("mute", b"CommandGetSqlInfo"),
+        ("break", TICKET),
+        pytest.param(
+            ("mute", TICKET),
+            marks=pytest.mark.xfail(raises=AssertionError, reason="a known bug: no node sees that its reply came late"),
+        ),
+    ],
+)
+def test_no_write_commits_by_itself_after_a_fault_while_the_driver_connects(cluster, ids, fault):
+    proxy = Proxy(cluster)
+    proxy.fault = fault
+    connection = proxy.connect(query=5, fetch=5)
+    proxy.mend()
+    write_without_a_commit(connection)
+    assert ids() == []
+
+
+@pytest.mark.parametrize("has_handshake", [True, False])
+def test_a_driver_that_chooses_autocommit_may_write(cluster, ids, has_handshake):
+    login = None if has_handshake else {BASIC: basic(cluster)}
+    with adbc(cluster, autocommit=True, login=login) as connection, connection.cursor() as cursor:
+        cursor.execute("INSERT INTO t VALUES (1)")
+    with adbc(cluster, autocommit=False, login=login) as connection, connection.cursor() as cursor:
+        connection.adbc_connection.set_autocommit(True)
+        cursor.adbc_ingest("t", pa.table({"id": [2]}), mode="append")
+    assert ids() == [1, 2]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known bug: gRPC makes the error up, whatever the node has done")
+def test_a_write_that_times_out_in_its_client_is_not_saved(cluster, ids):
+    proxy = Proxy(cluster)
+    cursor = proxy.connect(autocommit=True, update=5).cursor()
+    cursor.adbc_statement.set_sql_query("INSERT INTO t VALUES (1)")
+    proxy.fault = ("mute", b"INSERT")
+    with pytest.raises(Error, match="TIMEOUT"):
+        cursor.adbc_statement.execute_update()
+    proxy.mend()
+    assert ids() == []

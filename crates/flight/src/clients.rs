@@ -68,6 +68,7 @@ pub struct State {
     /// The last transaction that was asked to commit, and what came of it.
     pub last_commit: Option<(u64, Result<()>)>,
     pub ending: Ending,
+    pub abilities: Abilities,
     /// It starts at random, so that a handle of another session, or of the node's last process, names nothing.
     last_handle: u64,
     /// What `last_handle` started at.
@@ -103,6 +104,19 @@ impl Ending {
     }
 }
 
+/// Whether the client knows that this server has transactions. The ADBC driver asks once, as it connects. It takes any
+/// failure for a no, and then leaves autocommit on while its commit and rollback seem to work.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Abilities {
+    #[default]
+    Unknown,
+    /// The answer has yet to be fetched.
+    Asked,
+    /// The answer counts as lost if the next statement comes on another connection.
+    Sent,
+    Known,
+}
+
 /// A call's session.
 pub struct Caller {
     pub client: Arc<Client>,
@@ -113,6 +127,13 @@ pub struct Caller {
 impl State {
     pub fn has_just_committed(&self) -> bool {
         self.ending != Ending::No && matches!(self.last_commit, Some((name, Ok(()))) if self.transaction == Some(name))
+    }
+
+    /// The client may have tried to begin its next transaction, and failed. A driver then names none, with autocommit off.
+    pub fn doubt_ending(&mut self) {
+        if self.ending != Ending::No {
+            self.ending = Ending::PerhapsUnheard;
+        }
     }
 
     /// Whether this session gave the handle out, and has asked for no commit since.
@@ -143,6 +164,11 @@ impl Attached {
     /// Of the session that was attached last.
     pub fn login(&self) -> Option<Login> {
         self.sessions.lock().front().map(|(_, attachment)| attachment.0.login.clone())
+    }
+
+    /// The session that `header` has led to before.
+    pub fn client_of(&self, header: Option<&HeaderValue>) -> Option<Arc<Client>> {
+        self.sessions.lock().iter().find(|(own, _)| own.as_ref() == header).map(|(_, to)| to.0.clone())
     }
 
     /// For what the connection itself holds. None until somebody has logged in.
@@ -185,7 +211,7 @@ impl Clients {
         let engine = &frontend.engine;
         let words = header.and_then(|header| header.to_str().ok()?.split_once(' '));
         let presented = words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token);
-        let known = attached.sessions.lock().iter().find(|(own, _)| own.as_ref() == header).map(|(_, to)| to.0.clone());
+        let known = attached.client_of(header);
         if let Some(client) = known.filter(|client| !logs_in && self.by_id.lock().contains_key(&client.id)) {
             let token = client.offer_token();
             if presented.is_some() || token.is_some() {
@@ -349,8 +375,9 @@ impl Client {
         *shared = Arc::downgrade(&attachment);
         let mut state = self.state.lock();
         state.detached = None;
-        if state.ending != Ending::No {
-            state.ending = Ending::PerhapsUnheard;
+        state.doubt_ending();
+        if state.abilities == Abilities::Sent {
+            state.abilities = Abilities::Unknown;
         }
         attachment
     }

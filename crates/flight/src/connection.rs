@@ -4,7 +4,10 @@ use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use h2::server::SendResponse;
-use http::{Request, header::AUTHORIZATION};
+use http::{
+    Request,
+    header::{AUTHORIZATION, USER_AGENT},
+};
 use memory::{Tasks, TheNode};
 use model::{Result, Right};
 use socket2::{SockRef, TcpKeepalive};
@@ -17,7 +20,7 @@ use transport::Place;
 
 use crate::{
     FlightFrontend, answer,
-    clients::{self, Attached, Caller},
+    clients::{self, Abilities, Attached, Caller},
     grpc::{Incoming, Outgoing, lost, timeout_of},
     intake::{Intake, WINDOW_BYTES},
     service::{self, Call},
@@ -37,6 +40,9 @@ const HEADERS_BYTES: u32 = 4 << 10;
 
 /// A client whose machine has died would otherwise keep its place and its transaction for ever.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
+
+/// The start of the ADBC driver's `user-agent`.
+const ADBC: &[u8] = b"ADBC Flight SQL Driver";
 
 /// The first byte of a TLS connection.
 const TLS_HANDSHAKE: u8 = 22;
@@ -117,8 +123,15 @@ async fn call(
 ) {
     let ((head, mut incoming), arrived) = (request.into_parts(), tokio::time::Instant::now());
     let (mut token, mut login, mut follows_commit) = (None, None, false);
+    let method = service::method(head.uri.path());
+    let is_adbc = head.headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(ADBC));
+    // An action that is not served may have been the one that begins a transaction.
+    let note_unserved = || {
+        if let Some(client) = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| method == "DoAction") {
+            client.state.lock().doubt_ending();
+        }
+    };
     let work = async {
-        let method = service::method(head.uri.path());
         let found = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION), method == "Handshake");
         let found = found.await;
         follows_commit = method == "DoGet" && answer::follows_commit(&mut incoming).await;
@@ -132,9 +145,10 @@ async fn call(
         // A driver's commit is two actions: it ends one transaction, and begins the next.
         let place = frontend.limits.for_call(&client.user, places).await.inspect_err(|_| {
             follows_commit |= method == "DoAction" && client.state.lock().has_just_committed();
+            note_unserved();
         })?;
         let (threads, engine, frontend, method) =
-            (&frontend.session_threads, &frontend.engine, frontend.clone(), head.uri);
+            (&frontend.session_threads, &frontend.engine, frontend.clone(), head.uri.clone());
         let reply = threads.run(engine, login.insert(client.login.clone()).clone(), |canceller| async move {
             let call = Call {
                 frontend: &frontend,
@@ -142,6 +156,7 @@ async fn call(
                 canceller: &canceller,
                 arrived,
                 timeout,
+                is_adbc,
                 offered_token: offered.as_deref(),
             };
             // Boxed, so that a call that waits for its place holds no room for a running statement.
@@ -151,7 +166,7 @@ async fn call(
     };
     let outcome = tokio::select! {
         biased;
-        _ = poll_fn(|context| response.poll_reset(context)) => return,
+        _ = poll_fn(|context| response.poll_reset(context)) => return note_unserved(),
         outcome = work => outcome,
     };
     let (outcome, place) = outcome.map_or_else(|error| (Err(error), None), |(reply, place)| (Ok(reply), Some(place)));
@@ -160,11 +175,17 @@ async fn call(
     let has_rows = outcome.as_ref().is_ok_and(service::Reply::has_rows);
     let (threads, engine) = (frontend.session_threads.clone(), frontend.engine.clone());
     let user = login.as_ref().map(|login| login.name().to_owned()).unwrap_or_default();
+    let fetcher = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| has_rows);
     let send = async move {
         let sent = match outcome {
             Ok(reply) => reply.send(&mut outgoing, &frontend, &user).await,
             Err(error) => Err(error),
         };
+        if let Some(mut state) = fetcher.as_ref().map(|client| client.state.lock())
+            && state.abilities == Abilities::Asked
+        {
+            state.abilities = if sent.is_ok() { Abilities::Sent } else { Abilities::Unknown };
+        }
         let sent = sent.map_err(|error| frontend.engine.with_node_names(&error));
         outgoing.finish(sent.map_err(|error| if follows_commit { status::after_commit(&error) } else { error }));
         Ok(())

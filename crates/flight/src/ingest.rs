@@ -11,12 +11,7 @@ use session::{CopyIn, DATABASE, Outcome, TransactionStatus};
 use sql::quote;
 use tokio::time::timeout;
 
-use crate::{
-    clients::{Ending, ended},
-    grpc::violation,
-    service::Call,
-    upload::Upload,
-};
+use crate::{clients::ended, grpc::violation, service::Call, upload::Upload};
 
 /// A client that has kept us waiting for this long lets another have its place.
 const SLOW_CLIENT: Duration = Duration::from_secs(1);
@@ -29,9 +24,9 @@ impl Call<'_> {
         if self.client.state.lock().ending.may_be_unheard() && turn.transaction_status() == TransactionStatus::Idle {
             return Err(ended()
                 .with_detail("The reply to its commit or rollback may have been lost.")
-                .with_hint("Begin a transaction, run any other statement, or connect again."));
+                .with_hint("Begin a transaction, or connect again."));
         }
-        self.client.state.lock().ending = Ending::No;
+        self.check_autocommit(&turn, true)?;
         let deadline = turn.times_out_at();
         let (statements, memory) = self.read(&mut turn, &script(command, &upload.columns)?).await?;
         let mut last = None;

@@ -7,7 +7,7 @@ use arrow_flight::{
     Action, FlightDescriptor, FlightInfo, PutResult, SchemaResult, Ticket,
     sql::{
         ActionBeginTransactionResult, ActionClosePreparedStatementRequest, ActionEndTransactionRequest, Any, Command,
-        DoPutPreparedStatementResult, DoPutUpdateResult, EndTransaction, ProstMessageExt,
+        DoPutPreparedStatementResult, DoPutUpdateResult, EndTransaction, ProstMessageExt, SqlInfo,
     },
 };
 use bytes::Bytes;
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::{
     FlightFrontend,
     answer::{Answer, schema_bytes},
-    clients::{Client, Turn, handle},
+    clients::{Abilities, Client, Turn, handle},
     grpc::{Incoming, Outgoing, PREFIX_BYTES, frame, violation},
     statements::Ran,
     upload::Upload,
@@ -51,6 +51,7 @@ pub struct Call<'a> {
     pub arrived: Instant,
     /// For how long the client waits for its reply.
     pub timeout: Option<Duration>,
+    pub is_adbc: bool,
     /// What its reply will offer, if it has brought no token. Other clients may then be using the same session.
     pub offered_token: Option<&'a str>,
 }
@@ -141,6 +142,14 @@ pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Resul
 
 /// The statement runs here, and not when its rows are fetched: drivers take this call's success to mean "done".
 async fn flight_info(call: Call<'_>, command: Command) -> Result<FlightInfo> {
+    {
+        let transactions = SqlInfo::FlightSqlServerTransaction as u32;
+        let asks = matches!(&command, Command::CommandGetSqlInfo(request) if request.info.contains(&transactions));
+        let abilities = &mut call.client.state.lock().abilities;
+        if matches!(abilities, Abilities::Unknown | Abilities::Asked) {
+            *abilities = if asks { Abilities::Asked } else { Abilities::Unknown };
+        }
+    }
     let ran = match command {
         Command::CommandStatementQuery(query) => call.run(&query.query, query.transaction_id.as_deref()).await?,
         Command::CommandPreparedStatementQuery(query) => call.run_prepared(&query.prepared_statement_handle).await?,

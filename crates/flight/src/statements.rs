@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     answer::{Answer, Offer, schema_bytes},
-    clients::{Ending, Turn, ended, handle, handle_bytes, needs_token},
+    clients::{Abilities, Ending, Turn, ended, handle, handle_bytes, needs_token},
     grpc::violation,
     service::{Call, stopping},
     upload::Upload,
@@ -175,6 +175,9 @@ impl<'a> Call<'a> {
                 return Err(needs_token("a transaction"));
             }
             state.token_of_transaction = self.offered_token.map(Into::into);
+            state.abilities = Abilities::Known;
+            // This stays if it fails.
+            state.doubt_ending();
         }
         own_statement(&mut turn, "BEGIN").await?;
         let mut state = self.client.state.lock();
@@ -257,7 +260,7 @@ impl<'a> Call<'a> {
     async fn execute(self, session: &mut Session, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
         let (statements, _memory) = self.read(session, text).await?;
         let mut ran = Ran::Changed(-1);
-        self.client.state.lock().ending = Ending::No;
+        self.check_autocommit(session, statements.iter().any(|it| !it.is_query() && it.session_command().is_none()))?;
         for statement in statements {
             session.start_batch();
             ran = match session.execute(&statement, parameters).await? {
@@ -270,6 +273,28 @@ impl<'a> Call<'a> {
             };
         }
         Ok(ran)
+    }
+
+    /// Comes before each text. A write must not commit by itself if a fault may have left its client without a
+    /// transaction while it has autocommit off. A read does no harm, and settles nothing.
+    pub fn check_autocommit(self, session: &Session, writes: bool) -> Result<()> {
+        let mut state = self.client.state.lock();
+        if state.abilities == Abilities::Sent {
+            state.abilities = Abilities::Known;
+        }
+        let doubt = if state.ending == Ending::PerhapsUnheard {
+            "After the last commit or rollback, the call that begins the next transaction may have failed."
+        } else if self.is_adbc && state.abilities != Abilities::Known {
+            "A call may have failed as the driver connected, and the driver then cannot turn autocommit off."
+        } else {
+            state.ending = Ending::No;
+            return Ok(());
+        };
+        if writes && session.transaction_status() == TransactionStatus::Idle {
+            let error = Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "this write would commit by itself");
+            return Err(error.with_detail(doubt).with_hint("Connect again."));
+        }
+        Ok(())
     }
 
     /// The reservation is for as long as the statements are kept.
