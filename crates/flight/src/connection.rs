@@ -4,35 +4,45 @@ use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use h2::server::SendResponse;
-use http::{Request, header::AUTHORIZATION};
+use http::{
+    Request,
+    header::{AUTHORIZATION, USER_AGENT},
+};
 use memory::{Tasks, TheNode};
 use model::{Result, Right};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    sync::Semaphore,
 };
 use transport::Place;
 
 use crate::{
     FlightFrontend, answer,
-    clients::{self, Attached, Caller},
+    clients::{self, Abilities, Attached, Caller},
     grpc::{Incoming, Outgoing, lost, timeout_of},
-    intake::Intake,
+    intake::{Intake, WINDOW_BYTES},
     service::{self, Call},
     status,
 };
 
-/// What a client may send ahead of our reading, on all of a connection's calls together. We queue as much for each call.
-const WINDOW_BYTES: u32 = 128 << 10;
+/// Drivers make one call at a time, beside the answers that they are still reading.
+const CALLS_PER_CONNECTION: usize = 16;
 
-/// Drivers make one call at a time, beside the answers that they are still reading. Further calls wait in the client.
-const CALLS_PER_CONNECTION: u32 = 16;
+/// A call beyond these waits in its client, where nothing would end its wait. So a few may come in and wait here.
+const STREAMS_PER_CONNECTION: usize = CALLS_PER_CONNECTION + 4;
+
+/// A call that the client resets no longer counts for HTTP/2, but its task has yet to notice.
+const TASKS_PER_CONNECTION: usize = 2 * STREAMS_PER_CONNECTION;
 
 const HEADERS_BYTES: u32 = 4 << 10;
 
 /// A client whose machine has died would otherwise keep its place and its transaction for ever.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
+
+/// The start of the ADBC driver's `user-agent`.
+const ADBC: &[u8] = b"ADBC Flight SQL Driver";
 
 /// The first byte of a TLS connection.
 const TLS_HANDSHAKE: u8 = 22;
@@ -76,24 +86,24 @@ async fn converse(
     let (reader, writer) = tokio::io::split(socket);
     let (mut intake, reader) = Intake::new(reader);
     let handshake = h2::server::Builder::new()
-        .initial_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        .max_concurrent_streams(CALLS_PER_CONNECTION)
-        .max_send_buffer_size(WINDOW_BYTES as usize)
+        .initial_window_size(WINDOW_BYTES as u32)
+        // Calls that wait must not use it up: they may be waiting for one that is in the middle of a message.
+        .initial_connection_window_size((TASKS_PER_CONNECTION * WINDOW_BYTES) as u32)
+        .max_concurrent_streams(STREAMS_PER_CONNECTION as u32)
+        .max_send_buffer_size(WINDOW_BYTES)
         .max_header_list_size(HEADERS_BYTES)
         // An honest client may send many small frames, and with the intake none of them waits in `h2`.
         .data_frame_budget(usize::MAX)
         .handshake(tokio::io::join(reader, writer));
     let mut connection = handshake.await.map_err(lost)?;
-    let mut calls = Tasks::default();
+    let (mut calls, places) = (Tasks::default(), Arc::new(Semaphore::new(CALLS_PER_CONNECTION)));
     loop {
         tokio::select! {
-            accepted = poll_fn(|context| intake.poll(attached.is_logged_in(), || connection.poll_accept(context))) => {
+            accepted = poll_fn(|context| intake.poll(attached.memory(), || connection.poll_accept(context))) => {
                 let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
-                // A call that the client resets no longer counts for HTTP/2, but its task has yet to notice.
-                if calls.len() < 2 * CALLS_PER_CONNECTION as usize {
+                if calls.len() < TASKS_PER_CONNECTION {
                     let request = request.map(|stream| Incoming::new(intake.add(stream)));
-                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), request, response));
+                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places.clone(), request, response));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
                 }
@@ -107,13 +117,21 @@ async fn converse(
 async fn call(
     frontend: Arc<FlightFrontend>,
     attached: Arc<Attached>,
+    places: Arc<Semaphore>,
     request: Request<Incoming>,
     mut response: SendResponse<Bytes>,
 ) {
     let ((head, mut incoming), arrived) = (request.into_parts(), tokio::time::Instant::now());
     let (mut token, mut login, mut follows_commit) = (None, None, false);
+    let method = service::method(head.uri.path());
+    let is_adbc = head.headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(ADBC));
+    // An action that is not served may have been the one that begins a transaction.
+    let note_unserved = || {
+        if let Some(client) = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| method == "DoAction") {
+            client.state.lock().doubt_ending();
+        }
+    };
     let work = async {
-        let method = service::method(head.uri.path());
         let found = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION), method == "Handshake");
         let found = found.await;
         follows_commit = method == "DoGet" && answer::follows_commit(&mut incoming).await;
@@ -125,11 +143,12 @@ async fn call(
         token.clone_from(&offered);
         let timeout = timeout_of(&head.headers);
         // A driver's commit is two actions: it ends one transaction, and begins the next.
-        let place = frontend.limits.for_call(&client.user).await.inspect_err(|_| {
+        let place = frontend.limits.for_call(&client.user, places).await.inspect_err(|_| {
             follows_commit |= method == "DoAction" && client.state.lock().has_just_committed();
+            note_unserved();
         })?;
         let (threads, engine, frontend, method) =
-            (&frontend.session_threads, &frontend.engine, frontend.clone(), head.uri);
+            (&frontend.session_threads, &frontend.engine, frontend.clone(), head.uri.clone());
         let reply = threads.run(engine, login.insert(client.login.clone()).clone(), |canceller| async move {
             let call = Call {
                 frontend: &frontend,
@@ -137,6 +156,7 @@ async fn call(
                 canceller: &canceller,
                 arrived,
                 timeout,
+                is_adbc,
                 offered_token: offered.as_deref(),
             };
             // Boxed, so that a call that waits for its place holds no room for a running statement.
@@ -146,7 +166,7 @@ async fn call(
     };
     let outcome = tokio::select! {
         biased;
-        _ = poll_fn(|context| response.poll_reset(context)) => return,
+        _ = poll_fn(|context| response.poll_reset(context)) => return note_unserved(),
         outcome = work => outcome,
     };
     let (outcome, place) = outcome.map_or_else(|error| (Err(error), None), |(reply, place)| (Ok(reply), Some(place)));
@@ -155,11 +175,17 @@ async fn call(
     let has_rows = outcome.as_ref().is_ok_and(service::Reply::has_rows);
     let (threads, engine) = (frontend.session_threads.clone(), frontend.engine.clone());
     let user = login.as_ref().map(|login| login.name().to_owned()).unwrap_or_default();
+    let fetcher = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| has_rows);
     let send = async move {
         let sent = match outcome {
             Ok(reply) => reply.send(&mut outgoing, &frontend, &user).await,
             Err(error) => Err(error),
         };
+        if let Some(mut state) = fetcher.as_ref().map(|client| client.state.lock())
+            && state.abilities == Abilities::Asked
+        {
+            state.abilities = if sent.is_ok() { Abilities::Sent } else { Abilities::Unknown };
+        }
         let sent = sent.map_err(|error| frontend.engine.with_node_names(&error));
         outgoing.finish(sent.map_err(|error| if follows_commit { status::after_commit(&error) } else { error }));
         Ok(())

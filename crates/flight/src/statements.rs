@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     answer::{Answer, Offer, schema_bytes},
-    clients::{Ending, Turn, ended, handle, handle_bytes, needs_token},
+    clients::{Abilities, Ending, Turn, ended, handle, handle_bytes, needs_token},
     grpc::violation,
     service::{Call, stopping},
     upload::Upload,
@@ -33,7 +33,7 @@ pub struct Prepared {
     pub text: String,
     /// Drivers go on using it in the transactions that follow, but it must never commit by itself.
     needs_transaction: bool,
-    parameters: Mutex<Option<Arc<(Row, Held)>>>,
+    parameters: Mutex<Option<(Row, Held)>>,
     _memory: Held,
 }
 
@@ -69,13 +69,10 @@ impl<'a> Call<'a> {
     }
 
     pub async fn run_prepared(self, name: &[u8]) -> Result<Ran> {
+        // ADBC sends no parameters at all for an empty batch, and the last ones would be used again.
+        let parameters = self.prepared(name)?.parameters.lock().take();
         let (prepared, mut turn) = self.turn_of(name).await?;
-        let parameters = prepared.parameters.lock().clone();
         let ran = self.execute(&mut turn, &prepared.text, parameters.as_ref().map_or(&[], |kept| &kept.0)).await?;
-        // ADBC sends no parameters at all for an empty batch, and the last ones would be written again.
-        if matches!(ran, Ran::Changed(_)) {
-            *prepared.parameters.lock() = None;
-        }
         ran.commit(turn).await
     }
 
@@ -99,7 +96,7 @@ impl<'a> Call<'a> {
         turn.commit().await.map(|()| changed)
     }
 
-    /// Keeps the parameters for the executions that follow, up to the first that is no query.
+    /// Keeps the parameters for the next execution.
     pub async fn bind(self, name: &[u8], upload: &mut Upload<'_>) -> Result<()> {
         let (prepared, mut bound) = (self.prepared(name)?, None);
         *prepared.parameters.lock() = None;
@@ -110,7 +107,7 @@ impl<'a> Call<'a> {
             let row = row(upload, &batch, 0);
             let memory =
                 self.client.memory.hold(size_of_val(&row[..]) + memory::batch_bytes(&batch), "these parameters")?;
-            bound = Some(Arc::new((row, memory)));
+            bound = Some((row, memory));
         }
         *prepared.parameters.lock() = bound;
         Ok(())
@@ -178,6 +175,9 @@ impl<'a> Call<'a> {
                 return Err(needs_token("a transaction"));
             }
             state.token_of_transaction = self.offered_token.map(Into::into);
+            state.abilities = Abilities::Known;
+            // This stays if it fails.
+            state.doubt_ending();
         }
         own_statement(&mut turn, "BEGIN").await?;
         let mut state = self.client.state.lock();
@@ -260,7 +260,7 @@ impl<'a> Call<'a> {
     async fn execute(self, session: &mut Session, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
         let (statements, _memory) = self.read(session, text).await?;
         let mut ran = Ran::Changed(-1);
-        self.client.state.lock().ending = Ending::No;
+        self.check_autocommit(session, statements.iter().any(|it| !it.is_query() && it.session_command().is_none()))?;
         for statement in statements {
             session.start_batch();
             ran = match session.execute(&statement, parameters).await? {
@@ -273,6 +273,28 @@ impl<'a> Call<'a> {
             };
         }
         Ok(ran)
+    }
+
+    /// Comes before each text. A write must not commit by itself if a fault may have left its client without a
+    /// transaction while it has autocommit off. A read does no harm, and settles nothing.
+    pub fn check_autocommit(self, session: &Session, writes: bool) -> Result<()> {
+        let mut state = self.client.state.lock();
+        if state.abilities == Abilities::Sent {
+            state.abilities = Abilities::Known;
+        }
+        let doubt = if state.ending == Ending::PerhapsUnheard {
+            "After the last commit or rollback, the call that begins the next transaction may have failed."
+        } else if self.is_adbc && state.abilities != Abilities::Known {
+            "A call may have failed as the driver connected, and the driver then cannot turn autocommit off."
+        } else {
+            state.ending = Ending::No;
+            return Ok(());
+        };
+        if writes && session.transaction_status() == TransactionStatus::Idle {
+            let error = Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "this write would commit by itself");
+            return Err(error.with_detail(doubt).with_hint("Connect again."));
+        }
+        Ok(())
     }
 
     /// The reservation is for as long as the statements are kept.
