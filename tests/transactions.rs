@@ -108,6 +108,39 @@ async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back()
     }
 }
 
+/// As pgJDBC does with `autosave=always`.
+#[tokio::test]
+async fn a_savepoint_of_one_name_before_every_statement_never_runs_out() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    // The long setting makes each of them large.
+    for schemas in [1, 600] {
+        client.run(&format!("SET search_path = public{}", ",a".repeat(schemas))).await;
+        client.run("BEGIN; CREATE TABLE t (id int); SAVEPOINT first; INSERT INTO t VALUES (1)").await;
+        for _ in 0..600 {
+            client.run("SAVEPOINT auto").await;
+        }
+        client.run("INSERT INTO t VALUES (2); SAVEPOINT auto; INSERT INTO t VALUES (4); SAVEPOINT other").await;
+        for (name, sum) in [("other", "7"), ("auto", "3"), ("first", "0")] {
+            client.run(&format!("ROLLBACK TO {name}")).await;
+            assert_eq!(client.row("SELECT coalesce(sum(id), 0) FROM t").await, sum);
+        }
+        client.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn a_savepoint_that_was_forgotten_for_room_is_never_mistaken_for_another() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let others = String::from_iter((0..255).map(|at| format!("SAVEPOINT s{at};")));
+    client.run(&format!("BEGIN; SAVEPOINT a; {others} SAVEPOINT a")).await;
+    assert_eq!(client.state("SAVEPOINT b").await, "54000");
+    client.run("ROLLBACK TO a; RELEASE a").await;
+    assert_eq!(client.state("ROLLBACK TO a").await, "3B001");
+    client.run("ROLLBACK TO s0").await;
+}
+
 #[tokio::test]
 async fn a_truncate_that_commits_while_an_update_compares_its_rows_is_noticed() {
     let cluster = Cluster::start(1).await;

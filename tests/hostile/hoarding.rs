@@ -163,7 +163,7 @@ async fn whatever_sessions_keep_is_refused_in_time_and_comes_back() {
         &|at| format!("CREATE TABLE t{at} ({wide})"),
         &|at| format!("CREATE VIEW v{at} AS SELECT i FROM t WHERE s <> '{long}'"),
         &|at| format!("DECLARE c{at} CURSOR FOR SELECT {}", list(400, ",", |_| "1".into())),
-        &|_| format!("SET search_path = {schemas}; SAVEPOINT s"),
+        &|at| format!("SET search_path = {schemas}; SAVEPOINT s{at}"),
         &|_| String::new(),
     ];
     for way in ways {
