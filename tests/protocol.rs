@@ -32,7 +32,9 @@ async fn a_prepared_statement_is_described_and_sees_each_new_snapshot() {
     }
 
     client.run("DROP TABLE t; CREATE TABLE t (id bigint, name date) DISTRIBUTED BY (id)").await;
-    assert_eq!(refusal(client.query(&select, &[&1_i64, &5_i64]).await).code().code(), "0A000");
+    let error = refusal(client.query(&select, &[&1_i64, &5_i64]).await);
+    // pgJDBC prepares a statement again only for an error from this routine.
+    assert_eq!((error.code().code(), error.routine()), ("0A000", Some("RevalidateCachedQuery")));
 }
 
 #[tokio::test]

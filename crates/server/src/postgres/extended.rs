@@ -20,6 +20,7 @@ use super::{
     connection::Connection,
     rows::{Cursor, Formats},
     types,
+    wire::RESULT_CHANGED,
 };
 
 /// Each open portal may hold a spooled result. Drivers use a handful.
@@ -295,7 +296,7 @@ impl Connection {
             is_unchanged = looks_alike(&now.columns.unwrap_or_default(), described, oids::modifier);
         }
         if !is_unchanged {
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, RESULT_CHANGED));
         }
         Ok(Progress::Rows(answer.cursor))
     }

@@ -46,6 +46,9 @@ const PASSWORD_MESSAGE_BYTES: usize = 1024;
 /// An error may quote a huge value, and clients take a longer field for a broken connection.
 const ERROR_FIELD_BYTES: usize = 4000;
 
+/// The message for a prepared statement whose columns are no longer those that the client was told of.
+pub const RESULT_CHANGED: &str = "cached plan must not change result type";
+
 /// A client's socket, as messages, with bounded buffers.
 pub struct Wire {
     pub socket: Socket,
@@ -300,6 +303,8 @@ impl Wire {
             (b'D', error.detail.as_deref()),
             (b'H', error.hint.as_deref()),
             (b'W', error.context.as_deref()),
+            // The routine in PostgreSQL's source. Drivers know by it that they must prepare the statement again.
+            (b'R', (error.message == RESULT_CHANGED).then_some("RevalidateCachedQuery")),
         ];
         let clip = |text: &str| text[..text.floor_char_boundary(ERROR_FIELD_BYTES)].replace('\0', "\\0");
         self.send(ErrorResponse::new(fields.into_iter().filter_map(|(code, text)| Some((code, clip(text?)))).collect()))
