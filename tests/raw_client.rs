@@ -247,6 +247,39 @@ async fn a_portal_outlives_an_error_behind_a_later_savepoint_and_ends_with_an_ea
     }
 }
 
+/// pgJDBC sends these ahead of a statement, and does not wait for them.
+#[tokio::test]
+async fn a_cancel_passes_over_begin_and_savepoint_to_the_statement_behind_them() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    let wide = format!("P\0SELECT 1{}\0\0\0", format!(", 1 AS {}", "x".repeat(63)).repeat(1000));
+    client.ask(&[b"QCREATE TABLE t (a int)\0"]).await;
+    for (sql, status) in [("BEGIN", "C:BEGIN Z:T"), ("SAVEPOINT a", "C:SAVEPOINT Z:T"), ("RELEASE a", "C:RELEASE Z:T")]
+    {
+        if sql != "BEGIN" {
+            client.ask(&[b"QBEGIN; SAVEPOINT a\0"]).await;
+        }
+        assert!(client.ask(&[wide.as_bytes(), SYNC]).await.starts_with("1 Z"));
+        // These descriptions are more than a socket holds, so the session gets no further until the client reads.
+        let behind = [format!("Q{sql}\0").as_bytes(), b"QINSERT INTO t VALUES (1)\0"].map(framed).concat();
+        client.0.write_all(&[framed(b"DS\0").repeat(500), behind].concat()).await.unwrap();
+        client.reply().await.unwrap();
+        client.cancel().await;
+        assert_eq!(client.ask(&[]).await.trim_start_matches(['t', 'T', ' ']), status);
+        assert_eq!(client.ask(&[]).await, "E:57014 Z:E", "{sql}");
+        assert_eq!(client.ask(&[b"QROLLBACK; SELECT count(*) FROM t\0"]).await, "C:ROLLBACK T D:0 C:SELECT 1 Z:I");
+    }
+}
+
+#[tokio::test]
+async fn a_statement_behind_a_refused_begin_does_not_commit_by_itself() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    let replies = client.ask(&[b"QBEGIN ISOLATION LEVEL SERIALIZABLE\0", b"QCREATE TABLE t (a int)\0"]).await;
+    assert_eq!([replies, client.ask(&[]).await], ["E:0A000 Z:E", "E:25P02 Z:E"]);
+    assert_eq!(client.ask(&[b"QROLLBACK; SELECT * FROM t\0"]).await, "C:ROLLBACK E:42P01 Z:I");
+}
+
 #[tokio::test]
 async fn garbage_costs_only_its_own_connection() {
     let cluster = Cluster::start(1).await;

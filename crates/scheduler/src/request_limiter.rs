@@ -148,6 +148,11 @@ impl RequestLimiter {
         }
     }
 
+    /// For a text that is too small to count, and must not wait.
+    pub fn nothing(&self) -> StatementMemory {
+        StatementMemory { reservation: self.account.reservation(), place: None, _spare: None, _user: Arc::default() }
+    }
+
     /// Waits while the node is close to its budget. Whoever gets a pass may go on until that is dropped.
     pub async fn until_admitted(&self, user: &str) -> Result<Option<Grant>> {
         timeout(PATIENCE, self.admitted_or_passed(user, true)).await.map_err(|_| no_memory())

@@ -25,6 +25,8 @@ impl Session {
     }
 
     /// Waits until the node has memory for the statements. The reservation is for as long as they are kept.
+    ///
+    /// A text that `sql::controls_transaction` does not wait, and cannot be canceled.
     pub fn parse<'a>(
         &mut self,
         text: &'a str,
@@ -39,6 +41,9 @@ impl Session {
         self.set_canceller(self.canceller().revocable());
         let (engine, login, canceller) = (self.engine.clone(), self.login(), self.canceller());
         async move {
+            if sql::controls_transaction(text) {
+                return Ok((sql::parse(text)?, engine.limiter().nothing()));
+            }
             canceller.check(deadline)?;
             let revoked = canceller.clone();
             let revoke = move |reason| revoked.revoke(reason);

@@ -17,7 +17,9 @@ mod tests;
 pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, signed_number};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
-pub use parse::{MAX_NAME_BYTES, Parsed, identifier, memory_needed, names_in_list, parse, quote_name, sql_type};
+pub use parse::{
+    MAX_NAME_BYTES, Parsed, controls_transaction, identifier, memory_needed, names_in_list, parse, quote_name, sql_type,
+};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use script::{
     check_restorable, create_table, create_view, declaration, distribution_text, quote, quote_full_name,

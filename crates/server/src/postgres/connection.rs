@@ -170,7 +170,6 @@ impl Connection {
             self.completed = None;
             self.report(error)?;
         }
-        self.send_completed()?;
         self.ready().await
     }
 
@@ -186,7 +185,12 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         self.skipping = false;
-        self.admission.interrupts.end_request();
+        // No cancel request stops these, and one that has come is meant for the statement that a driver sent behind them.
+        let is_prelude = matches!(self.completed.as_deref(), Some("BEGIN" | "SAVEPOINT" | "RELEASE"));
+        if !(is_prelude && (self.wire.has_input() || self.admission.interrupts.has_unread_bytes())) {
+            self.admission.interrupts.end_request();
+        }
+        self.send_completed()?;
         for (name, reported) in REPORTED.into_iter().zip(&mut self.reported) {
             if let Ok(value) = self.session.show(name)
                 && reported.as_deref() != Some(value)
@@ -244,8 +248,9 @@ impl Connection {
         let (statements, memory) = Box::pin(self.wire.while_connected(self.session.parse(text))).await?;
         self.wire.release_message();
         // A short text has reserved nothing. But these are kept while the client reads, or does not.
-        let lingers =
-            memory.bytes() == 0 && (statements.len() > 1 || statements.iter().any(|it| it.copy_to().is_some()));
+        let lingers = memory.bytes() == 0
+            && (statements.len() > 1 || statements.iter().any(|it| it.copy_to().is_some()))
+            && !sql::controls_transaction(text);
         let bytes = if lingers { sql::memory_needed(text) / SYNTAX_TREE_DIVISOR } else { 0 };
         Ok((statements, (memory, self.session.memory().hold(bytes, "these statements")?)))
     }

@@ -67,6 +67,10 @@ impl Interrupts {
         self.stream.silent_for()
     }
 
+    pub fn has_unread_bytes(&self) -> bool {
+        self.stream.has_unread_bytes()
+    }
+
     /// Forgets the cancel requests so far. One that comes late for this request must not hit the next.
     pub fn end_request(&self) {
         let mut state = self.state.lock();

@@ -349,6 +349,11 @@ impl Wire {
         self.output.set_aside(&mut self.socket, memory).map_err(|error| self.lost(error))
     }
 
+    /// Whether some of the next message has been read.
+    pub fn has_input(&self) -> bool {
+        !self.input.is_empty()
+    }
+
     pub fn is_broken(&self) -> bool {
         self.broken
     }

@@ -70,10 +70,11 @@ impl Session {
             SessionCommand::Deallocate { name: Some(_) } => "DEALLOCATE",
             SessionCommand::Deallocate { name: None } => "DEALLOCATE ALL",
             SessionCommand::Begin(modes) => {
-                self.set_modes(modes)?;
                 if !matches!(self.block, Block::Explicit { .. }) {
                     self.block = Block::Explicit { failed: false, savepoints: Savepoints::default() };
                 }
+                // A refusal leaves a failed block, or the statements that were sent behind it would each commit.
+                self.set_modes(modes)?;
                 self.transaction.work.is_interactive = true;
                 self.transaction.work.start(self.settings.read_only);
                 "BEGIN"

@@ -51,6 +51,23 @@ pub fn split(text: &str) -> Vec<StatementText<'_>> {
     statements
 }
 
+/// Whether `text` is a few short statements that open or undo a transaction or a part of one, and nothing else.
+///
+/// Drivers send those ahead of a statement and do not wait for their outcome. If one failed, the statement would commit by
+/// itself, or the driver would go back to the wrong savepoint.
+pub fn controls_transaction(text: &str) -> bool {
+    const MOST_BYTES: usize = 1024;
+    const MOST_STATEMENTS: usize = 4;
+    const WORDS: [&str; 6] = ["begin", "start", "savepoint", "release", "rollback", "abort"];
+    let controls = |text: &str| {
+        outer_tokens(text).next().is_some_and(|(_, first)| WORDS.iter().any(|word| first.eq_ignore_ascii_case(word)))
+    };
+    text.len() <= MOST_BYTES && controls(text) && {
+        let statements = split(text);
+        statements.len() <= MOST_STATEMENTS && statements.iter().all(|statement| controls(statement.whole))
+    }
+}
+
 /// The parts of a CREATE VIEW, which are parsed one at a time. So none is too long when a backup writes the view's
 /// name in full, and lists the columns of hundreds of sources.
 pub struct ViewText<'a> {
