@@ -106,6 +106,21 @@ async fn a_node_without_a_secret_stays_on_loopback_and_trusts_clients_until_it_h
     assert!(Client::connect(&anybody).await.is_err() && log_in(&cluster, 1, "ada", "a").await.is_ok());
 }
 
+/// libpq reports a failure otherwise.
+#[tokio::test]
+async fn a_cancel_request_over_tls_is_ended_cleanly() {
+    let cluster = Cluster::unstarted();
+    cluster.launcher(&format!("up --port 0 --nodes 1 {REFERENCE} {}", certificate(cluster.dir()))).await;
+    let mut stream = TcpStream::connect(cluster.node(1).sql).await.unwrap();
+    stream.write_all(ASK_FOR_TLS).await.unwrap();
+    assert_eq!(patiently(stream.read_u8()).await.unwrap(), b'S');
+    let handshake = TlsConnector::from(client_config(&cluster)).connect("localhost".try_into().unwrap(), stream);
+    let mut stream = patiently(handshake).await.unwrap();
+    stream.write_all(b"\0\0\0\x10\x04\xd2\x16\x2e\0\0\0\x01\0\0\0\x01").await.unwrap();
+    stream.flush().await.unwrap();
+    assert_eq!(patiently(stream.read(&mut [0])).await.unwrap(), 0);
+}
+
 #[tokio::test]
 async fn a_cluster_changes_to_encryption_node_by_node_and_keeps_its_users() {
     let cluster = Cluster::start(3).await;

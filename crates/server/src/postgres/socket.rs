@@ -151,6 +151,11 @@ impl Socket {
         .await
     }
 
+    /// Says that nothing more will come. A client takes TLS that ends without this for a failure.
+    pub async fn shut_down(&mut self) -> io::Result<()> {
+        poll_fn(|context| self.0.lock().layer.writer()?.poll_shutdown(context)).await
+    }
+
     /// Sends a message that means nothing, unless the session is in the middle of sending. It never waits.
     pub fn probe(&self) -> io::Result<()> {
         let mut shared = self.0.lock();

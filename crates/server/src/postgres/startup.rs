@@ -58,6 +58,7 @@ async fn negotiate(
                 if let Some(secret) = request.secret_key.as_i32() {
                     frontend.cancel((request.pid, secret));
                 }
+                wire.socket.shut_down().await.ok();
                 return Ok(None);
             }
             Request::Startup(startup) => {
