@@ -46,6 +46,9 @@ const PASSWORD_MESSAGE_BYTES: usize = 1024;
 /// An error may quote a huge value, and clients take a longer field for a broken connection.
 const ERROR_FIELD_BYTES: usize = 4000;
 
+/// The message for a prepared statement whose columns are no longer those that the client was told of.
+pub const RESULT_CHANGED: &str = "cached plan must not change result type";
+
 /// A client's socket, as messages, with bounded buffers.
 pub struct Wire {
     pub socket: Socket,
@@ -300,6 +303,8 @@ impl Wire {
             (b'D', error.detail.as_deref()),
             (b'H', error.hint.as_deref()),
             (b'W', error.context.as_deref()),
+            // The routine in PostgreSQL's source. Drivers know by it that they must prepare the statement again.
+            (b'R', (error.message == RESULT_CHANGED).then_some("RevalidateCachedQuery")),
         ];
         let clip = |text: &str| text[..text.floor_char_boundary(ERROR_FIELD_BYTES)].replace('\0', "\\0");
         self.send(ErrorResponse::new(fields.into_iter().filter_map(|(code, text)| Some((code, clip(text?)))).collect()))
@@ -342,6 +347,11 @@ impl Wire {
     pub fn set_aside(&mut self) -> Result<()> {
         let Some(memory) = &self.memory else { return Ok(()) };
         self.output.set_aside(&mut self.socket, memory).map_err(|error| self.lost(error))
+    }
+
+    /// Whether some of the next message has been read.
+    pub fn has_input(&self) -> bool {
+        !self.input.is_empty()
     }
 
     pub fn is_broken(&self) -> bool {
