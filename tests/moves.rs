@@ -1,11 +1,11 @@
 //! Shards that move and split while clients load and query.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs};
 
 use nix::sys::signal::Signal;
 
 use crate::{
-    harness::{Cluster, eventually},
+    harness::{Cluster, eventually, patiently},
     shop::{Errors, Shop, balanced},
 };
 
@@ -194,4 +194,44 @@ async fn a_lost_node_has_its_replicas_until_they_are_dropped() {
     assert_eq!(client.row("SELECT state, replicas > 0 FROM shardline.nodes WHERE node = 'n4'").await, "lost|t");
     cluster.open_gate("release");
     balanced(&client, 3).await;
+}
+
+/// Four nodes, of which n4 has run once without its disk. So its name is that of member 4, and of member 5, which is down.
+async fn with_two_members_of_one_name() -> Cluster {
+    let cluster = Cluster::start(3).await;
+    cluster.launcher("add --nodes 1").await;
+    cluster.connect(1).await.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
+    // A member that is replaced is forgotten once its replicas have moved.
+    cluster.close_gate("begin");
+    let (data, aside) = (cluster.node(4).data, cluster.dir().join("aside"));
+    cluster.kill([4]).await;
+    fs::rename(&data, &aside).unwrap();
+    cluster.launcher("restart --node n4").await;
+    cluster.kill([4]).await;
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&aside, &data).unwrap();
+    cluster.launcher("restart --node n4").await;
+    cluster.open_gate("begin");
+    cluster
+}
+
+#[tokio::test]
+async fn the_launcher_drains_every_member_that_a_node_has_been() {
+    let cluster = with_two_members_of_one_name().await;
+    patiently(cluster.launcher("drain --node n4")).await;
+    let client = cluster.connect(1).await;
+    assert_eq!(client.row("SELECT count(*) FROM shardline.nodes WHERE node = 'n4' AND state <> 'drained'").await, "0");
+    assert_eq!(client.row("SELECT count(*) FROM t").await, "1000");
+}
+
+#[tokio::test]
+async fn a_drain_does_not_guess_between_members_of_one_name() {
+    let cluster = with_two_members_of_one_name().await;
+    let client = cluster.connect(1).await;
+    assert_eq!(client.state("DRAIN NODE n4").await, "42P09");
+    assert_eq!(client.state("DRAIN NODE n4 ID 3").await, "42704");
+    assert_eq!(client.state("DRAIN NODE n4 ID four").await, "42601");
+    client.run("DRAIN NODE n4 ID 4").await;
+    let state = "SELECT state FROM shardline.nodes WHERE id = 4";
+    eventually("it leaves", async || ["draining", "drained"].contains(&&*client.row(state).await)).await;
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use catalog::{Change, Step};
+use catalog::{Change, Member, MemberState, Step};
 use futures::StreamExt;
-use model::{Column, Distribution, Error, FullName, Result, SqlState, Table, TableColumn, Type, logical::Query};
+use model::{
+    Column, Distribution, Error, FullName, NodeId, Result, SqlState, Table, TableColumn, Type, logical::Query,
+};
 use planner::Goal;
 use sql::{Alteration, Statement};
 
@@ -117,11 +119,9 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             let (drop, create) = (Change::DropView(old.name.clone()), Change::CreateView { view: new, replace: false });
             change_all(vec![Change::ExpectView(old), create, drop], "ALTER VIEW")
         }
-        Statement::DrainNode { name } => {
-            // A node that came back with an empty disk has its predecessor's name.
-            let member = run.view.snapshot.members().iter().rfind(|member| member.name == name);
-            let unknown = || Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"));
-            let drained = run.scope.node.catalog.take_steps(vec![Step::Drain(member.ok_or_else(unknown)?.id)]).await;
+        Statement::DrainNode { name, id } => {
+            let node = node_named(run.view.snapshot.members(), &name, id)?;
+            let drained = run.scope.node.catalog.take_steps(vec![Step::Drain(node)]).await;
             drained.map_err(|error| match error.state {
                 SqlState::NODE_UNAVAILABLE => {
                     Error::new(SqlState::COMPLETION_UNKNOWN, "the drain may or may not have begun")
@@ -146,6 +146,24 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         | Statement::User(_)
         | Statement::CancelQuery(_) => Err(Error::unsupported("EXPLAIN of this statement")),
     }
+}
+
+/// Names need not be unique, and a drain cannot be undone. So nothing is guessed.
+fn node_named(members: &[Member], name: &str, id: Option<NodeId>) -> Result<NodeId> {
+    let named = || members.iter().filter(|member| member.name == name && id.is_none_or(|id| id == member.id));
+    // A node that came back with an empty disk has its predecessor's name, and that one leaves by itself.
+    let present: Vec<_> = named().filter(|member| member.state != MemberState::Superseded).collect();
+    if present.len() > 1 {
+        let all: Vec<_> = present.iter().map(|member| format!("id {} at {}", member.id.0, member.address)).collect();
+        return Err(Error::new(SqlState::AMBIGUOUS_ALIAS, format!("more than one node is named \"{name}\""))
+            .with_detail(format!("They are {}.", all.join(" and ")))
+            .with_hint(format!("Look at their states in shardline.nodes, and say DRAIN NODE '{name}' ID number.")));
+    }
+    let member = present.first().copied().or_else(|| named().next_back());
+    member.map(|member| member.id).ok_or_else(|| {
+        let with_id = id.map(|id| format!(" with id {}", id.0)).unwrap_or_default();
+        Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\"{with_id} does not exist"))
+    })
 }
 
 async fn create_table(

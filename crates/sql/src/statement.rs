@@ -1,6 +1,6 @@
 use std::{fmt, sync::Arc};
 
-use model::{Distribution, FullName, QueryId, Right, Table, TableColumn, Type, Value, View, logical::Query};
+use model::{Distribution, FullName, NodeId, QueryId, Right, Table, TableColumn, Type, Value, View, logical::Query};
 
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
@@ -63,6 +63,8 @@ pub enum Statement {
     },
     DrainNode {
         name: String,
+        /// Tells apart the members that have this name.
+        id: Option<NodeId>,
     },
     CancelQuery(QueryId),
     /// No tables means all of them.

@@ -1,17 +1,21 @@
 //! `shardline cluster drain`.
 
-use std::{fs, io::ErrorKind, path::Path, time::Duration};
+use std::{collections::HashSet, fs, io::ErrorKind, path::Path, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, bail};
 use memory::TheNode;
 use tokio::time::{Instant, sleep};
-use tokio_postgres::NoTls;
+use tokio_postgres::{Client, NoTls, error::SqlState};
 
 use super::{Layout, layout::Directory, process};
 
 const POLL: Duration = Duration::from_millis(500);
 
 const LIST_HOLDERS_EVERY: Duration = Duration::from_secs(30);
+
+/// A node that has run on several disks is several members. Its directory may be that of any of them, so all must go.
+const MEMBERS_LEFT: &str = "SELECT id, state, replicas FROM shardline.nodes
+    WHERE node = $1 AND state <> 'drained' AND (state <> 'replaced' OR replicas > 0) ORDER BY id";
 
 /// The oldest transactions that the drain of a node waits for.
 const HOLDERS: &str = "SELECT 'a transaction of ' || username || ' in session ' || session::text || ' on ' || node
@@ -30,17 +34,20 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
     let (client, connection) = tokio_postgres::connect(&other.dsn, NoTls).await?;
     memory::spawn(TheNode, connection);
 
-    let status = "SELECT state, replicas FROM shardline.nodes WHERE node = $1 ORDER BY id DESC LIMIT 1";
-    let (mut reported, mut holders_listed) = (None, None);
-    while let Some(row) = client.query_opt(status, &[&name]).await?.filter(|row| row.get::<_, &str>(0) != "drained") {
-        if reported.is_none() {
-            let refusal = |error: tokio_postgres::Error| match error.as_db_error() {
-                Some(refusal) => anyhow!("{}", refusal.message()),
-                None => error.into(),
-            };
-            client.batch_execute(&format!("DRAIN NODE '{name}'")).await.map_err(refusal)?;
+    let (mut draining, mut reported, mut holders_listed) = (HashSet::new(), None, None);
+    while let members = client.query(MEMBERS_LEFT, &[&name]).await?
+        && !members.is_empty()
+    {
+        for member in &members {
+            let id: i32 = member.get("id");
+            if member.get::<_, &str>("state") == "replaced" {
+                // It leaves by itself, but is active again if it returns.
+                draining.remove(&id);
+            } else if draining.insert(id) {
+                begin(&client, name, id).await?;
+            }
         }
-        match row.get::<_, i32>(1) {
+        match members.iter().map(|member| member.get::<_, i32>("replicas")).sum::<i32>() {
             replicas if reported.replace(replicas) == Some(replicas) => {}
             0 => println!("{name} has no replicas left, and waits for the snapshots that may still read them."),
             replicas => println!("{name} has {replicas} replicas left."),
@@ -56,6 +63,16 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
 
     let (directory, mut layout) = Directory::open(dir)?;
     forget(&directory, &mut layout, name).await
+}
+
+async fn begin(client: &Client, name: &str, id: i32) -> Result<()> {
+    let Err(error) = client.batch_execute(&format!("DRAIN NODE '{name}' ID {id}")).await else { return Ok(()) };
+    match error.as_db_error() {
+        // It has left since it was listed.
+        Some(refusal) if *refusal.code() == SqlState::UNDEFINED_OBJECT => Ok(()),
+        Some(refusal) => bail!("{}", refusal.message()),
+        None => Err(error.into()),
+    }
 }
 
 /// Stops a node that is drained, deletes its directory, and takes it out of `cluster.json`.

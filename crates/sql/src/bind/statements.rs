@@ -62,7 +62,7 @@ impl Binder<'_> {
             }
             Syntax::DropSchema { names, if_exists, cascade } => self.drop_schemas(names, *if_exists, *cascade),
             Syntax::Truncate(names) => Ok(Statement::Truncate { tables: self.named_tables(names)? }),
-            Syntax::DrainNode(name) => Ok(Statement::DrainNode { name: name.clone() }),
+            Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
             Syntax::Explain { analyze, statement } => {

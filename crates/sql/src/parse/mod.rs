@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 pub use alter::Action;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
-use model::{Error, Result, Right, TableColumn};
+use model::{Error, NodeId, Result, Right, TableColumn};
 pub use modify::Modify;
 pub use names::{names_in_list, quote_name, relation_name};
 pub use reader::{MAX_NAME_BYTES, Name, identifier};
@@ -132,7 +132,7 @@ impl Parsed {
     /// The least that its user must have. What a change of users takes depends on whose they are.
     pub fn right(&self) -> Right {
         match self.syntax() {
-            Syntax::DrainNode(_) => Right::Admin,
+            Syntax::DrainNode(..) => Right::Admin,
             Syntax::User(_) => Right::Read,
             _ if self.writes() => Right::Write,
             _ => Right::Read,
@@ -162,7 +162,7 @@ pub enum Syntax {
     CreateSchema { name: String, if_not_exists: bool },
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
     Truncate(Vec<Name>),
-    DrainNode(String),
+    DrainNode(String, Option<NodeId>),
     CancelQuery(Box<ast::Expr>),
     Analyze(Vec<Name>),
     Explain { analyze: bool, statement: Box<Syntax> },

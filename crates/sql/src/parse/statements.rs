@@ -1,6 +1,6 @@
 //! The grammar of the statements that define, fill and read tables.
 
-use model::{Error, Result, SqlState, TableColumn};
+use model::{Error, NodeId, Result, SqlState, TableColumn};
 use sqlparser::tokenizer::Token;
 
 use super::{
@@ -94,7 +94,9 @@ impl Reader<'_> {
             Ok(Syntax::Analyze(names))
         } else if self.eat("drain") {
             self.expect("node")?;
-            Ok(Syntax::DrainNode(self.option_value()?))
+            let (name, id) = (self.option_value()?, self.eat("id").then(|| self.option_value()).transpose()?);
+            let no_id = |_| Error::new(SqlState::SYNTAX_ERROR, "the id of a node is a number, as in shardline.nodes");
+            Ok(Syntax::DrainNode(name, id.map(|id| id.parse().map(NodeId)).transpose().map_err(no_id)?))
         } else if self.eat("cancel") {
             self.expect("query")?;
             Ok(Syntax::CancelQuery(Box::new(self.expr()?)))
