@@ -92,6 +92,11 @@ impl Run {
 
     /// Makes the rows durable. Nobody sees them before the transaction commits.
     pub(crate) async fn write(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
+        // Until a cluster has rows, its shards are laid out over the active nodes, and the last of those may be lost.
+        if self.view.snapshot.shard_map().shards.is_empty() {
+            return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no node can take rows: all are lost or being drained")
+                .with_hint("Start a node that is lost, or add one."));
+        }
         self.fetch_statistics(&query).await;
         let work = match input {
             Some(input) => Work::Load(query, Goal::Write(table), Replay::new(input, &self.account)),

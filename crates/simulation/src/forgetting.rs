@@ -368,6 +368,23 @@ fn a_drain_beside_a_dead_node_waits_with_its_vote() {
 }
 
 #[test]
+fn a_new_cluster_whose_last_active_node_is_lost_refuses_rows_until_it_returns() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        cluster.cut_power(3);
+        cluster.execute(1, "DRAIN NODE 'n1'").unwrap();
+        cluster.execute(1, "DRAIN NODE 'n2'").unwrap();
+        cluster.run_for(2 * SETTLE);
+        let create = "CREATE TABLE t AS SELECT generate_series(1, 1000) AS n";
+        assert_eq!(cluster.execute(1, create).unwrap_err().state, SqlState::NODE_UNAVAILABLE);
+        cluster.start(3);
+        cluster.run_for(SETTLE);
+        cluster.execute(3, create).unwrap();
+        assert_eq!(cluster.execute(3, "SELECT count(*) FROM t").unwrap(), [[Value::Int(1000)]]);
+    });
+}
+
+#[test]
 fn a_node_that_was_away_while_all_voters_changed_finds_the_new_ones() {
     Runner::new(0..1).expect_no_failure(|seed, root| {
         let mut cluster = Cluster::found(seed, root, 5);
