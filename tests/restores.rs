@@ -436,3 +436,12 @@ async fn a_full_catalog_is_saved_by_the_smallest_node() {
         serde_json::from_slice(&fs::read(cluster.dir().join("saved/manifest.json")).unwrap()).unwrap();
     assert_eq!(["schemas", "tables", "views"].map(|kind| manifest[kind].as_array().unwrap().len()), [19_951, 1, 1]);
 }
+
+#[tokio::test]
+async fn a_check_fails_if_the_cluster_that_it_names_does_not_answer() {
+    let cluster = Cluster::start(1).await;
+    tool(&cluster, &["backup", "saved"]).await.unwrap();
+    let mistyped = cluster.node(1).dsn.replace(&cluster.password(), "mistyped");
+    let complaint = tool(&cluster, &["restore", "saved", "--check", "--dsn", &mistyped]).await.unwrap_err();
+    assert!(complaint.contains("nothing was checked") && complaint.contains("28P01"), "{complaint}");
+}

@@ -67,7 +67,9 @@ impl Restore {
     }
 
     async fn check(&self, root: &Location, manifest: &Manifest) -> Result<()> {
-        let named = if self.address.is_given() { self.address.connect().await.ok() } else { None };
+        let unchecked =
+            "nothing was checked. To check without a cluster, give no --dsn, SHARDLINE_DSN, PGHOST or PGPORT";
+        let named = if self.address.is_given() { Some(self.address.connect().await.context(unchecked)?) } else { None };
         match named {
             Some(connection) => expression::set_value_limit(connection.value_limits_bytes().await?[0]),
             // A backup with a checksum fits nodes like those that made it. Older builds stored rows that did not.
