@@ -1,6 +1,10 @@
 //! `shardline load`.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Instant,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -230,17 +234,31 @@ fn infer_file(file: &File, dialect: &Dialect, progress: ProgressBar, jobs: usize
     Ok(layout.names.iter().cloned().zip(all).collect())
 }
 
+/// Names that differ only in case are one column, named in lower case, unless some file has both.
 async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
-    let (mut files, mut columns) = (stream::iter(files).map(ParquetFile::open).buffered(FOOTERS_AHEAD), Vec::new());
+    let (mut files, mut spellings) = (stream::iter(files).map(ParquetFile::open).buffered(FOOTERS_AHEAD), Vec::new());
+    let mut told_apart_by_case = HashSet::new();
     while let Some(ParquetFile { file, columns: found, .. }) = files.try_next().await? {
         check_folders(&file, &found.iter().map(|column| column.name.clone()).collect::<Vec<_>>(), &[])?;
+        let mut in_this_file = HashSet::new();
         for TableColumn { name, ty, .. } in found {
-            let known = column(&mut columns, name.clone(), ty);
+            told_apart_by_case.extend(in_this_file.replace(name.to_lowercase()));
+            let known = column(&mut spellings, name.clone(), ty);
             let [a, b] = [*known, ty].map(sql::declaration);
             let differs =
                 || format!("column {name} is {b} in {}, but {a} before. Create the table first", file.location);
             *known = wider(*known, ty).with_context(differs)?;
         }
+    }
+    let mut seen = HashSet::new();
+    let respelled: HashSet<_> = spellings.iter().filter_map(|(name, _)| seen.replace(name.to_lowercase())).collect();
+    let (merged, mut columns) = (&respelled - &told_apart_by_case, Vec::new());
+    for (name, ty) in spellings {
+        let known = column(&mut columns, merged.get(&name.to_lowercase()).unwrap_or(&name).clone(), ty);
+        let [a, b] = [*known, ty].map(sql::declaration);
+        let differs =
+            || format!("column {name} is {b}, but {a} where its name has another case. Create the table first");
+        *known = wider(*known, ty).with_context(differs)?;
     }
     Ok(columns)
 }
