@@ -42,6 +42,8 @@ impl Export {
         location.check_unused().await?;
         let connection = self.address.connect().await?;
         connection.run("BEGIN READ ONLY").await?;
+        // Only a statement fixes the snapshot. Columns that are described before it may be those of another table by then.
+        connection.run("SELECT 1").await?;
         let csv = (self.format.or(named) == Some(Format::Csv)).then(|| self.dialect.clone());
         if csv.is_none() {
             connection.run("SET LOCAL shardline.decimals = on").await?;
