@@ -4,10 +4,10 @@ use std::{fmt::Write, fs};
 
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
 };
 
-use crate::harness::{Cluster, shardline};
+use crate::harness::{Cluster, patiently, shardline};
 
 pub const EVERY_TYPE: &str = r#"
     CREATE TABLE every (id bigint NOT NULL, b boolean, s smallint, i integer, n numeric(38,10), a numeric, r real,
@@ -163,6 +163,12 @@ async fn a_table_that_no_node_could_spool_is_exported_in_parts() {
     let sums = "SELECT count(*), sum(id), min(noise), max(noise) FROM";
     assert_eq!(client.row(&format!("{sums} again")).await, client.row(&format!("{sums} t")).await);
 
+    // The table is stored in less than one file's bytes, so only the node's refusals can make the parts small.
+    tool(&cluster, &["export", "t", "halves"]).await.unwrap();
+    tool(&cluster, &["load", "again", "halves", "--truncate"]).await.unwrap();
+    assert_eq!(client.row(&format!("{sums} again")).await, client.row(&format!("{sums} t")).await);
+    tool(&cluster, &["backup", "saved"]).await.unwrap();
+
     for source in
         ["r", "(SELECT count(*) FROM t)", "(SELECT * FROM t LIMIT 1)", "pg_class", "shardline.nodes", "(SELECT 1)"]
     {
@@ -255,4 +261,56 @@ async fn a_command_whose_work_is_saved_succeeds_although_it_cannot_print() {
         assert!(command.stdout(full).status().await.unwrap().success(), "{arguments}");
     }
     assert_eq!(client.row("TABLE t").await, "1");
+}
+
+#[tokio::test]
+async fn parquet_files_that_spell_a_column_in_different_case_make_one_column() {
+    let cluster = Cluster::start(1).await;
+    let files = [
+        ("a.parquet", r#"SELECT 1 AS id, 5 AS "Amount""#),
+        ("b.parquet", r#"SELECT 2 AS "ID", 7000000000 AS amount"#),
+        ("both.parquet", r#"SELECT 3 AS id, 8 AS amount, 9 AS "Amount""#),
+        ("text.parquet", "SELECT 4 AS id, 'x' AS amount"),
+    ];
+    for (file, query) in files {
+        tool(&cluster, &["export", query, file]).await.unwrap();
+    }
+    let client = cluster.connect(1).await;
+    tool(&cluster, &["load", "one", "a.parquet", "b.parquet", "--create"]).await.unwrap();
+    assert_eq!(client.rows("SELECT * FROM one ORDER BY id").await, ["1|5", "2|7000000000"]);
+    assert_eq!(client.row("SELECT sum(amount) FROM one").await, "7000000005");
+    tool(&cluster, &["load", "two", "a.parquet", "b.parquet", "both.parquet", "--create"]).await.unwrap();
+    assert_eq!(client.rows("SELECT * FROM two ORDER BY id").await, ["1|5|NULL", "2|NULL|7000000000", "3|9|8"]);
+    let refusal = tool(&cluster, &["load", "none", "a.parquet", "text.parquet", "--create"]).await.unwrap_err();
+    assert!(refusal.contains("where its name has another case"), "{refusal}");
+}
+
+#[tokio::test]
+async fn an_export_has_the_columns_and_the_rows_of_one_snapshot() {
+    let cluster = Cluster::start(1).await;
+    let (node, client) = (cluster.node(1), cluster.connect(1).await);
+    client.run("CREATE TABLE t AS SELECT 100::bigint AS amount").await;
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let dsn = node.dsn.replace(&node.sql, &relay.local_addr().unwrap().to_string());
+    let replace_before_the_copy = async {
+        let (mut from_tool, mut to_tool) = relay.accept().await.unwrap().0.into_split();
+        let (mut from_node, mut to_node) = TcpStream::connect(&node.sql).await.unwrap().into_split();
+        let requests = async {
+            let (mut sent, mut is_replaced) = (Vec::new(), false);
+            while let Ok(bytes @ 1..) = from_tool.read_buf(&mut sent).await {
+                if !is_replaced && sent.windows(6).any(|text| text == b"COPY (") {
+                    client.run("DROP TABLE t; CREATE TABLE t AS SELECT 7::float8 AS amount").await;
+                    is_replaced = true;
+                }
+                to_node.write_all(&sent[sent.len() - bytes..]).await.ok();
+            }
+            to_node.shutdown().await.ok();
+            is_replaced
+        };
+        tokio::join!(requests, tokio::io::copy(&mut from_node, &mut to_tool)).0
+    };
+    let export = ["export", "SELECT * FROM t", "t.csv", "--dsn", &dsn];
+    let (said, is_replaced) = patiently(async { tokio::join!(tool(&cluster, &export), replace_before_the_copy) }).await;
+    assert!(said.is_ok() && is_replaced, "{said:?}");
+    assert_eq!(fs::read_to_string(cluster.dir().join("t.csv")).unwrap(), "amount\n100\n");
 }

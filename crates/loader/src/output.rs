@@ -1,12 +1,9 @@
 //! Writes rows to files, for an export or a backup.
 
-use std::pin::pin;
-
 use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
 use expression::{ColumnWriter, TimeZone};
 use formats::Encoder;
-use futures::StreamExt;
 use indicatif::ProgressBar;
 use model::TableColumn;
 use serde::{Deserialize, Serialize};
@@ -53,14 +50,13 @@ impl Output {
     pub async fn write(&mut self, connection: &Connection, rows: &Rows, progress: &ProgressBar) -> Result<()> {
         let mut count = 0;
         self.begin_file(&rows.columns).await?;
-        for sql in &rows.statements {
-            let mut batches = pin!(rows.batches(connection, sql).await?);
-            while let Some(batch) = batches.next().await.transpose()? {
-                self.add(&rows.columns, &batch).await?;
-                count += batch.num_rows() as u64;
-                progress.inc(batch.num_rows() as u64);
-            }
-        }
+        let take = async |batch: RecordBatch| {
+            self.add(&rows.columns, &batch).await?;
+            count += batch.num_rows() as u64;
+            progress.inc(batch.num_rows() as u64);
+            Ok(())
+        };
+        rows.read(connection, take).await?;
         let expected = rows.expected.unwrap_or(count);
         ensure!(count == expected, "{count} rows came, but the catalog counts {expected}");
         self.end_file().await

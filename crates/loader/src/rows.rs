@@ -1,6 +1,10 @@
 //! The rows of a table or a query, as they come out of a cluster for an export or a backup.
 
-use std::{collections::BTreeMap, pin::Pin, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    pin::{Pin, pin},
+    sync::Arc,
+};
 
 use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
@@ -10,7 +14,7 @@ use futures::{Stream, TryStreamExt, stream};
 use model::{FullName, TableColumn};
 use sql::{CopyFormat, CopyOptions};
 use tokio::task::spawn_blocking;
-use tokio_postgres::CopyOutStream;
+use tokio_postgres::{CopyOutStream, error::SqlState};
 
 use crate::{
     connection::{Connection, refusal},
@@ -25,8 +29,10 @@ const OBJECTS_AT_ONCE: usize = 2000;
 
 pub struct Rows {
     pub columns: Vec<TableColumn>,
-    /// The COPY statements that give them.
-    pub statements: Vec<String>,
+    /// What a COPY is to read.
+    source: String,
+    /// How many parts to ask for at first, and from how many on they are not made smaller.
+    parts: (u64, u64),
     /// The catalog's count, for a table.
     pub expected: Option<u64>,
 }
@@ -73,7 +79,7 @@ impl Rows {
             let is_first = columns[..at].iter().all(|earlier| earlier.name != *name);
             ensure!(is_first, "the query has two columns called \"{name}\". Give one another name with AS");
         }
-        Ok(Self { columns, statements: vec![format!("COPY ({query}\n) TO STDOUT (FORMAT binary)")], expected: None })
+        Ok(Self { columns, source: format!("({query}\n)"), parts: (1, 1), expected: None })
     }
 
     /// A node keeps a whole answer on its disk before it sends any, so a large table is asked for in parts.
@@ -87,20 +93,46 @@ impl Rows {
         let mut rows = Self::of_query(connection, &format!("SELECT * FROM {quoted}")).await?;
         if let Some(&(count, bytes)) = objects.tables.get(name) {
             rows.expected = Some(count);
-            let parts = bytes.unwrap_or(0).div_ceil(part_bytes.max(1)).min(objects.shards);
-            if parts > 1 {
-                let copy = |part| format!("COPY {quoted} TO STDOUT (FORMAT binary, PART '{part}/{parts}')");
-                rows.statements = (1..=parts).map(copy).collect();
+            if let Some(bytes) = bytes {
+                let parts = bytes.div_ceil(part_bytes.max(1)).min(objects.shards).max(1);
+                (rows.source, rows.parts) = (quoted, (parts, objects.shards));
             }
         }
         Ok(rows)
     }
 
-    pub async fn batches(
+    /// Gives all rows to `take`. The connection must be in a transaction that has its snapshot.
+    ///
+    /// The size of an answer, and the room for it, show only when it is refused. Then the rest is asked for in halves.
+    /// Parts are equal ranges of the hash, so the first two of eight have the same rows as the first of four.
+    pub async fn read(
         &self,
         connection: &Connection,
-        sql: &str,
-    ) -> Result<impl Stream<Item = Result<RecordBatch>> + use<>> {
+        mut take: impl AsyncFnMut(RecordBatch) -> Result<()>,
+    ) -> Result<()> {
+        let (mut done, (mut parts, enough_parts)) = (0, self.parts);
+        connection.run("SAVEPOINT parts").await?;
+        while done < parts {
+            let part = if parts > 1 { format!(", PART '{}/{parts}'", done + 1) } else { String::new() };
+            match connection.client.copy_out(&format!("COPY {} TO STDOUT (FORMAT binary{part})", self.source)).await {
+                Ok(messages) => {
+                    let mut batches = pin!(self.batches(messages));
+                    while let Some(batch) = batches.try_next().await? {
+                        take(batch).await?;
+                    }
+                    done += 1;
+                }
+                Err(error) if error.code() == Some(&SqlState::DISK_FULL) && parts < enough_parts => {
+                    connection.run("ROLLBACK TO parts").await?;
+                    (done, parts) = (2 * done, 2 * parts);
+                }
+                Err(error) => return Err(refusal(error)),
+            }
+        }
+        connection.run("RELEASE parts").await
+    }
+
+    fn batches(&self, messages: CopyOutStream) -> impl Stream<Item = Result<RecordBatch>> + use<> {
         let parser = Arc::new(Parser {
             origin: "the answer".into(),
             table: String::new(),
@@ -108,7 +140,6 @@ impl Rows {
             options: CopyOptions::of(CopyFormat::Binary),
             time_zone: TimeZone::default(),
         });
-        let messages = Box::pin(connection.client.copy_out(sql).await.map_err(refusal)?);
         let cut = |(mut messages, tuples): (Pin<Box<CopyOutStream>>, Option<Tuples>)| async {
             let Some(mut tuples) = tuples else { return anyhow::Ok(None) };
             while let Some(message) = messages.try_next().await.map_err(refusal)? {
@@ -125,6 +156,6 @@ impl Rows {
             async { parsed.await?.map_err(explained) }
         };
         let tuples = Tuples::new("the answer", self.columns.len());
-        Ok(stream::try_unfold((messages, Some(tuples)), cut).map_ok(parse).try_buffered(CHUNKS_AHEAD))
+        stream::try_unfold((Box::pin(messages), Some(tuples)), cut).map_ok(parse).try_buffered(CHUNKS_AHEAD)
     }
 }
