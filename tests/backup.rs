@@ -183,3 +183,29 @@ async fn a_backup_is_one_snapshot_while_writes_go_on() {
     };
     tokio::join!(write, save);
 }
+
+#[tokio::test]
+async fn a_load_of_a_backups_folder_checks_its_files() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT n, md5(n::text) AS noise FROM generate_series(1, 100000) n").await;
+    tool(&cluster, &["backup", "saved", "--file-bytes", "100000"]).await.unwrap();
+    let load = async |source| tool(&cluster, &["load", "t", source, "--truncate"]).await;
+    let file = cluster.dir().join("saved/0001-t/part-00002.parquet");
+    let sound = fs::read(&file).unwrap();
+    let mut damaged = sound.clone();
+    damaged[sound.len() / 2] ^= 1;
+    fs::write(&file, damaged).unwrap();
+    for source in ["saved/0001-t", "saved/0001-t/part-00002.parquet"] {
+        assert!(load(source).await.unwrap_err().contains("part-00002.parquet is damaged"));
+    }
+    fs::remove_file(&file).unwrap();
+    assert!(load("saved/0001-t").await.unwrap_err().contains("part-00002.parquet is missing"));
+    load("saved/0001-t/part-00001.parquet").await.unwrap();
+
+    fs::write(&file, sound).unwrap();
+    load("saved/0001-t").await.unwrap();
+    assert_eq!(client.row("SELECT count(*) FROM t").await, "100000");
+    fs::write(cluster.dir().join("saved/manifest.json"), r#"{"of": "another program"}"#).unwrap();
+    load("saved/0001-t").await.unwrap();
+}

@@ -19,6 +19,7 @@ use crate::{
     csv::{CsvFile, Dialect},
     default_jobs,
     infer::{Guess, guesses},
+    manifest,
     parquet::ParquetFile,
     send::{FOOTERS_AHEAD, Sender, check_folders},
     skew,
@@ -87,6 +88,8 @@ impl Load {
             println!("{};", self.definition(&files).await?);
             return Ok(());
         }
+        let unchecked = "nothing was loaded. To load a backup's files unchecked, copy them out of it";
+        manifest::check_if_saved(&files).await.context(unchecked)?;
         let (count, bytes) = (files.len(), files.iter().map(|(file, _)| file.bytes).sum());
         let connection = self.address.connect().await?;
         let rows = self.write(&connection, files, bytes).await.context("nothing was loaded")?;

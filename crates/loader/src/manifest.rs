@@ -1,12 +1,20 @@
 //! A backup's `manifest.json`.
 
-use anyhow::{Context, Result, ensure};
-use indicatif::{HumanBytes, HumanCount};
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use model::{FullName, format::Format};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{new_file::NewFile, output::SavedFile, store::Location};
+use crate::{
+    byte_bar,
+    new_file::NewFile,
+    output::SavedFile,
+    store::{self, File, Location, Place},
+    table_formats::is_forbidden,
+};
 
 const MANIFEST: &str = "manifest.json";
 
@@ -61,6 +69,18 @@ impl Manifest {
         Ok(Self { checksum: written, ..manifest })
     }
 
+    /// None if there is none that we may read, or if the file of that name is another program's.
+    async fn find(root: &Location) -> Result<Option<Self>> {
+        let text = async {
+            let file = root.join(MANIFEST)?.file().await?;
+            let Some(file) = file else { return Ok(None) };
+            anyhow::Ok(Some(file.range(0..file.bytes).await?))
+        };
+        let text = text.await.or_else(|error| if is_forbidden(&error) { Ok(None) } else { Err(error) })?;
+        let has = |key: &str| text.as_ref().is_some_and(|text| String::from_utf8_lossy(text).contains(key));
+        if has("\"taken_at\":") && has("\"views\":") { Self::read(root).await.map(Some) } else { Ok(None) }
+    }
+
     /// As `NewFile::finish`.
     pub async fn write(&mut self, root: &Location, made: &mut Vec<Location>) -> Result<()> {
         self.seal()?;
@@ -93,5 +113,62 @@ impl Manifest {
 impl SavedTable {
     pub fn full_name(&self) -> FullName {
         FullName::new(&self.schema, &self.name)
+    }
+}
+
+/// Checks those of a load's files that lie in a backup against its manifest, since they have no checksums of their own.
+/// A table's folder must also be complete, unless its files were named one by one.
+pub async fn check_if_saved(files: &[(File, store::Format)]) -> Result<()> {
+    let mut folders = BTreeMap::new();
+    for (file, _) in files {
+        // A backup's own names tell, so a link is followed.
+        let real = match file.location.place {
+            Place::Local(_) => Location::parse(&file.location.address())?,
+            Place::S3(..) => file.location.clone(),
+        };
+        if let Some(folder) = real.parent().filter(|folder| may_be_a_tables(&name_of(folder))) {
+            folders.entry(folder.address()).or_insert((folder, Vec::new())).1.push((name_of(&real), file));
+        }
+    }
+    let mut manifests = BTreeMap::new();
+    for (folder, files) in folders.into_values() {
+        let Some(root) = folder.parent() else { continue };
+        let manifest = match manifests.entry(root.address()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unknown) => unknown.insert(Manifest::find(&root).await?),
+        };
+        let folder_name = name_of(&folder);
+        let Some(table) = manifest.iter().flat_map(|it| &it.tables).find(|table| table.folder == folder_name) else {
+            continue;
+        };
+        let progress = byte_bar("checking".into(), files.iter().map(|(_, file)| file.bytes).sum());
+        for (name, file) in &files {
+            let saved = table.files.iter().find(|saved| saved.name == *name);
+            let saved = saved.with_context(|| format!("{} lies in a backup that does not list it", file.location))?;
+            saved.check(file, &progress).await?;
+        }
+        let is_whole = files.iter().any(|(name, file)| file.below.rsplit('/').next() == Some(name));
+        let missing = table.files.iter().find(|saved| files.iter().all(|(name, _)| *name != saved.name));
+        if let Some(missing) = missing.filter(|_| is_whole) {
+            bail!("{folder}/{} is missing from the backup", missing.name);
+        }
+    }
+    Ok(())
+}
+
+fn name_of(location: &Location) -> String {
+    location.address().rsplit('/').next().unwrap_or_default().into()
+}
+
+/// Spares nearly all other loads the search for a manifest.
+fn may_be_a_tables(folder: &str) -> bool {
+    folder.split_once('-').is_some_and(|(number, _)| number.len() >= 4 && number.bytes().all(|it| it.is_ascii_digit()))
+}
+
+impl SavedFile {
+    pub async fn check(&self, file: &File, progress: &ProgressBar) -> Result<()> {
+        let is_sound = file.bytes == self.bytes && file.checksum(progress).await? == self.checksum;
+        ensure!(is_sound, "{} is damaged: it is not what the manifest says was written", file.location);
+        Ok(())
     }
 }

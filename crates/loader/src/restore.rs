@@ -98,9 +98,7 @@ async fn checked_files(root: &Location, manifest: &Manifest) -> Result<Vec<Vec<(
     let check = async |table: &SavedTable, saved: &SavedFile| {
         let location = root.join(&table.folder)?.join(&saved.name)?;
         let file = location.file().await?.with_context(|| format!("{location} is missing"))?;
-        let is_sound = file.bytes == saved.bytes && file.checksum(progress).await? == saved.checksum;
-        ensure!(is_sound, "{location} is damaged: it is not what the manifest says was written");
-        Ok((file, Format::Parquet))
+        saved.check(&file, progress).await.map(|()| (file, Format::Parquet))
     };
     let mut all = Vec::new();
     for table in &manifest.tables {
