@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use transport::{Lineage, Service, Transport};
 
 use crate::{
-    Start, User,
+    MemberState, Start, User,
     client::no_majority,
     identity::{Badge, Identity, sync_parent},
     member::Profile,
@@ -179,6 +179,26 @@ impl CatalogNode {
         tokio::select! {
             reported = report => reported,
             refusal = keep_greeting => Err(refusal),
+        }
+    }
+
+    /// A join supersedes whoever has its address. It may be that of a process which died before this one started, and
+    /// commit late. No copy on a superseded node counts, so a node that still runs must say that it is back.
+    pub async fn stay_a_member(&self, token: u128) -> Infallible {
+        let mut changes = self.follower.changes();
+        loop {
+            let state = self.follower.latest().member(self.id).map(|me| me.state);
+            if let (Some(MemberState::Superseded), Some(incarnation)) = (state, self.transport.incarnation()) {
+                tracing::warn!("another node has joined at this one's address, so this one reports back");
+                let back = Command::Return { node: self.id, token, incarnation, profile: self.profile.clone() };
+                if let Ok(version) = self.client.ask(Request::Propose(back)).await {
+                    self.say_serving().await;
+                    let _ = self.follower.reach(Version(version)).await;
+                }
+                sleep(LONGEST_PAUSE).await;
+            } else {
+                let _ = changes.changed().await;
+            }
         }
     }
 

@@ -156,6 +156,7 @@ impl CatalogNode {
                     this.forget_greetings(),
                     this.look_for_voters(),
                     this.check_history(),
+                    this.stay_a_member(identity.token),
                     this.save_voters(identity, dir)
                 )
             }),

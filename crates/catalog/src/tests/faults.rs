@@ -3,7 +3,7 @@ use std::time::Duration;
 use model::SqlState;
 
 use super::cluster::{Cluster, eventually, patiently};
-use crate::{MemberState, Start, state::Command};
+use crate::{MemberState, Start, member::Profile, state::Command};
 
 #[tokio::test]
 async fn the_whole_cluster_restarts_at_new_addresses() {
@@ -356,4 +356,23 @@ async fn the_only_voter_that_may_stand_catches_up_with_the_others_term() {
     cluster.restart(&others).await;
     cluster.adopt(leader, patiently(opening).await.unwrap().unwrap());
     cluster.load(leader, &table).await.unwrap();
+}
+
+/// The join is that of a process which ran for a moment without the node's disk, and died while a seed held its knock.
+#[tokio::test]
+async fn a_running_node_takes_its_place_back_from_a_late_join_at_its_address() {
+    let cluster = Cluster::start(7).await;
+    let table = cluster.create_table(0, "orders").await;
+    cluster.load(0, &table).await.unwrap();
+    let votes = |node: &usize| cluster.node(0).latest().voters().contains(&cluster.node(*node).me());
+    for node in [(1..7).find(votes), (1..7).find(|node| !votes(node))].map(Option::unwrap) {
+        let (id, address) = (cluster.node(node).me(), cluster.address(node));
+        let profile = Profile { name: "late".into(), address, sql_address: address, domain: "late".into() };
+        cluster.node(0).propose(Command::Join { token: rand::random(), profile }).await.unwrap();
+        eventually(async || {
+            let pin = cluster.node(0).pin().await;
+            pin.is_ok_and(|pin| pin.snapshot().member(id).unwrap().state == MemberState::Active)
+        })
+        .await;
+    }
 }
