@@ -314,3 +314,17 @@ async fn an_export_has_the_columns_and_the_rows_of_one_snapshot() {
     assert!(said.is_ok() && is_replaced, "{said:?}");
     assert_eq!(fs::read_to_string(cluster.dir().join("t.csv")).unwrap(), "amount\n100\n");
 }
+
+#[tokio::test]
+async fn a_url_without_a_port_takes_that_of_the_environment() {
+    let cluster = Cluster::start(1).await;
+    let node = cluster.node(1);
+    let (host, port) = node.sql.split_once(':').unwrap();
+    for (file, dsn, variable) in [("a.csv", node.dsn.replace(&node.sql, host), port), ("b.csv", node.dsn.clone(), "1")]
+    {
+        let mut command = shardline();
+        command.args(["export", "SELECT 1", file, "--dsn", &dsn]).env("PGPORT", variable).current_dir(cluster.dir());
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}

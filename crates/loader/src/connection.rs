@@ -78,13 +78,14 @@ impl Address {
         ensure!(!dsn.contains("sslrootcert="), "name the authority's certificate with --ca, and not in the DSN");
         // The library knows only `require`. Whenever we use TLS, we check the certificate and the host's name.
         let dsn = dsn.replace("sslmode=verify-full", "sslmode=require").replace("sslmode=verify-ca", "sslmode=require");
-        let mut config: Config = dsn.parse().context("cannot understand the DSN")?;
         let variable = |name, default: &str| env::var(name).unwrap_or_else(|_| default.into());
+        let port = variable("PGPORT", "5433");
+        let mut config: Config = with_ports(&dsn, &port).parse().context("cannot understand the DSN")?;
         if config.get_hosts().is_empty() {
             config.host(variable("PGHOST", "127.0.0.1"));
         }
         if config.get_ports().is_empty() {
-            config.port(variable("PGPORT", "5433").parse().context("PGPORT is not a port")?);
+            config.port(port.parse().context("PGPORT is not a port")?);
         }
         if config.get_user().is_none() {
             config.user(variable("PGUSER", "shardline"));
@@ -111,6 +112,17 @@ impl Address {
         }
         Ok(config)
     }
+}
+
+/// Gives `port` to each host of a URL that has none. The library would give it PostgreSQL's.
+fn with_ports(dsn: &str, port: &str) -> String {
+    let Some(rest) = dsn.strip_prefix("postgresql://").or(dsn.strip_prefix("postgres://")) else { return dsn.into() };
+    let rest = rest.split_once('@').map_or(rest, |(_login, rest)| rest);
+    let (hosts, after) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
+    let lacks_port = |host: &str| host.ends_with(']') || !host.is_empty() && !host.contains(':');
+    let with_port = |host| if lacks_port(host) { format!("{host}:{port}") } else { host.to_owned() };
+    let hosts: Vec<_> = hosts.split(',').map(with_port).collect();
+    format!("{}{}{after}", &dsn[..dsn.len() - rest.len()], hosts.join(","))
 }
 
 fn host(config: &Config) -> String {
