@@ -67,7 +67,9 @@ impl Restore {
     }
 
     async fn check(&self, root: &Location, manifest: &Manifest) -> Result<()> {
-        let named = if self.address.is_given() { self.address.connect().await.ok() } else { None };
+        let unchecked =
+            "nothing was checked. To check without a cluster, give no --dsn, SHARDLINE_DSN, PGHOST or PGPORT";
+        let named = if self.address.is_given() { Some(self.address.connect().await.context(unchecked)?) } else { None };
         match named {
             Some(connection) => expression::set_value_limit(connection.value_limits_bytes().await?[0]),
             // A backup with a checksum fits nodes like those that made it. Older builds stored rows that did not.
@@ -96,9 +98,7 @@ async fn checked_files(root: &Location, manifest: &Manifest) -> Result<Vec<Vec<(
     let check = async |table: &SavedTable, saved: &SavedFile| {
         let location = root.join(&table.folder)?.join(&saved.name)?;
         let file = location.file().await?.with_context(|| format!("{location} is missing"))?;
-        let is_sound = file.bytes == saved.bytes && file.checksum(progress).await? == saved.checksum;
-        ensure!(is_sound, "{location} is damaged: it is not what the manifest says was written");
-        Ok((file, Format::Parquet))
+        saved.check(&file, progress).await.map(|()| (file, Format::Parquet))
     };
     let mut all = Vec::new();
     for table in &manifest.tables {
