@@ -1,6 +1,6 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
+use catalog::{Change, Intent, Overlaps, Segment, Snapshot, concurrent_update};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     future::join_all,
@@ -203,10 +203,11 @@ impl Shards {
         crate::gate::pass("check_deletions").await;
         // An account of its own, or reads that hang in some commits would use up the files that all may open.
         let (latest, account) = (self.0.catalog.latest(), self.0.account.governor().account());
+        let overlaps = Overlaps::new(ours);
         while checked < latest.version() {
             let deletions = self.0.catalog.deletions(checked, latest.version()).await?;
             for theirs in deletions.vectors {
-                for ours in ours.iter().filter(|ours| ours.overlaps(&theirs)) {
+                for ours in overlaps.among_first(ours.len(), &theirs).map(|at| &ours[at]) {
                     let (files, repair) = self.files(self.placed(&latest, [&theirs, ours]), 0);
                     if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &account, repair).await? {
                         return Err(concurrent_update());

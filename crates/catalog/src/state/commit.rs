@@ -1,6 +1,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
+    io, mem,
     sync::Arc,
 };
 
@@ -18,7 +18,7 @@ use super::{
     stages,
 };
 use crate::{
-    Change, IntentId, Segment, SegmentId,
+    Change, IntentId, Overlaps, Segment, SegmentId,
     change::{concurrent_update, table_dropped},
     quorum,
     records::{Records, Size},
@@ -48,7 +48,9 @@ impl State {
             return Ok(rows.read::<Outcome>(&Space::Outcome.key([intent.0]))?.unwrap_or_else(forgotten)?);
         }
         let mut check = Commit::new(&self.records, intent);
-        let checked = check.add_all(rows, changes, |_, _| Ok(())).and_then(|()| {
+        let added = check.add_all(rows, changes, |_, _| Ok(()));
+        // The deletions came before any change that was refused, so their refusal goes first.
+        let checked = check.compare_deletions(rows).and(added).and_then(|()| {
             if check.stage.is_some_and(|stage| !self.ledger.intents.open.contains(&stage)) {
                 return Err(conflict("the transaction was given up because its coordinator fell silent").into());
             }
@@ -119,6 +121,10 @@ pub(super) struct Commit<'a> {
     keeps_three_holders: bool,
     /// The shards by their lowest hash, once a segment has named one that is gone.
     starts: BTreeMap<u64, ShardId>,
+    /// For each vector that has yet to be compared with those since `checked`: where its change begins in the draft's
+    /// `removals`, and where it is itself.
+    uncompared: Vec<(usize, usize)>,
+    checked: Version,
 }
 
 impl<'base> Commit<'base> {
@@ -139,6 +145,8 @@ impl<'base> Commit<'base> {
             confirmed: Version(0),
             keeps_three_holders: false,
             starts: BTreeMap::new(),
+            uncompared: Vec::new(),
+            checked: Version(0),
         }
     }
 
@@ -340,26 +348,47 @@ impl<'base> Commit<'base> {
     }
 
     fn delete_rows(&mut self, rows: &Rows, vectors: Vec<Segment>, checked: Version) -> Result<(), Fault> {
+        if checked != self.checked {
+            self.compare_deletions(rows)?;
+            self.checked = checked;
+        }
         if checked < self.base.gc_watermark {
             return Err(too_old(checked).into());
         }
         vectors.iter().try_for_each(|vector| self.add_segment(rows, vector.clone()))?;
-        let mut is_open = false;
-        for theirs in removals::after(rows, checked)? {
-            let theirs = theirs?;
-            // In a table that the writer has emptied, it can have deleted only its own rows.
-            for ours in vectors.iter().filter(|ours| !self.cleared.contains(&ours.table) && ours.overlaps(&theirs)) {
-                is_open = true;
-                if ours.ids.first == theirs.ids.first || ours.ids.last == theirs.ids.last {
-                    return Err(concurrent_update().into());
-                }
-            }
-        }
-        if is_open {
-            return Err(Error::new(SqlState::UNCHECKED_DELETIONS, "others have changed rows nearby").into());
-        }
+        let change = self.draft.removals.len();
+        // In a table that the writer has emptied, it can have deleted only its own rows.
+        let shared = (change..).zip(&vectors).filter(|(_, ours)| !self.cleared.contains(&ours.table));
+        self.uncompared.extend(shared.map(|(at, _)| (change, at)));
         self.draft.removals.extend(vectors);
         Ok(())
+    }
+
+    /// Refuses the first change that may share a row with a later commit. The whole catalog waits for this, so the
+    /// others' vectors are read once for all changes, and once more for the one that is refused.
+    fn compare_deletions(&mut self, rows: &Rows) -> Result<(), Fault> {
+        let (uncompared, vectors) = (mem::take(&mut self.uncompared), &self.draft.removals);
+        if uncompared.is_empty() {
+            return Ok(());
+        }
+        let (overlaps, mut first) = (Overlaps::new(uncompared.iter().map(|&(_, at)| &vectors[at])), uncompared.len());
+        for theirs in removals::after(rows, self.checked)? {
+            let theirs = theirs?;
+            while let Some(earlier) = overlaps.among_first(first, &theirs).next() {
+                first = earlier;
+            }
+        }
+        let Some(&(refused, _)) = uncompared.get(first) else { return Ok(()) };
+        let of_change = uncompared[first..].iter().take_while(|(change, _)| *change == refused);
+        let ours: Vec<_> = of_change.map(|&(_, at)| &vectors[at]).collect();
+        for theirs in removals::after(rows, self.checked)? {
+            let theirs = theirs?;
+            let share_an_end = |ours: &Segment| ours.ids.first == theirs.ids.first || ours.ids.last == theirs.ids.last;
+            if ours.iter().any(|ours| ours.overlaps(&theirs) && share_an_end(ours)) {
+                return Err(concurrent_update().into());
+            }
+        }
+        Err(Error::new(SqlState::UNCHECKED_DELETIONS, "others have changed rows nearby").into())
     }
 
     fn remove_segment(&mut self, rows: &Rows, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {

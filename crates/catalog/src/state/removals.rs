@@ -15,6 +15,9 @@ use super::{
 };
 use crate::Segment;
 
+#[cfg(test)]
+thread_local!(pub static VECTORS_READ: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+
 /// All deletion vectors of some versions.
 #[derive(Serialize, Deserialize)]
 pub struct Deletions {
@@ -35,6 +38,9 @@ pub fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
 pub fn after(rows: &impl ReadRows, version: Version) -> io::Result<impl Iterator<Item = io::Result<Segment>>> {
     let start = Space::Removal.key([version.0 + 1]);
     let versions = rows.scan::<(Version, Vec<Segment>)>(Space::Removal.key([]), &start)?;
+    #[cfg(test)]
+    let versions =
+        versions.inspect(|row| VECTORS_READ.set(VECTORS_READ.get() + row.as_ref().map_or(0, |it| it.1.1.len())));
     Ok(versions.map_ok(|(_, (_, removals))| removals).flatten_ok())
 }
 

@@ -1,6 +1,7 @@
 //! The state machine alone, on a disk in memory.
 
 mod copies;
+mod deletions;
 mod feed;
 mod history;
 mod parts;
