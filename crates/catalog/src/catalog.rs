@@ -350,6 +350,11 @@ impl Catalog {
         self.node.follower.mirror.lock().unheld(shard)
     }
 
+    /// The segments that only older snapshots read, each with this node's replica that should have its file.
+    pub fn replaced_segments(&self) -> impl Iterator<Item = (model::Replica, Segment)> + use<> {
+        self.node.follower.mirror.lock().replaced()
+    }
+
     /// Those that have segments now, which may be later than `latest`.
     pub fn replicated_tables(&self) -> impl Iterator<Item = TableId> + use<> {
         self.node.follower.mirror.lock().replicated_tables()

@@ -48,6 +48,7 @@ impl Shards {
                 sleep(RETRY_AFTER).await;
             }
             self.write_bookmark(Bookmark::Ended(seconds_since_1970())).await;
+            self.mend_replaced(true, pace).await;
             sleep(staggered(every)).await;
             bookmark = Bookmark::After(Position::default());
         }
@@ -160,6 +161,31 @@ impl Shards {
         Ok(())
     }
 
+    pub(crate) async fn keep_mending_replaced(&self, every: Duration, pace: Pace) -> Infallible {
+        loop {
+            self.mend_replaced(false, pace).await;
+            sleep(every).await;
+        }
+    }
+
+    /// Fetches the missing files that only older snapshots read, and the damaged ones if it `reads_all`. The catalog
+    /// records no loss of these, so repair never hears of them.
+    pub(crate) async fn mend_replaced(&self, reads_all: bool, pace: Pace) {
+        for (replica, segment) in self.0.catalog.replaced_segments() {
+            let file = FileId::in_replica(&segment, replica);
+            let (path, bytes) = (file.path(&self.0.disk), segment.bytes);
+            let is_there = move || path.metadata().is_ok_and(|found| found.len() == bytes);
+            if reads_all {
+                self.0.throttle.pass(bytes, pace).await;
+            } else if memory::spawn_blocking(TheNode, is_there).await.unwrap_or(false) {
+                continue;
+            }
+            if let Err(error) = self.repair(file, &segment, pace).await {
+                tracing::debug!(%error, "a file of an older snapshot is still missing or damaged");
+            }
+        }
+    }
+
     /// For a scan that could neither read a file nor fetch it. If the data is lost, the client hears of which table, and
     /// the catalog hears now what the scrub might find only tomorrow.
     pub(crate) fn unreadable(&self, file: FileId, segment: &Segment, error: Error) -> Error {
@@ -178,7 +204,10 @@ impl Shards {
             format!("table {name} has lost data: no node has a sound file for a part of shard {shard}"),
         )
         .with_detail(error.detail.clone().unwrap_or_else(|| error.message.clone()))
-        .with_hint("See shardline.replication. Put the files back, or restore the table from a backup.")
+        .with_hint(
+            "If a new transaction can read the table, only an older snapshot has lost files. Otherwise see \
+             shardline.replication, and put the files back or restore the table from a backup.",
+        )
     }
 }
 

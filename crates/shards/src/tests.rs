@@ -30,6 +30,7 @@ mod commits;
 mod copies;
 mod losses;
 mod no_majority;
+mod replaced;
 
 const POOL_BYTES: usize = 8 << 20;
 

@@ -99,6 +99,7 @@ impl Shards {
             never = self.split_shards(pace) => never,
             never = self.compact_shards(pace) => never,
             never = self.scrub(policy.scrub_every, pace) => never,
+            never = self.keep_mending_replaced(NAMES_EVERY, pace) => never,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use itertools::Itertools;
-use model::{NodeId, ShardId, TableId, Version};
+use model::{NodeId, Replica, ShardId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -86,6 +86,32 @@ impl Mirror {
         listings.filter(move |listing| listing.added <= version).map(|listing| listing.segment)
     }
 
+    /// The segments that only older snapshots read, each with this node's replica that should have its file.
+    pub fn replaced(&self) -> impl Iterator<Item = (Replica, Segment)> + use<> {
+        let (me, store, gc_watermark) = (self.me, self.store.clone(), self.records.gc_watermark);
+        let replicas: Arc<BTreeSet<_>> = Arc::new(self.replicas().collect());
+        let of_manifest = move |manifest: ManifestId| {
+            let replicas = replicas.clone();
+            let read = move |rows: &FrozenRows, listing: Listing| {
+                let is_ours =
+                    |it: &&Replica| it.node == me && replicas.contains(&(listing.segment.shard, it.generation));
+                let replica = listing.segment.holders.iter().find(is_ours).filter(|_| listing.outlives(gc_watermark));
+                let Some(&replica) = replica else { return Ok(None) };
+                // After a split, the same file is also listed under the new shard.
+                let prefix = Space::File.key(listing.segment.id.numbers());
+                let files: Vec<(_, File)> = rows.scan(prefix.clone(), &prefix)?.try_collect()?;
+                Ok(files.iter().all(|(_, file)| file.removed.is_some()).then_some((replica, listing.segment)))
+            };
+            in_batches(store.clone(), Space::RemovedListing.key([manifest.number()]), read).flatten()
+        };
+        self.manifests.clone().into_iter().flat_map(of_manifest)
+    }
+
+    /// This node's, at any version since the GC watermark, with their generations.
+    fn replicas(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.records.replicas_on(self.me).chain(self.former_replicas.keys().copied())
+    }
+
     /// The replicated tables that have segments.
     pub fn replicated_tables(&self) -> impl Iterator<Item = TableId> + use<> {
         let (store, manifest, mut least) = (self.store.clone(), ManifestId::Replicated.number(), 0);
@@ -103,7 +129,7 @@ impl Mirror {
             version: self.version(),
             gc_watermark: self.records.gc_watermark,
             intents,
-            replicas: self.records.replicas_on(self.me).chain(self.former_replicas.keys().copied()).collect(),
+            replicas: self.replicas().collect(),
             last_shard: self.records.last_shard(),
             rows: self.store.rows(),
             _store: self.store.clone(),
