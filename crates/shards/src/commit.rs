@@ -1,10 +1,10 @@
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
 };
 
-use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
+use catalog::{Change, Intent, Overlaps, Segment, Snapshot, concurrent_update};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     future::join_all,
@@ -214,10 +214,11 @@ impl Shards {
         ours.iter().for_each(|vector| by_shard.entry((vector.table, vector.shard)).or_default().push(vector));
         while checked < latest.version() {
             let deletions = self.0.catalog.deletions(checked, latest.version()).await?;
+            let overlaps = Overlaps::new(&deletions.vectors);
             // Many vectors at once, or two transactions of N statements would make N times N comparisons for each shard.
             for ours in by_shard.values().flat_map(|ours| ours.chunks(COMPARED_VECTORS)) {
-                let theirs: Vec<_> =
-                    deletions.vectors.iter().filter(|theirs| ours.iter().any(|it| it.overlaps(theirs))).collect();
+                let near = ours.iter().flat_map(|vector| overlaps.among_first(deletions.vectors.len(), vector));
+                let theirs = Vec::from_iter(BTreeSet::from_iter(near).into_iter().map(|at| &deletions.vectors[at]));
                 for theirs in theirs.chunks(COMPARED_VECTORS) {
                     let (files, repair) = self.files(self.placed(&latest, ours.iter().chain(theirs).copied()), 0);
                     if self.0.scanner.share_a_row(files, ours.len(), &account, repair).await? {
