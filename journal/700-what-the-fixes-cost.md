@@ -65,6 +65,11 @@ These come from the entries, which name further and smaller costs. The times and
 | All voters restart beside a node that catches up for its vote | Each starts once more, which took 2 to 5 s in the simulation. | [879](879-a-learner-kept-the-old-clock.md) |
 | A write has had no majority for 20 s | Its stand-ins get 7 s without progress between them, so it can fail although a slow one would have finished. | [830](830-one-limit-for-all-stand-ins.md) |
 | A cursor's time zone is changed under it; `COPY` data mixes line ends | The `FETCH` gets 0A000 if its query uses the zone, and the `COPY` gets 22P04. | [772](772-a-cursor-kept-its-time-zone.md), [776](776-mixed-line-ends.md) |
+| Over a tenth of the nodes, and more than four, stall together | Statements wait for them for up to 22 s instead of 10. | [851](851-many-stalls-are-an-overload.md) |
+| A third replica is 10 s late | One more copy is made. | [852](852-a-stand-in-beside-a-slow-replica.md) |
+| A `BEGIN` is refused; hundreds of savepoints have one name | The first needs a `ROLLBACK`. The oldest of the second are forgotten, and going back to one is 3B001. | [881](881-a-failed-begin-let-its-statement-commit.md), [880](880-a-refused-savepoint-undid-the-statement-before.md) |
+| A fault may have left the ADBC driver without a transaction | Its writes get 55000 until it begins one or connects again, also if it wanted autocommit. | [925](925-adbc-fell-into-autocommit.md) |
+| Several members have one name; a check of a backup names a cluster that is down | `DRAIN NODE` needs the id. The check fails. | [900](900-a-drain-of-the-wrong-namesake.md), [904](904-a-check-against-nobody.md) |
 | A node's directory is moved, replaced or deleted while it runs | It confirms nothing more there, and may need a restart. | [395](395-a-directory-taken-from-under-its-node.md) |
 | Files that could be loaded wrongly | Refused: Parquet files that were joined, stray quotes, a file that is reached twice, and files that look like part of a table whose log is elsewhere. | [840](840-parquet-files-joined.md), [842](842-stray-quotes.md), [843](843-a-file-reached-twice.md), [519](519-a-table-far-from-its-log.md) |
 | A node is unfit or hardly runs | Its own clients' statements fail after 2 to 12 s, also some that would have ended. | [714](714-a-node-that-hardly-runs.md), [723](723-a-node-waited-for-its-own-answer.md) |

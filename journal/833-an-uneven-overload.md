@@ -5,6 +5,8 @@ in the kernel, and the leader gave 172 verdicts, nearly all for stuck control th
 
 `adb05c9` failed the same load in the same way, with 196 verdicts, so no fix since is the cause.
 
+**Found by** a maintainer, who ran the load on 400 nodes.
+
 **Cause.** By reading: a node is unwell if it has waited four seconds, and four times as long as the median of nine peers. An overload does not reach all nodes at once, so its first victims stand out. Each verdict fails the attempts that wait for
 that node, and their retries add to the load.
 

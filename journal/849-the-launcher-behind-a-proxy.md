@@ -2,6 +2,8 @@
 
 **How it showed.** On a busy machine where a transparent proxy carried all connections, `cluster up` failed once with "the node is unreachable: it hung up". Three more runs passed.
 
+**Found by** a maintainer, who reran the cases of earlier bugs.
+
 **Cause.** The launcher took a node to serve as soon as a connection to its SQL port was accepted. Such a proxy accepts every connection, so the launcher
 went on after 20 ms, and asked the first node for an admin before it listened.
 

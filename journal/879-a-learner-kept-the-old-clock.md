@@ -3,6 +3,8 @@
 **How it showed.** On real processes with slow syncs, the first node lost its power while it was the only voter. Afterwards it led the catalog for a quarter of a second at a time, for the 160 seconds that the run lasted, and statements got 58000.
 In the simulation, one, two or three voters that all restarted beside a running learner did the same for about 30 seconds.
 
+**Found by** an independent tester of the promises.
+
 **Cause.** The common clock of [419](419-a-voter-restored-with-its-memory.md) begins at zero when all voters restart. A learner that has kept running answers the leader with the old one, far ahead.
 The leader took itself for restored and started again. It took its clock from its witnesses, but a learner is none, so the next answer had the same effect.
 

@@ -21,6 +21,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [023](023-placement.md) Where shards go
 - [305](305-the-catalog-on-disk.md) The catalog on disk, on every node
 - [306](306-why-voters-grew.md) Why voters grew during a load on 1,000 nodes
+- [850](850-a-stuck-learner-is-passed-over.md) A dead voter's vote waited for a node that could not take it
+- [900](900-a-drain-of-the-wrong-namesake.md) A drain of the wrong namesake
+- [907](907-a-late-join-and-a-running-node.md) A late join and a running node
 
 **Storage and statistics**
 - [030](030-segment-format.md) Parquet files, read by our own page decoder
@@ -74,6 +77,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [342](342-the-check-with-new-faults.md) The independent check, with new kinds of faults
 - [302](302-thousands-of-columns.md) What the hostile fuzzer found in tables and joins of thousands of columns
 - [190](190-spilling-narrow-rows.md) What spilling costs a join of narrow rows
+- [856](856-uncommitted-files-passed-the-budget.md) The lists of uncommitted files took nodes past their budget
 
 **Writes**
 - [120](120-row-ids.md) Deleting rows from files that never change
@@ -249,6 +253,17 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [448](448-restart-denied-a-flight-commit.md) After a restart, Flight denied a commit that was saved
 - [449](449-stop-between-two-commit-calls.md) A stopping node ended in the middle of a driver's commit
 - [450](450-flight-denied-an-earlier-commit.md) Flight denied a commit of an earlier session
+- [857](857-deletions-were-compared-in-pairs.md) Deletions were compared in pairs
+- [880](880-a-refused-savepoint-undid-the-statement-before.md) A refused savepoint undid the statement before it
+- [881](881-a-failed-begin-let-its-statement-commit.md) A failed BEGIN let the statement behind it commit
+- [882](882-pgjdbc-never-prepared-again.md) pgJDBC never prepared a statement again
+- [883](883-a-cancel-over-tls-seemed-to-fail.md) A cancel request over TLS seemed to fail
+- [920](920-loaders-on-one-flight-connection.md) Loaders on one Flight connection stopped each other
+- [921](921-a-call-behind-sixteen-cursors.md) A Flight call waited for ever behind sixteen cursors
+- [922](922-parameters-that-were-used-again.md) Flight used parameters again if the text gave rows
+- [925](925-adbc-fell-into-autocommit.md) After a fault, ADBC's writes committed by themselves
+- [926](926-errors-that-grpc-makes-up.md) A Flight write that timed out in its client was saved
+- [940](940-a-commit-that-stopped-the-catalog.md) A commit that stopped the catalog
 
 **Answers**
 - [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
@@ -315,6 +330,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [784](784-string-agg-of-numbers-on-the-catalog.md) On the catalog, string_agg took numbers
 - [785](785-names-of-array-columns.md) On the catalog, arrays and their items had no names
 - [786](786-two-spellings-were-syntax-errors.md) Two valid spellings were syntax errors
+- [923](923-what-asyncpg-sends.md) Parameters of open type, and a pool's reset
+- [924](924-a-parameter-was-taken-for-a-key.md) A parameter was taken for a key of a ROLLUP
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type
@@ -360,6 +377,12 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [847](847-a-manifest-without-files.md) A manifest without its files
 - [848](848-pages-that-are-no-listing.md) Pages that are no listing
 - [849](849-the-launcher-behind-a-proxy.md) The launcher took a proxy for a node that serves
+- [901](901-one-column-in-two-spellings.md) One column in two spellings
+- [903](903-an-export-of-two-snapshots.md) An export of two snapshots
+- [904](904-a-check-against-nobody.md) A check against nobody
+- [905](905-parts-that-did-not-fit.md) Parts that did not fit
+- [906](906-a-backups-folder-loaded-unchecked.md) A backup's folder, loaded unchecked
+- [908](908-a-url-without-a-port.md) A URL without a port
 
 **Segments**
 - [520](520-a-flipped-bit-between-nodes.md) A flipped bit between two nodes
@@ -418,6 +441,9 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [800](800-a-lone-voter-on-a-slow-disk.md) A lone voter on a slow disk was never elected
 - [801](801-one-key-made-the-scrub-skip-files.md) A row with one particular key made the scrub skip files
 - [802](802-stand-ins-that-finish-no-copy.md) A write fails late if its stand-ins finish no copy either
+- [855](855-an-open-transaction-and-new-replicas.md) An open transaction does not read new replicas (open)
+- [902](902-a-write-without-shards.md) A write without shards
+- [941](941-files-of-older-snapshots.md) Files that only older snapshots read were never mended
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack
@@ -541,3 +567,6 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [832](832-the-wait-for-a-third-copy.md) A write that has its majority waits long for a third copy (open)
 - [833](833-an-uneven-overload.md) An uneven overload got sound nodes blamed (open)
 - [839](839-a-stand-in-that-had-little-time.md) A stand-in that had little time was taken for stalled
+- [851](851-many-stalls-are-an-overload.md) Many nodes that stalled together were all blamed
+- [852](852-a-stand-in-beside-a-slow-replica.md) A write waited 30 seconds for its third replica although a stand-in was free
+- [853](853-a-deposed-leader-erased-verdicts.md) A deposed leader erased its successor's verdicts
