@@ -65,7 +65,6 @@ These come from the entries, which name further and smaller costs. The times and
 | All voters restart beside a node that catches up for its vote | Each starts once more, which took 2 to 5 s in the simulation. | [879](879-a-learner-kept-the-old-clock.md) |
 | A write has had no majority for 20 s | Its stand-ins get 7 s without progress between them, so it can fail although a slow one would have finished. | [830](830-one-limit-for-all-stand-ins.md) |
 | A cursor's time zone is changed under it; `COPY` data mixes line ends | The `FETCH` gets 0A000 if its query uses the zone, and the `COPY` gets 22P04. | [772](772-a-cursor-kept-its-time-zone.md), [776](776-mixed-line-ends.md) |
-| Over a tenth of the nodes, and more than four, stall together | Statements wait for them for up to 22 s instead of 10. | [851](851-many-stalls-are-an-overload.md) |
 | A third replica is 10 s late | One more copy is made. | [852](852-a-stand-in-beside-a-slow-replica.md) |
 | A `BEGIN` is refused; hundreds of savepoints have one name | The first needs a `ROLLBACK`. The oldest of the second are forgotten, and going back to one is 3B001. | [881](881-a-failed-begin-let-its-statement-commit.md), [880](880-a-refused-savepoint-undid-the-statement-before.md) |
 | A fault may have left the ADBC driver without a transaction | Its writes get 55000 until it begins one or connects again, also if it wanted autocommit. | [925](925-adbc-fell-into-autocommit.md) |

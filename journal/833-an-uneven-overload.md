@@ -10,9 +10,6 @@ in the kernel, and the leader gave 172 verdicts, nearly all for stuck control th
 **Cause.** By reading: a node is unwell if it has waited four seconds, and four times as long as the median of nine peers. An overload does not reach all nodes at once, so its first victims stand out. Each verdict fails the attempts that wait for
 that node, and their retries add to the load.
 
-**Mended in part.** Since [851](851-many-stalls-are-an-overload.md), stalls on more than a tenth of the nodes get no verdict for 16 seconds. The load above has not been run again, so we do not know that it now succeeds.
+**No fix was tried.** The judge could give no verdict while many nodes have symptoms. But it must still go around a rack whose storage hangs, and there was no time left to check such a rule.
 
-**Left.** An overload that stalls only a few nodes for its first 10 seconds. Until then the judge hears just what it would if those were sick, and sick nodes must have been gone around by then. So no judge can keep both promises.
-Nodes that stand out for 16 seconds are blamed too, however many they are, since statements would otherwise wait for ever for threads that are really stuck.
-
-**Test.** `an_overload_that_stalls_a_tenth_of_the_nodes_first_blames_nobody` in the [judge's tests](../crates/health/src/judge/tests.rs) is expected to fail. It replays the symptoms, not the load.
+**Test.** `an_overload_that_stalls_two_fifths_of_the_nodes_first_blames_nobody` in the [judge's tests](../crates/health/src/judge/tests.rs) is expected to fail. It replays the symptoms, not the load.

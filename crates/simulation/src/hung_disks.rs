@@ -117,54 +117,6 @@ fn when_all_disks_stall_no_node_is_blamed() {
     });
 }
 
-/// As under an overload that has not reached the others yet. In the odd seeds the disks stall one after another.
-#[test]
-fn when_two_fifths_of_the_disks_stall_for_a_while_no_verdict_stands_and_no_statement_fails() {
-    Runner::new(0..2).expect_no_failure(|seed, root| {
-        let (mut cluster, mut history) = start(seed, root, 20);
-        let first = history.operations.len();
-        for turn in 0..24 {
-            let stalled = if seed % 2 == 0 { 8 } else { 8.min(2 * turn + 2) };
-            (13..13 + stalled).for_each(|machine| cluster.set_disk_hung(machine, true));
-            let send = if turn % 2 == 0 { History::write } else { History::read };
-            send(&mut history, &mut cluster, 1 + turn % 20);
-            cluster.run_for(Duration::from_millis(500));
-        }
-        let blamed = cluster.suspected_by(1);
-        (13..=20).for_each(|machine| cluster.set_disk_hung(machine, false));
-        cluster.run_for(timeouts::PROMISED_ERROR);
-        history.check();
-        for operation in &history.operations[first..] {
-            assert!(matches!(operation.reply.get(), Some((_, Ok(_)))), "{operation}: {:?}", operation.reply.get());
-        }
-        assert_eq!(blamed, []);
-    });
-}
-
-/// Their verdicts come late, and that must make no error late. In the odd seeds the leader is among them.
-#[test]
-fn when_two_fifths_of_the_disks_hang_for_good_all_are_found_and_every_statement_is_answered_in_time() {
-    Runner::new(0..2).expect_no_failure(|seed, root| {
-        let (mut cluster, mut history) = start(seed, root, 20);
-        let (first, voters) = (history.operations.len(), cluster.voters_known_to(1));
-        let others = Vec::from_iter((2..=20).filter(|&machine| !voters.contains(&cluster.transport(machine).me())));
-        let hung = [&others[..7], &[[others[7], 1][seed as usize % 2]]].concat();
-        hung.iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
-        for turn in 0..22 {
-            let send = if turn % 2 == 0 { History::write } else { History::read };
-            send(&mut history, &mut cluster, 1 + turn % 20);
-            cluster.run_for(Duration::from_secs(1));
-        }
-        assert_eq!(troubles(&mut cluster, others[8]).len(), hung.len());
-        cluster.run_for(timeouts::PROMISED_ERROR);
-        history.check();
-        for operation in &history.operations[first..] {
-            let took = operation.reply.get().map(|(ended, _)| *ended - operation.sent);
-            assert!(took.is_some_and(|took| took <= timeouts::PROMISED_ERROR), "{operation} took {took:?}");
-        }
-    });
-}
-
 /// The old leader's Raft waits for its disk, so it never learns that it has a successor.
 #[test]
 fn a_deposed_leader_whose_disk_hangs_erases_no_verdict_of_its_successor() {

@@ -21,8 +21,7 @@ use crate::{
 
 impl Voter {
     pub(super) async fn judge_nodes(&self, node: &CatalogNode) -> Infallible {
-        self.office.lock().judge =
-            node.transport.health().read(|monitor| Judge::succeeding(monitor.unwell())).on(node.id);
+        self.office.lock().judge = node.transport.health().read(|monitor| Judge::succeeding(monitor.unwell()));
         // The last leader may have lost its office because it is too slow to say that it is unwell.
         let predecessor = node.client.leader().filter(|&leader| leader != node.id);
         self.office.lock().judge.hear(node.id, Evidence::Failed(Vec::from_iter(predecessor)));

@@ -59,12 +59,6 @@ impl Judge {
         Self { progress: Progress::inheriting(unwell), ..Self::default() }
     }
 
-    /// Names the node that this judge runs on.
-    pub fn on(mut self, leader: NodeId) -> Self {
-        self.progress.leader = Some(leader);
-        self
-    }
-
     pub fn hear(&mut self, from: NodeId, evidence: Evidence) {
         let now = self.now;
         match evidence {
@@ -112,7 +106,6 @@ impl Judge {
         let stopping = self.notices.iter().filter(|(_, notice)| notice.0 == Verdict::Stopping).map(|(node, _)| node);
         stopping.chain(&lossy).for_each(|&node| self.reachability.suspect(node));
         self.unpublished.extend(lossy);
-        self.progress.look_for_overload(members, now);
         self.progress.unheard(now).for_each(|node| self.reachability.suspect(node));
 
         let mut actions: Vec<_> = self.reachability.tick(members, now).into_iter().map(Action::Check).collect();
