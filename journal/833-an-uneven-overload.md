@@ -10,6 +10,6 @@ in the kernel, and the leader gave 172 verdicts, nearly all for stuck control th
 **Cause.** By reading: a node is unwell if it has waited four seconds, and four times as long as the median of nine peers. An overload does not reach all nodes at once, so its first victims stand out. Each verdict fails the attempts that wait for
 that node, and their retries add to the load.
 
-**No fix was tried.** The judge could give no verdict while many nodes have symptoms. But it must still go around a rack whose storage hangs, and there was no time left to check such a rule.
+**An attempt** gave nodes longer while many had symptoms. It delayed the verdicts on nodes that were really sick, and was taken back ([851](851-many-stalls-are-an-overload.md)).
 
 **Test.** `an_overload_that_stalls_two_fifths_of_the_nodes_first_blames_nobody` in the [judge's tests](../crates/health/src/judge/tests.rs) is expected to fail. It replays the symptoms, not the load.

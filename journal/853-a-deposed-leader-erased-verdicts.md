@@ -2,7 +2,7 @@
 
 **How it showed.** In the simulation, the leader's disk hung during a write, and so did seven others. The new leader found all eight unwell. Yet for two thirds of the time a sound node knew of only one, the old leader. No statement was seen to be answered late.
 
-Found by: a test that was written for [851](851-many-stalls-are-an-overload.md).
+Found by: a maintainer, with a test that was written for [851](851-many-stalls-are-an-overload.md).
 
 **Cause.** The old leader's Raft waited for its disk, so it never learned of its successor. A leader that hears no majority may still accuse itself, and repeats that every three seconds. Each bulletin replaces the one before.
 

@@ -567,6 +567,6 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [832](832-the-wait-for-a-third-copy.md) A write that has its majority waits long for a third copy (open)
 - [833](833-an-uneven-overload.md) An uneven overload got sound nodes blamed (open)
 - [839](839-a-stand-in-that-had-little-time.md) A stand-in that had little time was taken for stalled
-- [851](851-many-stalls-are-an-overload.md) Many nodes that stalled together were all blamed
+- [851](851-many-stalls-are-an-overload.md) Many stalls at once as a sign of overload: an attempt that was taken back
 - [852](852-a-stand-in-beside-a-slow-replica.md) A write waited 30 seconds for its third replica although a stand-in was free
 - [853](853-a-deposed-leader-erased-verdicts.md) A deposed leader erased its successor's verdicts

@@ -22,6 +22,9 @@ use crate::{Shards, Written, piece::starts, transfer::Request};
 /// So many deletion vectors of each side are described and compared at once.
 const COMPARED_VECTORS: usize = 128;
 
+/// A deletion vector of up to this many rows is read whole, whatever it is compared with.
+const SMALL_VECTOR_ROWS: u64 = 8192;
+
 /// Refusals after which no segment gained or lost a holder, as when replicas stay out of reach.
 const FRUITLESS_TRIES: usize = 8;
 
@@ -215,13 +218,10 @@ impl Shards {
         while checked < latest.version() {
             let deletions = self.0.catalog.deletions(checked, latest.version()).await?;
             let overlaps = Overlaps::new(&deletions.vectors);
-            // Many vectors at once, or two transactions of N statements would make N times N comparisons for each shard.
             for ours in by_shard.values().flat_map(|ours| ours.chunks(COMPARED_VECTORS)) {
-                let near = ours.iter().flat_map(|vector| overlaps.among_first(deletions.vectors.len(), vector));
-                let theirs = Vec::from_iter(BTreeSet::from_iter(near).into_iter().map(|at| &deletions.vectors[at]));
-                for theirs in theirs.chunks(COMPARED_VECTORS) {
-                    let (files, repair) = self.files(self.placed(&latest, ours.iter().chain(theirs).copied()), 0);
-                    if self.0.scanner.share_a_row(files, ours.len(), &account, repair).await? {
+                for (theirs, ours) in comparisons(ours, &deletions.vectors, &overlaps) {
+                    let (files, repair) = self.files(self.placed(&latest, theirs.iter().chain(&ours).copied()), 0);
+                    if self.0.scanner.share_a_row(files, theirs.len(), &account, repair).await? {
                         return Err(concurrent_update());
                     }
                 }
@@ -323,9 +323,60 @@ fn too_few_holders() -> Error {
         .with_hint("Run it again.")
 }
 
+/// Some of `theirs` and some of `ours`, such that each pair that overlaps is in one. `overlaps` is of `theirs`.
+///
+/// Small vectors go together, or two transactions of N statements would make N times N comparisons for each shard. A large
+/// one is compared with one other at a time, since only its row groups within that one's ids must then be read.
+fn comparisons<'a>(
+    ours: &'a [&'a Segment],
+    theirs: &'a [Segment],
+    overlaps: &'a Overlaps,
+) -> Box<dyn Iterator<Item = (Vec<&'a Segment>, Vec<&'a Segment>)> + Send + 'a> {
+    let pairs = move || {
+        let near = move |&vector: &&'a Segment| overlaps.among_first(theirs.len(), vector).map(move |at| (at, vector));
+        ours.iter().flat_map(near)
+    };
+    let are_small = move |&(at, vector): &(usize, &Segment)| theirs[at].rows.max(vector.rows) <= SMALL_VECTOR_ROWS;
+    let (mut their_small, mut our_small) = (BTreeSet::new(), Vec::<&Segment>::new());
+    for (at, vector) in pairs().filter(are_small) {
+        their_small.insert(at);
+        if our_small.last().is_none_or(|&last| !std::ptr::eq(last, vector)) {
+            our_small.push(vector);
+        }
+    }
+    let their_small = Vec::from_iter(their_small.into_iter().map(|at| &theirs[at]));
+    let together = Vec::from_iter(their_small.chunks(COMPARED_VECTORS).map(|some| (some.to_vec(), our_small.clone())));
+    let alone = pairs().filter(move |pair| !are_small(pair)).map(move |(at, vector)| (vec![&theirs[at]], vec![vector]));
+    Box::new(together.into_iter().chain(alone))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn small_vectors_are_compared_together_and_a_large_one_with_each_other_alone() {
+        let vector = |rows: u64| {
+            let (intent, writer, table, shard, hashes, kind, ids, holders, summary) = Default::default();
+            let (id, part_of) = (catalog::SegmentId { intent, writer, number: 0 }, None);
+            Segment { id, table, shard, hashes, part_of, kind, ids, rows, bytes: 0, checksum: 0, holders, summary }
+        };
+        let (ours, theirs) = ([1, 2, 1_000_000].map(vector), [3, 4, 2_000_000].map(vector));
+        let (ours, overlaps) = (ours.each_ref(), Overlaps::new(&theirs));
+        let rows = |vectors: Vec<&Segment>| Vec::from_iter(vectors.iter().map(|vector| vector.rows));
+        let made = comparisons(&ours, &theirs, &overlaps).map(|(theirs, ours)| (rows(theirs), rows(ours)));
+        let mut made = Vec::from_iter(made);
+        made.sort();
+        let expected = [
+            (vec![3], vec![1_000_000]),
+            (vec![3, 4], vec![1, 2]),
+            (vec![4], vec![1_000_000]),
+            (vec![2_000_000], vec![1]),
+            (vec![2_000_000], vec![2]),
+            (vec![2_000_000], vec![1_000_000]),
+        ];
+        assert_eq!(made, expected);
+    }
 
     /// A round is begun with more than `ABORT_COMMIT_WITH` left, and may then wait for three silent holders in turn.
     #[test]

@@ -34,16 +34,16 @@ pub fn row_ids(batch: &RecordBatch, position: usize) -> impl Iterator<Item = Row
 }
 
 impl Scanner {
-    /// Whether one of the first `ours` deletion vectors names a row that one of the rest names too.
+    /// Whether one of the first `count` deletion vectors names a row that one of the rest names too.
     pub async fn share_a_row(
         &self,
         vectors: Vec<SegmentFile>,
-        ours: usize,
+        count: usize,
         account: &Account,
         repair: Repair,
     ) -> Result<bool> {
         let mut some: Vec<_> = vectors.into_iter().enumerate().collect();
-        let others = some.split_off(ours);
+        let others = some.split_off(count);
         let Some(of_others) = others.iter().map(|(_, file)| file.ids).reduce(RowIds::with) else { return Ok(false) };
         let mut unread = self.ids_within(some, of_others, account, repair.clone())?.fuse();
         loop {
