@@ -6,7 +6,7 @@ Found by: an independent tester of the operator's tools.
 
 **Cause.** The error of the connection was dropped, and the check went on as if no cluster had been named.
 
-**Fix.** The check fails with that error, and says how to check without a cluster.
+**Fix.** The check fails with that error, and says how to check without a cluster. An empty DSN names none.
 
 **Test.** `a_check_fails_if_the_cluster_that_it_names_does_not_answer` in [restores.rs](../tests/restores.rs). It failed before.
 

@@ -1,6 +1,6 @@
 //! `shardline backup` and `restore`.
 
-use std::{cell::Cell, fs};
+use std::{cell::Cell, fs, os::unix::fs::symlink};
 
 use crate::{
     files::{EVERY_TYPE, tool},
@@ -203,9 +203,21 @@ async fn a_load_of_a_backups_folder_checks_its_files() {
     assert!(load("saved/0001-t").await.unwrap_err().contains("part-00002.parquet is missing"));
     load("saved/0001-t/part-00001.parquet").await.unwrap();
 
+    let at = |path| cluster.dir().join(path);
+    fs::create_dir(at("picked")).unwrap();
+    symlink(at("saved/0001-t/part-00001.parquet"), at("picked/part-00001.parquet")).unwrap();
+    load("picked").await.unwrap();
+    fs::rename(at("saved/0001-t"), at("elsewhere")).unwrap();
+    symlink(at("elsewhere"), at("saved/0001-t")).unwrap();
+    assert!(load("saved/0001-t").await.unwrap_err().contains("part-00002.parquet is missing"));
+    let manifest = fs::read(at("saved/manifest.json")).unwrap();
+    fs::write(at("saved/manifest.json"), &manifest[..manifest.len() / 2]).unwrap();
+    assert!(load("saved/0001-t").await.unwrap_err().contains("cannot read"));
+    fs::write(at("saved/manifest.json"), manifest).unwrap();
+
     fs::write(&file, sound).unwrap();
     load("saved/0001-t").await.unwrap();
     assert_eq!(client.row("SELECT count(*) FROM t").await, "100000");
-    fs::write(cluster.dir().join("saved/manifest.json"), r#"{"of": "another program"}"#).unwrap();
+    fs::write(cluster.dir().join("saved/manifest.json"), r#"[{"taken_at": "noon", "views": 3}]"#).unwrap();
     load("saved/0001-t").await.unwrap();
 }

@@ -444,4 +444,5 @@ async fn a_check_fails_if_the_cluster_that_it_names_does_not_answer() {
     let mistyped = cluster.node(1).dsn.replace(&cluster.password(), "mistyped");
     let complaint = tool(&cluster, &["restore", "saved", "--check", "--dsn", &mistyped]).await.unwrap_err();
     assert!(complaint.contains("nothing was checked") && complaint.contains("28P01"), "{complaint}");
+    tool(&cluster, &["restore", "saved", "--check", "--dsn", ""]).await.unwrap();
 }

@@ -70,7 +70,8 @@ impl Address {
     }
 
     pub fn is_given(&self) -> bool {
-        self.dsn.is_some() || ["PGHOST", "PGPORT"].iter().any(|name| env::var_os(name).is_some())
+        self.dsn.as_ref().is_some_and(|dsn| !dsn.is_empty())
+            || ["PGHOST", "PGPORT"].iter().any(|name| env::var_os(name).is_some())
     }
 
     fn config(&self) -> Result<Config> {

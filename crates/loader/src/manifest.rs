@@ -77,8 +77,10 @@ impl Manifest {
             anyhow::Ok(Some(file.range(0..file.bytes).await?))
         };
         let text = text.await.or_else(|error| if is_forbidden(&error) { Ok(None) } else { Err(error) })?;
-        let has = |key: &str| text.as_ref().is_some_and(|text| String::from_utf8_lossy(text).contains(key));
-        if has("\"taken_at\":") && has("\"views\":") { Self::read(root).await.map(Some) } else { Ok(None) }
+        // These come first, so one that is cut short is known too.
+        let text = String::from_utf8_lossy(text.as_deref().unwrap_or_default());
+        let is_ours = text.starts_with('{') && text.contains("\"format\":") && text.contains("\"taken_at\":");
+        if is_ours { Self::read(root).await.map(Some) } else { Ok(None) }
     }
 
     /// As `NewFile::finish`.
@@ -121,18 +123,20 @@ impl SavedTable {
 pub async fn check_if_saved(files: &[(File, store::Format)]) -> Result<()> {
     let mut folders = BTreeMap::new();
     for (file, _) in files {
-        // A backup's own names tell, so a link is followed.
+        // A link may lead into a backup, or out of one.
         let real = match file.location.place {
             Place::Local(_) => Location::parse(&file.location.address())?,
             Place::S3(..) => file.location.clone(),
         };
-        if let Some(folder) = real.parent().filter(|folder| may_be_a_tables(&name_of(folder))) {
-            folders.entry(folder.address()).or_insert((folder, Vec::new())).1.push((name_of(&real), file));
+        for way in [&file.location, &real] {
+            let Some(folder) = way.parent().filter(|folder| may_be_a_tables(&name_of(folder))) else { continue };
+            let Some(root) = folder.parent() else { continue };
+            let key = (root.address(), name_of(&folder));
+            folders.entry(key).or_insert((root, folder, BTreeMap::new())).2.insert(name_of(way), file);
         }
     }
     let mut manifests = BTreeMap::new();
-    for (folder, files) in folders.into_values() {
-        let Some(root) = folder.parent() else { continue };
+    for (root, folder, files) in folders.into_values() {
         let manifest = match manifests.entry(root.address()) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(unknown) => unknown.insert(Manifest::find(&root).await?),
@@ -141,14 +145,15 @@ pub async fn check_if_saved(files: &[(File, store::Format)]) -> Result<()> {
         let Some(table) = manifest.iter().flat_map(|it| &it.tables).find(|table| table.folder == folder_name) else {
             continue;
         };
-        let progress = byte_bar("checking".into(), files.iter().map(|(_, file)| file.bytes).sum());
+        let progress = byte_bar("checking".into(), files.values().map(|file| file.bytes).sum());
         for (name, file) in &files {
             let saved = table.files.iter().find(|saved| saved.name == *name);
             let saved = saved.with_context(|| format!("{} lies in a backup that does not list it", file.location))?;
             saved.check(file, &progress).await?;
         }
-        let is_whole = files.iter().any(|(name, file)| file.below.rsplit('/').next() == Some(name));
-        let missing = table.files.iter().find(|saved| files.iter().all(|(name, _)| *name != saved.name));
+        let lies_here = |file: &File| file.location.parent().is_some_and(|it| it.address() == folder.address());
+        let is_whole = files.values().any(|file| !file.below.is_empty() && lies_here(file));
+        let missing = table.files.iter().find(|saved| !files.contains_key(&saved.name));
         if let Some(missing) = missing.filter(|_| is_whole) {
             bail!("{folder}/{} is missing from the backup", missing.name);
         }
@@ -157,7 +162,10 @@ pub async fn check_if_saved(files: &[(File, store::Format)]) -> Result<()> {
 }
 
 fn name_of(location: &Location) -> String {
-    location.address().rsplit('/').next().unwrap_or_default().into()
+    match &location.place {
+        Place::Local(path) => path.file_name().unwrap_or_default().to_string_lossy().into(),
+        Place::S3(_, path) => path.filename().unwrap_or_default().into(),
+    }
 }
 
 /// Spares nearly all other loads the search for a manifest.
