@@ -130,6 +130,20 @@ async fn a_savepoint_of_one_name_before_every_statement_never_runs_out() {
 }
 
 #[tokio::test]
+async fn nested_savepoints_of_one_name_are_all_kept_while_there_is_room() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    // The long setting makes each of them large.
+    client.run(&format!("SET search_path = public{}", ",a".repeat(600))).await;
+    client.run(&format!("BEGIN; {}", "SAVEPOINT nested;".repeat(60))).await;
+    client.run(&format!("{} COMMIT", "RELEASE nested;".repeat(60))).await;
+
+    // But for pgJDBC's, which would fill the quota.
+    client.run(&format!("BEGIN; {}", "SAVEPOINT PGJDBC_AUTOSAVE;".repeat(60))).await;
+    assert_eq!(client.state(&"RELEASE PGJDBC_AUTOSAVE;".repeat(60)).await, "3B001");
+}
+
+#[tokio::test]
 async fn a_savepoint_that_was_forgotten_for_room_is_never_mistaken_for_another() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;

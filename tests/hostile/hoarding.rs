@@ -10,7 +10,7 @@ use crate::{
     gauge::Gauge,
     harness::{Cluster, patiently, refusal},
     memory::list,
-    raw_client::{RawClient, SYNC, framed},
+    raw_client::{BIND, EXECUTE, RawClient, SYNC, framed},
     users::log_in,
 };
 
@@ -192,6 +192,65 @@ async fn whatever_sessions_keep_is_refused_in_time_and_comes_back() {
         }
     }
     target.assert_unharmed().await;
+}
+
+#[tokio::test]
+async fn savepoints_of_one_name_stay_within_the_budget() {
+    let target = Target::start().await;
+    let hoard = async |_| {
+        let client = target.cluster.connect(1).await;
+        client.run(&format!("SET search_path = {}", list(600, ",", |_| "a".into()))).await;
+        client
+    };
+    // If all were kept, they would take over 200 MiB.
+    let clients = join_all((0..20).map(hoard)).await;
+    join_all(clients.iter().map(async |client| {
+        client.run("BEGIN").await;
+        for _ in 0..300 {
+            client.run("SAVEPOINT s").await;
+        }
+    }))
+    .await;
+    target.assert_unharmed().await;
+}
+
+/// As pgJDBC does with `autosave=always`.
+#[tokio::test]
+async fn a_full_quota_refuses_no_step_of_going_back_to_a_savepoint() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 1").await;
+    let mut client = RawClient::connect(&cluster).await;
+    client.ask(&[b"QCREATE TABLE t (a int)\0"]).await;
+    let mut names = 0..;
+    let mut prepare = async |client: &mut RawClient, sql: &str| {
+        let parse = format!("Ps{}\0{sql}\0\0\0", names.next().unwrap());
+        client.ask(&[parse.as_bytes(), SYNC]).await.starts_with('1')
+    };
+    for bytes in [50_000, 2000, 0] {
+        while prepare(&mut client, &format!("SHOW timezone -- {}", "x".repeat(bytes))).await {}
+    }
+    let run = async |client: &mut RawClient, sql: &str| {
+        let replies = client.ask(&[format!("P\0{sql}\0\0\0").as_bytes(), BIND, b"DP\0", EXECUTE, SYNC]).await;
+        assert!(replies.starts_with("1 2 n C:") && replies.ends_with("Z:T"), "{sql}: {replies}");
+    };
+    run(&mut client, "BEGIN").await;
+    run(&mut client, "SAVEPOINT own").await;
+    for _ in 0..50 {
+        run(&mut client, "SAVEPOINT PGJDBC_AUTOSAVE").await;
+        assert_eq!(client.ask(&[b"QINSERT INTO t VALUES (1)\0"]).await, "C:INSERT 0 1 Z:T");
+        run(&mut client, "SAVEPOINT PGJDBC_AUTOSAVE").await;
+        assert!(!prepare(&mut client, &format!("SHOW timezone -- {}", "x".repeat(2000))).await);
+        run(&mut client, "ROLLBACK TO SAVEPOINT PGJDBC_AUTOSAVE").await;
+    }
+    run(&mut client, "RELEASE own").await;
+    assert_eq!(client.ask(&[b"QCOMMIT\0"]).await, "C:COMMIT Z:I");
+    assert_eq!(cluster.connect(1).await.row("SELECT count(*) FROM t").await, "50");
+
+    // The allowance is small.
+    let mut kept = 0;
+    while prepare(&mut client, "ROLLBACK").await {
+        kept += 1;
+        assert!(kept < 40);
+    }
 }
 
 #[tokio::test]

@@ -15,6 +15,9 @@ use crate::{Grant, Quota, QuotaLimits, RequestLimiter};
 /// The limit on sessions allows for this much in each, so a simple statement runs however full the quota is.
 const INCLUDED_BYTES: usize = 32 << 10;
 
+/// What a session may hold beyond the quota with `hold_urgently`: some twenty short statements and portals.
+const URGENT_BYTES: usize = 8 << 10;
+
 /// What sessions keep and the messages that are arriving may each take this part of the pool. They have separate quotas,
 /// so that a message never waits for what may not come back. At 128 MiB this is also the most that the ADBC driver sends.
 const POOL_DIVISOR: usize = 4;
@@ -58,7 +61,12 @@ impl ClientQuotas {
     }
 
     pub fn for_session(&self, user: &str) -> ClientMemory {
-        let kept = Kept { bytes: 0, grant: self.kept.empty_grant(user), reservation: self.account.reservation() };
+        let kept = Kept {
+            bytes: 0,
+            urgent_bytes: 0,
+            grant: self.kept.empty_grant(user),
+            reservation: self.account.reservation(),
+        };
         ClientMemory(Arc::new(Shared { quotas: self.clone(), user: user.into(), kept: Mutex::new(kept) }))
     }
 }
@@ -75,6 +83,8 @@ struct Shared {
 
 struct Kept {
     bytes: usize,
+    /// Not among `bytes`.
+    urgent_bytes: usize,
     grant: Grant,
     reservation: Reservation,
 }
@@ -83,6 +93,7 @@ struct Kept {
 pub struct Held {
     memory: ClientMemory,
     bytes: usize,
+    urgent_bytes: usize,
 }
 
 /// The room for one message.
@@ -98,6 +109,18 @@ impl ClientMemory {
         held.resize(bytes, what).map(|()| held)
     }
 
+    /// The same for something small that a full quota must not stop.
+    pub fn hold_urgently(&self, bytes: usize, what: &str) -> Result<Held> {
+        self.hold(bytes, what).or_else(|refusal| {
+            let mut kept = self.0.kept.lock();
+            if kept.urgent_bytes + bytes > URGENT_BYTES {
+                return Err(refusal);
+            }
+            kept.urgent_bytes += bytes;
+            Ok(Held { memory: self.clone(), bytes: 0, urgent_bytes: bytes })
+        })
+    }
+
     /// An answer keeps its spill files open until it has been read.
     pub fn place_for_answer(&self) -> Result<Grant> {
         self.0.quotas.answers.try_take(&self.0.user, 1).ok_or_else(|| {
@@ -107,7 +130,7 @@ impl ClientMemory {
     }
 
     pub fn nothing(&self) -> Held {
-        Held { memory: self.clone(), bytes: 0 }
+        Held { memory: self.clone(), bytes: 0, urgent_bytes: 0 }
     }
 
     /// For spill files and spools.
@@ -167,6 +190,9 @@ impl Held {
 impl Drop for Held {
     fn drop(&mut self) {
         self.resize(0, "nothing").ok();
+        if self.urgent_bytes > 0 {
+            self.memory.0.kept.lock().urgent_bytes -= self.urgent_bytes;
+        }
     }
 }
 

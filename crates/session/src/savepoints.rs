@@ -11,14 +11,16 @@ use crate::settings::Settings;
 /// Each lists the segments that were written before it. Programs nest a few.
 const SAVEPOINT_LIMIT: usize = 256;
 
-/// A driver may set a savepoint of one name before every statement, and release none. So that it does not use up the node's
-/// quota, only this many that a later one hides are kept once they take more than these bytes.
+/// pgJDBC sets a savepoint of this name before every statement, releases none, and only ever goes back to the latest.
+const DRIVERS_NAME: &str = "pgjdbc_autosave";
+
+/// So that they do not use up the node's quota, only this many of its hidden ones are kept once they take more than these bytes.
 const HIDDEN_KEPT: usize = 16;
 const HIDDEN_BYTES: usize = 1 << 20;
 
-/// Oldest first. A name that comes twice means the later one.
+/// Oldest first. A name that comes twice means the later one. See `may_pass_quota` for those that hold no memory.
 #[derive(Default)]
-pub struct Savepoints(Vec<(String, Savepoint, Held)>);
+pub struct Savepoints(Vec<(String, Savepoint, Option<Held>)>);
 
 #[derive(Clone)]
 pub struct Savepoint {
@@ -42,20 +44,34 @@ impl Savepoints {
     pub fn add(&mut self, name: &str, savepoint: Savepoint, memory: &ClientMemory) -> Result<()> {
         let Savepoint { transaction, settings, on_commit, .. } = &savepoint;
         let bytes = transaction.memory_bytes() + settings.memory_bytes() + on_commit.memory_bytes();
+        let bytes = size_of::<Savepoint>() + name.len() + bytes;
         loop {
-            let room = match self.0.len() < SAVEPOINT_LIMIT {
-                true => memory.hold(size_of::<Savepoint>() + name.len() + bytes, "another savepoint"),
-                false => Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "there is no room for another savepoint")
+            let is_at_limit = self.0.len() >= SAVEPOINT_LIMIT;
+            let room = match is_at_limit {
+                false => memory.hold(bytes, "another savepoint"),
+                true => Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "there is no room for another savepoint")
                     .with_hint("RELEASE those that are no longer needed.")),
             };
-            let hidden = self.hidden_once_added(name);
-            let hidden_bytes: usize = hidden.iter().map(|&at| self.0[at].2.bytes()).sum();
+            let mut hidden = self.hidden_once_added(name);
+            hidden.retain(|&at| room.is_err() || self.0[at].0 == DRIVERS_NAME);
+            let hidden_bytes: usize = hidden.iter().filter_map(|&at| self.0[at].2.as_ref()).map(Held::bytes).sum();
             let is_crowded = room.is_err() || hidden.len() > HIDDEN_KEPT && hidden_bytes > HIDDEN_BYTES;
-            match hidden.last() {
-                Some(&oldest) if is_crowded => drop(self.0.remove(oldest)),
-                _ => return room.map(|held| self.0.push((name.into(), savepoint, held))),
+            if let Some(&oldest) = hidden.last().filter(|_| is_crowded) {
+                self.0.remove(oldest);
+                continue;
             }
+            let held = match room {
+                Err(_) if !is_at_limit && self.may_pass_quota(name) => None,
+                room => Some(room?),
+            };
+            self.0.push((name.into(), savepoint, held));
+            return Ok(());
         }
+    }
+
+    /// One of the driver's and one of the program's may. Each is a copy of lists that the session is counted for already.
+    fn may_pass_quota(&self, name: &str) -> bool {
+        !self.0.iter().any(|(other, _, held)| held.is_none() && (other == DRIVERS_NAME) == (name == DRIVERS_NAME))
     }
 
     /// Their positions, latest first.

@@ -51,6 +51,8 @@ struct Statement {
     is_query: bool,
     /// See `changes_answers`.
     changes_answers: bool,
+    /// See `sql::controls_transaction`.
+    controls_transaction: bool,
     _memory: Held,
 }
 
@@ -122,7 +124,8 @@ impl Connection {
 
         // These wait with the statement, long after the message's own room has been given back.
         let waiting_bytes = name.len() + type_oids.len() * (size_of::<u32>() + size_of::<Option<Type>>());
-        let mut memory = self.session.memory().hold(waiting_bytes, "another prepared statement")?;
+        let controls_transaction = sql::controls_transaction(&text);
+        let waiting = self.hold(controls_transaction, waiting_bytes, "another prepared statement")?;
         let declared = type_oids.iter().map(|&oid| types::declared(oid)).collect::<Result<Vec<_>>>()?;
         let (statements, _memory) = self.read(&text).await?;
         let (types, columns) = match &statements[..] {
@@ -147,13 +150,30 @@ impl Connection {
         let is_declared = Vec::from_iter(declared.iter().map(Option::is_some));
         let types_bytes = size_of_val(&parameters[..]) + size_of_val(&is_declared[..]);
         let bytes = ENTRY_BYTES + name.len() + text.len() + types_bytes + columns_bytes;
-        memory.resize(bytes, "another prepared statement")?;
+        drop(waiting);
+        let _memory = self.hold(controls_transaction, bytes, "another prepared statement")?;
         let is_query = columns.is_some() && statements.iter().all(|it| it.session_command().is_none() && !it.writes());
         let changes_answers = statements.iter().any(changes_answers);
-        let statement =
-            Statement { text, parameters, is_declared, columns, is_query, changes_answers, _memory: memory };
+        let statement = Statement {
+            text,
+            parameters,
+            is_declared,
+            columns,
+            is_query,
+            changes_answers,
+            controls_transaction,
+            _memory,
+        };
         self.prepared.statements.insert(name, Arc::new(statement));
         self.wire.send(ParseComplete::new())
+    }
+
+    /// A driver that is refused its own ROLLBACK TO tells nobody, and the COMMIT then undoes all.
+    fn hold(&self, controls_transaction: bool, bytes: usize, what: &str) -> Result<Held> {
+        match controls_transaction {
+            true => self.session.memory().hold_urgently(bytes, what),
+            false => self.session.memory().hold(bytes, what),
+        }
     }
 
     fn bind(&mut self, bind: Bind) -> Result<()> {
@@ -185,7 +205,7 @@ impl Connection {
         let values_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let columns_bytes = statement.columns.as_ref().map_or(0, |columns| columns.len() * size_of::<i16>());
         let bytes = ENTRY_BYTES + name.len() + supplied * size_of::<(Value, Type)>() + values_bytes + columns_bytes;
-        let mut memory = vec![self.session.memory().hold(bytes, "another portal")?];
+        let mut memory = vec![self.hold(statement.controls_transaction, bytes, "another portal")?];
 
         let (environment, mut parameters) = (self.session.environment(), Vec::with_capacity(supplied));
         let mut parse = |(at, (bytes, &(oid, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
