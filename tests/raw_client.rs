@@ -281,6 +281,17 @@ async fn a_statement_behind_a_refused_begin_does_not_commit_by_itself() {
 }
 
 #[tokio::test]
+async fn a_refused_text_that_starts_with_begin_leaves_a_failed_transaction() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    // As in PostgreSQL, which runs nothing of a text with a syntax error.
+    assert_eq!(client.ask(&[b"QBEGIN; SELEC\0"]).await, "E:42601 Z:I");
+    assert_eq!(client.ask(&[b"QBEGIN; LOCK TABLE t\0"]).await, "E:0A000 Z:E");
+    assert_eq!(client.ask(&[b"QCREATE TABLE t (a int)\0"]).await, "E:25P02 Z:E");
+    assert_eq!(client.ask(&[b"QROLLBACK\0"]).await, "C:ROLLBACK Z:I");
+}
+
+#[tokio::test]
 async fn garbage_costs_only_its_own_connection() {
     let cluster = Cluster::start(1).await;
     let bystander = cluster.connect(1).await;

@@ -215,7 +215,12 @@ impl Connection {
     /// The statements are one transaction, unless they say otherwise.
     async fn simple_query(&mut self, text: String) -> Result<()> {
         self.send_completed()?;
-        let (statements, memory) = self.read(&text).await?;
+        let (statements, memory) = self.read(&text).await.inspect_err(|error| {
+            // PostgreSQL would have run the BEGIN, so what the client sends next must not commit by itself.
+            if error.state != SqlState::SYNTAX_ERROR && sql::starts_with_begin(&text) {
+                self.session.open_block();
+            }
+        })?;
         drop(text);
         let (mut statements, mut memory) = (VecDeque::from(statements), Some(memory));
         if statements.is_empty() {

@@ -70,9 +70,7 @@ impl Session {
             SessionCommand::Deallocate { name: Some(_) } => "DEALLOCATE",
             SessionCommand::Deallocate { name: None } => "DEALLOCATE ALL",
             SessionCommand::Begin(modes) => {
-                if !matches!(self.block, Block::Explicit { .. }) {
-                    self.block = Block::Explicit { failed: false, savepoints: Savepoints::default() };
-                }
+                self.open_block();
                 // A refusal leaves a failed block, or the statements that were sent behind it would each commit.
                 self.set_modes(modes)?;
                 self.transaction.work.is_interactive = true;
@@ -139,6 +137,13 @@ impl Session {
             }
         };
         Ok(Outcome::done(tag))
+    }
+
+    /// From now on only COMMIT or ROLLBACK ends the transaction, even if it fails.
+    pub fn open_block(&mut self) {
+        if !matches!(self.block, Block::Explicit { .. }) {
+            self.block = Block::Explicit { failed: false, savepoints: Savepoints::default() };
+        }
     }
 
     /// libpq and pgJDBC ask for `transaction_read_only` when they choose among several hosts.

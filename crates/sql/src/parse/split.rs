@@ -68,6 +68,12 @@ pub fn controls_transaction(text: &str) -> bool {
     }
 }
 
+/// Whether the first statement of `text` opens a transaction, if it is valid.
+pub fn starts_with_begin(text: &str) -> bool {
+    let begins = |first: &str| ["begin", "start"].iter().any(|word| first.eq_ignore_ascii_case(word));
+    outer_tokens(text).next().is_some_and(|(_, first)| begins(first))
+}
+
 /// The parts of a CREATE VIEW, which are parsed one at a time. So none is too long when a backup writes the view's
 /// name in full, and lists the columns of hundreds of sources.
 pub struct ViewText<'a> {

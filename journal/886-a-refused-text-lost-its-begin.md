@@ -1,0 +1,14 @@
+# A refused text lost its BEGIN
+
+Found by: an independent tester of the fix in [881](881-a-failed-begin-let-its-statement-commit.md).
+
+**How it showed.** `BEGIN; LOCK TABLE t` was refused with 0A000. A client that went on had its `DELETE` committed, and its `ROLLBACK` undid nothing.
+
+**Cause.** A text is parsed whole before any of it runs, and what Shardline lacks is often refused there. PostgreSQL would have run the `BEGIN`.
+
+**Fix.** A simple query that starts with `BEGIN` or `START` and is refused as a whole leaves a failed transaction. After a syntax error (42601) the session stays idle, as in PostgreSQL.
+A `BEGIN` later in the text, or in a message that is too long to be read, still opens nothing.
+
+**Test.** `a_refused_text_that_starts_with_begin_leaves_a_failed_transaction` in [raw_client.rs](../tests/raw_client.rs) failed before.
+
+**Cost.** Such a text needs a `ROLLBACK`, as when one of its statements fails while it runs. No format changed.
