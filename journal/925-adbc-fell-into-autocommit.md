@@ -18,5 +18,5 @@ Both failed before. Also `test_a_driver_that_chooses_autocommit_may_write`.
 **Still open.** If the node sends that answer in time, and the network holds it back beyond the driver's timeout without breaking the connection, the node sees the calls of a client that chose autocommit.
 Only a reset of a stream that has already ended differs, and `h2` does not report that. Doubting every client that is idle for half of its timeout after connecting would refuse the writes of many that met no fault.
 
-**Cost.** A client in autocommit whose connection is replaced before its first statement, as after half an hour of idleness, must connect again to write. So must one that turned autocommit on just before.
+**Cost.** A client in autocommit whose connection is replaced before its first statement, as after half an hour of idleness, had to connect again to write, until [927](927-an-idle-connection-could-not-write.md). So must one that turned autocommit on just before.
 A version of the driver that did not ask could write only in transactions.

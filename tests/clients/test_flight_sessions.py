@@ -347,11 +347,13 @@ def test_a_commit_that_must_wait_for_copies_is_not_canceled_with_the_call_before
 
 class Proxy:
     """Passes all on, but for one fault when the client sends the bytes in `fault`: the connection breaks, or the node
-    hears of the call only after it has been reset, or the client hears no reply until `mend`."""
+    hears of the call only after it has been reset, or the client hears no reply until `mend`, or the connection breaks
+    in the place of the reply."""
 
     def __init__(self, cluster):
         host, port = cluster.nodes[0]["flight"].split(":")
         self.node, self.login, self.fault = (host, int(port)), credentials(cluster.nodes[0]), None
+        self.clients = []
         self.listener, self.mended = socket.create_server(("127.0.0.1", 0)), threading.Event()
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -363,12 +365,18 @@ class Proxy:
     def mend(self):
         self.mended.set()
 
+    def cut(self):
+        while self.clients:
+            with contextlib.suppress(OSError):
+                self.clients.pop().shutdown(socket.SHUT_RDWR)
+
     def accept(self):
         while True:
             threading.Thread(target=self.serve, args=(self.listener.accept()[0],), daemon=True).start()
 
     def serve(self, client):
         with contextlib.suppress(OSError), client, socket.create_connection(self.node) as node:
+            self.clients.append(client)
             is_mute = False
             while True:
                 heard = [client] if is_mute and not self.mended.is_set() else [client, node]
@@ -378,6 +386,10 @@ class Proxy:
                     if sender is client and self.fault and self.fault[1] in data:
                         (kind, _), self.fault = self.fault, None
                         if kind == "break":
+                            return
+                        if kind == "lose":
+                            node.sendall(data)
+                            time.sleep(2)
                             return
                         is_mute = kind == "mute"
                         if kind == "delay":
@@ -424,6 +436,7 @@ def test_no_write_commits_by_itself_when_the_next_transaction_could_not_begin(cl
         ("delay", b"CommandGetSqlInfo"),
         ("mute", b"CommandGetSqlInfo"),
         ("break", TICKET),
+        ("lose", TICKET),
         pytest.param(
             ("mute", TICKET),
             marks=pytest.mark.xfail(raises=AssertionError, reason="a known bug: no node sees that its reply came late"),
@@ -448,6 +461,31 @@ def test_a_driver_that_chooses_autocommit_may_write(cluster, ids, has_handshake)
         connection.adbc_connection.set_autocommit(True)
         cursor.adbc_ingest("t", pa.table({"id": [2]}), mode="append")
     assert ids() == [1, 2]
+
+
+def test_a_driver_in_autocommit_may_write_after_its_unused_connection_was_closed(cluster, ids):
+    def may_write_after(seconds):
+        proxy = Proxy(cluster)
+        connection = proxy.connect(autocommit=True)
+        time.sleep(seconds)
+        proxy.cut()
+        write_without_a_commit(connection)
+        return ids() == [1, 2]
+
+    # The node must have had the time to learn that its answer arrived.
+    assert any(may_write_after(seconds) for seconds in (1, 4, 30))
+
+
+@pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
+def test_a_driver_that_may_not_write_may_explain(cluster, ids):
+    proxy = Proxy(cluster)
+    proxy.fault = ("break", TICKET)
+    connection = proxy.connect()
+    write_without_a_commit(connection)
+    assert connection.cursor().execute("EXPLAIN INSERT INTO t VALUES (1)").fetchall()
+    with pytest.raises(Error, match="55000"):
+        connection.cursor().execute("EXPLAIN ANALYZE INSERT INTO t VALUES (1)")
+    assert ids() == []
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a known bug: gRPC makes the error up, whatever the node has done")

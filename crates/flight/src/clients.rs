@@ -112,7 +112,7 @@ pub enum Abilities {
     Unknown,
     /// The answer has yet to be fetched.
     Asked,
-    /// The answer counts as lost if the next statement comes on another connection.
+    /// The answer counts as lost if the connection is replaced before the client acknowledges it or runs a statement.
     Sent,
     Known,
 }

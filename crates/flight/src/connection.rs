@@ -3,7 +3,7 @@
 use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use h2::server::SendResponse;
+use h2::{Ping, PingPong, server::SendResponse};
 use http::{
     Request,
     header::{AUTHORIZATION, USER_AGENT},
@@ -97,13 +97,15 @@ async fn converse(
         .handshake(tokio::io::join(reader, writer));
     let mut connection = handshake.await.map_err(lost)?;
     let (mut calls, places) = (Tasks::default(), Arc::new(Semaphore::new(CALLS_PER_CONNECTION)));
+    let pings = Arc::new(tokio::sync::Mutex::new(connection.ping_pong()));
     loop {
         tokio::select! {
             accepted = poll_fn(|context| intake.poll(attached.memory(), || connection.poll_accept(context))) => {
                 let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
                 if calls.len() < TASKS_PER_CONNECTION {
                     let request = request.map(|stream| Incoming::new(intake.add(stream)));
-                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places.clone(), request, response));
+                    let (places, pings) = (places.clone(), pings.clone());
+                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places, pings, request, response));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
                 }
@@ -118,6 +120,7 @@ async fn call(
     frontend: Arc<FlightFrontend>,
     attached: Arc<Attached>,
     places: Arc<Semaphore>,
+    pings: Arc<tokio::sync::Mutex<Option<PingPong>>>,
     request: Request<Incoming>,
     mut response: SendResponse<Bytes>,
 ) {
@@ -176,6 +179,7 @@ async fn call(
     let (threads, engine) = (frontend.session_threads.clone(), frontend.engine.clone());
     let user = login.as_ref().map(|login| login.name().to_owned()).unwrap_or_default();
     let fetcher = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| has_rows);
+    let asker = fetcher.clone().filter(|client| is_adbc && client.state.lock().abilities == Abilities::Asked);
     let send = async move {
         let sent = match outcome {
             Ok(reply) => reply.send(&mut outgoing, &frontend, &user).await,
@@ -195,4 +199,21 @@ async fn call(
         Some(login) => threads.run(&engine, login, |_| send).await.ok(),
         None => send.await.ok(),
     };
+    // An answer that has arrived in good time is not lost with its connection, as when a proxy closes an idle one.
+    if let Some(client) = asker
+        && has_read_all(&pings).await
+        && timeout_of(&head.headers).is_none_or(|timeout| arrived.elapsed() < timeout / 2)
+    {
+        let abilities = &mut client.state.lock().abilities;
+        if *abilities == Abilities::Sent {
+            *abilities = Abilities::Known;
+        }
+    }
+}
+
+/// Waits until the client has read the short replies that were sent so far. A ping may overtake what is still queued, so
+/// it takes two.
+async fn has_read_all(pings: &tokio::sync::Mutex<Option<PingPong>>) -> bool {
+    let Some(pings) = &mut *pings.lock().await else { return false };
+    pings.ping(Ping::opaque()).await.is_ok() && pings.ping(Ping::opaque()).await.is_ok()
 }

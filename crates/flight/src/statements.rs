@@ -260,7 +260,7 @@ impl<'a> Call<'a> {
     async fn execute(self, session: &mut Session, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
         let (statements, _memory) = self.read(session, text).await?;
         let mut ran = Ran::Changed(-1);
-        self.check_autocommit(session, statements.iter().any(|it| !it.is_query() && it.session_command().is_none()))?;
+        self.check_autocommit(session, statements.iter().any(Parsed::writes))?;
         for statement in statements {
             session.start_batch();
             ran = match session.execute(&statement, parameters).await? {
