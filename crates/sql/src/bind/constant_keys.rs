@@ -1,15 +1,15 @@
-//! Keys of grouping sets that read no column.
+//! Keys of grouping sets that read no column, or hold a subquery.
 //!
-//! Such a key is NULL where a set leaves it out. PostgreSQL 15 still takes it for a constant, and neither sorts by it nor
-//! compares it. And whether the same expression elsewhere means the key depends on whether its planner has folded it.
-//! Where either would show, the query is refused.
+//! The first kind is NULL where a set leaves it out. PostgreSQL 15 still takes it for a constant, and neither sorts
+//! by it nor compares it. And whether the same expression elsewhere means the key depends on whether its planner has
+//! folded it. Where either would show, the query is refused.
 
-use std::ops::ControlFlow;
+use std::{collections::HashSet, ops::ControlFlow};
 
 use model::{Expr, Result, Type};
 use sqlparser::ast;
 
-use super::{Binder, group_by::GroupBy, query::Order, refuse};
+use super::{Binder, deferred::Work, group_by::GroupBy, query::Order, refuse};
 
 impl Binder<'_> {
     /// `compared` are the keys of the query's windows and DISTINCT. `computed` are its outputs, its HAVING, and
@@ -53,6 +53,40 @@ impl Binder<'_> {
                     "repeating a key of a grouping set that reads no column",
                 ),
             ])?;
+        }
+        Ok(())
+    }
+
+    /// PostgreSQL plans each copy of a subquery on its own. So only one output, and the `sorted` keys of ORDER BY,
+    /// DISTINCT ON and windows, mean a key that holds one. Any other copy is computed anew, which shows where a
+    /// set leaves out the key or a column that it reads.
+    pub fn check_subquery_keys(
+        &mut self,
+        group_by: &GroupBy,
+        outputs: &[&Expr],
+        sorted: &[&Expr],
+        others: &[&Expr],
+    ) -> Result<()> {
+        let optional: HashSet<_> = group_by.optional_keys().collect();
+        if optional.is_empty() {
+            return Ok(());
+        }
+        for key in &group_by.keys {
+            let original = self.original(key).clone();
+            let is_subquery = |column| matches!(self.deferred[column].work, Work::Subquery(_));
+            if !self.placeholders(&original).iter().any(is_subquery) {
+                continue;
+            }
+            let mut read = self.reads(key);
+            read.retain(|column| self.block().scope.has(*column));
+            let may_differ = read.into_iter().any(|column| {
+                optional.contains(key) || optional.iter().any(|other| *self.original(other) == Expr::from(column))
+            });
+            let is_key = |expr: &&&Expr| *self.original(expr) == original;
+            let mut rest = outputs.iter().chain(sorted).filter(|it| !is_key(it)).chain(others);
+            let is_repeated =
+                outputs.iter().filter(is_key).count() > 1 || rest.any(|it| mentions(self.original(it), &original) > 0);
+            refuse(&[(may_differ && is_repeated, "repeating a key of a grouping set that holds a subquery")])?;
         }
         Ok(())
     }

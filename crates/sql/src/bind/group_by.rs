@@ -27,7 +27,7 @@ use crate::{
 };
 
 pub struct GroupBy {
-    keys: Vec<Expr>,
+    pub keys: Vec<Expr>,
     /// Positions in `keys`. A plain GROUP BY has one set.
     sets: Vec<Vec<usize>>,
 }

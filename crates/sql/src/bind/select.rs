@@ -86,6 +86,9 @@ impl Binder<'_> {
             let (selected, of_windows) =
                 (outputs.iter().map(|(_, expr)| expr), windows.iter().flat_map(|it| it.keys()));
             let compared = distinct_on.iter().chain(of_windows.clone());
+            let sorted = compared.clone().chain(order.iter().map(|key| &key.expr)).collect_vec();
+            let others = having.iter().chain(windows.iter().flat_map(|it| it.args())).collect_vec();
+            self.check_subquery_keys(&keys, &selected.clone().collect_vec(), &sorted, &others)?;
             let compared = compared.chain(selected.clone().filter(|_| distinct)).collect_vec();
             let computed = selected.chain(&having).chain(of_windows).chain(windows.iter().flat_map(|it| it.args()));
             self.check_constant_keys(select, &keys, &order, &compared, &computed.collect_vec())?;
