@@ -264,6 +264,11 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [925](925-adbc-fell-into-autocommit.md) After a fault, ADBC's writes committed by themselves
 - [926](926-errors-that-grpc-makes-up.md) A Flight write that timed out in its client was saved
 - [940](940-a-commit-that-stopped-the-catalog.md) A commit that stopped the catalog
+- [884](884-a-full-quota-refused-a-rollback.md) A full quota refused a driver's own ROLLBACK TO
+- [885](885-nested-savepoints-were-forgotten.md) Nested savepoints of one name were forgotten too soon
+- [886](886-a-refused-text-lost-its-begin.md) A refused text lost its BEGIN
+- [927](927-an-idle-connection-could-not-write.md) An ADBC connection that was closed while idle could not write
+- [928](928-a-subquery-in-a-key-of-a-rollup.md) A subquery in a key of a ROLLUP
 
 **Answers**
 - [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice

@@ -281,7 +281,7 @@ async fn a_statement_behind_a_refused_begin_does_not_commit_by_itself() {
 }
 
 #[tokio::test]
-async fn a_refused_text_that_starts_with_begin_leaves_a_failed_transaction() {
+async fn a_refused_text_with_a_begin_leaves_a_failed_transaction() {
     let cluster = Cluster::start(1).await;
     let mut client = RawClient::connect(&cluster).await;
     // As in PostgreSQL, which runs nothing of a text with a syntax error.
@@ -289,6 +289,13 @@ async fn a_refused_text_that_starts_with_begin_leaves_a_failed_transaction() {
     assert_eq!(client.ask(&[b"QBEGIN; LOCK TABLE t\0"]).await, "E:0A000 Z:E");
     assert_eq!(client.ask(&[b"QCREATE TABLE t (a int)\0"]).await, "E:25P02 Z:E");
     assert_eq!(client.ask(&[b"QROLLBACK\0"]).await, "C:ROLLBACK Z:I");
+    assert_eq!(client.ask(&[b"QSET TimeZone = UTC; /* */ START TRANSACTION; LOCK TABLE t\0"]).await, "E:0A000 Z:E");
+    assert_eq!(client.ask(&[b"QROLLBACK\0"]).await, "C:ROLLBACK Z:I");
+    assert_eq!(client.ask(&[b"QSELECT '; BEGIN' AS start; LOCK TABLE t\0"]).await, "E:0A000 Z:I");
+
+    let answer = client.ask(&[format!("QBEGIN; SELECT '{}'\0", "x".repeat(64 << 20)).as_bytes()]).await;
+    assert!(answer.starts_with("E:54000 "), "{answer}");
+    crate::known_bug::shows("a BEGIN in a message too long to read leaves a failed block", answer.ends_with("Z:E"));
 }
 
 #[tokio::test]

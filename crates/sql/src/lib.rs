@@ -18,8 +18,8 @@ pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, sign
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{
-    MAX_NAME_BYTES, Parsed, controls_transaction, identifier, memory_needed, names_in_list, parse, quote_name,
-    sql_type, starts_with_begin,
+    MAX_NAME_BYTES, Parsed, controls_transaction, has_begin, identifier, memory_needed, names_in_list, parse,
+    quote_name, sql_type,
 };
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use script::{

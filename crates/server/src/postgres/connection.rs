@@ -217,7 +217,7 @@ impl Connection {
         self.send_completed()?;
         let (statements, memory) = self.read(&text).await.inspect_err(|error| {
             // PostgreSQL would have run the BEGIN, so what the client sends next must not commit by itself.
-            if error.state != SqlState::SYNTAX_ERROR && sql::starts_with_begin(&text) {
+            if error.state != SqlState::SYNTAX_ERROR && sql::has_begin(&text) {
                 self.session.open_block();
             }
         })?;

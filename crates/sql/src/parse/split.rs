@@ -68,10 +68,11 @@ pub fn controls_transaction(text: &str) -> bool {
     }
 }
 
-/// Whether the first statement of `text` opens a transaction, if it is valid.
-pub fn starts_with_begin(text: &str) -> bool {
+/// Whether a statement of `text` opens a transaction, if it is valid.
+pub fn has_begin(text: &str) -> bool {
     let begins = |first: &str| ["begin", "start"].iter().any(|word| first.eq_ignore_ascii_case(word));
-    outer_tokens(text).next().is_some_and(|(_, first)| begins(first))
+    let mut before = ";";
+    outer_tokens(text).any(|(_, token)| std::mem::replace(&mut before, token) == ";" && begins(token))
 }
 
 /// The parts of a CREATE VIEW, which are parsed one at a time. So none is too long when a backup writes the view's
