@@ -24,6 +24,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [850](850-a-stuck-learner-is-passed-over.md) A dead voter's vote waited for a node that could not take it
 - [900](900-a-drain-of-the-wrong-namesake.md) A drain of the wrong namesake
 - [907](907-a-late-join-and-a-running-node.md) A late join and a running node
+- [858](858-a-drain-that-was-forgotten.md) A drain is forgotten after a start without the disk (open)
 
 **Storage and statistics**
 - [030](030-segment-format.md) Parquet files, read by our own page decoder
@@ -268,7 +269,6 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [885](885-nested-savepoints-were-forgotten.md) Nested savepoints of one name were forgotten too soon
 - [886](886-a-refused-text-lost-its-begin.md) A refused text lost its BEGIN
 - [927](927-an-idle-connection-could-not-write.md) An ADBC connection that was closed while idle could not write
-- [928](928-a-subquery-in-a-key-of-a-rollup.md) A subquery in a key of a ROLLUP
 
 **Answers**
 - [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
@@ -337,6 +337,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [786](786-two-spellings-were-syntax-errors.md) Two valid spellings were syntax errors
 - [923](923-what-asyncpg-sends.md) Parameters of open type, and a pool's reset
 - [924](924-a-parameter-was-taken-for-a-key.md) A parameter was taken for a key of a ROLLUP
+- [928](928-a-subquery-in-a-key-of-a-rollup.md) A subquery in a key of a ROLLUP
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type

@@ -234,6 +234,17 @@ fn a_token_joins_once_and_a_new_one_supersedes_the_node_at_its_address() {
 }
 
 #[test]
+fn a_drain_outlasts_a_start_without_the_disk() {
+    let mut bench = Bench::new(4);
+    bench.step(Step::Drain(NodeId(2))).unwrap();
+    bench.join(99, 2).unwrap();
+    let back = Command::Return { node: NodeId(2), token: 2, incarnation: Default::default(), profile: profile(2) };
+    bench.apply(back).unwrap();
+    let state = bench.snapshot().member(NodeId(2)).unwrap().state;
+    crate::known_bug::shows("a draining node that was superseded goes on draining", state == MemberState::Draining);
+}
+
+#[test]
 fn a_refused_commit_changes_nothing_and_stays_refused() {
     let mut bench = Bench::new(3);
     let (intent, before) = (bench.begin(), bench.state.records.version);
