@@ -13,4 +13,4 @@ And two savepoints of a session may pass the quota: one with the driver's name, 
 **Tests.** `a_full_quota_refuses_no_step_of_going_back_to_a_savepoint` in [hoarding.rs](../tests/hostile/hoarding.rs) failed before. The tester's program now saves every acknowledged row.
 
 **Cost.** For each session, 8 KiB and two savepoints that are not counted. A savepoint has no fixed size, but it copies only the session's settings and its transaction's list of segments, which are both counted and limited.
-A session that keeps some twenty such statements prepared while the quota is full is refused the next. No format changed.
+A session that keeps some twenty such statements prepared while the quota is full is refused the next (see [887](887-a-programs-savepoints-took-the-drivers-room.md)). No format changed.

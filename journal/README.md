@@ -269,6 +269,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [885](885-nested-savepoints-were-forgotten.md) Nested savepoints of one name were forgotten too soon
 - [886](886-a-refused-text-lost-its-begin.md) A refused text lost its BEGIN
 - [927](927-an-idle-connection-could-not-write.md) An ADBC connection that was closed while idle could not write
+- [887](887-a-programs-savepoints-took-the-drivers-room.md) A program's savepoints took the driver's room
 
 **Answers**
 - [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
@@ -338,6 +339,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [923](923-what-asyncpg-sends.md) Parameters of open type, and a pool's reset
 - [924](924-a-parameter-was-taken-for-a-key.md) A parameter was taken for a key of a ROLLUP
 - [928](928-a-subquery-in-a-key-of-a-rollup.md) A subquery in a key of a ROLLUP
+- [859](859-a-subquery-in-a-key-of-a-window.md) A subquery in a key of a ROLLUP and of a window
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type

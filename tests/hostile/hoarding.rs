@@ -245,6 +245,13 @@ async fn a_full_quota_refuses_no_step_of_going_back_to_a_savepoint() {
     assert_eq!(client.ask(&[b"QCOMMIT\0"]).await, "C:COMMIT Z:I");
     assert_eq!(cluster.connect(1).await.row("SELECT count(*) FROM t").await, "50");
 
+    // The program's own statements cannot take all of it.
+    run(&mut client, "BEGIN").await;
+    run(&mut client, "SAVEPOINT PGJDBC_AUTOSAVE").await;
+    while prepare(&mut client, "SAVEPOINT own").await {}
+    run(&mut client, "ROLLBACK TO SAVEPOINT PGJDBC_AUTOSAVE").await;
+    assert_eq!(client.ask(&[b"QCOMMIT\0"]).await, "C:COMMIT Z:I");
+
     // The allowance is small.
     let mut kept = 0;
     while prepare(&mut client, "ROLLBACK").await {

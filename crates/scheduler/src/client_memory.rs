@@ -109,11 +109,11 @@ impl ClientMemory {
         held.resize(bytes, what).map(|()| held)
     }
 
-    /// The same for something small that a full quota must not stop.
-    pub fn hold_urgently(&self, bytes: usize, what: &str) -> Result<Held> {
+    /// The same for something small that a full quota must not stop. Half of that room is only for what `is_vital`.
+    pub fn hold_urgently(&self, bytes: usize, is_vital: bool, what: &str) -> Result<Held> {
         self.hold(bytes, what).or_else(|refusal| {
             let mut kept = self.0.kept.lock();
-            if kept.urgent_bytes + bytes > URGENT_BYTES {
+            if kept.urgent_bytes + bytes > if is_vital { URGENT_BYTES } else { URGENT_BYTES / 2 } {
                 return Err(refusal);
             }
             kept.urgent_bytes += bytes;

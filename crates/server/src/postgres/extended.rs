@@ -51,8 +51,6 @@ struct Statement {
     is_query: bool,
     /// See `changes_answers`.
     changes_answers: bool,
-    /// See `sql::controls_transaction`.
-    controls_transaction: bool,
     _memory: Held,
 }
 
@@ -124,8 +122,7 @@ impl Connection {
 
         // These wait with the statement, long after the message's own room has been given back.
         let waiting_bytes = name.len() + type_oids.len() * (size_of::<u32>() + size_of::<Option<Type>>());
-        let controls_transaction = sql::controls_transaction(&text);
-        let waiting = self.hold(controls_transaction, waiting_bytes, "another prepared statement")?;
+        let waiting = self.hold(&text, waiting_bytes, "another prepared statement")?;
         let declared = type_oids.iter().map(|&oid| types::declared(oid)).collect::<Result<Vec<_>>>()?;
         let (statements, _memory) = self.read(&text).await?;
         let (types, columns) = match &statements[..] {
@@ -151,29 +148,23 @@ impl Connection {
         let types_bytes = size_of_val(&parameters[..]) + size_of_val(&is_declared[..]);
         let bytes = ENTRY_BYTES + name.len() + text.len() + types_bytes + columns_bytes;
         drop(waiting);
-        let _memory = self.hold(controls_transaction, bytes, "another prepared statement")?;
+        let _memory = self.hold(&text, bytes, "another prepared statement")?;
         let is_query = columns.is_some() && statements.iter().all(|it| it.session_command().is_none() && !it.writes());
         let changes_answers = statements.iter().any(changes_answers);
-        let statement = Statement {
-            text,
-            parameters,
-            is_declared,
-            columns,
-            is_query,
-            changes_answers,
-            controls_transaction,
-            _memory,
-        };
+        let statement = Statement { text, parameters, is_declared, columns, is_query, changes_answers, _memory };
         self.prepared.statements.insert(name, Arc::new(statement));
         self.wire.send(ParseComplete::new())
     }
 
     /// A driver that is refused its own ROLLBACK TO tells nobody, and the COMMIT then undoes all.
-    fn hold(&self, controls_transaction: bool, bytes: usize, what: &str) -> Result<Held> {
-        match controls_transaction {
-            true => self.session.memory().hold_urgently(bytes, what),
-            false => self.session.memory().hold(bytes, what),
+    ///
+    /// A program may prepare any number of texts for its own savepoints. The driver's are few, and must still find room.
+    fn hold(&self, text: &str, bytes: usize, what: &str) -> Result<Held> {
+        if !sql::controls_transaction(text) {
+            return self.session.memory().hold(bytes, what);
         }
+        let is_drivers = text.ends_with("PGJDBC_AUTOSAVE") || !text.contains(' ');
+        self.session.memory().hold_urgently(bytes, is_drivers, what)
     }
 
     fn bind(&mut self, bind: Bind) -> Result<()> {
@@ -205,7 +196,7 @@ impl Connection {
         let values_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let columns_bytes = statement.columns.as_ref().map_or(0, |columns| columns.len() * size_of::<i16>());
         let bytes = ENTRY_BYTES + name.len() + supplied * size_of::<(Value, Type)>() + values_bytes + columns_bytes;
-        let mut memory = vec![self.hold(statement.controls_transaction, bytes, "another portal")?];
+        let mut memory = vec![self.hold(&statement.text, bytes, "another portal")?];
 
         let (environment, mut parameters) = (self.session.environment(), Vec::with_capacity(supplied));
         let mut parse = |(at, (bytes, &(oid, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
