@@ -11,7 +11,5 @@ Found by: an independent tester of the clients' fixes.
 
 **Cost.** These rare statements are refused, also where their data made the answer right.
 
-**Still open.** Both are in `tests/known_oddities.rs`, and neither was attempted.
-
-- PostgreSQL folds constants before it looks for keys, so beside `ROLLUP (k + (1 + 1))` it takes `k + 2` for the key. We match what was written.
-- A key with a subquery is recognized in `HAVING` only if the select list has that subquery too. Otherwise the statement gets 42803.
+**Still open.** A key with a subquery is recognized in `HAVING` only if the select list has that subquery too. Otherwise the statement gets 42803. That is in `tests/known_oddities.rs`, and was not attempted.
+Keys that are equal only after folding were mended in [929](929-keys-that-are-equal-once-folded.md).

@@ -18,7 +18,6 @@ const ODDITIES: &[(&str, &str)] = &[
     ("SELECT n FROM (SELECT relkind, count(*) n FROM pg_class GROUP BY relkind) q GROUP BY relkind", "42803"),
     ("SELECT regclass FROM (SELECT 'pg_class'::regclass) q", "pg_class"),
     ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY b", "42P10"),
-    ("SELECT count(x) FROM (SELECT k + 2 x FROM generate_series(1, 3) k GROUP BY k, ROLLUP (k + (1 + 1))) q", "3"),
     ("SELECT count(*) FROM generate_series(1, 3) k GROUP BY k > (SELECT 2) HAVING k > (SELECT 2)", "1"),
 ];
 

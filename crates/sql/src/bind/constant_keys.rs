@@ -1,11 +1,15 @@
-//! Keys of grouping sets that read no column, or hold a subquery.
+//! Keys of grouping sets that read no column, hold a subquery, or equal another expression once constants are folded.
 //!
 //! The first kind is NULL where a set leaves it out. PostgreSQL 15 still takes it for a constant, and neither sorts
 //! by it nor compares it. And whether the same expression elsewhere means the key depends on whether its planner has
 //! folded it. Where either would show, the query is refused.
 
-use std::{collections::HashSet, ops::ControlFlow};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::ControlFlow,
+};
 
+use itertools::Itertools;
 use model::{Expr, Result, Type};
 use sqlparser::ast;
 
@@ -89,6 +93,32 @@ impl Binder<'_> {
             refuse(&[(may_differ && is_repeated, "repeating a key of a grouping set that holds a subquery")])?;
         }
         Ok(())
+    }
+
+    /// PostgreSQL folds constants before it looks for keys, so it takes `k + 2` for the key `k + (1 + 1)`. We would
+    /// compute it from the key `k`, which shows where a set leaves out only one of the two.
+    pub fn check_folded_keys(&self, group_by: &GroupBy, exprs: &[&Expr]) -> Result<()> {
+        if group_by.optional_keys().next().is_none() {
+            return Ok(());
+        }
+        let keys = group_by.keys.iter().map(|key| self.original(key));
+        let mut keys = keys.into_group_map_by(|&key| expression::fold(key.clone()));
+        keys.retain(|folded, _| !folded.columns().is_empty());
+        let is_respelled = exprs.iter().any(|expr| respells_key(self.original(expr), &keys));
+        refuse(&[(is_respelled, "repeating a key of a grouping set with its constants written in another way")])
+    }
+}
+
+/// Whether some part of `expr` folds to the same as a key that it does not contain. `keys` are listed by what they fold to.
+fn respells_key(expr: &Expr, keys: &HashMap<Expr, Vec<&Expr>>) -> bool {
+    model::interrupt::poll();
+    if expr.columns().is_empty() {
+        return false;
+    }
+    match (keys.get(&expression::fold(expr.clone())), expr) {
+        (Some(alike), _) => alike.iter().any(|key| mentions(expr, key) == 0),
+        (None, Expr::Call { args, .. }) => args.iter().any(|arg| respells_key(arg, keys)),
+        (None, _) => false,
     }
 }
 
