@@ -78,6 +78,8 @@ async fn whoever_has_the_secret_makes_the_first_admin_and_replaces_a_lost_passwo
     let appoint = format!("admin --node {} --user ada", node.listen);
     assert!(run(&appoint).await.is_err());
     assert!(run(&format!("{appoint} --secret-file {dir}/secret")).await.unwrap_err().contains("another secret"));
+    let too_long = format!("{appoint}{} --secret-file {dir}/own", "a".repeat(61));
+    assert!(run(&too_long).await.unwrap_err().contains("at most 63 bytes"));
     let lost = run(&format!("{appoint} --secret-file {dir}/own")).await.unwrap();
     log_in(&cluster, 1, "ada", &lost).await.unwrap().run("CREATE USER bob PASSWORD 'b'").await;
     let new = run(&format!("{appoint} --secret-file {dir}/own")).await.unwrap();

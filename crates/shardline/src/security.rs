@@ -123,6 +123,7 @@ impl Admin {
     /// Prints the password alone, so that it can be sent to a file.
     #[tokio::main(flavor = "current_thread")]
     pub async fn run(self) -> Result<()> {
+        ensure!(self.user.len() <= sql::MAX_NAME_BYTES, "a user's name has at most {} bytes", sql::MAX_NAME_BYTES);
         let password = new_password();
         self.appoint(&password).await?;
         eprintln!("{} is an admin, with this new password:", self.user);
