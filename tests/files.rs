@@ -7,7 +7,10 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 
-use crate::harness::{Cluster, patiently, shardline};
+use crate::{
+    harness::{Cluster, patiently, shardline},
+    known_bug,
+};
 
 pub const EVERY_TYPE: &str = r#"
     CREATE TABLE every (id bigint NOT NULL, b boolean, s smallint, i integer, n numeric(38,10), a numeric, r real,
@@ -327,4 +330,14 @@ async fn a_url_without_a_port_takes_that_of_the_environment() {
         let output = command.output().await.unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
+}
+
+#[tokio::test]
+async fn a_column_that_is_created_for_integers_and_decimals_holds_both() {
+    let cluster = Cluster::start(1).await;
+    tool(&cluster, &["export", "SELECT 1000000::bigint AS x", "whole.parquet"]).await.unwrap();
+    tool(&cluster, &["export", "SELECT 1.25::numeric(5,2) AS x", "decimal.parquet"]).await.unwrap();
+    let outcome = tool(&cluster, &["load", "t", "whole.parquet", "decimal.parquet", "--create"]).await;
+    assert!(outcome.as_ref().err().is_none_or(|error| error.contains("22003")), "{outcome:?}");
+    known_bug::shows("the new column holds the values of both files", outcome.is_ok());
 }

@@ -19,6 +19,8 @@ const ODDITIES: &[(&str, &str)] = &[
     ("SELECT regclass FROM (SELECT 'pg_class'::regclass) q", "pg_class"),
     ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY b", "42P10"),
     ("SELECT count(*) FROM generate_series(1, 3) k GROUP BY k > (SELECT 2) HAVING k > (SELECT 2)", "1"),
+    ("DECLARE c CURSOR FOR SELECT 1; FETCH c", "1"),
+    ("SET LOCAL TIME ZONE 'utc+3'; SHOW timezone", "UTC+3"),
 ];
 
 async fn first_value(client: &Client, sql: &str) -> Option<String> {
@@ -48,4 +50,17 @@ async fn a_simple_query_closes_the_unnamed_statement() {
     client.ask(&[b"P\0SELECT 1\0\0\0", b"S"]).await;
     client.ask(&[b"QSELECT 2\0"]).await;
     known_bug::shows("the unnamed statement is gone", client.ask(&[BIND, b"S"]).await == "E:26000 Z:I");
+}
+
+#[tokio::test]
+async fn a_portal_that_ends_its_transaction_is_closed() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    let bind: &[u8] = b"Bp\0\0\0\0\0\0\0\0";
+    for end in ["COMMIT", "ROLLBACK"] {
+        client.ask(&[b"QBEGIN\0"]).await;
+        let replies = client.ask(&[format!("P\0{end}\0\0\0").as_bytes(), bind, b"Ep\0\0\0\0\0", bind, b"S"]).await;
+        assert!(replies.starts_with(&format!("1 2 C:{end} ")), "{replies}");
+        known_bug::shows(&format!("the name of the portal is free after its {end}"), replies.ends_with(" 2 Z:I"));
+    }
 }

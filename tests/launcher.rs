@@ -5,7 +5,10 @@ use std::{fs, net::TcpListener, time::Duration};
 use nix::sys::signal::Signal;
 use tokio::{net::TcpStream, process::Command};
 
-use crate::harness::{Client, Cluster, eventually, patiently, shardline};
+use crate::{
+    harness::{Client, Cluster, eventually, patiently, shardline},
+    known_bug,
+};
 
 const TABLE: &str = "CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 1000) g DISTRIBUTED BY (id)";
 
@@ -137,4 +140,12 @@ async fn no_new_cluster_is_founded_on_the_nodes_of_an_old_one() {
     fs::remove_file(cluster.dir().join("cluster.json")).unwrap();
     assert!(cluster.try_launcher("up --nodes 1 --port 0").await.unwrap_err().contains("Put cluster.json back"));
     assert_eq!(fs::read(cluster.dir().join("secret")).unwrap(), secret);
+}
+
+#[tokio::test]
+async fn up_gives_new_options_to_running_nodes_or_refuses_them() {
+    let cluster = Cluster::start(1).await;
+    let before = cluster.node(1).pid;
+    let is_refused = cluster.try_launcher("up --encrypt --memory 192MiB").await.is_err();
+    known_bug::shows("new options take effect or are refused", is_refused || cluster.node(1).pid != before);
 }
