@@ -4,10 +4,10 @@
 
 **Found by** an independent tester of [928](928-a-subquery-in-a-key-of-a-rollup.md).
 
-**Cause.** That fix took every window's key for a sort key. PostgreSQL computes it anew unless an earlier output is the same key.
+**Cause.** A subquery is recognized as a repetition only if an earlier output has it. So a window that was bound first had a copy of its own, which we did not take for the key.
 
-**Fix.** A window's key counts as a repetition, and is refused with 0A000 like the others.
+**Fix.** Beside such a key of a grouping set, a window's key that holds any other subquery is refused with 0A000. A first attempt refused the windows that we do recognize, which were the ones that were right.
 
 **Test.** A refusal in `tests/sql/corners.slt`, which was answered before.
 
-**Cost.** It is also refused where an earlier output made the answer right.
+**Cost.** A window over a subquery that has nothing to do with the key is refused there too.

@@ -340,6 +340,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [924](924-a-parameter-was-taken-for-a-key.md) A parameter was taken for a key of a ROLLUP
 - [928](928-a-subquery-in-a-key-of-a-rollup.md) A subquery in a key of a ROLLUP
 - [859](859-a-subquery-in-a-key-of-a-window.md) A subquery in a key of a ROLLUP and of a window
+- [929](929-keys-that-are-equal-once-folded.md) Keys that are equal once folded
+- [930](930-small-things-of-clients-and-tools.md) Small things of the clients and the tools
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type

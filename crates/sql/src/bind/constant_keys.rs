@@ -10,7 +10,7 @@ use std::{
 };
 
 use itertools::Itertools;
-use model::{Expr, Result, Type};
+use model::{Column, Expr, Result, Type};
 use sqlparser::ast;
 
 use super::{Binder, deferred::Work, group_by::GroupBy, query::Order, refuse};
@@ -64,12 +64,15 @@ impl Binder<'_> {
     /// PostgreSQL plans each copy of a subquery on its own. So only one output, and the `sorted` keys of ORDER BY,
     /// DISTINCT ON and windows, mean a key that holds one. Any other copy is computed anew, which shows where a
     /// set leaves out the key or a column that it reads.
+    ///
+    /// A key `of_windows` that is bound first has a subquery of its own, so we cannot tell whether it is a copy.
     pub fn check_subquery_keys(
         &mut self,
         group_by: &GroupBy,
         outputs: &[&Expr],
         sorted: &[&Expr],
         others: &[&Expr],
+        of_windows: &[&Expr],
     ) -> Result<()> {
         let optional: HashSet<_> = group_by.optional_keys().collect();
         if optional.is_empty() {
@@ -77,10 +80,14 @@ impl Binder<'_> {
         }
         for key in &group_by.keys {
             let original = self.original(key).clone();
-            let is_subquery = |column| matches!(self.deferred[column].work, Work::Subquery(_));
+            let is_subquery = |column: &Column| matches!(self.deferred[column].work, Work::Subquery(_));
             if !self.placeholders(&original).iter().any(is_subquery) {
                 continue;
             }
+            let may_be_copy = |expr: &&Expr| {
+                *self.original(expr) != original && self.placeholders(self.original(expr)).iter().any(is_subquery)
+            };
+            let is_in_doubt = of_windows.iter().any(may_be_copy);
             let mut read = self.reads(key);
             read.retain(|column| self.block().scope.has(*column));
             let may_differ = read.into_iter().any(|column| {
@@ -90,7 +97,10 @@ impl Binder<'_> {
             let mut rest = outputs.iter().chain(sorted).filter(|it| !is_key(it)).chain(others);
             let is_repeated =
                 outputs.iter().filter(is_key).count() > 1 || rest.any(|it| mentions(self.original(it), &original) > 0);
-            refuse(&[(may_differ && is_repeated, "repeating a key of a grouping set that holds a subquery")])?;
+            refuse(&[(
+                may_differ && (is_repeated || is_in_doubt),
+                "repeating a key of a grouping set that holds a subquery",
+            )])?;
         }
         Ok(())
     }

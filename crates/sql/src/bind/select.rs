@@ -88,7 +88,13 @@ impl Binder<'_> {
             let compared = distinct_on.iter().chain(of_windows.clone());
             let sorted = compared.clone().chain(order.iter().map(|key| &key.expr)).collect_vec();
             let others = having.iter().chain(windows.iter().flat_map(|it| it.args())).collect_vec();
-            self.check_subquery_keys(&keys, &selected.clone().collect_vec(), &sorted, &others)?;
+            self.check_subquery_keys(
+                &keys,
+                &selected.clone().collect_vec(),
+                &sorted,
+                &others,
+                &of_windows.clone().collect_vec(),
+            )?;
             self.check_folded_keys(&keys, &selected.clone().chain(sorted).chain(others).collect_vec())?;
             let compared = compared.chain(selected.clone().filter(|_| distinct)).collect_vec();
             let computed = selected.chain(&having).chain(of_windows).chain(windows.iter().flat_map(|it| it.args()));
