@@ -68,6 +68,7 @@ These come from the entries, which name further and smaller costs. The times and
 | A third replica is 10 s late | One more copy is made. | [852](852-a-stand-in-beside-a-slow-replica.md) |
 | A `BEGIN` is refused; hundreds of savepoints have one name | The first needs a `ROLLBACK`. The oldest of the second are forgotten, and going back to one is 3B001. | [881](881-a-failed-begin-let-its-statement-commit.md), [880](880-a-refused-savepoint-undid-the-statement-before.md) |
 | A fault may have left the ADBC driver without a transaction | Its writes get 55000 until it begins one or connects again, also if it wanted autocommit. | [925](925-adbc-fell-into-autocommit.md) |
+| The ADBC driver may not know of its open transaction, or calls on a connection that it has left | A call that names no transaction gets 55000. Each of its transactions costs two pings. | [960](960-adbc-wrote-in-a-transaction-it-did-not-know-of.md), [961](961-a-late-flight-write-joined-the-next-transaction.md) |
 | Several members have one name; a check of a backup names a cluster that is down | `DRAIN NODE` needs the id. The check fails. | [900](900-a-drain-of-the-wrong-namesake.md), [904](904-a-check-against-nobody.md) |
 | A node's directory is moved, replaced or deleted while it runs | It confirms nothing more there, and may need a restart. | [395](395-a-directory-taken-from-under-its-node.md) |
 | Files that could be loaded wrongly | Refused: Parquet files that were joined, stray quotes, a file that is reached twice, and files that look like part of a table whose log is elsewhere. | [840](840-parquet-files-joined.md), [842](842-stray-quotes.md), [843](843-a-file-reached-twice.md), [519](519-a-table-far-from-its-log.md) |

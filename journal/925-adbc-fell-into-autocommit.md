@@ -15,7 +15,7 @@
 **Tests.** `test_no_write_commits_by_itself_when_the_next_transaction_could_not_begin` and `test_no_write_commits_by_itself_after_a_fault_while_the_driver_connects` in `tests/clients/test_flight_sessions.py`.
 Both failed before. Also `test_a_driver_that_chooses_autocommit_may_write`.
 
-**Still open.** If the node sends that answer in time, and the network holds it back beyond the driver's timeout without breaking the connection, the node sees the calls of a client that chose autocommit.
+**Left open, until [960](960-adbc-wrote-in-a-transaction-it-did-not-know-of.md).** If the node sends that answer in time, and the network holds it back beyond the driver's timeout without breaking the connection, the node sees the calls of a client that chose autocommit.
 Only a reset of a stream that has already ended differs, and `h2` does not report that. Doubting every client that is idle for half of its timeout after connecting would refuse the writes of many that met no fault.
 
 **Cost.** A client in autocommit whose connection is replaced before its first statement, as after half an hour of idleness, had to connect again to write, until [927](927-an-idle-connection-could-not-write.md). So must one that turned autocommit on just before.

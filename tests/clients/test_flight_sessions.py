@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import re
 import select
 import signal
 import socket
@@ -24,6 +25,8 @@ BASIC = "adbc.flight.sql.authorization_header"
 COMMIT, ROLLBACK = b"\x10\x01", b"\x10\x02"
 # How the message of a DoGet starts: gRPC's prefix, and the tag and length of a ticket.
 TICKET = b"\0\0\0\0\x0b\x0a\x09"
+# The frame with which HTTP/2 cancels a call.
+RESET = re.compile(rb"\0\0\x04\x03\0....\0\0\0\x08", re.DOTALL)
 
 pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 
@@ -348,12 +351,14 @@ def test_a_commit_that_must_wait_for_copies_is_not_canceled_with_the_call_before
 class Proxy:
     """Passes all on, but for one fault when the client sends the bytes in `fault`: the connection breaks, or the node
     hears of the call only after it has been reset, or the client hears no reply until `mend`, or the connection breaks
-    in the place of the reply."""
+    in the place of the reply. With `half` and `late` it breaks for the client alone, and the node gets the call at once,
+    or at `mend`. `slow` is `mute` with a call that takes 8 seconds to arrive. `hide` is `mute` without the client's
+    reset, as behind a proxy that ends HTTP/2 itself and has had the whole reply."""
 
     def __init__(self, cluster):
         host, port = cluster.nodes[0]["flight"].split(":")
         self.node, self.login, self.fault = (host, int(port)), credentials(cluster.nodes[0]), None
-        self.clients = []
+        self.clients, self.answered = [], threading.Event()
         self.listener, self.mended = socket.create_server(("127.0.0.1", 0)), threading.Event()
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -374,10 +379,25 @@ class Proxy:
         while True:
             threading.Thread(target=self.serve, args=(self.listener.accept()[0],), daemon=True).start()
 
+    def strand(self, client, node, data, is_late):
+        while select.select([client], [], [], 2)[0] and (more := client.recv(1 << 16)):
+            data += more
+        if is_late:
+            client.close()
+            self.mended.wait()
+        node.sendall(data)
+        # Until the node has answered, which it does with a frame of headers.
+        frames = node.makefile("rb")
+        while (head := frames.read(9)) and head[3] != 1:
+            frames.read(int.from_bytes(head[:3], "big"))
+        client.close()
+        self.answered.set()
+        frames.read()
+
     def serve(self, client):
         with contextlib.suppress(OSError), client, socket.create_connection(self.node) as node:
             self.clients.append(client)
-            is_mute = False
+            is_mute, kind = False, None
             while True:
                 heard = [client] if is_mute and not self.mended.is_set() else [client, node]
                 for sender in select.select(heard, [], [], 0.05)[0]:
@@ -391,11 +411,17 @@ class Proxy:
                             node.sendall(data)
                             time.sleep(2)
                             return
-                        is_mute = kind == "mute"
+                        if kind in ("half", "late"):
+                            return self.strand(client, node, data, kind == "late")
+                        is_mute = kind in ("mute", "slow", "hide")
+                        if kind == "slow":
+                            time.sleep(8)
                         if kind == "delay":
                             self.mended.wait()
                             with contextlib.suppress(BlockingIOError):
                                 data += client.recv(1 << 16, socket.MSG_DONTWAIT)
+                    if kind == "hide" and sender is client:
+                        data = RESET.sub(b"", data)
                     (node if sender is client else client).sendall(data)
 
 
@@ -428,6 +454,71 @@ def test_no_write_commits_by_itself_when_the_next_transaction_could_not_begin(cl
     assert ids() == []
 
 
+WRITES = {
+    b"CommandPreparedStatementQuery": lambda cursor: cursor.execute("INSERT INTO t VALUES (1)").fetchall(),
+    b"CommandPreparedStatementUpdate": lambda cursor: cursor.executemany("INSERT INTO t VALUES ($1)", [[1]]),
+    b"CommandStatementIngest": lambda cursor: cursor.adbc_ingest("t", pa.table({"id": [1]}), mode="append"),
+}
+
+
+def count_acknowledged_writes(connection):
+    count = 0
+    for write in WRITES.values():
+        with contextlib.suppress(Error), connection.cursor() as cursor:
+            write(cursor)
+            count += 1
+    return count
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "mute",
+        "slow",
+        "half",
+        pytest.param(
+            "hide", marks=pytest.mark.xfail(raises=AssertionError, reason="a known bug: no sign of it reaches the node")
+        ),
+    ],
+)
+def test_no_write_joins_a_transaction_whose_beginning_was_not_heard(cluster, ids, fault):
+    proxy = Proxy(cluster)
+    connection = proxy.connect() if fault == "half" else proxy.connect(update=10)
+    proxy.fault = (fault, b"BeginTransaction")
+    with pytest.raises(Error):
+        connection.commit()
+    proxy.mend()
+    connection.adbc_connection.set_autocommit(True)
+    assert count_acknowledged_writes(connection) == len(ids())
+
+
+@pytest.mark.parametrize("command", WRITES)
+def test_a_write_that_was_held_up_does_not_join_the_next_transaction(cluster, ids, command):
+    proxy = Proxy(cluster)
+    connection = proxy.connect()
+    cursor = connection.cursor()
+    proxy.fault = ("late", command)
+    with pytest.raises(Error):
+        WRITES[command](cursor)
+    connection.rollback()
+    WRITES[command](cursor)
+    proxy.mend()
+    proxy.answered.wait()
+    connection.commit()
+    assert ids() == [1]
+
+
+@pytest.mark.parametrize("timeouts", [{}, {"update": 100}])
+def test_a_driver_may_write_at_once_in_each_of_many_transactions(cluster, ids, timeouts):
+    with Proxy(cluster).connect(**timeouts) as connection, connection.cursor() as cursor:
+        for write in [*WRITES.values()] * 10:
+            for _ in range(10):
+                connection.rollback()
+            write(cursor)
+            connection.commit()
+    assert ids() == [1] * 30
+
+
 @pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
 @pytest.mark.parametrize(
     "fault",
@@ -437,10 +528,7 @@ def test_no_write_commits_by_itself_when_the_next_transaction_could_not_begin(cl
         ("mute", b"CommandGetSqlInfo"),
         ("break", TICKET),
         ("lose", TICKET),
-        pytest.param(
-            ("mute", TICKET),
-            marks=pytest.mark.xfail(raises=AssertionError, reason="a known bug: no node sees that its reply came late"),
-        ),
+        ("mute", TICKET),
     ],
 )
 def test_no_write_commits_by_itself_after_a_fault_while_the_driver_connects(cluster, ids, fault):

@@ -9,7 +9,10 @@ use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     net::IpAddr,
     ops::{Deref, DerefMut},
-    sync::{Arc, OnceLock, Weak},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -24,7 +27,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{FlightFrontend, answer::Ticketed, statements::Prepared};
+use crate::{FlightFrontend, answer::Ticketed, resets::Reset, statements::Prepared};
 
 /// One more leaves a session without its connection: the oldest that holds nothing, or else the oldest.
 const SESSIONS_PER_CONNECTION: usize = 8;
@@ -68,7 +71,13 @@ pub struct State {
     /// The last transaction that was asked to commit, and what came of it.
     pub last_commit: Option<(u64, Result<()>)>,
     pub ending: Ending,
+    /// Of the call that began the transaction, until the client has named that, or acknowledged the reply.
+    pub unheard_beginning: Option<Reset>,
+    /// The connection on which a transaction last began or ended.
+    pub connection: u64,
     pub abilities: Abilities,
+    /// Of the call that fetched them.
+    pub abilities_reset: Reset,
     /// It starts at random, so that a handle of another session, or of the node's last process, names nothing.
     last_handle: u64,
     /// What `last_handle` started at.
@@ -136,6 +145,21 @@ impl State {
         }
     }
 
+    pub fn is_unheard(&self, transaction: u64) -> bool {
+        self.transaction == Some(transaction) && self.unheard_beginning.is_some()
+    }
+
+    pub fn note_heard(&mut self, transaction: u64) {
+        if self.transaction == Some(transaction) {
+            self.unheard_beginning = None;
+        }
+    }
+
+    /// Whether a client that calls on `connection` knows of its open transaction. If not, the ADBC driver is in autocommit.
+    pub fn has_heard_beginning(&self, connection: u64) -> bool {
+        self.unheard_beginning.as_ref().is_none_or(|reset| self.connection == connection && !reset.has_come())
+    }
+
     /// Whether this session gave the handle out, and has asked for no commit since.
     pub fn is_known_uncommitted(&self, name: u64) -> bool {
         self.last_commit.as_ref().map_or(self.origin, |(last, _)| *last) < name && name <= self.last_handle
@@ -149,6 +173,8 @@ impl State {
 
 /// The sessions that one connection uses, each with the header that led to it.
 pub struct Attached {
+    /// A later connection has a higher one.
+    pub number: u64,
     from: IpAddr,
     sessions: Mutex<VecDeque<(Option<HeaderValue>, Arc<Attachment>)>>,
     /// The connection's place on the node, which it takes with its first session, and its part of that user's quota.
@@ -158,7 +184,9 @@ pub struct Attached {
 
 impl Attached {
     pub fn new(from: IpAddr) -> Self {
-        Self { from, sessions: Mutex::default(), place: OnceLock::new(), logged_in: Notify::new() }
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        let number = NEXT.fetch_add(1, Ordering::Relaxed);
+        Self { number, from, sessions: Mutex::default(), place: OnceLock::new(), logged_in: Notify::new() }
     }
 
     /// Of the session that was attached last.

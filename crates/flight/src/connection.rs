@@ -23,6 +23,7 @@ use crate::{
     clients::{self, Abilities, Attached, Caller},
     grpc::{Incoming, Outgoing, lost, timeout_of},
     intake::{Intake, WINDOW_BYTES},
+    resets::{Reset, Resets},
     service::{self, Call},
     status,
 };
@@ -84,7 +85,8 @@ async fn converse(
     attached: &Arc<Attached>,
 ) -> Result<()> {
     let (reader, writer) = tokio::io::split(socket);
-    let (mut intake, reader) = Intake::new(reader);
+    let resets = Arc::new(parking_lot::Mutex::new(Resets::new()));
+    let (mut intake, reader) = Intake::new(reader, resets.clone());
     let handshake = h2::server::Builder::new()
         .initial_window_size(WINDOW_BYTES as u32)
         // Calls that wait must not use it up: they may be waiting for one that is in the middle of a message.
@@ -105,7 +107,8 @@ async fn converse(
                 if calls.len() < TASKS_PER_CONNECTION {
                     let request = request.map(|stream| Incoming::new(intake.add(stream)));
                     let (places, pings) = (places.clone(), pings.clone());
-                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places, pings, request, response));
+                    let reset = resets.lock().watch(response.stream_id().as_u32());
+                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places, pings, request, response, reset));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
                 }
@@ -123,6 +126,7 @@ async fn call(
     pings: Arc<tokio::sync::Mutex<Option<PingPong>>>,
     request: Request<Incoming>,
     mut response: SendResponse<Bytes>,
+    reset: Reset,
 ) {
     let ((head, mut incoming), arrived) = (request.into_parts(), tokio::time::Instant::now());
     let (mut token, mut login, mut follows_commit) = (None, None, false);
@@ -144,7 +148,7 @@ async fn call(
         }
         let Caller { client, token: offered } = found?;
         token.clone_from(&offered);
-        let timeout = timeout_of(&head.headers);
+        let (timeout, connection) = (timeout_of(&head.headers), attached.number);
         // A driver's commit is two actions: it ends one transaction, and begins the next.
         let place = frontend.limits.for_call(&client.user, places).await.inspect_err(|_| {
             follows_commit |= method == "DoAction" && client.state.lock().has_just_committed();
@@ -152,6 +156,7 @@ async fn call(
         })?;
         let (threads, engine, frontend, method) =
             (&frontend.session_threads, &frontend.engine, frontend.clone(), head.uri.clone());
+        let reset = reset.clone();
         let reply = threads.run(engine, login.insert(client.login.clone()).clone(), |canceller| async move {
             let call = Call {
                 frontend: &frontend,
@@ -160,6 +165,8 @@ async fn call(
                 arrived,
                 timeout,
                 is_adbc,
+                connection,
+                reset: &reset,
                 offered_token: offered.as_deref(),
             };
             // Boxed, so that a call that waits for its place holds no room for a running statement.
@@ -180,6 +187,8 @@ async fn call(
     let user = login.as_ref().map(|login| login.name().to_owned()).unwrap_or_default();
     let fetcher = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| has_rows);
     let asker = fetcher.clone().filter(|client| is_adbc && client.state.lock().abilities == Abilities::Asked);
+    let begun = outcome.as_ref().ok().and_then(|reply| reply.begun).filter(|_| is_adbc);
+    let abilities_reset = reset.clone();
     let send = async move {
         let sent = match outcome {
             Ok(reply) => reply.send(&mut outgoing, &frontend, &user).await,
@@ -189,6 +198,7 @@ async fn call(
             && state.abilities == Abilities::Asked
         {
             state.abilities = if sent.is_ok() { Abilities::Sent } else { Abilities::Unknown };
+            state.abilities_reset = abilities_reset;
         }
         let sent = sent.map_err(|error| frontend.engine.with_node_names(&error));
         outgoing.finish(sent.map_err(|error| if follows_commit { status::after_commit(&error) } else { error }));
@@ -200,9 +210,18 @@ async fn call(
         None => send.await.ok(),
     };
     // An answer that has arrived in good time is not lost with its connection, as when a proxy closes an idle one.
-    if let Some(client) = asker
-        && has_read_all(&pings).await
-        && timeout_of(&head.headers).is_none_or(|timeout| arrived.elapsed() < timeout / 2)
+    let is_in_time =
+        || !reset.has_come() && timeout_of(&head.headers).is_none_or(|timeout| arrived.elapsed() < timeout / 2);
+    if let Some((name, client)) = begun.zip(attached.client_of(head.headers.get(AUTHORIZATION))) {
+        let mut pings = pings.lock().await;
+        // Quick commits must not pile up here.
+        let is_unheard = client.state.lock().is_unheard(name);
+        if is_unheard && has_read_all(&mut pings).await && is_in_time() {
+            client.state.lock().note_heard(name);
+        }
+    } else if let Some(client) = asker
+        && has_read_all(&mut *pings.lock().await).await
+        && is_in_time()
     {
         let abilities = &mut client.state.lock().abilities;
         if *abilities == Abilities::Sent {
@@ -213,7 +232,7 @@ async fn call(
 
 /// Waits until the client has read the short replies that were sent so far. A ping may overtake what is still queued, so
 /// it takes two.
-async fn has_read_all(pings: &tokio::sync::Mutex<Option<PingPong>>) -> bool {
-    let Some(pings) = &mut *pings.lock().await else { return false };
+async fn has_read_all(pings: &mut Option<PingPong>) -> bool {
+    let Some(pings) = pings else { return false };
     pings.ping(Ping::opaque()).await.is_ok() && pings.ping(Ping::opaque()).await.is_ok()
 }

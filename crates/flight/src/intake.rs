@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use session::{ClientMemory, Held};
 use tokio::io::{AsyncRead, ReadBuf};
 
-use crate::grpc::lost;
+use crate::{grpc::lost, resets::Resets};
 
 /// What a client may send ahead of our reading, on each call. We queue as much for each call.
 pub const WINDOW_BYTES: usize = 128 << 10;
@@ -46,6 +46,7 @@ pub struct Intake {
 /// The reading half of a connection.
 pub struct Rationed<R> {
     socket: R,
+    resets: Arc<Mutex<Resets>>,
     allowance: Arc<AtomicUsize>,
 }
 
@@ -58,10 +59,10 @@ pub struct Body {
 }
 
 impl Intake {
-    pub fn new<R>(socket: R) -> (Self, Rationed<R>) {
+    pub fn new<R>(socket: R, resets: Arc<Mutex<Resets>>) -> (Self, Rationed<R>) {
         let allowance = Arc::new(AtomicUsize::new(STEP_BYTES));
         let intake = Self { allowance: allowance.clone(), allowed_bytes: STEP_BYTES, bodies: Vec::new(), held: None };
-        (intake, Rationed { socket, allowance })
+        (intake, Rationed { socket, resets, allowance })
     }
 
     pub fn add(&mut self, stream: RecvStream) -> Arc<Mutex<Body>> {
@@ -156,6 +157,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for Rationed<R> {
         }
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(allowance.min(buffer.remaining())));
         ready!(Pin::new(&mut self.socket).poll_read(context, &mut part))?;
+        self.resets.lock().scan(part.filled());
         let bytes = part.filled().len();
         buffer.advance(bytes);
         self.allowance.store(allowance - bytes, Relaxed);

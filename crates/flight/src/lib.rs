@@ -12,6 +12,7 @@ mod ingest;
 mod intake;
 mod limits;
 mod metadata;
+mod resets;
 mod service;
 mod statements;
 mod status;

@@ -21,6 +21,7 @@ use crate::{
     answer::{Answer, schema_bytes},
     clients::{Abilities, Client, Turn, handle},
     grpc::{Incoming, Outgoing, PREFIX_BYTES, frame, violation},
+    resets::Reset,
     statements::Ran,
     upload::Upload,
 };
@@ -52,6 +53,9 @@ pub struct Call<'a> {
     /// For how long the client waits for its reply.
     pub timeout: Option<Duration>,
     pub is_adbc: bool,
+    /// The number of its connection.
+    pub connection: u64,
+    pub reset: &'a Reset,
     /// What its reply will offer, if it has brought no token. Other clients may then be using the same session.
     pub offered_token: Option<&'a str>,
 }
@@ -60,11 +64,35 @@ impl<'a> Call<'a> {
     /// A node that is stopping only lets open transactions go on.
     pub async fn turn(self, transaction: Option<&[u8]>) -> Result<Turn<'a>> {
         let mut turn = self.client.turn(transaction, self.offered_token.is_none()).await?;
+        if let Some(named) = transaction {
+            self.client.state.lock().note_heard(handle(named));
+        } else if let Err(error) = self.check_connection() {
+            turn.pass();
+            return Err(error);
+        } else if self.is_adbc
+            && turn.transaction_status() == TransactionStatus::Open
+            && !self.client.state.lock().has_heard_beginning(self.connection)
+        {
+            let message = "this call would join a transaction that its client may not know of";
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+                .with_detail("The reply to the call that began it may have been lost.")
+                .with_hint("Roll back, or connect again."));
+        }
         turn.set_canceller(self.canceller.clone());
         turn.set_arrival(Some(self.arrived));
         let is_new =
             turn.transaction_status() == TransactionStatus::Idle || self.client.state.lock().is_transaction_late;
         if self.frontend.stopping.is_cancelled() && is_new { Err(stopping()) } else { Ok(turn) }
+    }
+
+    /// For a call that names no transaction. The ADBC driver uses one connection at a time, so what still arrives on an
+    /// earlier one was held up, and meant for a transaction that has ended.
+    pub fn check_connection(self) -> Result<()> {
+        if self.is_adbc && self.connection < self.client.state.lock().connection {
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the session has left this connection")
+                .with_detail("A transaction has since begun or ended on a later one."));
+        }
+        Ok(())
     }
 }
 
@@ -77,6 +105,8 @@ pub fn stopping() -> Error {
 pub struct Reply {
     message: Option<Bytes>,
     answer: Option<Answer>,
+    /// The transaction whose name it tells.
+    pub begun: Option<u64>,
 }
 
 impl Reply {
@@ -132,10 +162,7 @@ pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Resul
             Ok(Reply { answer: Some(Answer::claim(call.client, &ticket)?), ..Reply::default() })
         }
         "DoPut" => Ok(Reply::of(&PutResult { app_metadata: put(call, incoming).await?.into() })),
-        "DoAction" => {
-            let body = act(call, decode(&request(call, incoming).await?)?).await?;
-            Ok(body.map(|body| Reply::of(&arrow_flight::Result::new(body))).unwrap_or_default())
-        }
+        "DoAction" => act(call, decode(&request(call, incoming).await?)?).await,
         method => Err(Error::unsupported(format!("the method {method}"))),
     }
 }
@@ -182,32 +209,40 @@ async fn put(call: Call<'_>, incoming: &mut Incoming) -> Result<Vec<u8>> {
     Ok(DoPutUpdateResult { record_count }.encode_to_vec())
 }
 
-async fn act(call: Call<'_>, action: Action) -> Result<Option<Vec<u8>>> {
+async fn act(call: Call<'_>, action: Action) -> Result<Reply> {
+    let reply = |body: Vec<u8>| Reply::of(&arrow_flight::Result::new(body));
+    let mut begun = None;
     let body = || decode::<Any>(&action.body).map(|any| any.value);
     let result = match action.r#type.as_str() {
         "CreatePreparedStatement" => call.prepare(decode(&body()?)?).await?.as_any(),
         "ClosePreparedStatement" => {
             let request: ActionClosePreparedStatementRequest = decode(&body()?)?;
             call.client.state.lock().prepared.remove(&handle(&request.prepared_statement_handle));
-            return Ok(None);
+            return Ok(Reply::default());
         }
-        "BeginTransaction" => ActionBeginTransactionResult { transaction_id: call.begin().await? }.as_any(),
+        "BeginTransaction" => {
+            let transaction_id = call.begin().await?;
+            begun = Some(handle(&transaction_id));
+            ActionBeginTransactionResult { transaction_id }.as_any()
+        }
         "EndTransaction" => {
             let request: ActionEndTransactionRequest = decode(&body()?)?;
             return match request.action() {
                 EndTransaction::Unspecified => Err(violation("a transaction ends with a commit or a rollback")),
-                end => call.end(&request.transaction_id, end == EndTransaction::Commit).await.map(|()| None),
+                end => {
+                    call.end(&request.transaction_id, end == EndTransaction::Commit).await.map(|()| Reply::default())
+                }
             };
         }
         "CloseSession" => {
             call.frontend.clients.close(call.client);
             // Which undoes its transaction.
             drop(call.client.wait_for_turn().await);
-            return Ok(Some(SESSION_CLOSED.into()));
+            return Ok(reply(SESSION_CLOSED.into()));
         }
         other => return Err(Error::unsupported(format!("the action {other}"))),
     };
-    Ok(Some(result.encode_to_vec()))
+    Ok(Reply { begun, ..reply(result.encode_to_vec()) })
 }
 
 /// Whether an action may be a commit that is sent again, or the second half of a driver's commit. It stays unread.

@@ -69,6 +69,7 @@ impl<'a> Call<'a> {
     }
 
     pub async fn run_prepared(self, name: &[u8]) -> Result<Ran> {
+        self.check_connection()?;
         // ADBC sends no parameters at all for an empty batch, and the last ones would be used again.
         let parameters = self.prepared(name)?.parameters.lock().take();
         let (prepared, mut turn) = self.turn_of(name).await?;
@@ -98,6 +99,7 @@ impl<'a> Call<'a> {
 
     /// Keeps the parameters for the next execution.
     pub async fn bind(self, name: &[u8], upload: &mut Upload<'_>) -> Result<()> {
+        self.check_connection()?;
         let (prepared, mut bound) = (self.prepared(name)?, None);
         *prepared.parameters.lock() = None;
         while let Some(batch) = upload.next().await? {
@@ -109,6 +111,7 @@ impl<'a> Call<'a> {
                 self.client.memory.hold(size_of_val(&row[..]) + memory::batch_bytes(&batch), "these parameters")?;
             bound = Some((row, memory));
         }
+        self.check_connection()?;
         *prepared.parameters.lock() = bound;
         Ok(())
     }
@@ -183,6 +186,7 @@ impl<'a> Call<'a> {
         let mut state = self.client.state.lock();
         let name = state.new_handle();
         (state.transaction, state.is_transaction_late, state.ending) = (Some(name), is_late, Ending::No);
+        (state.unheard_beginning, state.connection) = (Some(self.reset.clone()), self.connection);
         turn.pass();
         Ok(handle_bytes(name))
     }
@@ -197,6 +201,7 @@ impl<'a> Call<'a> {
         let status = turn.transaction_status();
         {
             let mut state = self.client.state.lock();
+            state.note_heard(name);
             let is_open = status != TransactionStatus::Idle && state.transaction == Some(name);
             let settled = match state.last_commit.clone().filter(|(last, _)| *last == name) {
                 Some((_, outcome)) if commit => Some(outcome),
@@ -219,7 +224,7 @@ impl<'a> Call<'a> {
                 let cut_off = Error::new(SqlState::COMPLETION_UNKNOWN, "the commit may or may not have taken effect");
                 state.last_commit = Some((name, Err(cut_off.with_detail("Its call was canceled."))));
             }
-            state.ending = Ending::PerhapsUnheard;
+            (state.ending, state.connection) = (Ending::PerhapsUnheard, self.connection);
         }
         let outcome = own_statement(&mut turn, if commit { "COMMIT" } else { "ROLLBACK" }).await;
         if commit {
@@ -280,7 +285,7 @@ impl<'a> Call<'a> {
     pub fn check_autocommit(self, session: &Session, writes: bool) -> Result<()> {
         let mut state = self.client.state.lock();
         if state.abilities == Abilities::Sent {
-            state.abilities = Abilities::Known;
+            state.abilities = if state.abilities_reset.has_come() { Abilities::Unknown } else { Abilities::Known };
         }
         let doubt = if state.ending == Ending::PerhapsUnheard {
             "After the last commit or rollback, the call that begins the next transaction may have failed."
