@@ -270,6 +270,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [886](886-a-refused-text-lost-its-begin.md) A refused text lost its BEGIN
 - [927](927-an-idle-connection-could-not-write.md) An ADBC connection that was closed while idle could not write
 - [887](887-a-programs-savepoints-took-the-drivers-room.md) A program's savepoints took the driver's room
+- [960](960-adbc-wrote-in-a-transaction-it-did-not-know-of.md) ADBC wrote in a transaction that it did not know of
+- [961](961-a-late-flight-write-joined-the-next-transaction.md) A late Flight write joined the next transaction
 
 **Answers**
 - [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
