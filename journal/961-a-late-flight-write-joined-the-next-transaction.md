@@ -10,5 +10,5 @@ A call of that driver that names no transaction and comes on an earlier connecti
 
 **Test.** `test_a_write_that_was_held_up_does_not_join_the_next_transaction` in `tests/clients/test_flight_sessions.py`. Its three cases failed before.
 
-**Cost.** A proxy must not spread one ADBC client's calls over several connections at once. One that ends HTTP/2 itself hides the client's connections, and with them this check.
+**Cost.** A proxy that ends HTTP/2 itself hides the client's connections, so since [962](962-adbc-could-not-write-behind-a-proxy.md) this check is not made behind one.
 Other clients may use several connections, so they are not checked, and should name their transaction.

@@ -27,6 +27,8 @@ COMMIT, ROLLBACK = b"\x10\x01", b"\x10\x02"
 TICKET = b"\0\0\0\0\x0b\x0a\x09"
 # The frame with which HTTP/2 cancels a call.
 RESET = re.compile(rb"\0\0\x04\x03\0....\0\0\0\x08", re.DOTALL)
+# The head of a ping, and the setting that turns pushes off.
+PING, NO_PUSHES = b"\0\0\x08\x06\0\0\0\0\0", b"\0\x02\0\0\0\0"
 
 pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 
@@ -353,12 +355,14 @@ class Proxy:
     hears of the call only after it has been reset, or the client hears no reply until `mend`, or the connection breaks
     in the place of the reply. With `half` and `late` it breaks for the client alone, and the node gets the call at once,
     or at `mend`. `slow` is `mute` with a call that takes 8 seconds to arrive. `hide` is `mute` without the client's
-    reset, as behind a proxy that ends HTTP/2 itself and has had the whole reply."""
+    reset, as behind a proxy that ends HTTP/2 itself and has had the whole reply.
 
-    def __init__(self, cluster):
+    One that is `like_nginx` turns pushes off, and closes a connection on which the node sends a ping."""
+
+    def __init__(self, cluster, like_nginx=False):
         host, port = cluster.nodes[0]["flight"].split(":")
         self.node, self.login, self.fault = (host, int(port)), credentials(cluster.nodes[0]), None
-        self.clients, self.answered = [], threading.Event()
+        self.clients, self.answered, self.like_nginx = [], threading.Event(), like_nginx
         self.listener, self.mended = socket.create_server(("127.0.0.1", 0)), threading.Event()
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -398,10 +402,16 @@ class Proxy:
         with contextlib.suppress(OSError), client, socket.create_connection(self.node) as node:
             self.clients.append(client)
             is_mute, kind = False, None
+            if self.like_nginx:
+                preface, head = client.recv(24, socket.MSG_WAITALL), client.recv(9, socket.MSG_WAITALL)
+                length = int.from_bytes(head[:3], "big") + len(NO_PUSHES)
+                node.sendall(preface + length.to_bytes(3, "big") + head[3:] + NO_PUSHES)
             while True:
                 heard = [client] if is_mute and not self.mended.is_set() else [client, node]
                 for sender in select.select(heard, [], [], 0.05)[0]:
                     if not (data := sender.recv(1 << 16)):
+                        return
+                    if self.like_nginx and sender is node and PING in data:
                         return
                     if sender is client and self.fault and self.fault[1] in data:
                         (kind, _), self.fault = self.fault, None
@@ -492,9 +502,13 @@ def test_no_write_joins_a_transaction_whose_beginning_was_not_heard(cluster, ids
     assert count_acknowledged_writes(connection) == len(ids())
 
 
+BEHIND_A_PROXY = pytest.mark.xfail(raises=AssertionError, reason="a known bug: a proxy hides the client's connections")
+
+
+@pytest.mark.parametrize("like_nginx", [False, pytest.param(True, marks=BEHIND_A_PROXY)])
 @pytest.mark.parametrize("command", WRITES)
-def test_a_write_that_was_held_up_does_not_join_the_next_transaction(cluster, ids, command):
-    proxy = Proxy(cluster)
+def test_a_write_that_was_held_up_does_not_join_the_next_transaction(cluster, ids, command, like_nginx):
+    proxy = Proxy(cluster, like_nginx)
     connection = proxy.connect()
     cursor = connection.cursor()
     proxy.fault = ("late", command)
@@ -506,6 +520,41 @@ def test_a_write_that_was_held_up_does_not_join_the_next_transaction(cluster, id
     proxy.answered.wait()
     connection.commit()
     assert ids() == [1]
+
+
+@pytest.mark.parametrize("autocommit", [True, False])
+def test_a_driver_may_write_behind_a_proxy_that_takes_no_pings(cluster, ids, autocommit):
+    with Proxy(cluster, like_nginx=True).connect(autocommit) as connection, connection.cursor() as cursor:
+        for write in WRITES.values():
+            write(cursor)
+            if not autocommit:
+                connection.commit()
+    assert ids() == [1] * 3
+
+
+def test_a_proxy_may_spread_the_calls_of_a_driver_over_its_connections(cluster, ids):
+    # This library turns pushes off, as a proxy does.
+    options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
+    options.append(("grpc.primary_user_agent", "ADBC Flight SQL Driver"))
+    earlier, later = (grpc.insecure_channel(cluster.nodes[0]["flight"], options) for _ in range(2))
+    client = Client(cluster, earlier)
+    client.channel = later
+    client.update("INSERT INTO t VALUES (1)")
+    transaction = client.begin()
+    client.channel = earlier
+    client.update("INSERT INTO t VALUES (2)")
+    assert ids() == [1]
+    client.end(transaction, COMMIT)
+    assert ids() == [1, 2]
+
+
+@BEHIND_A_PROXY
+@pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
+def test_no_write_commits_by_itself_after_a_fault_while_the_driver_connects_to_a_proxy(cluster, ids):
+    proxy = Proxy(cluster, like_nginx=True)
+    proxy.fault = ("break", TICKET)
+    write_without_a_commit(proxy.connect())
+    assert ids() == []
 
 
 @pytest.mark.parametrize("timeouts", [{}, {"update": 100}])

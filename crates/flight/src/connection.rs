@@ -105,7 +105,11 @@ async fn converse(
             accepted = poll_fn(|context| intake.poll(attached.memory(), || connection.poll_accept(context))) => {
                 let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
                 if calls.len() < TASKS_PER_CONNECTION {
-                    let request = request.map(|stream| Incoming::new(intake.add(stream)));
+                    let mut request = request.map(|stream| Incoming::new(intake.add(stream)));
+                    // A proxy passes the driver's name on, but picks any of its connections, and may close one that is pinged.
+                    if resets.lock().mentions_pushes() {
+                        request.headers_mut().remove(USER_AGENT);
+                    }
                     let (places, pings) = (places.clone(), pings.clone());
                     let reset = resets.lock().watch(response.stream_id().as_u32());
                     calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places, pings, request, response, reset));

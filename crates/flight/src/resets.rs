@@ -1,7 +1,8 @@
 //! Notices that a client has given up on a call whose reply was already on its way.
 //!
 //! `h2` says nothing of a reset once its stream has ended, so the heads of the frames are read here too. A client resets a
-//! call before it makes the next, so a later call on the same connection finds the mark set.
+//! call before it makes the next, so a later call on the same connection finds the mark set. The first frame also shows
+//! whether a proxy has opened the connection, whose resets and pings say nothing of its clients.
 
 use std::sync::{
     Arc, Weak,
@@ -14,6 +15,11 @@ const PREFACE_BYTES: usize = 24;
 /// Three bytes of length, the type, the flags, and four bytes of the stream's id.
 const HEAD_BYTES: usize = 9;
 const RST_STREAM: u8 = 3;
+
+/// The first frame holds settings, each with two bytes of name and four of value. Few are defined.
+const SETTING_BYTES: usize = 6;
+const OPENING_BYTES: usize = PREFACE_BYTES + HEAD_BYTES + 16 * SETTING_BYTES;
+const ENABLE_PUSH: [u8; 2] = [0, 2];
 
 /// Of one call.
 #[derive(Clone, Default)]
@@ -30,11 +36,19 @@ pub struct Resets {
     watched: Vec<(u32, Weak<AtomicBool>)>,
     bytes_to_skip: usize,
     head: Vec<u8>,
+    opening: Vec<u8>,
 }
 
 impl Resets {
     pub fn new() -> Self {
-        Self { watched: Vec::new(), bytes_to_skip: PREFACE_BYTES, head: Vec::new() }
+        Self { watched: Vec::new(), bytes_to_skip: PREFACE_BYTES, head: Vec::new(), opening: Vec::new() }
+    }
+
+    /// Proxies that end HTTP/2 themselves turn pushes off. The ADBC driver does not mention them.
+    pub fn mentions_pushes(&self) -> bool {
+        let Some([l0, l1, l2, _, _, _, _, _, _, rest @ ..]) = self.opening.get(PREFACE_BYTES..) else { return false };
+        let count = u32::from_be_bytes([0, *l0, *l1, *l2]) as usize / SETTING_BYTES;
+        rest.chunks(SETTING_BYTES).take(count).any(|setting| setting.starts_with(&ENABLE_PUSH))
     }
 
     pub fn watch(&mut self, stream: u32) -> Reset {
@@ -46,6 +60,7 @@ impl Resets {
 
     /// Takes all that the client sends, in order.
     pub fn scan(&mut self, mut bytes: &[u8]) {
+        self.opening.extend(bytes.iter().take(OPENING_BYTES - self.opening.len()));
         while !bytes.is_empty() {
             let skipped = self.bytes_to_skip.min(bytes.len());
             self.bytes_to_skip -= skipped;

@@ -52,6 +52,7 @@ pub struct Call<'a> {
     pub arrived: Instant,
     /// For how long the client waits for its reply.
     pub timeout: Option<Duration>,
+    /// It comes from the ADBC driver itself, and not by way of a proxy that ends HTTP/2.
     pub is_adbc: bool,
     /// The number of its connection.
     pub connection: u64,
