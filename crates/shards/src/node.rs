@@ -43,6 +43,8 @@ pub(crate) struct StorageNode {
     pub statistics: Statistics,
     /// A fetch holds the lock that its segment falls on, so that the scans that miss one file fetch it once.
     pub fetching: [tokio::sync::Mutex<()>; FETCHES],
+    /// The files that a scan could neither read nor fetch, until the catalog has heard of those that are bad.
+    pub in_doubt: parking_lot::Mutex<Vec<FileId>>,
     pub throttle: Throttle,
     /// Held while a segment is being cut, so that only one at a time has buffers.
     pub cutting: tokio::sync::Mutex<()>,
@@ -78,6 +80,7 @@ impl Shards {
             disk: Disk::open(dir)?,
             statistics: Statistics::new(governor.pool_bytes(), &account),
             fetching: Default::default(),
+            in_doubt: Default::default(),
             scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
             throttle: Throttle::default(),
             cutting: Default::default(),

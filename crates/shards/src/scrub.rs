@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     fs::{self, File},
     io::Write,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -186,15 +187,36 @@ impl Shards {
         }
     }
 
-    /// For a scan that could neither read a file nor fetch it. If the data is lost, the client hears of which table, and
-    /// the catalog hears now what the scrub might find only tomorrow.
+    /// Does `check` in the background until it succeeds. What put the other holders out of reach may hide the catalog too.
+    fn check_soon(&self, file: FileId, segment: &Segment) {
+        let mut in_doubt = self.0.in_doubt.lock();
+        if self.loss(file, segment).is_none() || in_doubt.contains(&file) {
+            return;
+        }
+        in_doubt.push(file);
+        let (node, segment) = (Arc::downgrade(&self.0), segment.clone());
+        memory::spawn(TheNode, async move {
+            while let Some(shards) = node.upgrade().map(Self) {
+                let is_kept = || {
+                    let latest = shards.0.catalog.latest();
+                    let mut replicas = latest.all_replicas(latest.shard_at(segment.hashes.0));
+                    replicas.any(|replica| replica.node == shards.0.me && segment.holders.contains(replica))
+                };
+                if shards.check(file, &segment).await.is_ok() || !is_kept() {
+                    return shards.0.in_doubt.lock().retain(|&other| other != file);
+                }
+                drop(shards);
+                sleep(RETRY_AFTER).await;
+            }
+        });
+    }
+
+    /// For a scan that could neither read a file nor fetch it. The catalog hears now what the scrub might find only
+    /// tomorrow. If the data is lost, the client hears of which table.
     pub(crate) fn unreadable(&self, file: FileId, segment: &Segment, error: Error) -> Error {
+        self.check_soon(file, segment);
         if error.state != SqlState::DATA_CORRUPTED {
             return error;
-        }
-        if let Some(lose) = self.loss(file, segment) {
-            let catalog = self.0.catalog.clone();
-            memory::spawn(TheNode, async move { catalog.take_steps(vec![lose]).await });
         }
         let latest = self.0.catalog.latest();
         let name = latest.table_by_id(segment.table).map(|table| format!("\"{}.{}\"", table.schema, table.name));

@@ -230,3 +230,16 @@ async fn the_scrub_reads_on_after_a_row_whose_key_has_the_hash_of_a_replicated_t
     cluster.nodes[0].check_contents(&mut Default::default(), Pace::Full).await.unwrap();
     assert_eq!(Vec::from_iter(cluster.nodes[0].0.catalog.unheld_segments(odd.shard).map(|it| it.id)), [later.id]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_catalog_hears_of_damage_that_a_scan_finds_while_the_other_holders_do_not_answer() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let segment = cluster.load(0, 0..1000).await.remove(0);
+    let reader = *segment.holders.iter().find(|replica| cluster.position(replica.node) == 0).unwrap();
+    for other in &cluster.nodes[1..] {
+        other.0.transport.serve(transport::Service::Shards, |_, _| async {});
+    }
+    fs::write(cluster.path(&segment, reader), vec![0; segment.bytes as usize]).unwrap();
+    assert_eq!(cluster.ids(0, None).await.unwrap_err().state, SqlState::NODE_UNAVAILABLE);
+    eventually(async || !cluster.listed(segment.shard).await[0].holders.contains(&reader)).await;
+}
