@@ -141,3 +141,23 @@ fn detours_end_when_their_links_are_back_although_their_relays_are_lost() {
         cluster.note(format_args!("the longest wait was {longest:.2?}"));
     });
 }
+
+/// The searches for a node that is cut off grow rare. The seeds go through the time from its return to the link's loss.
+#[test]
+fn a_link_that_is_lost_soon_after_a_cut_off_costs_a_short_delay() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut scene, [_, other], cut) = scene(0, root);
+        let all = scene.cluster.machines();
+        scene.cluster.isolate(&[other]);
+        for second in 0..30 + 8 + 3 * seed {
+            if second == 30 {
+                scene.cluster.heal();
+            }
+            for &machine in &all {
+                scene.history.read(&mut scene.cluster, machine);
+            }
+            scene.cluster.run_for(Duration::from_secs(1));
+        }
+        scene.only_delays_clients_of(&all, cut);
+    });
+}

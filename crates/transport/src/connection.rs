@@ -281,6 +281,10 @@ impl Connection {
         !state.is_relayed && state.failure.is_none() && state.liveness.shows_a_working_link()
     }
 
+    pub fn has_heard(&self) -> bool {
+        self.state.lock().has_heard
+    }
+
     pub fn delivery(&self) -> Delivery {
         let carrier = self.state.lock().carrier.as_ref().and_then(Weak::upgrade);
         let delivery = carrier.map_or(Delivery::Acknowledged, |carrier| carrier.delivery());

@@ -128,6 +128,11 @@ impl TransportNode {
         relay.is_some()
     }
 
+    fn answering_directly(&self, peer: NodeId) -> Vec<Weak<Connection>> {
+        let all = self.connections(|connection| connection.peer == peer);
+        all.iter().filter(|it| it.has_heard() && it.is_answering_directly()).map(Arc::downgrade).collect()
+    }
+
     /// The present relay if there is one, and others that differ from one `round` to the next. Those that we cannot
     /// reach directly come last.
     fn possible_relays(&self, peer: NodeId, round: u64) -> Vec<(NodeId, SocketAddr)> {
@@ -154,12 +159,13 @@ async fn look_after(
     peer: NodeId,
     mut alarms: watch::Receiver<Weak<Connection>>,
 ) -> Option<()> {
-    let mut rest = timeouts::DETOUR_SEARCH_REST_FIRST;
+    let (mut rest, mut was_away) = (timeouts::DETOUR_SEARCH_REST_FIRST, false);
     for round in 0.. {
         sleep(timeouts::DETOUR_SEARCH_DELAY).await;
         let searches = node.upgrade()?.detours.searches.clone();
         let turn = searches.acquire().await.ok()?;
         let witness = alarms.borrow_and_update().clone();
+        let answering = node.upgrade()?.answering_directly(peer);
         let route = search(&node, peer, &witness, round).await?;
         drop(turn);
         if let (Route::Through(_, relay), None) = (route, node.upgrade()?.detours.relay_to(peer)) {
@@ -169,7 +175,20 @@ async fn look_after(
             let _ = timeout(timeouts::DETOUR_RECHECK_EVERY, alarms.changed()).await;
             continue;
         }
-        sleep(rest).await;
+        // A long rest is for a peer that stays away. Once it is back, its link can be lost like any other.
+        let is_away = matches!(route, Route::Unknown);
+        if std::mem::replace(&mut was_away, is_away) && !is_away {
+            rest = timeouts::DETOUR_SEARCH_REST_FIRST;
+        }
+        for _ in 0..timeouts::ticks(rest, timeouts::DETOUR_SEARCH_REST_FIRST) {
+            sleep(timeouts::DETOUR_SEARCH_REST_FIRST).await;
+            // An idle connection seems to answer even if the peer is gone, so only a change counts.
+            let is_news = |now: &Weak<Connection>| !answering.iter().any(|before| before.ptr_eq(now));
+            if is_away && node.upgrade()?.answering_directly(peer).iter().any(is_news) {
+                rest = timeouts::DETOUR_SEARCH_REST_FIRST;
+                break;
+            }
+        }
         rest = timeouts::DETOUR_SEARCH_REST_LONGEST.min(rest * 2);
         let node = node.upgrade()?;
         let mut links = node.detours.links.lock();
