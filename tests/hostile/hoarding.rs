@@ -248,12 +248,15 @@ async fn a_full_quota_refuses_no_step_of_going_back_to_a_savepoint() {
     // The program's own statements cannot take all of it.
     run(&mut client, "BEGIN").await;
     run(&mut client, "SAVEPOINT PGJDBC_AUTOSAVE").await;
-    while prepare(&mut client, "SAVEPOINT own").await {}
+    let mut kept = 0;
+    while prepare(&mut client, "SAVEPOINT own").await {
+        kept += 1;
+        assert!(kept < 40);
+    }
     run(&mut client, "ROLLBACK TO SAVEPOINT PGJDBC_AUTOSAVE").await;
     assert_eq!(client.ask(&[b"QCOMMIT\0"]).await, "C:COMMIT Z:I");
 
     // The allowance is small.
-    let mut kept = 0;
     while prepare(&mut client, "ROLLBACK").await {
         kept += 1;
         assert!(kept < 40);

@@ -7,6 +7,32 @@ use timeouts::{LEASE, PROMISED_DELAY};
 
 use crate::{cluster::Cluster, runner::Runner};
 
+/// Its own files have been collected by the time that its commit must cut them for a split.
+#[test]
+fn a_commit_whose_lease_has_run_out_does_not_say_that_its_table_has_lost_data() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        cluster.execute(1, "CREATE TABLE t AS SELECT n FROM generate_series(1, 2000) n").unwrap();
+        cluster.holds_commits.send_replace(true);
+        let reply = cluster.submit(1, "BEGIN; INSERT INTO t SELECT n FROM generate_series(1, 2000) n; COMMIT");
+        cluster.run_for(Duration::from_secs(5));
+        cluster.isolate(&[1]);
+        cluster.run_for(3 * LEASE);
+        cluster.heal();
+        for _ in 0..2 {
+            let machine = cluster.add_machine();
+            cluster.start(machine);
+        }
+        cluster.run_for(2 * LEASE);
+        cluster.holds_commits.send_replace(false);
+        cluster.run_for(timeouts::PROMISED_ERROR);
+        let (_, outcome) = reply.get().expect("it is answered");
+        let error = outcome.as_ref().unwrap_err();
+        assert!([SqlState::SNAPSHOT_TOO_OLD, SqlState::SERIALIZATION_FAILURE].contains(&error.state), "{error:?}");
+        assert_eq!(cluster.execute(2, "SELECT count(*) FROM t").unwrap(), [[Value::Int(2000)]]);
+    });
+}
+
 #[test]
 fn a_lost_shard_fails_only_the_tables_that_had_rows_there_and_an_old_disk_brings_them_back() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
