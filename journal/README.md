@@ -272,6 +272,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [887](887-a-programs-savepoints-took-the-drivers-room.md) A program's savepoints took the driver's room
 - [960](960-adbc-wrote-in-a-transaction-it-did-not-know-of.md) ADBC wrote in a transaction that it did not know of
 - [961](961-a-late-flight-write-joined-the-next-transaction.md) A late Flight write joined the next transaction
+- [860](860-a-late-commit-said-that-data-was-lost.md) A late commit said that its table had lost data
+- [962](962-adbc-could-not-write-behind-a-proxy.md) ADBC could not write behind nginx or HAProxy
 
 **Answers**
 - [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
@@ -344,6 +346,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [859](859-a-subquery-in-a-key-of-a-window.md) A subquery in a key of a ROLLUP and of a window
 - [929](929-keys-that-are-equal-once-folded.md) Keys that are equal once folded
 - [930](930-small-things-of-clients-and-tools.md) Small things of the clients and the tools
+- [861](861-keys-that-differ-in-a-constants-type.md) Keys that differ only in a constant's type (open)
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type
@@ -456,6 +459,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [855](855-an-open-transaction-and-new-replicas.md) An open transaction does not read new replicas (open)
 - [902](902-a-write-without-shards.md) A write without shards
 - [941](941-files-of-older-snapshots.md) Files that only older snapshots read were never mended
+- [970](970-damage-that-was-forgotten.md) Damage that a query found, and that was forgotten
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack
@@ -582,3 +586,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [851](851-many-stalls-are-an-overload.md) Many stalls at once as a sign of overload: an attempt that was taken back
 - [852](852-a-stand-in-beside-a-slow-replica.md) A write waited 30 seconds for its third replica although a stand-in was free
 - [853](853-a-deposed-leader-erased-verdicts.md) A deposed leader erased its successor's verdicts
+- [971](971-a-lost-link-after-a-cut-off.md) A link that was lost soon after a cut-off

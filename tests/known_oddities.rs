@@ -19,6 +19,7 @@ const ODDITIES: &[(&str, &str)] = &[
     ("SELECT regclass FROM (SELECT 'pg_class'::regclass) q", "pg_class"),
     ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY b", "42P10"),
     ("SELECT count(*) FROM generate_series(1, 3) k GROUP BY k > (SELECT 2) HAVING k > (SELECT 2)", "1"),
+    ("SELECT count(c) FROM (SELECT k > 1 c FROM generate_series(1, 3) k GROUP BY k, ROLLUP (k > 1.0)) q", "6"),
     ("DECLARE c CURSOR FOR SELECT 1; FETCH c", "1"),
     ("SET LOCAL TIME ZONE 'utc+3'; SHOW timezone", "UTC+3"),
 ];

@@ -101,7 +101,8 @@ impl Shards {
         };
         let mut overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
         if !overtaken.is_empty() {
-            unless(stop(), self.follow_moves(&mut overtaken, read, &latest, &tables, intent)).await?;
+            let followed = self.follow_moves(&mut overtaken, read, &latest, &tables, intent);
+            unless(stop(), self.unless_lapsed(read, intent, followed)).await?;
             segments.extend(overtaken);
         }
 
@@ -130,7 +131,8 @@ impl Shards {
                         false => {
                             let this = self.clone();
                             let check = async move { this.check_deletions(&vectors, checked).await };
-                            unless(stop(), self.unless_disk_hangs(check)).await.map(|version| checked = version)
+                            let check = self.unless_lapsed(read, intent, self.unless_disk_hangs(check));
+                            unless(stop(), check).await.map(|version| checked = version)
                         }
                     }
                 }
@@ -145,7 +147,8 @@ impl Shards {
                     {
                         true => Err(too_few_holders()),
                         false => {
-                            unless(stop(), self.follow_moves(&mut segments, earlier, &latest, &tables, intent)).await
+                            let followed = self.follow_moves(&mut segments, earlier, &latest, &tables, intent);
+                            unless(stop(), self.unless_lapsed(read, intent, followed)).await
                         }
                     }
                 }
@@ -163,6 +166,22 @@ impl Shards {
         };
         join_all(loaded.into_iter().map(|(table, rows)| self.report_load(table, version, rows))).await;
         Ok(version)
+    }
+
+    /// Files that are gone because the transaction's lease ran out are no lost data.
+    async fn unless_lapsed<T>(
+        &self,
+        read: Version,
+        intent: &Intent,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        match work.await {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                let lapsed = self.0.catalog.check_leases(read, Some(intent.id())).await.err();
+                Err(lapsed.filter(|lapsed| lapsed.state == SqlState::SNAPSHOT_TOO_OLD).unwrap_or(error))
+            }
+            outcome => outcome,
+        }
     }
 
     /// Nothing may drop a commit, so it must itself stop waiting for this node's disk. The work has a task of its own,
