@@ -14,6 +14,6 @@ Any other call is treated like that of any other client: no pings, and none of t
 
 **Not used.** To drop only the pings: four clients still failed, since the proxy changes their connections all the time.
 
-**Cost, and still open.** Behind such a proxy the faults of 960 and 961, and the second of 925, are open as they were before those fixes. So is the first of 925, if the call never reaches the node and the next comes on the same connection.
-The cases marked `BEHIND_A_PROXY` show the row that is saved twice and the write that commits by itself, and the case `hide` shows 960. They are expected to fail.
+**Cost, and still open.** Behind such a proxy the faults of 960 and 961, and the second of 925, are open as they were before those fixes (but see [963](963-a-proxy-that-closes-every-connection.md)). So is the first of 925, if the call never reaches the node and the next comes on the same connection.
+The cases marked `BEHIND_A_PROXY` show the row that is saved twice, and the case `hide` shows 960. They are expected to fail.
 The sign is a habit and no rule. A proxy that does not mention pushes is taken for the driver, and may get these errors. A later driver that mentions them would lose the checks, which the tests of those fixes would show.

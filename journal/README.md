@@ -274,6 +274,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [961](961-a-late-flight-write-joined-the-next-transaction.md) A late Flight write joined the next transaction
 - [860](860-a-late-commit-said-that-data-was-lost.md) A late commit said that its table had lost data
 - [962](962-adbc-could-not-write-behind-a-proxy.md) ADBC could not write behind nginx or HAProxy
+- [963](963-a-proxy-that-closes-every-connection.md) Behind a proxy that closes every connection, rolled back writes were saved
 
 **Answers**
 - [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
@@ -460,6 +461,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [902](902-a-write-without-shards.md) A write without shards
 - [941](941-files-of-older-snapshots.md) Files that only older snapshots read were never mended
 - [970](970-damage-that-was-forgotten.md) Damage that a query found, and that was forgotten
+- [972](972-damage-found-by-a-scan-that-was-dropped.md) Damage was forgotten if its scan was dropped
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack

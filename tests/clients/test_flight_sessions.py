@@ -548,7 +548,6 @@ def test_a_proxy_may_spread_the_calls_of_a_driver_over_its_connections(cluster, 
     assert ids() == [1, 2]
 
 
-@BEHIND_A_PROXY
 @pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
 def test_no_write_commits_by_itself_after_a_fault_while_the_driver_connects_to_a_proxy(cluster, ids):
     proxy = Proxy(cluster, like_nginx=True)

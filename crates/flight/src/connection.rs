@@ -45,6 +45,10 @@ const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// The start of the ADBC driver's `user-agent`.
 const ADBC: &[u8] = b"ADBC Flight SQL Driver";
 
+/// Marks a call that came through a proxy which ends HTTP/2 itself.
+#[derive(Clone)]
+struct Proxied;
+
 /// The first byte of a TLS connection.
 const TLS_HANDSHAKE: u8 = 22;
 
@@ -108,7 +112,7 @@ async fn converse(
                     let mut request = request.map(|stream| Incoming::new(intake.add(stream)));
                     // A proxy passes the driver's name on, but picks any of its connections, and may close one that is pinged.
                     if resets.lock().mentions_pushes() {
-                        request.headers_mut().remove(USER_AGENT);
+                        request.extensions_mut().insert(Proxied);
                     }
                     let (places, pings) = (places.clone(), pings.clone());
                     let reset = resets.lock().watch(response.stream_id().as_u32());
@@ -135,7 +139,8 @@ async fn call(
     let ((head, mut incoming), arrived) = (request.into_parts(), tokio::time::Instant::now());
     let (mut token, mut login, mut follows_commit) = (None, None, false);
     let method = service::method(head.uri.path());
-    let is_adbc = head.headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(ADBC));
+    let names_adbc = head.headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(ADBC));
+    let is_adbc = names_adbc && head.extensions.get::<Proxied>().is_none();
     // An action that is not served may have been the one that begins a transaction.
     let note_unserved = || {
         if let Some(client) = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| method == "DoAction") {
@@ -169,6 +174,7 @@ async fn call(
                 arrived,
                 timeout,
                 is_adbc,
+                names_adbc,
                 connection,
                 reset: &reset,
                 offered_token: offered.as_deref(),
@@ -201,7 +207,9 @@ async fn call(
         if let Some(mut state) = fetcher.as_ref().map(|client| client.state.lock())
             && state.abilities == Abilities::Asked
         {
-            state.abilities = if sent.is_ok() { Abilities::Sent } else { Abilities::Unknown };
+            // Behind a proxy, no more can be learned than that the answer was sent.
+            let told = if names_adbc && !is_adbc { Abilities::Known } else { Abilities::Sent };
+            state.abilities = if sent.is_ok() { told } else { Abilities::Unknown };
             state.abilities_reset = abilities_reset;
         }
         let sent = sent.map_err(|error| frontend.engine.with_node_names(&error));

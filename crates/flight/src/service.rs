@@ -54,6 +54,8 @@ pub struct Call<'a> {
     pub timeout: Option<Duration>,
     /// It comes from the ADBC driver itself, and not by way of a proxy that ends HTTP/2.
     pub is_adbc: bool,
+    /// Also if it came through a proxy.
+    pub names_adbc: bool,
     /// The number of its connection.
     pub connection: u64,
     pub reset: &'a Reset,

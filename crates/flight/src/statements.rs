@@ -289,7 +289,7 @@ impl<'a> Call<'a> {
         }
         let doubt = if state.ending == Ending::PerhapsUnheard {
             "After the last commit or rollback, the call that begins the next transaction may have failed."
-        } else if self.is_adbc && state.abilities != Abilities::Known {
+        } else if self.names_adbc && state.abilities != Abilities::Known {
             "A call may have failed as the driver connected, and the driver then cannot turn autocommit off."
         } else {
             state.ending = Ending::No;

@@ -217,12 +217,27 @@ impl Shards {
             let (shards, (file, segment)) = (shards.clone(), listed[position].clone());
             // Whatever keeps this node from getting the file, another may have it.
             async move {
+                let mut fetch = Unfinished(Some((&shards, file, &segment)));
                 let repaired = shards.repair(file, &segment, Pace::Full).await;
+                fetch.0.take();
                 repaired.map_err(|error| shards.unreadable(file, &segment, error).blaming_replica_on(shards.0.me))
             }
             .boxed()
         };
         (files, Arc::new(repair))
+    }
+}
+
+/// A scan's fetch of a bad file. If the scan is dropped meanwhile, the file must not be forgotten.
+struct Unfinished<'a>(Option<(&'a Shards, FileId, &'a Segment)>);
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        if let Some((shards, file, segment)) = self.0
+            && tokio::runtime::Handle::try_current().is_ok()
+        {
+            shards.check_soon(file, segment);
+        }
     }
 }
 

@@ -188,7 +188,7 @@ impl Shards {
     }
 
     /// Does `check` in the background until it succeeds. What put the other holders out of reach may hide the catalog too.
-    fn check_soon(&self, file: FileId, segment: &Segment) {
+    pub(crate) fn check_soon(&self, file: FileId, segment: &Segment) {
         let mut in_doubt = self.0.in_doubt.lock();
         if self.loss(file, segment).is_none() || in_doubt.contains(&file) {
             return;

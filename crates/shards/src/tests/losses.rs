@@ -232,6 +232,30 @@ async fn the_scrub_reads_on_after_a_row_whose_key_has_the_hash_of_a_replicated_t
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_catalog_hears_of_damage_that_a_scan_finds_before_it_is_dropped() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let segment = cluster.load(0, 0..1000).await.remove(0);
+    let reader = *segment.holders.iter().find(|replica| cluster.position(replica.node) == 0).unwrap();
+    let asked = std::sync::Arc::new(tokio::sync::Notify::new());
+    for other in &cluster.nodes[1..] {
+        let asked = asked.clone();
+        other.0.transport.serve(transport::Service::Shards, move |_, channel| {
+            asked.notify_one();
+            async move {
+                let _open = channel;
+                std::future::pending().await
+            }
+        });
+    }
+    fs::write(cluster.path(&segment, reader), vec![0; segment.bytes as usize]).unwrap();
+    tokio::select! {
+        _ = cluster.ids(0, None) => panic!("the fetch has ended"),
+        () = asked.notified() => {}
+    }
+    eventually(async || !cluster.listed(segment.shard).await[0].holders.contains(&reader)).await;
+}
+
+#[tokio::test]
 async fn the_catalog_hears_of_damage_that_a_scan_finds_while_the_other_holders_do_not_answer() {
     let cluster = Cluster::start(3, hashed()).await;
     let segment = cluster.load(0, 0..1000).await.remove(0);
