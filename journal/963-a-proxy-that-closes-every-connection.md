@@ -8,6 +8,6 @@
 
 **Fix.** That check holds behind a proxy too. There the answer counts as heard once it is sent.
 
-**Test.** `test_no_write_commits_by_itself_after_a_fault_while_the_driver_connects_to_a_proxy`, which was expected to fail.
+**Test.** `test_no_write_commits_by_itself_after_a_fault_while_the_driver_connects_to_a_proxy`, which was expected to fail. `test_a_proxy_may_spread_the_calls_of_a_driver_over_its_connections` imitates the driver, and now also asks its first question.
 
 **Cost.** Behind such a proxy the driver's writes get 55000, also in autocommit. Its queries lose their tickets there anyway.

@@ -462,6 +462,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [941](941-files-of-older-snapshots.md) Files that only older snapshots read were never mended
 - [970](970-damage-that-was-forgotten.md) Damage that a query found, and that was forgotten
 - [972](972-damage-found-by-a-scan-that-was-dropped.md) Damage was forgotten if its scan was dropped
+- [862](862-a-last-copy-that-seemed-absent.md) A drain deleted a last copy that seemed absent (open)
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack

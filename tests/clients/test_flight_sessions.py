@@ -538,6 +538,10 @@ def test_a_proxy_may_spread_the_calls_of_a_driver_over_its_connections(cluster, 
     options.append(("grpc.primary_user_agent", "ADBC Flight SQL Driver"))
     earlier, later = (grpc.insecure_channel(cluster.nodes[0]["flight"], options) for _ in range(2))
     client = Client(cluster, earlier)
+    # As it connects, the driver asks whether there are transactions.
+    question = descriptor(b"CommandGetSqlInfo", field(1, bytes([8])))
+    info = earlier.unary_unary(SERVICE + "GetFlightInfo")(question, metadata=client.headers)
+    client.fetch(pa.flight.FlightInfo.deserialize(info).endpoints[0].ticket.serialize())
     client.channel = later
     client.update("INSERT INTO t VALUES (1)")
     transaction = client.begin()

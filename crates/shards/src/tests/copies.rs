@@ -362,6 +362,15 @@ async fn a_drain_gives_up_a_file_that_it_cannot_read_only_for_a_copy_that_has_be
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_keeps_a_last_copy_that_is_absent_for_a_while() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (segment, leaving) = cluster.drain_unlisted_copy().await;
+    fs::remove_file(cluster.path(&segment, leaving)).unwrap();
+    let is_kept = cluster.drops(segment.shard).await.is_empty();
+    crate::known_bug::shows("a drain keeps a replica whose last copy of a file may come back", is_kept);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_drain_keeps_a_last_copy_that_is_written_off_while_the_others_are_asked() {
     let cluster = Cluster::start(3, hashed()).await;
     let (segment, leaving) = cluster.drain_unlisted_copy().await;
