@@ -7,6 +7,8 @@ in the kernel, and the leader gave 172 verdicts, nearly all for stuck control th
 
 **Found by** a maintainer, who ran the load on 400 nodes.
 
+On a machine that lost nothing to its host, the same load succeeded, and so did every statement of five minutes of faults after it. No node passed 58 MiB.
+
 **Cause.** By reading: a node is unwell if it has waited four seconds, and four times as long as the median of nine peers. An overload does not reach all nodes at once, so its first victims stand out. Each verdict fails the attempts that wait for
 that node, and their retries add to the load.
 
