@@ -590,3 +590,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [852](852-a-stand-in-beside-a-slow-replica.md) A write waited 30 seconds for its third replica although a stand-in was free
 - [853](853-a-deposed-leader-erased-verdicts.md) A deposed leader erased its successor's verdicts
 - [971](971-a-lost-link-after-a-cut-off.md) A link that was lost soon after a cut-off
+- [863](863-a-reset-during-a-flood-of-the-http-port.md) A reset during a flood of the HTTP port (open)

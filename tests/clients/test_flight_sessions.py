@@ -638,3 +638,12 @@ def test_a_write_that_times_out_in_its_client_is_not_saved(cluster, ids):
         cursor.adbc_statement.execute_update()
     proxy.mend()
     assert ids() == []
+
+
+@BEHIND_A_PROXY
+@pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
+def test_no_write_commits_by_itself_after_a_proxy_has_lost_the_first_answer(cluster, ids):
+    proxy = Proxy(cluster, like_nginx=True)
+    proxy.fault = ("lose", TICKET)
+    write_without_a_commit(proxy.connect())
+    assert ids() == []

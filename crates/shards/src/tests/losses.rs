@@ -255,7 +255,7 @@ async fn the_catalog_hears_of_damage_that_a_scan_finds_before_it_is_dropped() {
     eventually(async || !cluster.listed(segment.shard).await[0].holders.contains(&reader)).await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_catalog_hears_of_damage_that_a_scan_finds_while_the_other_holders_do_not_answer() {
     let cluster = Cluster::start(3, hashed()).await;
     let segment = cluster.load(0, 0..1000).await.remove(0);
