@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{RecordBatch, RecordBatchOptions};
 use memory::{Governor, Loan, Spool, TheNode};
 use model::{Batches, Error, Result, SqlState, Type, Value, schema_of};
 use nix::sys::signal::Signal;
@@ -18,8 +18,7 @@ use tokio::{
 
 use crate::{
     Inventory, SUBCOMMAND,
-    engine::RUN_LIMIT_SECONDS,
-    message::{Parameters, Question, REPLY_LIMIT_BYTES, Reply, framed, out_of_memory},
+    message::{Parameters, Question, REPLY_LIMIT_BYTES, RUN_LIMIT_SECONDS, Reply, framed, out_of_memory},
 };
 
 /// The clerk's memory is this part of the pool, but at least what DataFusion needs to start and plan, and no more

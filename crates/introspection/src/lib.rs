@@ -9,15 +9,25 @@
 //! - `engine` is the process's side.
 
 mod clerk;
+#[cfg(feature = "engine")]
 mod engine;
 mod inventory;
 mod message;
+#[cfg(feature = "engine")]
 mod route;
 
 pub use clerk::{Answer, Clerk};
+#[cfg(feature = "engine")]
 pub use engine::serve;
 pub use inventory::{Inventory, Kind, Relation, Role};
+#[cfg(feature = "engine")]
 pub use route::is_for_clerk;
 
 /// The subcommand by which the node's own binary must call `serve`.
 pub const SUBCOMMAND: &str = "clerk";
+
+/// A build without the engine has no clerk, so a query on the catalog gets the error of our own binder.
+#[cfg(not(feature = "engine"))]
+pub fn is_for_clerk(_: &sql::Parsed, _: impl Fn(&[String]) -> bool) -> model::Result<bool> {
+    Ok(false)
+}

@@ -8,6 +8,9 @@ use crate::Inventory;
 /// The node decodes one reply at a time, and none that is longer. It holds the text of the longest view.
 pub const REPLY_LIMIT_BYTES: usize = 512 << 10;
 
+/// Others wait for their turn meanwhile. It also ends a clerk whose node has died.
+pub const RUN_LIMIT_SECONDS: u32 = 20;
+
 #[derive(Serialize, Deserialize)]
 pub struct Question {
     pub text: String,

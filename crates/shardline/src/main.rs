@@ -63,6 +63,7 @@ enum Command {
     /// Print the versions of the formats that this build reads and writes, to plan an upgrade
     Formats,
     /// What a node starts to answer queries on pg_catalog
+    #[cfg(feature = "pg-catalog")]
     #[command(name = introspection::SUBCOMMAND, hide = true)]
     Clerk { memory_bytes: u64 },
 }
@@ -95,6 +96,7 @@ fn run() -> ExitCode {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Fuzz(arguments) => fuzz::run(arguments),
+        #[cfg(feature = "pg-catalog")]
         Command::Clerk { memory_bytes } => introspection::serve(memory_bytes).map_err(Into::into),
         Command::Node(arguments) => node::run(*arguments),
         Command::Load(arguments) => arguments.run(),

@@ -41,10 +41,7 @@ pub use relations::is_catalog_relation;
 pub use syntax::{is_name_type, parts};
 
 use self::{library::Library, planning::Planner};
-use crate::message::{Parameters, Question, Reply, framed};
-
-/// Others wait for their turn meanwhile. It also ends a clerk whose node has died.
-pub const RUN_LIMIT_SECONDS: u32 = 20;
+use crate::message::{Parameters, Question, RUN_LIMIT_SECONDS, Reply, framed};
 
 /// The kernel counts the first thread's stack apart from all other memory.
 const STACK_BYTES: u64 = 2 << 20;
