@@ -49,46 +49,46 @@ These come from the entries, which name further and smaller costs. The times and
 
 | when | what it costs now | entries |
 |---|---|---|
-| All voters restart, or two while a third is down | The catalog waits for every voter, without limit, or until `shardline gone` names it. With up to four voters, a restart of all also waits for a silent `--join` address. | [401](401-two-old-disks.md), [404](404-alone-on-an-old-disk.md) |
-| A node has segments but no identity; a node is drained beside a dead one | The first needs an operator. The drain waits until the dead node is back or replaced. | [409](409-segments-without-an-identity.md), [411](411-a-drain-beside-a-dead-node.md) |
-| A replica is down, or moves | Its new segments are sent and synced once more. A move reads the shard on three more nodes, and frees its space later. | [540](540-a-drain-and-the-last-sound-copy.md), [543](543-a-write-on-two-disks.md) |
-| A disk is nearly full | A 16th of it, at most 1 GiB, is kept free. Spills leave twice that, and so are refused sooner. | [544](544-full-disks-for-good.md), [545](545-spills-on-a-shared-disk.md) |
-| A file hangs for good; the catalog cannot be reached | The file takes its whole node out of service. A `FETCH` from a held cursor fails. | [617](617-reads-that-hang.md), [570](570-a-dropped-user-fetched-rows.md) |
-| Changes of tables and views overlap other transactions | 40001 for a transaction that empties or drops a table beside writers (`load --truncate` too), a write across a rename, and a view made while it or one below it is replaced. | [430](430-truncate-removed-unseen-rows.md), [432](432-write-into-a-renamed-table.md), [433](433-drop-of-an-unseen-view.md), [434](434-two-commits-broke-a-view.md) |
-| Flight clients | 55000 for `SET` without a token. 40003 for a commit whose session is gone, even if nothing was written. A stop may wait 5 s longer. | [437](437-flight-logins-shared-a-session.md), [448](448-restart-denied-a-flight-commit.md), [449](449-stop-between-two-commit-calls.md) |
-| A voter was paused for a minute, or frozen with its clock for 5 s, or wall clocks step | It counts as restarted. If too few others can vouch for it, as with one of three dead, the catalog waits for the dead one or for `shardline gone`. | [419](419-a-voter-restored-with-its-memory.md), [426](426-what-false-alarms-cost.md) |
-| Quotients, averages and plain `numeric` columns | Flight and Parquet give a plain column as text unless it is cast, and refuse a quotient that does not fit `decimal(38,24)`. Computing them for each row takes several times the CPU, as below. | [636](636-a-scale-belonged-to-the-type.md), [642](642-averages-arrived-as-text.md) |
-| Only a slow or lossy node can take a third copy | The write waits for it, for up to 30 s. | [382](382-two-disks-after-a-short-search.md), [391](391-two-disks-beside-a-lossy-or-stalled-node.md) |
-| One sync takes 16 s or more; a replica makes no progress on a copy for 20 s | The node refuses work, or the write fails, although the disk might have finished. | [728](728-a-sync-that-hung-alone.md), [398](398-a-late-error-for-a-write-without-a-majority.md) |
-| A node joins a lone voter | It is not ready until there is a second voter. | [874](874-five-nodes-and-one-voter.md) |
-| A node joins one or two voters | It waits while one of them is silent or still starting. | [877](877-a-join-during-the-start.md) |
-| All voters restart beside a node that catches up for its vote | Each starts once more, which took 2 to 5 s in the simulation. | [879](879-a-learner-kept-the-old-clock.md) |
-| A write has had no majority for 20 s | Its stand-ins get 7 s without progress between them, so it can fail although a slow one would have finished. | [830](830-one-limit-for-all-stand-ins.md) |
-| A cursor's time zone is changed under it; `COPY` data mixes line ends | The `FETCH` gets 0A000 if its query uses the zone, and the `COPY` gets 22P04. | [772](772-a-cursor-kept-its-time-zone.md), [776](776-mixed-line-ends.md) |
-| A third replica is 10 s late | One more copy is made. | [852](852-a-stand-in-beside-a-slow-replica.md) |
-| A `BEGIN` is refused; hundreds of savepoints have one name | The first needs a `ROLLBACK`. The oldest of the second are forgotten, and going back to one is 3B001. | [881](881-a-failed-begin-let-its-statement-commit.md), [880](880-a-refused-savepoint-undid-the-statement-before.md) |
-| A fault may have left the ADBC driver without a transaction | Its writes get 55000 until it begins one or connects again, also if it wanted autocommit. | [925](925-adbc-fell-into-autocommit.md) |
-| The ADBC driver may not know of its open transaction, or calls on a connection that it has left | A call that names no transaction gets 55000. Each of its transactions costs two pings. | [960](960-adbc-wrote-in-a-transaction-it-did-not-know-of.md), [961](961-a-late-flight-write-joined-the-next-transaction.md) |
-| Several members have one name; a check of a backup names a cluster that is down | `DRAIN NODE` needs the id. The check fails. | [900](900-a-drain-of-the-wrong-namesake.md), [904](904-a-check-against-nobody.md) |
-| A node's directory is moved, replaced or deleted while it runs | It confirms nothing more there, and may need a restart. | [395](395-a-directory-taken-from-under-its-node.md) |
-| Files that could be loaded wrongly | Refused: Parquet files that were joined, stray quotes, a file that is reached twice, and files that look like part of a table whose log is elsewhere. | [840](840-parquet-files-joined.md), [842](842-stray-quotes.md), [843](843-a-file-reached-twice.md), [519](519-a-table-far-from-its-log.md) |
-| A node is unfit or hardly runs | Its own clients' statements fail after 2 to 12 s, also some that would have ended. | [714](714-a-node-that-hardly-runs.md), [723](723-a-node-waited-for-its-own-answer.md) |
-| One user takes most of a node's descriptors, or of its memory for parsing | Its statement is stopped with 53000 or 53200, even an honest one. A node that stays above 80% of its budget for 5 s is not ready. | [578](578-long-statements-kept-the-memory-for-parsing.md), [683](683-one-statement-took-every-descriptor.md), [604](604-ready-without-memory.md) |
-| Queries that could be answered wrongly, or overflow a stack | Some queries of `pg_catalog`, ordered sums of floats, and very deep expressions and chains of views are refused. | [469](469-catalog-queries-answered-wrongly.md), [634](634-an-ordered-sum-of-floats.md), [763](763-catalog-positions.md), [765](765-catalog-intervals-and-floats.md), [560](560-a-statement-overflowed-the-parser.md), [561](561-views-over-views.md) |
-| Backups and restores | Rows too long to restore are refused. S3 must support `If-None-Match`. Commits wait while a failed restore is dropped. | [502](502-a-row-too-long-to-restore.md), [504](504-two-backups-into-one-folder.md), [500](500-a-restore-of-many-files.md) |
-| Few descriptors, or little memory | At a limit of 1,024 a node takes 256 SQL sessions. A small node uses fewer cores. A relay has less memory for statements. | [567](567-strangers-took-every-descriptor.md), [582](582-more-threads-than-memory.md), [620](620-rings-and-stars.md) |
+| All voters restart, or two while a third is down | The catalog waits for every voter, without limit, or until `shardline gone` names it. With up to four voters, a restart of all also waits for a silent `--join` address. | [401](bugs/401-two-old-disks.md), [404](bugs/404-alone-on-an-old-disk.md) |
+| A node has segments but no identity; a node is drained beside a dead one | The first needs an operator. The drain waits until the dead node is back or replaced. | [409](bugs/409-segments-without-an-identity.md), [411](bugs/411-a-drain-beside-a-dead-node.md) |
+| A replica is down, or moves | Its new segments are sent and synced once more. A move reads the shard on three more nodes, and frees its space later. | [540](bugs/540-a-drain-and-the-last-sound-copy.md), [543](bugs/543-a-write-on-two-disks.md) |
+| A disk is nearly full | A 16th of it, at most 1 GiB, is kept free. Spills leave twice that, and so are refused sooner. | [544](bugs/544-full-disks-for-good.md), [545](bugs/545-spills-on-a-shared-disk.md) |
+| A file hangs for good; the catalog cannot be reached | The file takes its whole node out of service. A `FETCH` from a held cursor fails. | [617](bugs/617-reads-that-hang.md), [570](bugs/570-a-dropped-user-fetched-rows.md) |
+| Changes of tables and views overlap other transactions | 40001 for a transaction that empties or drops a table beside writers (`load --truncate` too), a write across a rename, and a view made while it or one below it is replaced. | [430](bugs/430-truncate-removed-unseen-rows.md), [432](bugs/432-write-into-a-renamed-table.md), [433](bugs/433-drop-of-an-unseen-view.md), [434](bugs/434-two-commits-broke-a-view.md) |
+| Flight clients | 55000 for `SET` without a token. 40003 for a commit whose session is gone, even if nothing was written. A stop may wait 5 s longer. | [437](bugs/437-flight-logins-shared-a-session.md), [448](bugs/448-restart-denied-a-flight-commit.md), [449](bugs/449-stop-between-two-commit-calls.md) |
+| A voter was paused for a minute, or frozen with its clock for 5 s, or wall clocks step | It counts as restarted. If too few others can vouch for it, as with one of three dead, the catalog waits for the dead one or for `shardline gone`. | [419](bugs/419-a-voter-restored-with-its-memory.md), [426](bugs/426-what-false-alarms-cost.md) |
+| Quotients, averages and plain `numeric` columns | Flight and Parquet give a plain column as text unless it is cast, and refuse a quotient that does not fit `decimal(38,24)`. Computing them for each row takes several times the CPU, as below. | [636](bugs/636-a-scale-belonged-to-the-type.md), [642](bugs/642-averages-arrived-as-text.md) |
+| Only a slow or lossy node can take a third copy | The write waits for it, for up to 30 s. | [382](bugs/382-two-disks-after-a-short-search.md), [391](bugs/391-two-disks-beside-a-lossy-or-stalled-node.md) |
+| One sync takes 16 s or more; a replica makes no progress on a copy for 20 s | The node refuses work, or the write fails, although the disk might have finished. | [728](bugs/728-a-sync-that-hung-alone.md), [398](bugs/398-a-late-error-for-a-write-without-a-majority.md) |
+| A node joins a lone voter | It is not ready until there is a second voter. | [874](bugs/874-five-nodes-and-one-voter.md) |
+| A node joins one or two voters | It waits while one of them is silent or still starting. | [877](bugs/877-a-join-during-the-start.md) |
+| All voters restart beside a node that catches up for its vote | Each starts once more, which took 2 to 5 s in the simulation. | [879](bugs/879-a-learner-kept-the-old-clock.md) |
+| A write has had no majority for 20 s | Its stand-ins get 7 s without progress between them, so it can fail although a slow one would have finished. | [830](bugs/830-one-limit-for-all-stand-ins.md) |
+| A cursor's time zone is changed under it; `COPY` data mixes line ends | The `FETCH` gets 0A000 if its query uses the zone, and the `COPY` gets 22P04. | [772](bugs/772-a-cursor-kept-its-time-zone.md), [776](bugs/776-mixed-line-ends.md) |
+| A third replica is 10 s late | One more copy is made. | [852](bugs/852-a-stand-in-beside-a-slow-replica.md) |
+| A `BEGIN` is refused; hundreds of savepoints have one name | The first needs a `ROLLBACK`. The oldest of the second are forgotten, and going back to one is 3B001. | [881](bugs/881-a-failed-begin-let-its-statement-commit.md), [880](bugs/880-a-refused-savepoint-undid-the-statement-before.md) |
+| A fault may have left the ADBC driver without a transaction | Its writes get 55000 until it begins one or connects again, also if it wanted autocommit. | [925](bugs/925-adbc-fell-into-autocommit.md) |
+| The ADBC driver may not know of its open transaction, or calls on a connection that it has left | A call that names no transaction gets 55000. Each of its transactions costs two pings. | [960](bugs/960-adbc-wrote-in-a-transaction-it-did-not-know-of.md), [961](bugs/961-a-late-flight-write-joined-the-next-transaction.md) |
+| Several members have one name; a check of a backup names a cluster that is down | `DRAIN NODE` needs the id. The check fails. | [900](900-a-drain-of-the-wrong-namesake.md), [904](bugs/904-a-check-against-nobody.md) |
+| A node's directory is moved, replaced or deleted while it runs | It confirms nothing more there, and may need a restart. | [395](bugs/395-a-directory-taken-from-under-its-node.md) |
+| Files that could be loaded wrongly | Refused: Parquet files that were joined, stray quotes, a file that is reached twice, and files that look like part of a table whose log is elsewhere. | [840](bugs/840-parquet-files-joined.md), [842](bugs/842-stray-quotes.md), [843](bugs/843-a-file-reached-twice.md), [519](bugs/519-a-table-far-from-its-log.md) |
+| A node is unfit or hardly runs | Its own clients' statements fail after 2 to 12 s, also some that would have ended. | [714](bugs/714-a-node-that-hardly-runs.md), [723](bugs/723-a-node-waited-for-its-own-answer.md) |
+| One user takes most of a node's descriptors, or of its memory for parsing | Its statement is stopped with 53000 or 53200, even an honest one. A node that stays above 80% of its budget for 5 s is not ready. | [578](bugs/578-long-statements-kept-the-memory-for-parsing.md), [683](bugs/683-one-statement-took-every-descriptor.md), [604](bugs/604-ready-without-memory.md) |
+| Queries that could be answered wrongly, or overflow a stack | Some queries of `pg_catalog`, ordered sums of floats, and very deep expressions and chains of views are refused. | [469](bugs/469-catalog-queries-answered-wrongly.md), [634](bugs/634-an-ordered-sum-of-floats.md), [763](bugs/763-catalog-positions.md), [765](bugs/765-catalog-intervals-and-floats.md), [560](bugs/560-a-statement-overflowed-the-parser.md), [561](bugs/561-views-over-views.md) |
+| Backups and restores | Rows too long to restore are refused. S3 must support `If-None-Match`. Commits wait while a failed restore is dropped. | [502](bugs/502-a-row-too-long-to-restore.md), [504](bugs/504-two-backups-into-one-folder.md), [500](bugs/500-a-restore-of-many-files.md) |
+| Few descriptors, or little memory | At a limit of 1,024 a node takes 256 SQL sessions. A small node uses fewer cores. A relay has less memory for statements. | [567](bugs/567-strangers-took-every-descriptor.md), [582](bugs/582-more-threads-than-memory.md), [620](bugs/620-rings-and-stars.md) |
 
 Some costs were measured singly. A quotient for each row takes about 20 times the CPU, a sum of a plain `numeric` column 6 times, and sums of declared
-numerics the same as before ([636](636-a-scale-belonged-to-the-type.md)). A table of 900 text columns that compress well takes 52 MiB of disk, where it took 25 ([523](523-a-sparse-wide-table.md)).
-While a failed restore of 10,000 tables was dropped, a `CREATE TABLE` waited 3 s on a busy machine ([500](500-a-restore-of-many-files.md)).
+numerics the same as before ([636](bugs/636-a-scale-belonged-to-the-type.md)). A table of 900 text columns that compress well takes 52 MiB of disk, where it took 25 ([523](bugs/523-a-sparse-wide-table.md)).
+While a failed restore of 10,000 tables was dropped, a `CREATE TABLE` waited 3 s on a busy machine ([500](bugs/500-a-restore-of-many-files.md)).
 
 ## Formats
 
 | [format](../compatibility/README.md) | version | main changes | what was made by `adb05c9` |
 |---|---|---|---|
-| `wire` | 15 → 18 | a checksum in each frame, 5 bytes ([520](520-a-flipped-bit-between-nodes.md)); about 12 bytes of history in each request ([405](405-two-histories.md)); listings in pages ([528](528-all-listings-at-once.md)); voters' clocks ([419](419-a-voter-restored-with-its-memory.md)); about 35 bytes of lineage each way on a connection ([428](428-two-clusters-from-one-directory.md)) | Its nodes and new ones refuse each other. |
-| `catalog` | 9 → 12 | epochs ([405](405-two-histories.md)), owners of files ([410](410-the-log-of-another-cluster.md)), conditions of a commit ([430](430-truncate-removed-unseen-rows.md)), staged restores ([500](500-a-restore-of-many-files.md)), stand-in replicas ([543](543-a-write-on-two-disks.md)), parts of lost files ([384](384-a-lost-file-stopped-a-split.md)), old records on disk ([577](577-an-open-snapshot-filled-every-node.md)), lineage and identity ([428](428-two-clusters-from-one-directory.md), [429](429-an-address-is-not-a-disk.md)) | A new node does not start on its directory. |
-| `segment` | 1 → 3 | bounded row groups ([523](523-a-sparse-wide-table.md)), one more byte in each summary ([525](525-a-compaction-without-end.md)), splits ([527](527-a-split-of-added-columns.md)), numerics with their own scales ([636](636-a-scale-belonged-to-the-type.md)) | The same. |
-| `backup` | 1 → 3 | a checksum in the manifest ([503](503-a-checksum-for-the-manifest.md)), plain numerics as text ([636](636-a-scale-belonged-to-the-type.md)) | It still restores, though its manifest has no checksum. |
+| `wire` | 15 → 18 | a checksum in each frame, 5 bytes ([520](bugs/520-a-flipped-bit-between-nodes.md)); about 12 bytes of history in each request ([405](bugs/405-two-histories.md)); listings in pages ([528](bugs/528-all-listings-at-once.md)); voters' clocks ([419](bugs/419-a-voter-restored-with-its-memory.md)); about 35 bytes of lineage each way on a connection ([428](bugs/428-two-clusters-from-one-directory.md)) | Its nodes and new ones refuse each other. |
+| `catalog` | 9 → 12 | epochs ([405](bugs/405-two-histories.md)), owners of files ([410](bugs/410-the-log-of-another-cluster.md)), conditions of a commit ([430](bugs/430-truncate-removed-unseen-rows.md)), staged restores ([500](bugs/500-a-restore-of-many-files.md)), stand-in replicas ([543](bugs/543-a-write-on-two-disks.md)), parts of lost files ([384](bugs/384-a-lost-file-stopped-a-split.md)), old records on disk ([577](bugs/577-an-open-snapshot-filled-every-node.md)), lineage and identity ([428](bugs/428-two-clusters-from-one-directory.md), [429](bugs/429-an-address-is-not-a-disk.md)) | A new node does not start on its directory. |
+| `segment` | 1 → 3 | bounded row groups ([523](bugs/523-a-sparse-wide-table.md)), one more byte in each summary ([525](bugs/525-a-compaction-without-end.md)), splits ([527](bugs/527-a-split-of-added-columns.md)), numerics with their own scales ([636](bugs/636-a-scale-belonged-to-the-type.md)) | The same. |
+| `backup` | 1 → 3 | a checksum in the manifest ([503](bugs/503-a-checksum-for-the-manifest.md)), plain numerics as text ([636](bugs/636-a-scale-belonged-to-the-type.md)) | It still restores, though its manifest has no checksum. |
 
-`launcher` did not change. **So there is no upgrade in place, and no rolling one:** make a backup with the old build's own tool ([501](501-a-backup-of-many-views.md)), and restore it into a new cluster.
+`launcher` did not change. **So there is no upgrade in place, and no rolling one:** make a backup with the old build's own tool ([501](bugs/501-a-backup-of-many-views.md)), and restore it into a new cluster.

@@ -1,6 +1,6 @@
 # A dead voter's vote waited for a node that could not take it
 
-**How it showed.** It is what [878](878-a-node-that-cannot-vote.md) left. Of seven nodes, the sixth could not open its voter's file. A voter died, and its vote never moved to the seventh.
+**How it showed.** It is what [878](bugs/878-a-node-that-cannot-vote.md) left. Of seven nodes, the sixth could not open its voter's file. A voter died, and its vote never moved to the seventh.
 
 Found by: the review of 878, in the simulation.
 

@@ -1,0 +1,422 @@
+# Bugs
+
+One entry for each: how it showed, its cause, the fix, its test and the cost. [700](../700-what-the-fixes-cost.md) sums up the costs.
+
+**Tests and checks**
+- [350](350-tests-that-shared-a-limit.md) Tests that shared a limit of their process
+- [351](351-cubic-planning.md) Planning was cubic in the keys of a join
+- [352](352-an-oracle-that-is-wrong.md) An oracle that is wrong
+- [353](353-faults-that-ci-never-reached.md) Faults that CI never reached
+- [354](354-an-exception-without-a-cause.md) An exception without a cause
+- [355](355-the-promises-checked-a-third-time.md) The promises, checked a third time
+- [356](356-a-test-that-raced-the-kernel.md) A test of turns that raced the kernel
+- [358](358-a-node-s-last-lines-could-be-lost.md) A node's last lines could be lost
+- [359](359-tests-that-could-fail-by-chance.md) Tests that could fail by chance
+- [360](360-no-election-on-slow-disks.md) No election ended on slow disks
+- [870](870-a-listing-that-was-not-the-truth.md) A test took a listing of the disks for the files that must stay
+- [871](871-a-probe-taken-for-an-answer.md) A test could take a probe for an answer
+- [872](872-seeds-that-waited-for-a-core.md) Seeds of the simulation spun for a lock of the kernel
+
+**The catalog**
+- [400](400-a-second-catalog.md) A founder that founded again
+- [401](401-two-old-disks.md) Two old disks vouched for each other
+- [402](402-empty-disks-half-caught-up.md) Empty disks that had only begun to catch up
+- [403](403-a-detached-disk-is-not-empty.md) A detached disk testified as empty
+- [404](404-alone-on-an-old-disk.md) A first node, alone on an old disk
+- [405](405-two-histories.md) Two histories with the same numbers
+- [406](406-a-failed-sync-in-the-cache.md) A failed sync was believed from the cache
+- [407](407-the-last-commit-of-a-lone-node.md) A flipped bit undid the last commit
+- [408](408-a-flipped-bit-in-a-running-voter.md) Damage in a running voter was passed on
+- [409](409-segments-without-an-identity.md) Segments without an identity were deleted
+- [410](410-the-log-of-another-cluster.md) The log of another cluster was let in
+- [411](411-a-drain-beside-a-dead-node.md) A drain beside a dead node
+- [412](412-an-old-id-for-an-empty-disk.md) An empty disk got an old id
+- [413](413-fenced-by-its-own-past.md) A node was fenced by its own earlier start
+- [414](414-all-voters-changed.md) A node never found the new voters
+- [415](415-a-change-of-one-voter.md) A clone beside a change of one voter
+- [416](416-a-join-whose-answer-was-lost.md) A join whose answer was lost
+- [417](417-what-no-voter-can-tell.md) Two rollbacks that no node can tell
+- [418](418-another-history-without-a-call.md) Another history, when its leader cannot be asked
+- [419](419-a-voter-restored-with-its-memory.md) A voter restored with its memory
+- [420](420-the-few-stop-and-not-the-majority.md) The few stop, and not the majority
+- [421](421-the-state-again-and-again.md) A voter was sent the whole state again and again
+- [422](422-a-detour-that-was-not-forgotten.md) The later pieces of an update were asked of an earlier source
+- [423](423-a-leader-behind-a-new-detour.md) A node waited for a dead voter while its leader was in reach
+- [424](424-two-thousand-fresh-seeds.md) Two thousand fresh seeds, and the sweep after a rollback
+- [425](425-a-clock-from-outside-stopped-the-voters.md) A node that had been cut off stopped the catalog when it came back
+- [426](426-what-false-alarms-cost.md) What the false alarms of a restore cost
+- [427](427-nodes-that-join-a-lone-first-node.md) Nodes that join a first node which went on alone
+- [428](428-two-clusters-from-one-directory.md) Two clusters from one directory
+- [429](429-an-address-is-not-a-disk.md) A node that had come by a voter's address testified for it
+- [670](670-a-vote-that-had-moved.md) Voters on disks from before a vote moved
+- [671](671-an-old-catalog-beside-new-segments.md) An old catalog beside new segments
+- [672](672-a-state-without-its-log.md) A voter did not testify to a state that it had just installed
+- [673](673-the-two-proofs-again.md) The two proofs, read again
+- [674](674-a-frame-before-the-pong.md) A frame before the pong
+- [675](675-a-join-that-was-given-up.md) A join that was given up
+- [874](874-five-nodes-and-one-voter.md) A cluster of five was up with one voter
+- [875](875-one-stuck-joiner-kept-all-votes.md) One joining node that was stuck kept the others from their votes
+- [876](876-memos-that-fell-behind.md) Memos that fell behind
+- [877](877-a-join-during-the-start.md) A join during the start that gives up another
+- [878](878-a-node-that-cannot-vote.md) A node that could not vote kept the catalog at two voters
+- [879](879-a-learner-kept-the-old-clock.md) A learner's clock made the voters start again and again
+
+**Transactions**
+- [430](430-truncate-removed-unseen-rows.md) A TRUNCATE removed rows that its transaction never saw
+- [431](431-update-after-truncate.md) An UPDATE brought rows back after a TRUNCATE
+- [432](432-write-into-a-renamed-table.md) A write landed in a table that had been rotated away
+- [433](433-drop-of-an-unseen-view.md) A DROP removed a view that it never saw
+- [434](434-two-commits-broke-a-view.md) Two commits left a view that could not be read
+- [435](435-set-local-in-a-string.md) SET LOCAL was ignored in a string of statements
+- [436](436-failed-fetch-skipped-rows.md) A FETCH that failed skipped its rows
+- [437](437-flight-logins-shared-a-session.md) Two Flight logins shared a session
+- [438](438-stale-flight-handles.md) A stale Flight handle named another statement
+- [439](439-half-a-flight-transaction.md) Half an ADBC transaction was committed after a restart
+- [440](440-adbc-commit-on-a-stopping-node.md) ADBC's commit failed on a stopping node, and was saved
+- [441](441-flight-denied-a-commit.md) Flight denied a commit whose outcome was unknown
+- [442](442-flight-error-after-a-commit.md) Flight gave an error for a write that it had committed
+- [443](443-load-failed-when-it-could-not-print.md) A load failed after its commit because it could not print
+- [444](444-abandoned-ingest.md) An abandoned ingest kept its session for ever
+- [445](445-attempt-numbers-wrapped.md) The number of an attempt wrapped
+- [446](446-lapsed-lease-reported-as-lost-data.md) A lapsed lease was reported as lost data
+- [447](447-empty-parameters-wrote-again.md) An empty batch of parameters wrote the last ones again
+- [448](448-restart-denied-a-flight-commit.md) After a restart, Flight denied a commit that was saved
+- [449](449-stop-between-two-commit-calls.md) A stopping node ended in the middle of a driver's commit
+- [450](450-flight-denied-an-earlier-commit.md) Flight denied a commit of an earlier session
+- [857](857-deletions-were-compared-in-pairs.md) Deletions were compared in pairs
+- [880](880-a-refused-savepoint-undid-the-statement-before.md) A refused savepoint undid the statement before it
+- [881](881-a-failed-begin-let-its-statement-commit.md) A failed BEGIN let the statement behind it commit
+- [882](882-pgjdbc-never-prepared-again.md) pgJDBC never prepared a statement again
+- [883](883-a-cancel-over-tls-seemed-to-fail.md) A cancel request over TLS seemed to fail
+- [920](920-loaders-on-one-flight-connection.md) Loaders on one Flight connection stopped each other
+- [921](921-a-call-behind-sixteen-cursors.md) A Flight call waited for ever behind sixteen cursors
+- [922](922-parameters-that-were-used-again.md) Flight used parameters again if the text gave rows
+- [925](925-adbc-fell-into-autocommit.md) After a fault, ADBC's writes committed by themselves
+- [926](926-errors-that-grpc-makes-up.md) A Flight write that timed out in its client was saved
+- [940](940-a-commit-that-stopped-the-catalog.md) A commit that stopped the catalog
+- [884](884-a-full-quota-refused-a-rollback.md) A full quota refused a driver's own ROLLBACK TO
+- [885](885-nested-savepoints-were-forgotten.md) Nested savepoints of one name were forgotten too soon
+- [886](886-a-refused-text-lost-its-begin.md) A refused text lost its BEGIN
+- [927](927-an-idle-connection-could-not-write.md) An ADBC connection that was closed while idle could not write
+- [887](887-a-programs-savepoints-took-the-drivers-room.md) A program's savepoints took the driver's room
+- [960](960-adbc-wrote-in-a-transaction-it-did-not-know-of.md) ADBC wrote in a transaction that it did not know of
+- [961](961-a-late-flight-write-joined-the-next-transaction.md) A late Flight write joined the next transaction
+- [860](860-a-late-commit-said-that-data-was-lost.md) A late commit said that its table had lost data
+- [962](962-adbc-could-not-write-behind-a-proxy.md) ADBC could not write behind nginx or HAProxy
+- [963](963-a-proxy-that-closes-every-connection.md) Behind a proxy that closes every connection, rolled back writes were saved
+
+**Answers**
+- [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
+- [461](461-create-table-as-rounded.md) CREATE TABLE AS made columns that rounded later rows
+- [462](462-backup-rounded-quotients.md) A backup rounded stored quotients
+- [463](463-equal-quotients-differed.md) Equal quotients differed
+- [464](464-true-difference-taken-for-noise.md) A true difference was taken for rounding noise
+- [465](465-view-read-times-in-readers-zone.md) A view read its quoted times by its reader's clock
+- [466](466-prepared-statement-mislabelled-columns.md) A prepared statement gave values under the wrong names
+- [467](467-parameter-cut-to-a-date.md) A parameter was cut to a date
+- [468](468-volatile-keys-and-operands.md) Volatile window keys and join operands were drawn too often or too seldom
+- [469](469-catalog-queries-answered-wrongly.md) Eleven kinds of queries on the catalog were answered wrongly
+- [470](470-small-wrong-answers.md) Small wrong answers in expressions and rewrites
+- [471](471-parameter-taken-for-a-changed-result.md) A parameter was taken for a change of a prepared statement's result
+- [472](472-series-mixed-the-copies-of-rows.md) A series in a select list mixed the copies of different rows
+- [473](473-window-missed-a-constant-key.md) A window missed the constant key of a grouping set
+- [474](474-variance-of-quotients-did-not-fit.md) The variance of quotients could not be stored
+- [475](475-floats-between-two-shortest-forms.md) Floats between two shortest forms
+- [476](476-a-commit-without-a-token-was-denied.md) Flight denied the saved commit of a client without a token
+- [477](477-groups-of-regular-expressions.md) A group of a regular expression took the wrong text
+- [478](478-kelvin-sign-matched-k.md) Ignoring case, `k` matched the Kelvin sign
+- [479](479-series-mixed-rows-that-look-alike.md) A series in a select list mixed rows that look alike
+- [480](480-constant-keys-of-grouping-sets.md) Constant keys of grouping sets gave other rows than in PostgreSQL
+- [481](481-precision-of-seconds-in-new-tables.md) A new table lost the precision of `timestamp(0)`
+- [482](482-float-sum-ignored-its-subquerys-order.md) A sum of floats ignored the order of its subquery
+- [483](483-statement-timestamp-in-a-pipeline.md) `statement_timestamp()` stood still in a pipeline
+- [484](484-system-columns-in-pg-attribute.md) `pg_attribute` had no system columns
+- [485](485-catalog-filter-on-the-wrong-side.md) A filter in a catalog query moved to the wrong side of an outer join
+- [486](486-small-differences.md) `COLLATE` after a cast, `age` in a repeated hour, and two more
+- [487](487-floats-in-a-moving-frame.md) Floats in a moving frame, and distinct floats, were added in another order
+- [488](488-a-view-one-byte-too-long.md) A view could be one byte too long for its backup
+- [489](489-short-names-in-sources.md) Short names in SOURCES took more memory than was reserved
+- [490](490-two-needless-errors.md) Two needless errors
+- [630](630-a-collation-on-a-position.md) A collation on a position
+- [631](631-floats-printed-halfway.md) Floats that printed as a halfway number
+- [632](632-case-within-brackets.md) Case within brackets
+- [633](633-text-beside-varchar.md) Text beside varchar
+- [634](634-an-ordered-sum-of-floats.md) An ordered sum of floats
+- [635](635-a-column-of-rounded-seconds.md) A column of rounded seconds
+- [760](760-portal-saw-later-writes.md) A portal saw writes that came after its Bind
+- [761](761-catalog-limit-lost-its-order.md) A LIMIT in a subquery on the catalog lost its ORDER BY
+- [762](762-catalog-trusted-orders.md) Queries on the catalog skipped sorts that they needed
+- [763](763-catalog-positions.md) Positions in queries on the catalog were misread
+- [764](764-catalog-unnest-of-groups.md) Rows that `unnest` had made of groups were merged
+- [765](765-catalog-intervals-and-floats.md) Queries on the catalog compared intervals and some floats wrongly
+- [766](766-infinite-range-offset.md) An infinite offset in a RANGE frame gave wrong frames
+- [767](767-read-only-could-be-undone.md) A read-only transaction could be made to write
+- [768](768-window-result-kept-a-length.md) A window function's result kept its argument's declared length
+- [769](769-rare-queries.md) Five rare queries differed from PostgreSQL
+- [770](770-constant-key-under-order-by.md) A constant key of a ROLLUP could not be sorted by
+- [771](771-name-parameters-were-not-cut.md) Parameters of the types name and "char" were not cut
+- [772](772-a-cursor-kept-its-time-zone.md) A cursor kept the time zone of its DECLARE
+- [773](773-volatile-sort-keys.md) Volatile sort keys stood for the wrong outputs
+- [774](774-distinct-items-on-the-catalog.md) Distinct items on the catalog were not sorted
+- [775](775-the-unnamed-portal-outlived-a-simple-query.md) The unnamed portal outlived a simple query
+- [776](776-mixed-line-ends.md) COPY accepted mixed line ends
+- [777](777-array-became-an-alias.md) ARRAY after a cast became an alias
+- [778](778-constant-keys-on-the-catalog.md) The catalog accepted constant keys, and DISTINCT in a window
+- [779](779-two-signs-before-a-number.md) Only one sign was part of a number
+- [780](780-three-valid-spellings.md) Three valid spellings were syntax errors
+- [781](781-what-stays-different.md) What stays different
+- [782](782-a-sorted-series-shared-one-random-key.md) A sorted series shared one random key
+- [783](783-random-keys-under-grouping-sets-and-distinct-on.md) Random sort keys were not shared under grouping sets or DISTINCT ON
+- [784](784-string-agg-of-numbers-on-the-catalog.md) On the catalog, string_agg took numbers
+- [785](785-names-of-array-columns.md) On the catalog, arrays and their items had no names
+- [786](786-two-spellings-were-syntax-errors.md) Two valid spellings were syntax errors
+- [923](923-what-asyncpg-sends.md) Parameters of open type, and a pool's reset
+- [924](924-a-parameter-was-taken-for-a-key.md) A parameter was taken for a key of a ROLLUP
+- [928](928-a-subquery-in-a-key-of-a-rollup.md) A subquery in a key of a ROLLUP
+- [859](859-a-subquery-in-a-key-of-a-window.md) A subquery in a key of a ROLLUP and of a window
+- [929](929-keys-that-are-equal-once-folded.md) Keys that are equal once folded
+- [930](930-small-things-of-clients-and-tools.md) Small things of the clients and the tools
+- [861](861-keys-that-differ-in-a-constants-type.md) Keys that differ only in a constant's type (open)
+
+**Numerics**
+- [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type
+- [637](637-a-computed-column-refused-places.md) A computed column refused more places
+- [638](638-a-semi-join-merged-equal-values.md) A semi join merged values that its condition told apart
+- [639](639-using-showed-the-right-key.md) USING showed the right side's key
+- [640](640-a-copy-of-short-fields-with-long-values.md) A COPY of short fields with long values
+- [641](641-a-match-hid-a-failing-constant.md) A match in an IN list hid a constant that fails
+- [642](642-averages-arrived-as-text.md) Averages arrived as text
+- [643](643-computed-numerics-looked-declared.md) Computed numerics looked declared
+- [644](644-the-catalog-refused-to-group-quotients.md) Catalog queries refused to group by a quotient
+- [645](645-a-far-epoch-was-rounded-once.md) A far epoch was rounded once, and in PostgreSQL twice
+- [646](646-differences-that-had-no-test.md) Known differences had no test
+
+**Backups and loads**
+- [500](500-a-restore-of-many-files.md) A restore of many files
+- [501](501-a-backup-of-many-views.md) A backup of many long views
+- [502](502-a-row-too-long-to-restore.md) A row too long to restore
+- [503](503-a-checksum-for-the-manifest.md) A checksum for the manifest
+- [504](504-two-backups-into-one-folder.md) Two backups into one folder
+- [505](505-a-file-that-passed-for-its-header.md) A file that passed for its header
+- [506](506-the-end-of-a-copy.md) The end of a COPY
+- [507](507-partitions-named-one-by-one.md) Partitions named one by one
+- [508](508-files-that-a-load-passed-over.md) Files that a load passed over
+- [509](509-an-object-with-a-folder-s-name.md) An object with a folder's name
+- [510](510-links-into-a-delta-table.md) Links into a Delta table
+- [511](511-parts-across-a-split.md) Parts across a split
+- [512](512-cluster-up-after-a-drain.md) `cluster up` after a drain
+- [513](513-a-transaction-that-crawled.md) A transaction that crawled
+- [514](514-advice-to-leave-out-a-sound-table.md) Advice to leave out a sound table
+- [515](515-a-view-of-many-tables.md) A view of many tables stopped every backup
+- [516](516-a-view-that-depends-on-the-day.md) A view that could be restored only on some days
+- [517](517-gigabytes-in-one-batch.md) A backup with gigabytes in one batch
+- [518](518-a-view-that-cannot-be-bound-again.md) A view that could not be bound again
+- [519](519-a-table-far-from-its-log.md) A table far from its log
+- [840](840-parquet-files-joined.md) Parquet files that were joined end to end
+- [841](841-an-index-that-was-no-column.md) An index of pandas that was no column
+- [842](842-stray-quotes.md) Stray quotes that swallowed rows
+- [843](843-a-file-reached-twice.md) A file that was reached twice
+- [844](844-empty-and-hidden-files.md) An empty gzip file, and hidden names
+- [845](845-why-a-transaction-still-counts-its-files.md) Why a transaction still counts its files
+- [846](846-a-listing-that-ended-early.md) A listing that ended early
+- [847](847-a-manifest-without-files.md) A manifest without its files
+- [848](848-pages-that-are-no-listing.md) Pages that are no listing
+- [849](849-the-launcher-behind-a-proxy.md) The launcher took a proxy for a node that serves
+- [901](901-one-column-in-two-spellings.md) One column in two spellings
+- [903](903-an-export-of-two-snapshots.md) An export of two snapshots
+- [904](904-a-check-against-nobody.md) A check against nobody
+- [905](905-parts-that-did-not-fit.md) Parts that did not fit
+- [906](906-a-backups-folder-loaded-unchecked.md) A backup's folder, loaded unchecked
+- [908](908-a-url-without-a-port.md) A URL without a port
+
+**Segments**
+- [520](520-a-flipped-bit-between-nodes.md) A flipped bit between two nodes
+- [521](521-a-flipped-bit-in-a-spill-file.md) A flipped bit in a spill file
+- [522](522-long-bounds.md) Long values were copied into the catalog
+- [523](523-a-sparse-wide-table.md) A sparse wide table could not be read
+- [524](524-a-compaction-of-documents.md) A compaction of documents passed the budget
+- [525](525-a-compaction-without-end.md) A compaction without end
+- [526](526-an-update-of-a-wide-table.md) An update of a wide table passed the budget
+- [527](527-a-split-of-added-columns.md) A split left a table with added columns unreadable
+- [528](528-all-listings-at-once.md) All listings of a shard at once
+- [529](529-one-shard-stopped-a-compaction.md) One shard stopped the compaction of a whole table
+- [530](530-ids-that-lie-far-apart.md) Deleted rows whose ids lie far apart
+
+**Replicas**
+- [540](540-a-drain-and-the-last-sound-copy.md) A drain deleted the last sound copy
+- [541](541-an-incoming-replica-with-the-last-copy.md) An incoming replica was dropped with the last copy
+- [542](542-the-scrub-read-the-cache.md) The scrub read the cache
+- [543](543-a-write-on-two-disks.md) A write was confirmed on two disks although other nodes were free
+- [544](544-full-disks-for-good.md) Full disks stayed full
+- [545](545-spills-on-a-shared-disk.md) One query filled the disk that nodes share
+- [546](546-repair-waited-for-a-full-disk.md) Repair waited for a full disk
+- [547](547-a-node-that-cannot-create-files.md) A node that could not create files stayed up
+- [548](548-one-lost-file-stopped-growth.md) One lost file stopped all growth
+- [549](549-a-lost-replicated-table-was-hidden.md) A lost replicated table was not shown as lost
+- [550](550-the-scrub-and-restarts.md) The scrub never ran on a node that kept restarting
+- [551](551-commits-failed-during-splits.md) Commits failed while shards were split
+- [552](552-commits-waited-for-a-paused-node.md) Commits waited for a paused node during a split
+- [553](553-two-lost-nodes-stopped-other-tables.md) Two lost nodes stopped writes to other tables
+- [554](554-the-sweep-stopped-at-one-file.md) The sweep stopped at the first file that it could not delete
+- [555](555-a-shunned-node-did-not-stand-in.md) A write stayed on two disks although a third node could take it
+- [556](556-a-drain-gave-up-an-unlisted-copy.md) A drain gave up a sound copy that the catalog had written off
+- [557](557-the-code-of-a-write-without-replicas.md) The code of a write that lacked replicas depended on which failed last
+- [558](558-a-drain-of-a-node-that-is-down.md) A drain gave up the last copy on a node that was down
+- [559](559-a-lost-node-seemed-empty.md) A lost node seemed to have no replicas before they were dropped
+- [380](380-a-full-disk-as-an-internal-error.md) A full disk was reported as an internal error
+- [381](381-a-half-sent-row-and-the-reserve.md) The rest of a half-sent row could take the catalog's reserve
+- [382](382-two-disks-after-a-short-search.md) A write was confirmed on two disks after a search that gave up early
+- [383](383-a-node-that-finishes-no-copy.md) A commit waited for ever for a node that finished no copy
+- [384](384-a-lost-file-stopped-a-split.md) A shard with a lost file was not split
+- [385](385-last-copies-on-a-dead-draining-node.md) Last copies on a dead node that was being drained stopped moves and splits
+- [386](386-a-drain-trusted-unread-copies.md) A drain gave up an unlisted file without having the other copies read
+- [387](387-a-commit-with-no-time-left.md) A commit that had waited for replicas ended with an unknown outcome
+- [388](388-a-commit-of-files-that-were-gone.md) A commit went on looking for files that were gone
+- [389](389-a-drain-beside-two-full-disks.md) A drain was stuck beside two full disks
+- [390](390-a-part-of-a-merged-segment-with-deletions.md) Reading a part of a merged segment with deleted rows failed
+- [391](391-two-disks-beside-a-lossy-or-stalled-node.md) A write stayed on two disks beside a node on a lossy link, or one that had stalled
+- [392](392-a-majority-that-finishes-no-copy.md) A write waited for ever for a majority that finished no copy
+- [393](393-advice-used-up-a-commits-last-seconds.md) Asking who is down could use up a commit's last seconds
+- [394](394-a-statement-that-lay-unread.md) A node that hardly ran gave its error after 30.2 seconds
+- [395](395-a-directory-taken-from-under-its-node.md) A directory was taken from under its running node, which went on confirming writes
+- [396](396-whole-frames-out-of-place.md) A whole frame that was repeated, left out or overtaken passed its checksum
+- [397](397-two-nodes-on-one-folder-of-segments.md) Two nodes on one folder of segments deleted each other's files
+- [398](398-a-late-error-for-a-write-without-a-majority.md) A write whose majority finished no copy got its error late
+- [399](399-commits-shared-their-files.md) All commits compared their deletions under one allowance of files
+- [800](800-a-lone-voter-on-a-slow-disk.md) A lone voter on a slow disk was never elected
+- [801](801-one-key-made-the-scrub-skip-files.md) A row with one particular key made the scrub skip files
+- [802](802-stand-ins-that-finish-no-copy.md) A write fails late if its stand-ins finish no copy either
+- [855](855-an-open-transaction-and-new-replicas.md) An open transaction does not read new replicas (open)
+- [902](902-a-write-without-shards.md) A write without shards
+- [941](941-files-of-older-snapshots.md) Files that only older snapshots read were never mended
+- [970](970-damage-that-was-forgotten.md) Damage that a query found, and that was forgotten
+- [972](972-damage-found-by-a-scan-that-was-dropped.md) Damage was forgotten if its scan was dropped
+- [862](862-a-last-copy-that-seemed-absent.md) A drain deleted a last copy that seemed absent (open)
+
+**Security**
+- [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack
+- [561](561-views-over-views.md) Views over views overflowed the binder's stack
+- [562](562-a-pushed-down-condition-grew-too-deep.md) A pushed-down condition grew too deep
+- [563](563-brackets-ignored-the-timeout.md) Many brackets ignored the timeout
+- [564](564-strangers-filled-memory-through-flight.md) Strangers filled memory through the Flight port
+- [565](565-small-batches-ended-a-flight-connection.md) Small batches ended a Flight connection
+- [566](566-idle-strangers-delayed-logins.md) Idle strangers kept others from logging in
+- [567](567-strangers-took-every-descriptor.md) Strangers took every file descriptor
+- [568](568-a-reader-kept-the-admin-waiting.md) A reader kept the admin from listing and canceling
+- [569](569-a-reader-got-a-node-declared-lost.md) A reader got a sound node declared lost
+- [570](570-a-dropped-user-fetched-rows.md) A dropped user went on fetching rows
+- [571](571-password-changes-filled-every-node.md) Password changes filled every node
+- [572](572-an-open-data-directory.md) A data directory that existed stayed open to everybody
+- [573](573-cursors-took-every-descriptor.md) A reader's cursors took every file descriptor
+- [574](574-long-statements-kept-others-from-being-parsed.md) One user's long statements kept others from being parsed
+- [575](575-guesses-delayed-other-addresses.md) Wrong passwords delayed logins from other addresses
+- [576](576-a-team-lost-logins-to-the-share-of-descriptors.md) A team lost logins to the share of descriptors
+- [577](577-an-open-snapshot-filled-every-node.md) Changes behind an open snapshot filled every node
+- [578](578-long-statements-kept-the-memory-for-parsing.md) One user's long statements kept the memory for parsing
+- [579](579-a-canceled-statement-waited-for-a-thread.md) A canceled statement waited for a thread
+- [680](680-a-user-and-strangers-took-every-descriptor.md) A user and strangers together took every file descriptor
+- [681](681-endless-copies-took-every-place.md) One user's COPYs took every place
+- [682](682-queued-statements-locked-out-the-admin.md) A reader's queued statements locked out the admin
+- [683](683-one-statement-took-every-descriptor.md) One statement took every file descriptor
+- [684](684-what-users-can-still-keep-from-others.md) What users can still keep from others
+- [685](685-a-canceled-copy-waited-for-a-thread.md) A canceled COPY waited for a thread
+- [686](686-sums-of-tiny-numerics-passed-the-budget.md) Sums of tiny numerics took a node past its budget
+- [687](687-two-users-took-all-threads-and-tickets.md) Two users took all session threads, or all tickets
+- [688](688-queued-plans-kept-long-statements-out.md) One user's queued plans kept others' long statements out
+- [689](689-the-longest-statement-waited-for-a-smaller-one.md) The longest statement waited for a smaller one
+- [690](690-millions-of-values-were-freed-one-by-one.md) Millions of values were freed one by one (taken back)
+- [691](691-nested-nullif-could-not-be-stopped.md) Nested nullif in CREATE TABLE AS could not be stopped
+- [692](692-hostile-runs-on-fresh-seeds.md) Hostile runs on fresh seeds
+- [693](693-short-nested-texts-were-parsed-after-their-timeout.md) Short, deeply nested texts were parsed after their timeout
+- [694](694-packed-groups-needed-the-disk.md) Packed groups needed the disk, although they fitted into memory
+- [695](695-a-test-took-a-parse-for-granted.md) A test took a Parse for granted
+- [873](873-ten-seconds-for-each-user.md) A standstill served one user at a time
+
+**Memory**
+- [580](580-empty-fields-of-a-copy.md) Empty fields of a COPY
+- [581](581-idle-threads-kept-memory.md) Idle threads kept the memory
+- [582](582-more-threads-than-memory.md) More threads than the memory allows
+- [583](583-a-copy-for-every-float-key.md) A join copied its table for every float key
+- [584](584-a-list-of-long-keys.md) A list of long keys
+- [585](585-a-sketch-for-every-key.md) A sketch for each of thousands of keys
+- [586](586-rows-sent-without-credit.md) Rows sent without credit
+- [587](587-one-sort-key-many-times.md) One sort key, many times
+- [588](588-floods-outlived-their-clients.md) Floods outlived their clients
+- [589](589-a-timeout-in-a-long-row.md) A timeout in the middle of a long row
+- [590](590-long-steps.md) Long steps between two checks
+- [591](591-a-thread-that-does-not-grow.md) A thread that allocates without growing
+- [592](592-parameters-before-their-room.md) Parameters were made before their room was granted
+- [593](593-a-date-of-two-megabytes.md) A date of two megabytes
+- [594](594-half-a-row-and-no-spill-quota.md) Half a row, and no spill quota
+- [595](595-padded-rows-had-no-width.md) Padded rows had no width
+- [596](596-declared-types-kept-twice.md) A prepared statement kept its declared types twice
+- [597](597-one-way-to-spawn.md) One way to spawn
+- [598](598-unasked-rows-of-many-queries.md) The unasked rows of many queries
+- [599](599-nulls-of-a-wide-table.md) The NULLs of a wide table
+- [600](600-batches-of-booleans.md) Batches of booleans
+- [601](601-stacks-asked-for-no-room.md) Stacks asked for no room
+- [602](602-a-sample-of-long-strings.md) A sample of long strings
+- [603](603-casts-of-an-ingest.md) The casts of an ingest
+- [604](604-ready-without-memory.md) Ready, with no memory for a statement
+- [605](605-large-hash-tables.md) Large hash tables were made without a check
+- [606](606-attacks-that-once-failed.md) Attacks that once failed, and the second to stop
+- [607](607-no-child-process.md) Why clients' work does not run in a child process
+- [608](608-the-sort-of-a-string-agg.md) The sort of a `string_agg` could not be stopped
+- [609](609-a-large-statement-stops-late.md) A statement that holds gigabytes stops late (open)
+
+**Stalls**
+- [610](610-the-verdict-on-hung-disks.md) The check's verdict on hung disks depended on chance
+- [611](611-a-node-that-cannot-follow-the-catalog.md) A full disk under a changing catalog held up every node
+- [612](612-most-disks-hang.md) No answer while most disks hung
+- [613](613-a-node-that-loses-large-packets.md) A node whose links lose large packets stayed in service
+- [614](614-a-starved-node.md) A node that is starved of CPU held up the others
+- [615](615-own-reads-on-a-full-disk.md) A full disk failed its own clients' reads
+- [616](616-a-commit-on-a-hung-disk.md) A commit that compared deleted rows waited for its hung disk
+- [617](617-reads-that-hang.md) Reads that hang were not noticed
+- [618](618-a-copy-into-a-hung-disk.md) A COPY into a node whose disk hangs never ended
+- [619](619-an-answer-in-a-spill-file-that-hangs.md) A spill file that hangs held the thread that answers clients
+- [620](620-rings-and-stars.md) A ring or a star of links failed statements
+- [621](621-a-disk-that-hangs-again-and-again.md) A disk that hangs for three seconds at a time stayed in service
+- [622](622-the-rows-of-a-copy-dropped-when-needed.md) A COPY's rows were dropped at the moment they were needed
+- [623](623-a-lost-link-that-only-rows-cross.md) A lost link that only rows cross held shuffles for 15 seconds
+- [624](624-a-large-catalog-on-a-disk-that-hangs.md) Open: a large catalog on a disk whose reads hang
+- [625](625-a-former-voter-waited-for-itself.md) A former voter waited for itself before each piece of the catalog
+- [626](626-the-promises-checked-again.md) The promises, checked again
+- [627](627-a-hung-disk-passed-for-work.md) The wait for a hung disk passed for work
+- [628](628-a-plan-that-came-late.md) A plan that came late was not tried again
+- [710](710-a-large-catalog-whose-reads-hang.md) A large catalog on a disk whose reads hang
+- [711](711-a-commit-outlasted-its-timeout.md) A commit outlasted its timeout
+- [712](712-late-errors-while-most-disks-hung.md) Errors came late while most disks hung
+- [713](713-a-commit-with-a-deadline-of-its-own.md) A commit had a deadline of its own
+- [714](714-a-node-that-hardly-runs.md) A node that hardly ran answered its clients late
+- [715](715-detours-that-outlived-their-relays.md) Detours outlived their relays
+- [716](716-the-queue-began-an-outage-afresh.md) The queue began an outage afresh
+- [717](717-locks-held-during-a-spill.md) Locks were held during a spill
+- [718](718-twenty-seconds-for-a-lone-disk.md) A lone node's hung disk missed the 20 seconds
+- [719](719-the-long-waits-measured-again.md) The waits of 9 to 15 seconds, measured again
+- [720](720-one-lucky-copy.md) One lucky copy made a write wait for a crowded link
+- [721](721-a-flight-commit-was-canceled-unasked.md) A commit over Flight was canceled unasked
+- [722](722-a-stopped-commit-left-its-intent-open.md) A stopped commit left its intent open
+- [723](723-a-node-waited-for-its-own-answer.md) A node waited for its own answer
+- [724](724-a-commit-kept-too-much-time-for-giving-up.md) A commit kept too much time for giving up
+- [725](725-slow-answers-added-up.md) Slow answers of the catalog added up
+- [726](726-three-stalls-that-are-left.md) Three stalls that are left
+- [727](727-a-starved-leader-on-a-busy-machine.md) A starved leader on a busy machine
+- [728](728-a-sync-that-hung-alone.md) A sync that hung on one file
+- [729](729-a-starved-node-among-busy-peers.md) A starved node did not stand out among busy peers
+- [730](730-a-lossy-node-was-never-silent.md) A node on a lossy link could not be silent
+- [731](731-several-nodes-behind-a-narrow-link.md) Several nodes behind one link that loses large packets
+- [732](732-rings-and-stars-again.md) Rings and stars: an attempt that was taken back
+- [733](733-a-slow-leader.md) A leader that is slow is not replaced
+- [734](734-late-errors-of-a-starved-node.md) A starved node's errors can still be late
+- [735](735-a-sync-blamed-while-all-disks-stood-still.md) A node was blamed for a sync while all disks stood still
+- [830](830-one-limit-for-all-stand-ins.md) A write without a majority has one limit for all of its stand-ins
+- [831](831-clients-left-while-their-messages-waited.md) Clients that had left were served if their messages waited for room
+- [832](832-the-wait-for-a-third-copy.md) A write that has its majority waits long for a third copy (open)
+- [833](833-an-uneven-overload.md) An uneven overload got sound nodes blamed (open)
+- [839](839-a-stand-in-that-had-little-time.md) A stand-in that had little time was taken for stalled
+- [851](851-many-stalls-are-an-overload.md) Many stalls at once as a sign of overload: an attempt that was taken back
+- [852](852-a-stand-in-beside-a-slow-replica.md) A write waited 30 seconds for its third replica although a stand-in was free
+- [853](853-a-deposed-leader-erased-verdicts.md) A deposed leader erased its successor's verdicts
+- [971](971-a-lost-link-after-a-cut-off.md) A link that was lost soon after a cut-off
+- [863](863-a-reset-during-a-flood-of-the-http-port.md) A reset during a flood of the HTTP port (open)
