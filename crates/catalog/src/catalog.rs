@@ -398,9 +398,10 @@ impl Catalog {
         memory::spawn_blocking_on(&self.node.transport.io_runtime(), TheNode, || ()).await.is_ok()
     }
 
-    /// Gives the error for this node's clients, once a resource that their work `needs` has been found stalled here.
-    pub async fn until_unfit(&self, needs: impl Fn(&Resource) -> bool) -> Error {
-        self.node.until_unfit(needs).await
+    /// Gives the error for this node's clients, once a resource that their work `needs` has been found stalled here,
+    /// and has finished nothing for as long as the work's `patience`.
+    pub async fn until_unfit(&self, patience: Duration, needs: impl Fn(&Resource) -> bool) -> Error {
+        self.node.until_unfit(patience, needs).await
     }
 
     /// For how long this node's calls have found no leader. A statement that is running renews its lease, and so calls.
@@ -411,6 +412,11 @@ impl Catalog {
     /// Nodes that are unwell, or have kept some node waiting in the last seconds. A pin's `down` may not list them yet.
     pub fn suspected(&self) -> Vec<NodeId> {
         self.health().read(Monitor::suspected)
+    }
+
+    /// Whether the node is unwell, but makes progress.
+    pub fn is_only_slow(&self, node: NodeId) -> bool {
+        self.health().read(|monitor| monitor.condition(node) == health::Condition::Slow)
     }
 
     /// Those of `suspected` that have not answered.

@@ -263,12 +263,12 @@ impl CatalogNode {
         }
     }
 
-    /// Waits until the feed is complete through `version`, but not for long on a node that is unwell.
+    /// Waits until the feed is complete through `version`, unless this node has stopped making progress.
     pub async fn reach(&self, version: Version) -> Result<()> {
         tokio::select! {
             biased;
             reached = self.follower.reach(version) => reached,
-            error = self.until_unfit(|_| true) => Err(error),
+            error = self.until_unfit(timeouts::UNWELL_GIVES_UP_AFTER, |_| true) => Err(error),
         }
     }
 

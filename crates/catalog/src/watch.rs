@@ -7,8 +7,8 @@ use futures::future::join_all;
 use health::{Ailment, Evidence, Monitor, Resource};
 use model::{Error, NodeId, Result, SqlState};
 use timeouts::{
-    EVIDENCE_TIMEOUT, NOTICE_EVERY, NOTICE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT, STARVED_GIVES_UP_AFTER,
-    UNWELL_WAIT,
+    Deadline, EVIDENCE_TIMEOUT, NOTICE_EVERY, NOTICE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT,
+    STARVED_GIVES_UP_AFTER, UNWELL_WAIT,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -65,26 +65,31 @@ impl CatalogNode {
     }
 
     /// Waits until this node's clients are better off with an error, and another node, because a resource that their
-    /// work `needs` is stalled here. The work gets a moment first, since it may not need the part that is stuck.
-    pub async fn until_unfit(&self, needs: impl Fn(&Resource) -> bool) -> Error {
-        let health = self.transport.health();
+    /// work `needs` has finished nothing here for as long as its `patience`. The work gets a moment first, since it may
+    /// not need the part that is stuck.
+    pub async fn until_unfit(&self, patience: Duration, needs: impl Fn(&Resource) -> bool) -> Error {
+        let (health, deadline, began) = (self.transport.health(), Deadline::current(), Instant::now());
         let ailment = |monitor: &Monitor| {
             // Such a node may never hear its verdict.
             let is_cut_off = monitor.is_badly_starved() && self.client.leaderless_for() >= STARVED_GIVES_UP_AFTER;
-            let disk = monitor.own_disk_hangs(self.id).then_some(Ailment::Stalled(Resource::Disk));
+            let disk = monitor.own_disk_stalls(self.id).then_some(Ailment::Stalled(Resource::Disk));
             let ailment = disk.or_else(|| monitor.certain_ailment()).or_else(|| monitor.own_ailment(self.id));
             let ailment = ailment.or(is_cut_off.then_some(Ailment::Stalled(Resource::Cpu)))?;
-            // A verdict outlasts its cause by some seconds. But a starved node has prompt wakes now and then.
-            let is_cpu = *ailment.resource() == Resource::Cpu;
-            let lasts = if is_cpu { monitor.is_badly_starved() } else { monitor.symptom().is_some() };
-            (lasts && matches!(&ailment, Ailment::Stalled(resource) if needs(resource))).then_some(ailment)
+            // A verdict outlasts its cause, and a node that is only overloaded gets one too.
+            let has_stopped = match ailment.resource() {
+                Resource::Cpu => {
+                    monitor.is_badly_starved() && deadline.idle_since(began) + UNWELL_WAIT >= STARVED_GIVES_UP_AFTER
+                }
+                Resource::Link => monitor.symptom().is_some(),
+                _ => monitor.stalled_for() >= patience,
+            };
+            (has_stopped && matches!(&ailment, Ailment::Stalled(resource) if needs(resource))).then_some(ailment)
         };
-        let began = Instant::now();
         loop {
             let found = health.until(ailment).await;
-            // A hang that needs no verdict is old already, so the time that the work has had counts.
-            let is_certain = health.read(Monitor::certain_ailment).is_some_and(|it| it.resource().is_disk());
-            let ends = if is_certain { began } else { Instant::now() } + UNWELL_WAIT;
+            // A hang is old by now, so the time that the work has had counts.
+            let is_hang = !matches!(found.resource(), Resource::Cpu | Resource::Link);
+            let ends = if is_hang { began } else { Instant::now() } + UNWELL_WAIT;
             if timeout_at(ends, health.until(|monitor| ailment(monitor).is_none().then_some(()))).await.is_err() {
                 let error = Error::new(SqlState::NODE_UNAVAILABLE, format!("this node is unwell: {found}"));
                 return error.with_hint("Connect to another node.");

@@ -61,8 +61,7 @@ impl CopyIn {
         let write = memory::spawn(TheNode, async move {
             let _ends = ends;
             let scope = run.scope.clone();
-            let work = deadline.within(write_in_rounds(&mut run, query, target, received));
-            let written = scope.guard(work).await;
+            let written = deadline.within(scope.guard(write_in_rounds(&mut run, query, target, received))).await;
             on_end(written.as_ref().err());
             written
         });
@@ -120,7 +119,8 @@ async fn write_in_rounds(
             Poll::Ready(next)
         });
         let (started, rest) = (Instant::now(), one_round(rest, wanted_back, worked));
-        let input = stream::iter([first]).chain(rest).map(Ok).boxed();
+        let deadline = Deadline::current();
+        let input = stream::iter([first]).chain(rest).inspect(move |_| deadline.advance()).map(Ok).boxed();
         written.merge(run.write(query.clone(), table.clone(), Some(input)).await?);
         reserve_for(&mut memory, &written.segments)?;
         worked += started.elapsed();

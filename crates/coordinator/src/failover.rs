@@ -2,8 +2,12 @@
 //!
 //! This is a state machine without clocks or I/O: failed attempts go in, and decisions come out. `Run` drives it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use health::Condition;
 use model::{Assignment, Error, NodeId, Result, ShardMap, SqlState};
 use timeouts::{
     DISK_HANGS_AFTER, ERROR_DUE, FAILURE_NOTICED_WITHIN, LEAST_TIME_AFTER_A_HANG, LEAST_TIME_FOR_OTHER_REPLICAS,
@@ -14,10 +18,23 @@ use timeouts::{
 /// fewer nodes would not help it.
 const EXHAUSTED_NODES_SPARED: usize = 2;
 
+/// In an overload the verdicts keep coming, and each new start adds to it. So a statement throws its work away only this
+/// often for nodes that are unwell, and then stays with them for as long as they make progress.
+const COSTLY_MOVES: usize = 2;
+
+/// Of the nodes that are not well. One that is out of reach has stopped.
+pub type Conditions = BTreeMap<NodeId, Condition>;
+
 pub struct Failover<'a> {
     map: &'a ShardMap,
     /// The latest to fail is last.
     avoided: Vec<NodeId>,
+    /// Those that have only a verdict against them. To need one of them is no outage.
+    unwell: BTreeSet<NodeId>,
+    /// Attempts that were dropped to go around such nodes. Those that follow each other closely count as one.
+    costly_moves: usize,
+    /// How long the attempts ran that were dropped since the last one that counted. None before the first move.
+    dropped_work: Option<Duration>,
     /// All that were ever avoided, even if we could not do without them.
     considered: BTreeSet<NodeId>,
     /// Those that have failed an attempt, or were suspected when one failed, since the statement last made progress.
@@ -42,8 +59,9 @@ pub struct Failure {
     pub since_last: Duration,
     /// The rest of the culprit's failure domain.
     pub neighbours: Vec<NodeId>,
+    /// Without those that have only a verdict against them.
     pub suspected: Vec<NodeId>,
-    /// The culprit's disk has hung for nearly as long as a statement may wait.
+    /// The culprit has made no progress for nearly as long as a statement may wait.
     pub has_hung_for_long: bool,
     /// What the statement's deadline had left when the attempt began.
     pub time_left: Duration,
@@ -59,14 +77,72 @@ pub struct Retry {
 }
 
 impl<'a> Failover<'a> {
-    /// `unwell` are avoided as far as can be. The last of them are the least likely to work.
-    pub fn new(map: &'a ShardMap, unwell: impl IntoIterator<Item = NodeId>) -> Self {
+    /// `doubtful` are avoided as far as can be. The last of them are the least likely to work.
+    pub fn new(map: &'a ShardMap, doubtful: impl IntoIterator<Item = NodeId>) -> Self {
         let (avoided, considered, failed, culprits, exhausted_nodes, has_met_a_hang, granted) = Default::default();
-        let mut failover =
-            Self { map, avoided, considered, failed, culprits, exhausted_nodes, has_met_a_hang, granted, outage: None };
-        unwell.into_iter().for_each(|node| failover.avoid(node));
+        let mut failover = Self {
+            map,
+            avoided,
+            unwell: BTreeSet::new(),
+            costly_moves: 0,
+            dropped_work: None,
+            considered,
+            failed,
+            culprits,
+            exhausted_nodes,
+            has_met_a_hang,
+            granted,
+            outage: None,
+        };
+        doubtful.into_iter().for_each(|node| failover.avoid(node));
         failover.make_do();
         failover
+    }
+
+    /// Goes around all of these nodes that it can. Of a shard's replicas that are all among them, it uses the best.
+    pub fn heed(&mut self, conditions: &Conditions) {
+        self.avoided.retain(|node| !self.unwell.contains(node));
+        self.avoided.extend(Vec::from_iter(conditions.keys().filter(|node| !self.avoided.contains(node))));
+        self.considered.extend(conditions.keys());
+        let mut avoided = self.avoided.clone();
+        avoided.sort_by_key(|&node| (self.condition(node, conditions), conditions.get(&node).copied()));
+        self.avoided = avoided;
+        self.unwell =
+            conditions.keys().copied().filter(|&it| self.condition(it, conditions) < Condition::Stopped).collect();
+        self.make_do();
+    }
+
+    /// Whether an attempt that has run for so long should be dropped to go around `node`. That is of no use unless each
+    /// of the node's shards has a better replica.
+    pub fn should_move_off(&self, node: NodeId, conditions: &Conditions, ran_for: Duration) -> bool {
+        let is_cheap = self.dropped_work.unwrap_or_default() + ran_for < FAILURE_NOTICED_WITHIN;
+        let is_better = |other| self.condition(other, conditions) < self.condition(node, conditions);
+        let mut shards = self.map.shards.iter().filter(|shard| shard.replicas.iter().any(|it| it.node == node));
+        (is_cheap || self.costly_moves < COSTLY_MOVES)
+            && !self.avoided.contains(&node)
+            && shards.all(|shard| shard.replicas.iter().any(|replica| is_better(replica.node)))
+    }
+
+    /// An attempt was dropped for that reason, which never ends a statement. Gives the time that it then has left.
+    pub fn after_move(&mut self, conditions: &Conditions, ran_for: Duration, time_left: Duration) -> Duration {
+        let dropped = self.dropped_work.unwrap_or_default() + ran_for;
+        let is_costly = dropped >= FAILURE_NOTICED_WITHIN;
+        self.costly_moves += usize::from(is_costly);
+        self.dropped_work = Some(if is_costly { Duration::ZERO } else { dropped });
+        self.heed(conditions);
+        if ran_for >= LONG_ATTEMPT {
+            return STALL_LIMIT - FAILURE_NOTICED_WITHIN;
+        }
+        let is_error_near = self.outage.is_some() || self.has_met_a_hang;
+        time_left.saturating_sub(ran_for).max(if is_error_near { RETRY_PAUSE } else { LEAST_TIME_FOR_OTHER_REPLICAS })
+    }
+
+    /// A node that is left out because it has failed the statement is of no use either.
+    fn condition(&self, node: NodeId, conditions: &Conditions) -> Condition {
+        match self.culprits.contains(&node) && self.avoided.contains(&node) {
+            true => Condition::Stopped,
+            false => conditions.get(&node).copied().unwrap_or(Condition::Well),
+        }
     }
 
     pub fn avoided(&self) -> &[NodeId] {
@@ -94,7 +170,7 @@ impl<'a> Failover<'a> {
     /// has spent its time on failures, or `waited_for_a_disk` that hung.
     pub fn time_for_catalog(&self, age: Duration, leaderless_for: Duration, waited_for_a_disk: bool) -> Duration {
         let mut left = STALL_LIMIT.saturating_sub(leaderless_for);
-        if (waited_for_a_disk || self.has_failed()) && age < PROMISED_ERROR {
+        if (waited_for_a_disk || self.has_failed() || self.dropped_work.is_some()) && age < PROMISED_ERROR {
             left = left.min(ERROR_DUE.saturating_sub(age));
         }
         left.max(least_time(waited_for_a_disk || self.has_met_a_hang))
@@ -129,6 +205,7 @@ impl<'a> Failover<'a> {
             self.avoided.clear();
         }
         self.avoid(culprit);
+        self.unwell.remove(&culprit);
         let outage = self.make_do();
         self.avoid_if_spare(neighbours);
         let is_exhausted = failed_though_avoided || outage.is_some();
@@ -168,12 +245,14 @@ impl<'a> Failover<'a> {
         while !avoided.is_empty()
             && let Err(error) = Assignment::new(self.map, avoided)
         {
-            outage.get_or_insert(error);
             let shards = &self.map.shards;
             let cut_off =
                 shards.iter().find(|shard| shard.replicas.iter().all(|replica| avoided.contains(&replica.node)));
             let helps =
                 |node: &NodeId| cut_off.is_some_and(|shard| shard.replicas.iter().any(|replica| replica.node == *node));
+            if !self.unwell.iter().any(helps) {
+                outage.get_or_insert(error);
+            }
             avoided.remove(avoided.iter().position(helps).unwrap_or(0));
         }
         outage
@@ -200,131 +279,4 @@ fn least_time(after_a_hang: bool) -> Duration {
 }
 
 #[cfg(test)]
-mod tests {
-    use model::{Replica, Shard, ShardId};
-
-    use super::*;
-
-    /// Shard 0 is on nodes 1 to 3, and shard 1 on nodes 4 to 6.
-    fn map() -> ShardMap {
-        let shard = |id: u32| Shard {
-            id: ShardId(id),
-            start: u64::from(id) << 63,
-            replicas: (1..=3).map(|replica| Replica { node: NodeId(3 * id + replica), generation: 0 }).collect(),
-        };
-        ShardMap { shards: vec![shard(0), shard(1)] }
-    }
-
-    /// Each failure is a culprit and the seconds that its attempt ran. Gives the seconds left after each, or the error.
-    fn transcript(error: fn(NodeId) -> Error, failures: &[(u32, u64)]) -> Vec<String> {
-        let (map, mut time_left) = (map(), STALL_LIMIT);
-        let mut failover = Failover::new(&map, []);
-        let step = |&(culprit, seconds)| {
-            let (error, ran_for) = (error(NodeId(culprit)), Duration::from_secs(seconds));
-            match failover.after(Failure { ran_for, time_left, ..failure(error) }) {
-                Ok(retry) => {
-                    time_left = retry.time_left;
-                    format!("{}{}", time_left.as_secs(), if retry.pause.is_zero() { "" } else { " after a pause" })
-                }
-                Err(error) => error.message.clone(),
-            }
-        };
-        failures.iter().map(step).collect()
-    }
-
-    fn failure(error: Error) -> Failure {
-        let (ran_for, since_last, neighbours, suspected, has_hung_for_long) = Default::default();
-        Failure { error, ran_for, since_last, neighbours, suspected, has_hung_for_long, time_left: STALL_LIMIT }
-    }
-
-    fn silent(node: NodeId) -> Error {
-        Error::unreachable(node, "silent")
-    }
-
-    #[test]
-    fn an_attempt_that_has_waited_out_the_statements_time_is_the_last() {
-        assert_eq!(transcript(|node| silent(node).overdue(), &[(1, 20)]), ["node 1 is unreachable: silent"]);
-    }
-
-    #[test]
-    fn a_statement_never_gives_up_while_untried_replicas_remain() {
-        assert_eq!(transcript(silent, &[(1, 9), (4, 9), (2, 9), (5, 9)]), ["11", "8", "8", "8"]);
-    }
-
-    #[test]
-    fn a_shard_whose_replicas_have_all_failed_is_waited_for_until_the_deadline() {
-        assert_eq!(
-            transcript(silent, &[(1, 4), (2, 4), (3, 4), (1, 4), (4, 4)]),
-            ["16", "12", "8 after a pause", "4 after a pause", "shard 0 has no reachable replica"]
-        );
-    }
-
-    #[test]
-    fn a_wait_in_the_queue_does_not_start_an_outage_afresh() {
-        let map = map();
-        let mut failover = Failover::new(&map, []);
-        let mut after = |node, seconds| {
-            failover.after(Failure { since_last: Duration::from_secs(seconds), ..failure(silent(NodeId(node))) })
-        };
-        assert!([1, 2, 3].into_iter().all(|node| after(node, 0).is_ok()));
-        assert_eq!(after(1, 14).unwrap().time_left.as_secs(), 6);
-        assert_eq!(after(2, 6).unwrap_err().message, "shard 0 has no reachable replica");
-    }
-
-    #[test]
-    fn a_long_attempt_was_progress_but_each_node_can_interrupt_one_only_once() {
-        assert_eq!(
-            transcript(silent, &[(1, 600), (2, 600), (3, 600), (4, 600), (4, 600)]),
-            ["16", "16", "16 after a pause", "16", "node 4 is unreachable: silent"]
-        );
-    }
-
-    #[test]
-    fn a_file_that_no_replica_has_is_not_waited_for() {
-        let lost = |node| Error::new(SqlState::DATA_CORRUPTED, "lost").blaming_replica_on(node);
-        assert_eq!(transcript(lost, &[(1, 0), (2, 0), (3, 0)]), ["20", "20", "lost"]);
-    }
-
-    #[test]
-    fn disks_that_have_hung_for_long_are_not_waited_for() {
-        let map = map();
-        let mut failover = Failover::new(&map, []);
-        let mut after = |node| failover.after(Failure { has_hung_for_long: true, ..failure(silent(NodeId(node))) });
-        assert!(after(1).is_ok() && after(2).is_ok());
-        assert_eq!(after(3).unwrap_err().message, "shard 0 has no reachable replica");
-    }
-
-    #[test]
-    fn the_wait_for_a_disk_that_has_hung_for_long_was_no_progress() {
-        let map = map();
-        let failure = Failure { has_hung_for_long: true, ran_for: LONG_ATTEMPT, ..failure(silent(NodeId(1))) };
-        let retry = Failover::new(&map, []).after(failure).unwrap();
-        assert!(LONG_ATTEMPT + retry.time_left <= ERROR_DUE);
-    }
-
-    #[test]
-    fn a_commit_gets_less_time_only_where_failures_have_brought_the_promise_near() {
-        let map = map();
-        let mut failover = Failover::new(&map, []);
-        let seconds = |failover: &Failover, waited_for_a_disk| {
-            [1, 10, 19, 600].map(|age| {
-                failover.time_for_catalog(Duration::from_secs(age), Duration::ZERO, waited_for_a_disk).as_secs()
-            })
-        };
-        assert_eq!((seconds(&failover, false), seconds(&failover, true)), ([20; 4], [20, 14, 5, 20]));
-        failover.after(failure(silent(NodeId(1)))).unwrap();
-        assert_eq!(seconds(&failover, false), [20, 14, 8, 20]);
-    }
-
-    #[test]
-    fn an_attempt_on_a_replica_that_has_come_back_may_run_past_the_deadline() {
-        let map = map();
-        let mut failover = Failover::new(&map, []);
-        for node in [1, 2, 3].map(NodeId) {
-            failover.after(failure(silent(node))).unwrap();
-        }
-        assert_eq!(failover.avoided(), [2, 3].map(NodeId));
-        assert_eq!(failover.overdue(&[2, 3].map(NodeId)), None);
-        assert!(failover.overdue(&[NodeId(1)]).is_some());
-    }
-}
+mod tests;

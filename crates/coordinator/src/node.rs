@@ -26,7 +26,7 @@ impl Coordinator {
         Self { catalog, shards, executor, governor, uncommitted, uncommitted_statistics, workers }
     }
 
-    /// Gives `work` up if this node is unwell in a way that no statement can avoid: in its CPU, its link, or its disk,
+    /// Gives `work` up if this node has stopped in a way that no statement can avoid: in its CPU, its link, or its disk,
     /// which takes large answers and a load's rows. It is only for work that has no effect when it is dropped.
     pub(crate) async fn unless_unfit<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
@@ -37,6 +37,8 @@ impl Coordinator {
     }
 
     pub(crate) async fn until_unfit(&self) -> Error {
-        self.catalog.until_unfit(|resource| !matches!(resource, Resource::Threads(_))).await
+        self.catalog
+            .until_unfit(timeouts::UNWELL_GIVES_UP_AFTER, |resource| !matches!(resource, Resource::Threads(_)))
+            .await
     }
 }

@@ -1,21 +1,19 @@
 //! What is tried again when a node fails, and the news for which an attempt is dropped early.
 
-use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
-};
+use std::time::Duration;
 
 use catalog::{Catalog, Snapshot};
-use health::{Ailment, Resource};
+use health::{Ailment, Condition, Monitor, Resource, Verdict};
 use model::{Assignment, Error, NodeId, Result, TableId, logical::Query, plan::Stage};
 use planner::Goal;
 use timeouts::{Deadline, RETRY_PAUSE, STALL_LIMIT};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{failover::Failover, replay::Replay};
-
-/// A statement that has moved off unwell nodes this often waits for one whose threads are stuck.
-const MOVES_OFF_STUCK_THREADS: usize = 2;
+use crate::{
+    View,
+    failover::{Conditions, Failover},
+    replay::Replay,
+};
 
 /// What each attempt is to do.
 pub enum Work {
@@ -42,13 +40,57 @@ pub struct Retries<'a> {
     pub catalog: Catalog,
     /// For a write that is tried again: what the failures have left it to wait for the catalog.
     pub time_for_catalog: Option<Duration>,
-    /// Attempts that were dropped because a node was unwell.
-    moves: AtomicUsize,
+    /// The nodes that the leader could not reach when the snapshot was taken.
+    down: Vec<NodeId>,
+}
+
+/// Why an attempt has not finished.
+pub enum Setback {
+    Failed(Error),
+    /// It was dropped to go around a node that is unwell.
+    Moved,
+    /// The statement was asked to give up its ticket.
+    GaveWay,
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
 }
 
 impl<'a> Retries<'a> {
-    pub fn new(failover: Failover<'a>, catalog: Catalog) -> Self {
-        Self { failover, catalog, time_for_catalog: None, moves: AtomicUsize::new(0) }
+    /// `snapshot` is that of the view.
+    pub fn new(snapshot: &'a Snapshot, view: &View, catalog: Catalog) -> Self {
+        let suspected = catalog.suspected();
+        let neighbours: Vec<_> = suspected.iter().flat_map(|&node| neighbours_of(snapshot, node)).collect();
+        let failover =
+            Failover::new(snapshot.shard_map(), [view.slow(), &neighbours, &suspected, view.down()].concat());
+        let (unwell, down): (Vec<_>, _) =
+            view.down().iter().partition(|&&it| matches!(view.verdict(it), Some(Verdict::Unwell(_))));
+        let mut retries = Self { failover, catalog, time_for_catalog: None, down };
+        // The snapshot may have brought a verdict before the bulletin has.
+        let mut conditions = Conditions::from_iter(unwell.into_iter().map(|node| (node, Condition::Slow)));
+        conditions.extend(retries.conditions());
+        retries.failover.heed(&conditions);
+        retries
+    }
+
+    pub fn conditions(&self) -> Conditions {
+        self.catalog.health().read(|monitor| self.conditions_by(monitor))
+    }
+
+    fn conditions_by(&self, monitor: &Monitor) -> Conditions {
+        let mut conditions = monitor.conditions();
+        conditions.extend(self.down.iter().chain(&monitor.silent()).map(|&node| (node, Condition::Stopped)));
+        conditions
+    }
+
+    /// The nodes that are suspected, but for those that have only a verdict against them.
+    pub fn suspected(&self) -> Vec<NodeId> {
+        let (conditions, mut suspected) = (self.conditions(), self.catalog.suspected());
+        suspected.retain(|node| conditions.get(node).is_none_or(|&condition| condition == Condition::Stopped));
+        suspected
     }
 
     pub fn avoided(&self) -> &[NodeId] {
@@ -56,13 +98,14 @@ impl<'a> Retries<'a> {
     }
 
     /// A reason to drop the attempt that begins now, without waiting for it to fail by itself. There may never be one.
-    pub async fn bad_news(&self, work: &Work) -> Error {
+    pub async fn bad_news(&self, work: &Work) -> Setback {
         let suspect = async { self.new_suspect().await.filter(|_| work.can_start_again()) };
         tokio::select! {
-            Some(node) = suspect => Error::unreachable(node, "it has stopped answering"),
-            Some(outage) = self.overdue() => outage,
-            Some(error) = self.lost_catalog() => error,
-            error = self.stalled_node(work) => error,
+            Some(node) = suspect => Error::unreachable(node, "it has stopped answering").into(),
+            Some(outage) = self.overdue() => outage.into(),
+            Some(error) = self.lost_catalog() => error.into(),
+            error = self.stopped_node() => error.into(),
+            () = self.way_around(work) => Setback::Moved,
         }
     }
 
@@ -72,7 +115,7 @@ impl<'a> Retries<'a> {
             loop {
                 sleep(timeouts::SUSPECTS_READ_EVERY).await;
                 let is_new = |node: &NodeId| !self.failover.has_considered(*node);
-                if let Some(node) = self.catalog.suspected().into_iter().find(is_new) {
+                if let Some(node) = self.suspected().into_iter().find(is_new) {
                     return node;
                 }
             }
@@ -80,21 +123,39 @@ impl<'a> Retries<'a> {
         timeout(timeouts::FAILURE_NOTICED_WITHIN, watch).await.ok()
     }
 
-    /// A node that the attempt may depend on, and that makes no progress. Its connections stay alive, so nothing else
-    /// would end the attempt. But stuck threads may be the statement's own doing, and then moving it does not help.
-    async fn stalled_node(&self, work: &Work) -> Error {
-        let may_move = || work.can_start_again() && self.moves.load(Relaxed) < MOVES_OFF_STUCK_THREADS;
-        let matters = |node: &NodeId, ailment: &Ailment| match ailment {
-            _ if self.avoided().contains(node) => false,
-            Ailment::Stalled(Resource::Disk | Resource::Files | Resource::Syncs) => true,
-            Ailment::Stalled(Resource::Link) => *node != self.catalog.me(),
-            Ailment::Stalled(Resource::Cpu | Resource::Threads(_)) => *node != self.catalog.me() && may_move(),
-            Ailment::Failing(_) => false,
+    /// Ends once the attempt may depend on a node that is unwell, and another would do better.
+    async fn way_around(&self, work: &Work) {
+        let (health, began, mut conditions) = (self.catalog.health(), Instant::now(), Conditions::new());
+        sleep(timeouts::SUSPECTS_READ_EVERY).await;
+        loop {
+            conditions =
+                health.until(|monitor| Some(self.conditions_by(monitor)).filter(|now| *now != conditions)).await;
+            for (node, ailment) in health.read(|monitor| monitor.unwell().clone()) {
+                if work.can_start_again()
+                    && self.may_wait_for(node, &ailment)
+                    && self.failover.should_move_off(node, &conditions, began.elapsed())
+                {
+                    return tracing::warn!(%node, "a statement starts again without a node that is unwell: {ailment}");
+                }
+            }
+        }
+    }
+
+    /// A node whose progress has stopped. Its connections stay alive, so nothing else would end the attempt.
+    async fn stopped_node(&self) -> Error {
+        let stopped = |monitor: &Monitor| {
+            let mut awaited = monitor.unwell().iter().filter(|(node, ailment)| self.may_wait_for(**node, ailment));
+            let (node, ailment) = awaited.find(|(node, _)| monitor.has_hung_for_long(**node))?;
+            Some(Error::unreachable(*node, ailment))
         };
         sleep(timeouts::UNWELL_WAIT).await;
-        let error = self.catalog.health().until_unwell(matters).await;
-        self.moves.fetch_add(1, Relaxed);
-        error
+        self.catalog.health().until(stopped).await
+    }
+
+    /// Of this node's own resources, another attempt could do only without the disk.
+    fn may_wait_for(&self, node: NodeId, ailment: &Ailment) -> bool {
+        let can_be_left = |resource: &Resource| resource.is_disk() || node != self.catalog.me();
+        matches!(ailment, Ailment::Stalled(resource) if can_be_left(resource)) && !self.avoided().contains(&node)
     }
 
     /// The nodes that write may need the catalog for a stand-in, and would wait for it with a whole deadline of their own.
@@ -107,7 +168,7 @@ impl<'a> Retries<'a> {
     /// An attempt can take many seconds to fail by itself, and the client is promised its error in time.
     async fn overdue(&self) -> Option<Error> {
         sleep(Deadline::current().left().max(RETRY_PAUSE)).await;
-        self.failover.overdue(&self.catalog.suspected())
+        self.failover.overdue(&self.suspected())
     }
 }
 

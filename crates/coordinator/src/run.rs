@@ -23,10 +23,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Coordinator, Scope, Totals, View, Wait,
-    failover::{Failover, Failure},
+    failover::Failure,
     part,
     replay::Replay,
-    retry::{Retries, Work, neighbours_of},
+    retry::{Retries, Setback, Work, neighbours_of},
 };
 
 /// A statement that waits longer for its ticket lets go of its plan, since hundreds may be waiting.
@@ -138,15 +138,15 @@ impl Run {
     /// Makes attempts until one succeeds, or no other can.
     async fn persist(&mut self, work: Work) -> Result<Finished> {
         let (snapshot, catalog) = (self.view.snapshot.clone(), self.scope.node.catalog.clone());
-        let (tracker, deadline, suspected) = (self.scope.tracker.clone(), Deadline::current(), catalog.suspected());
-        let neighbours: Vec<_> = suspected.iter().flat_map(|&node| neighbours_of(&snapshot, node)).collect();
-        let unwell = [self.view.slow(), &neighbours, &suspected, self.view.down()].concat();
-        let mut retries = Retries::new(Failover::new(snapshot.shard_map(), unwell), catalog);
+        let (tracker, deadline) = (self.scope.tracker.clone(), Deadline::current());
+        let mut retries = Retries::new(&snapshot, &self.view, catalog);
         // The time in the queue is left out here, because the queue counts it, and only during an outage.
         let (mut began, mut queued_before) = (Instant::now(), tracker.queued());
         let (first_began, first_queued, mut last_failed) = (began, queued_before, began);
         let time_for_catalog = |retries: &Retries| {
             let age = first_began.elapsed().saturating_sub(tracker.queued().saturating_sub(first_queued));
+            // A load that was still taking rows was not waiting for a fault to be noticed.
+            let age = if matches!(work, Work::Load(..)) { age.min(deadline.idle_since(first_began)) } else { age };
             let waited_for_a_disk = retries.catalog.health().read(|monitor| monitor.has_met_a_hang(age));
             retries.failover.time_for_catalog(age, retries.catalog.leaderless_for(), waited_for_a_disk)
         };
@@ -154,17 +154,28 @@ impl Run {
             let node = self.scope.node.clone();
             retries.time_for_catalog =
                 (work.writes() && retries.failover.has_failed()).then(|| time_for_catalog(&retries));
-            let error = match node.unless_unfit(Box::pin(self.try_once(&work, &retries))).await {
-                Ok(Some(finished)) => {
+            let outcome = tokio::select! {
+                biased;
+                outcome = Box::pin(self.try_once(&work, &retries)) => outcome,
+                error = node.until_unfit() => Err(error.into()),
+            };
+            let ran_for = began.elapsed().saturating_sub(tracker.queued().saturating_sub(queued_before));
+            (began, queued_before) = (Instant::now(), tracker.queued());
+            let error = match outcome {
+                Ok(finished) => {
                     deadline.set_left(time_for_catalog(&retries).max(LEAST_TIME_FOR_COMMIT));
                     return Ok(finished);
                 }
-                Ok(None) => {
+                Err(Setback::GaveWay) => {
                     self.ticket.give_way();
-                    (began, queued_before) = (Instant::now(), tracker.queued());
                     continue;
                 }
-                Err(error) => error,
+                Err(Setback::Moved) => {
+                    let conditions = retries.conditions();
+                    deadline.set_left(retries.failover.after_move(&conditions, ran_for, deadline.left()));
+                    continue;
+                }
+                Err(Setback::Failed(error)) => error,
             };
             // Files that are gone because the transaction's lease ran out are no lost data.
             if error.state == SqlState::DATA_CORRUPTED
@@ -176,16 +187,14 @@ impl Run {
             let Some(culprit) = error.culprit.filter(|_| work.can_start_again()) else { return Err(error) };
             tracing::warn!(query = %self.id, %error, "an attempt failed");
             // Such a node needs seconds for each step, so the deadline would pass unnoticed.
-            if first_began.elapsed() >= STARVED_GIVES_UP_AFTER
+            if deadline.idle_since(first_began) >= STARVED_GIVES_UP_AFTER
                 && retries.catalog.health().read(Monitor::is_badly_starved)
             {
                 return Err(error.with_hint("This node is starved of CPU. Connect to another."));
             }
             self.lacks_files |= error.is_bad_replica && culprit == retries.catalog.me();
-            let ran_for = began.elapsed().saturating_sub(tracker.queued().saturating_sub(queued_before));
-            (began, queued_before) = (Instant::now(), tracker.queued());
 
-            let (neighbours, suspected) = (neighbours_of(&snapshot, culprit), retries.catalog.suspected());
+            let (neighbours, suspected) = (neighbours_of(&snapshot, culprit), retries.suspected());
             let accused = [&neighbours[..], &[culprit]].concat();
             let has_hung_for_long = retries.catalog.health().read(|monitor| monitor.has_hung_for_long(culprit));
             let since_last = std::mem::replace(&mut last_failed, began).elapsed();
@@ -209,8 +218,7 @@ impl Run {
         }
     }
 
-    /// One attempt. None if the statement was asked to give up its ticket.
-    async fn try_once(&mut self, work: &Work, retries: &Retries<'_>) -> Result<Option<Finished>> {
+    async fn try_once(&mut self, work: &Work, retries: &Retries<'_>) -> Result<Finished, Setback> {
         let avoided = retries.avoided();
         match work {
             Work::Query(query, goal) => {
@@ -227,23 +235,23 @@ impl Run {
                 };
                 let (planner, stage) = planned.map_or_else(|| self.plan(query, goal, avoided), Ok)?;
                 tokio::select! {
-                    finished = self.attempt(planner, stage, query, goal, None, avoided) => finished.map(Some),
-                    () = wanted_back => Ok(None),
-                    error = retries.bad_news(work) => Err(error),
+                    finished = self.attempt(planner, stage, query, goal, None, avoided) => Ok(finished?),
+                    () = wanted_back => Err(Setback::GaveWay),
+                    setback = retries.bad_news(work) => Err(setback),
                 }
             }
             Work::Load(query, goal, rows) => {
                 let (planner, stage) = self.plan(query, goal, avoided)?;
                 tokio::select! {
-                    finished = self.attempt(planner, stage, query, goal, Some(rows.read()), avoided) => finished.map(Some),
-                    error = retries.bad_news(work) => Err(error),
+                    finished = self.attempt(planner, stage, query, goal, Some(rows.read()), avoided) => Ok(finished?),
+                    setback = retries.bad_news(work) => Err(setback),
                 }
             }
             Work::Analyze(stage, table) => {
                 let mut attempt = self.start_attempt(Class::Heavy, avoided, None, &[*table])?;
                 tokio::select! {
-                    finished = attempt.run(stage) => finished.map(Some),
-                    error = retries.bad_news(work) => Err(error),
+                    finished = attempt.run(stage) => Ok(finished?),
+                    setback = retries.bad_news(work) => Err(setback),
                 }
             }
         }

@@ -11,13 +11,10 @@
 //!
 //! A node is always compared with its peers, since it is no use to avoid one when the others are as slow. And a verdict
 //! is only advice on whom to ask and how long to wait: no answer depends on it, nor how many replicas a write needs.
+//! Work that cannot go around a node uses it until its [`Condition`] says that its progress has stopped.
 
 mod evidence;
 mod judge;
-#[cfg(test)]
-#[allow(dead_code)]
-#[path = "../../../tests/known_bug.rs"]
-mod known_bug;
 mod lateness;
 mod monitor;
 mod verdict;
@@ -27,5 +24,5 @@ pub use evidence::Evidence;
 pub use judge::{Action, Judge, LinkTest, LinkTimes, Member};
 pub use lateness::Arrivals;
 pub use monitor::{Mark, Monitor};
-pub use verdict::{Ailment, Bulletin, Verdict};
+pub use verdict::{Ailment, Bulletin, Condition, Verdict};
 pub use vitals::{Reading, Resource, Wake};

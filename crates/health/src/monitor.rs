@@ -7,12 +7,12 @@ use std::{
 use model::NodeId;
 use timeouts::{
     BADLY_STARVED_DELAY, BULLETIN_LASTS, CONNECTION_TICK, DISK_HANGS_AFTER, FAILURE_REMEMBERED, LONGEST_DEADLINE_TICK,
-    PROBE_STALLED_AFTER, SUSPICION_LASTS, UNWELL_WAIT, VITALS_EVERY,
+    PROBE_STALLED_AFTER, SUSPICION_LASTS, UNWELL_GIVES_UP_AFTER, UNWELL_WAIT, VITALS_EVERY,
 };
 
 use crate::{
-    Ailment, Bulletin, Evidence, Reading, Resource, Wake,
-    vitals::{Probes, Wakes},
+    Ailment, Bulletin, Condition, Evidence, Reading, Resource, Wake,
+    vitals::{Probes, Wakes, longest_stall},
 };
 
 /// What one node knows of its own progress and of its peers, without asking anybody.
@@ -34,6 +34,10 @@ pub struct Monitor {
     lossy: BTreeMap<NodeId, Duration>,
     /// As of the last bulletin, which may name this node too.
     unwell: BTreeMap<NodeId, Ailment>,
+    /// Those of them that it says have made progress.
+    advancing: BTreeSet<NodeId>,
+    /// When each that is unwell was last said to have made progress, or else first said to be unwell.
+    last_advanced: BTreeMap<NodeId, Duration>,
     bulletin_ends: Duration,
     /// Until when each node is not worth a long wait, because it failed a request or a statement does without it.
     shunned: BTreeMap<NodeId, Duration>,
@@ -72,6 +76,7 @@ impl Monitor {
         self.failures.retain(|node, _| self.shunned.contains_key(node));
         if now >= self.bulletin_ends {
             self.unwell.clear();
+            self.last_advanced.clear();
             self.said_to_hang.clear();
         }
         self.unsent.lossy = lossy.into_iter().collect();
@@ -127,10 +132,25 @@ impl Monitor {
         self.hung.insert(peer, self.now + UNWELL_WAIT);
     }
 
-    /// Whether the peer's disk has hung for `DISK_HANGS_AFTER`, by its own word or by the age of its verdict.
+    pub fn condition(&self, node: NodeId) -> Condition {
+        match self.last_advanced.get(&node) {
+            _ if self.hung.contains_key(&node) => Condition::Stopped,
+            None => Condition::Well,
+            // A stall is that old before it is reported.
+            Some(&at) if self.now - at + PROBE_STALLED_AFTER >= DISK_HANGS_AFTER => Condition::Stopped,
+            Some(_) if self.advancing.contains(&node) => Condition::Slow,
+            Some(_) => Condition::Stalled,
+        }
+    }
+
+    /// Of all nodes that are unwell.
+    pub fn conditions(&self) -> BTreeMap<NodeId, Condition> {
+        self.unwell.keys().map(|&node| (node, self.condition(node))).collect()
+    }
+
+    /// Whether work may have waited for the peer for `DISK_HANGS_AFTER`. One that gives errors keeps nobody waiting.
     pub fn has_hung_for_long(&self, peer: NodeId) -> bool {
-        let is_old = |since: &Duration| self.now - *since + PROBE_STALLED_AFTER >= DISK_HANGS_AFTER;
-        self.hung.contains_key(&peer) || self.said_to_hang.get(&peer).is_some_and(is_old)
+        self.condition(peer) == Condition::Stopped && !matches!(self.unwell.get(&peer), Some(Ailment::Failing(_)))
     }
 
     /// Whether some peer has just turned our work away.
@@ -177,6 +197,10 @@ impl Monitor {
             bulletin.unwell.iter().filter(|(_, ailment)| matches!(ailment, Ailment::Stalled(it) if it.is_disk()));
         let since = |node| self.said_to_hang.get(node).copied().unwrap_or(self.now);
         self.said_to_hang = hanging.map(|(node, _)| (*node, since(node))).collect();
+        self.advancing = bulletin.advancing.into_iter().collect();
+        let earlier = |node| self.last_advanced.get(node).copied().filter(|_| !self.advancing.contains(node));
+        self.last_advanced =
+            bulletin.unwell.iter().map(|(node, _)| (*node, earlier(node).unwrap_or(self.now))).collect();
         (self.unwell, self.bulletin_ends) = (bulletin.unwell.into_iter().collect(), self.now + BULLETIN_LASTS);
     }
 
@@ -213,16 +237,31 @@ impl Monitor {
 
     /// A symptom that needs no comparison with peers, since work would not end even if all of them had it too.
     pub fn certain_ailment(&self) -> Option<Ailment> {
-        let reading = |resource: Resource| Some(self.probes.get(&resource)?.reading(resource, self.now));
-        let is_long = |reading: &Reading, waiting| {
-            let overslept = self.overslept.get(&reading.resource).copied().unwrap_or_default();
-            reading.is_stalled && waiting + overslept >= DISK_HANGS_AFTER
-        };
-        if [Resource::Files, Resource::Syncs].into_iter().filter_map(reading).any(|it| is_long(&it, it.waiting)) {
+        let stalls = self.stalls();
+        if stalls.iter().any(|it| it.resource.is_disk() && !it.is_failing && it.waiting >= DISK_HANGS_AFTER) {
             return Some(Ailment::Stalled(Resource::Disk));
         }
-        let hangs = |disk: &Reading| is_long(disk, disk.waiting.min(self.now - self.synced));
-        reading(Resource::Disk).filter(hangs).into_iter().chain(reading(Resource::Link)).find_map(|it| it.symptom())
+        let is_certain =
+            |it: &&Reading| it.resource == Resource::Link || it.resource.is_disk() && it.waiting >= DISK_HANGS_AFTER;
+        stalls.iter().filter(is_certain).find_map(Reading::symptom)
+    }
+
+    /// For how long some resource of this node has finished nothing. It is zero until that is a symptom.
+    pub fn stalled_for(&self) -> Duration {
+        longest_stall(&self.stalls())
+    }
+
+    /// The probes that are stalled. Their waits include late ticks, and the disk's starts again with any sync that ends.
+    fn stalls(&self) -> Vec<Reading> {
+        let readings = self.probes.iter().map(|(resource, probes)| probes.reading(resource.clone(), self.now));
+        let correct = |mut reading: Reading| {
+            if reading.resource == Resource::Disk {
+                reading.waiting = reading.waiting.min(self.now - self.synced);
+            }
+            reading.waiting += self.overslept.get(&reading.resource).copied().unwrap_or_default();
+            reading
+        };
+        readings.filter(|reading| reading.is_stalled).map(correct).collect()
     }
 
     /// Whether this node's own probe has found it so starved that its statements will hardly end, and that is not over.
@@ -241,8 +280,13 @@ impl Monitor {
         self.unwell.get(&me).cloned().or_else(|| self.certain_ailment())
     }
 
-    /// Whether this node is unfit to work and its disk hangs, although the verdict may name the threads that wait for it.
+    /// Whether work should stop waiting for this node's disk.
     pub fn own_disk_hangs(&self, me: NodeId) -> bool {
+        self.own_disk_stalls(me) && self.stalled_for() >= UNWELL_GIVES_UP_AFTER
+    }
+
+    /// Whether this node is unwell and its disk is stalled, although the verdict may name the threads that wait for it.
+    pub fn own_disk_stalls(&self, me: NodeId) -> bool {
         let hangs = |reading: &Reading| matches!(reading.symptom(), Some(Ailment::Stalled(it)) if it.is_disk());
         self.own_ailment(me).is_some() && self.vitals().iter().any(hangs)
     }

@@ -10,7 +10,7 @@ use crate::Resource;
 pub enum Verdict {
     /// The leader cannot reach it.
     Down,
-    /// It answers, but makes no progress.
+    /// It answers, but some of its work has stalled. It may be sick, or only overloaded.
     Unwell(Ailment),
     /// It is quarantined with its whole failure domain, whose link loses packets.
     LossyLink,
@@ -28,6 +28,19 @@ pub enum Ailment {
     Failing(Resource),
 }
 
+/// How much use a node still is, from the best to the worst. A verdict alone cannot tell an overload from a fault, so
+/// work that has no way around a node goes by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    Well,
+    /// It is unwell, but what had stalled there has lately finished some work.
+    Slow,
+    /// It is unwell, and has shown no progress lately.
+    Stalled,
+    /// It has shown none for `DISK_HANGS_AFTER`. Nothing waits for it any longer.
+    Stopped,
+}
+
 /// What the leader tells every node at once, because statements that are running may be waiting for these nodes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bulletin {
@@ -37,10 +50,12 @@ pub struct Bulletin {
     pub lossy: Vec<NodeId>,
     /// All that are unwell now.
     pub unwell: Vec<(NodeId, Ailment)>,
+    /// Those of them that have made progress since the last bulletin.
+    pub advancing: Vec<NodeId>,
 }
 
 impl Verdict {
-    /// Whether work that is sent to the node would never end. Otherwise it would only end late.
+    /// Whether work that is sent to the node might never end. Otherwise it would only end late.
     pub fn is_out_of_service(&self) -> bool {
         matches!(self, Self::Down | Self::Unwell(_))
     }

@@ -75,6 +75,12 @@ impl Reading {
     }
 }
 
+/// For how long the resource that has been stalled longest has finished nothing. A starved CPU is slow, but not stuck.
+pub(crate) fn longest_stall(readings: &[Reading]) -> Duration {
+    let stuck = readings.iter().filter(|reading| reading.is_stalled && reading.resource != Resource::Cpu);
+    stuck.map(|reading| reading.waiting).max().unwrap_or_default()
+}
+
 impl Resource {
     pub fn is_disk(&self) -> bool {
         matches!(self, Self::Disk | Self::Files | Self::Syncs)

@@ -84,7 +84,8 @@ async fn stalled_in_queue(catalog: &Catalog, needs: Option<&Snapshot>) -> Error 
         outage = match catalog.pin().await {
             // A leader that was just elected knows less than this node, whose attempts may have failed.
             Ok(pin) => needs.and_then(|snapshot| {
-                Assignment::new(snapshot.shard_map(), &[pin.down(), &catalog.silent()].concat()).err()
+                let stalled = pin.down().iter().copied().filter(|&node| !catalog.is_only_slow(node));
+                Assignment::new(snapshot.shard_map(), &Vec::from_iter(stalled.chain(catalog.silent()))).err()
             }),
             Err(error) => return outage.unwrap_or(error),
         };

@@ -14,8 +14,9 @@ use health::Resource;
 use memory::Caller;
 use model::{Error, Replica, Result, SegmentKind, SqlState, Table, TableId, Version};
 use timeouts::{ABORT_COMMIT_WITH, Deadline, ERROR_DUE, STALL_LIMIT, STRAGGLER_WAIT};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
+use transport::Service;
 
 use crate::{Shards, Written, piece::starts, transfer::Request};
 
@@ -36,6 +37,10 @@ const DELETION_CHECKS: usize = 100;
 
 /// What a commit keeps of `ABORT_COMMIT_WITH` if its error is overdue.
 const LEAST_TIME_TO_ABORT: Duration = Duration::from_secs(2);
+
+/// A commit that compares deleted rows gives up once its node is unwell, and the disk has finished nothing for this long.
+/// It is in a race with other writers, so its client must be ready to run it again anyway.
+const COMPARISON_PATIENCE: Duration = timeouts::PROBE_STALLED_AFTER.saturating_add(timeouts::UNWELL_WAIT);
 
 /// Segments that are being topped up at once.
 const TOP_UPS: usize = 8;
@@ -131,7 +136,8 @@ impl Shards {
                         false => {
                             let this = self.clone();
                             let check = async move { this.check_deletions(&vectors, checked).await };
-                            let check = self.unless_lapsed(read, intent, self.unless_disk_hangs(check));
+                            let check =
+                                self.unless_lapsed(read, intent, self.unless_disk_hangs(COMPARISON_PATIENCE, check));
                             unless(stop(), check).await.map(|version| checked = version)
                         }
                     }
@@ -188,13 +194,14 @@ impl Shards {
     /// since a call on a file holds its thread until it returns.
     async fn unless_disk_hangs<T: Send + 'static>(
         &self,
+        patience: Duration,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let work = AbortOnDropHandle::new(memory::spawn_on(&self.0.workers, Caller, Deadline::current().within(work)));
         tokio::select! {
             biased;
             outcome = work => outcome.map_err(Error::internal)?,
-            error = self.0.catalog.until_unfit(|it| *it == Resource::Disk) => Err(error),
+            error = self.0.catalog.until_unfit(patience, |it| *it == Resource::Disk) => Err(error),
         }
     }
 
@@ -214,7 +221,7 @@ impl Shards {
                     let (this, table, cuts, id) =
                         (self.clone(), tables[&segment.table].clone(), cuts.clone(), intent.id());
                     let cut = async move { this.cut(&table, segment, &cuts, id).await };
-                    pieces.extend(self.unless_disk_hangs(cut).await?)
+                    pieces.extend(self.unless_disk_hangs(timeouts::UNWELL_GIVES_UP_AFTER, cut).await?)
                 }
                 false => pieces.push(segment),
             }
@@ -276,12 +283,13 @@ impl Shards {
         if !insists && segment.holders.len() >= placement::REPLICAS && latest.are_enough(shard, &segment.holders) {
             lacking.retain(|replica| !self.0.is_suspect(replica.node));
         }
-        let ask = |&replica: &Replica| {
+        let call = |replica: Replica| {
             let request = Request::TopUp(sources.clone(), replica);
-            async move { (replica, self.ask(replica.node, &request).await) }
+            async move { self.0.transport.call(replica.node, Service::Shards, &request).await }
         };
+        let ask = |&replica: &Replica| self.0.request(replica.node, call(replica)).map(move |answer| (replica, answer));
         let mut answers: FuturesUnordered<_> = lacking.iter().map(ask).collect();
-        let began = Instant::now();
+        let (began, mut passed_over) = (Instant::now(), Vec::new());
         // Whether those that answered are enough is for the catalog to say.
         loop {
             let may_give_up = !insists && latest.are_enough(shard, &segment.holders);
@@ -300,6 +308,7 @@ impl Shards {
                 Ok(()) => segment.holders.push(replica),
                 // It has asked every node that could have the file.
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => return Err(too_few_holders()),
+                Err(error) if self.0.was_cut_short(replica.node, &error) => passed_over.push(replica),
                 Err(_) => {}
             }
         }
@@ -312,6 +321,9 @@ impl Shards {
             searched = self.find_stand_ins(&sources, &mut segment.holders, copy) => searched?,
             () = self.until_out_of_reach(nodes) => {}
         }
+        let are_enough = |holders: &[Replica]| latest.are_enough(shard, holders);
+        let waited = self.wait_for_unwell(&passed_over, &mut segment.holders, are_enough, call);
+        let _ = timeout_at(began + STRAGGLER_WAIT, waited).await;
         Ok(segment)
     }
 }

@@ -5,7 +5,7 @@ use std::{
 
 use catalog::{Catalog, Segment, Snapshot};
 use futures::{FutureExt, StreamExt};
-use health::Monitor;
+use health::{Condition, Monitor};
 use memory::{Account, Governor};
 use model::{Batches, Distribution, Error, NodeId, Replica, Result, SegmentKind, ShardId, SqlState, Table, plan::Scan};
 use storage::{Disk, Groups, Repair, ScanRequest, Scanner, SegmentFile};
@@ -246,13 +246,43 @@ impl StorageNode {
         self.transport.health().read(|monitor| monitor.is_shunned(node)) || self.has_stalled(node)
     }
 
+    pub fn is_unwell(&self, node: NodeId) -> bool {
+        self.transport.health().read(|monitor| monitor.unwell().contains_key(&node))
+    }
+
+    /// Whether the request may have failed only for the node's verdict, so that it is worth it to `insist`.
+    pub fn was_cut_short(&self, node: NodeId, error: &Error) -> bool {
+        error.state == SqlState::NODE_UNAVAILABLE
+            && !error.is_overdue
+            && self.transport.health().read(|monitor| {
+                matches!(monitor.condition(node), Condition::Slow | Condition::Stalled)
+                    && !monitor.silent().contains(&node)
+            })
+    }
+
     /// Makes a request of `node`, and takes note of whether it could be reached. A node that is unwell may keep the
     /// connection alive and never answer, so it gets only a short time, and hardly any once its disk has let a request down.
     pub async fn request<T>(&self, node: NodeId, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.insist(node, std::future::ready(()), request).await
+    }
+
+    /// As `request`, for work that has no way around the node until it is `spared`. Until then a verdict does not end
+    /// the wait, unless the node's progress has stopped.
+    pub async fn insist<T>(
+        &self,
+        node: NodeId,
+        spared: impl Future<Output = ()>,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let in_vain = async {
-            let is_hopeless = self.transport.health().read(|monitor| monitor.is_hopeless(node));
-            sleep(if is_hopeless { SUSPECT_WAIT } else { UNWELL_WAIT }).await;
-            self.transport.health().until_unwell(|unwell, _| *unwell == node).await
+            let health = self.transport.health();
+            sleep(if health.read(|monitor| monitor.is_hopeless(node)) { SUSPECT_WAIT } else { UNWELL_WAIT }).await;
+            tokio::select! {
+                biased;
+                () = spared => {}
+                () = health.until(|monitor| (monitor.condition(node) == Condition::Stopped).then_some(())) => {}
+            }
+            health.until_unwell(|unwell, _| *unwell == node).await
         };
         let outcome = tokio::select! {
             biased;

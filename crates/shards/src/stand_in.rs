@@ -183,8 +183,7 @@ impl Shards {
         holders: &mut Vec<Replica>,
         waited: Duration,
     ) -> Result<()> {
-        let limit = (STALL_LIMIT + LEAST_TIME_FOR_STAND_INS).saturating_sub(waited);
-        let limit = limit.clamp(LEAST_TIME_FOR_STAND_INS, STALL_LIMIT);
+        let limit = time_after_majority_failed(waited);
         let (deadline, awaited) = (&Deadline::with_left(limit), &Mutex::new(None));
         let copy = |stand_in: Replica| async move {
             let left = deadline.left();
@@ -255,6 +254,12 @@ impl Shards {
             nodes.retain(|node| !pin.down().contains(node));
         }
     }
+}
+
+/// For how long a write may still go without progress, once it has `waited` in vain for a majority.
+pub(crate) fn time_after_majority_failed(waited: Duration) -> Duration {
+    let left = (STALL_LIMIT + LEAST_TIME_FOR_STAND_INS).saturating_sub(waited);
+    Duration::from_secs(left.as_secs()).clamp(LEAST_TIME_FOR_STAND_INS, STALL_LIMIT)
 }
 
 /// The node that would add most to these holders, if they need any. All who ask choose alike, so a shard gets few stand-ins.

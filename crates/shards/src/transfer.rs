@@ -1,6 +1,7 @@
 //! Files on their way between nodes. A file gets its name only once all of it has arrived and matches its checksum.
 
 use std::{
+    collections::VecDeque,
     fs::File,
     io::Write,
     os::unix::fs::FileExt,
@@ -107,8 +108,7 @@ impl Shards {
         self.0.request(node, self.0.transport.call(node, Service::Shards, request)).await
     }
 
-    /// Returns once the segment is durable in the replica. It may take any time, but fails if the node stops taking bytes,
-    /// or has them all and does not answer, for as long as its `patience` is by then.
+    /// `copy_to` as a `request`, which does not wait for a node that is unwell.
     pub(crate) async fn store(
         &self,
         segment: &Segment,
@@ -117,26 +117,34 @@ impl Shards {
         patience: impl Fn() -> Duration,
         on_chunk: impl Fn(),
     ) -> Result<()> {
+        self.0.request(replica.node, self.copy_to(segment, source, replica, patience, on_chunk)).await
+    }
+
+    /// Returns once the segment is durable in the replica. It may take any time, but fails if the node stops taking bytes,
+    /// or has them all and does not answer, for as long as its `patience` is by then.
+    pub(crate) async fn copy_to(
+        &self,
+        segment: &Segment,
+        source: &File,
+        replica: Replica,
+        patience: impl Fn() -> Duration,
+        on_chunk: impl Fn(),
+    ) -> Result<()> {
         let has_moved = AtomicBool::new(false);
-        let storing = async {
-            let sending = self.send_to_store(segment, source, replica, || {
-                has_moved.store(true, Ordering::Relaxed);
-                on_chunk()
-            });
-            let (mut sending, mut idle_ticks) = (pin!(sending), 0);
-            while idle_ticks < ticks(patience(), DEADLINE_TICK) {
-                match timeout(DEADLINE_TICK, &mut sending).await {
-                    Ok(outcome) => return outcome,
-                    Err(_) if has_moved.swap(false, Ordering::Relaxed) => idle_ticks = 0,
-                    Err(_) => idle_ticks += 1,
-                }
+        let sending = self.send_to_store(segment, source, replica, || {
+            has_moved.store(true, Ordering::Relaxed);
+            on_chunk()
+        });
+        let (mut sending, mut idle_ticks) = (pin!(sending), 0);
+        while idle_ticks < ticks(patience(), DEADLINE_TICK) {
+            match timeout(DEADLINE_TICK, &mut sending).await {
+                Ok(outcome) => return outcome.inspect(|()| self.0.note_copy(replica.node)),
+                Err(_) if has_moved.swap(false, Ordering::Relaxed) => idle_ticks = 0,
+                Err(_) => idle_ticks += 1,
             }
-            self.0.note_stall(replica.node);
-            Err(Error::unreachable(replica.node, "a copy to it has made no progress").overdue())
-        };
-        self.0.request(replica.node, storing).await?;
-        self.0.note_copy(replica.node);
-        Ok(())
+        }
+        self.0.note_stall(replica.node);
+        Err(Error::unreachable(replica.node, "a copy to it has made no progress").overdue())
     }
 
     async fn send_to_store(
@@ -209,20 +217,28 @@ impl Shards {
         sources.retain(|&replica| replica.node != self.0.me || FileId::in_replica(segment, replica) != file);
         sources.sort_by_cached_key(|replica| self.0.is_suspect(replica.node));
 
+        // A source that is unwell gets a short try, and a patient one if no other has helped.
+        let mut tries = VecDeque::from_iter(sources.into_iter().map(|source| (source, false)));
         let mut failures = Vec::new();
-        for source in sources {
+        while let Some((source, is_last_resort)) = tries.pop_front() {
             if latest.member(source.node).is_some_and(|member| member.state == MemberState::Superseded) {
                 failures.push((source.node, Error::new(SqlState::DATA_CORRUPTED, "its disk has been replaced")));
                 continue;
             }
             // Else every fetch in the queue would spend seconds on finding out what the one before it just did.
-            if self.0.transport.health().read(|monitor| monitor.has_failed_since(source.node, asked)) {
-                failures.push((source.node, Error::unreachable(source.node, "it has just failed another request")));
-                continue;
-            }
+            let has_failed = self.0.transport.health().read(|monitor| monitor.has_failed_since(source.node, asked));
             let theirs = FileId::in_replica(segment, source);
-            match self.0.request(source.node, self.fetch_from(source.node, theirs, segment, pace)).await {
+            let fetching = self.fetch_from(source.node, theirs, segment, pace);
+            let outcome = match (is_last_resort, has_failed) {
+                (true, _) => self.0.insist(source.node, std::future::pending(), fetching).await,
+                (false, true) => Err(Error::unreachable(source.node, "it has just failed another request")),
+                (false, false) => self.0.request(source.node, fetching).await,
+            };
+            match outcome {
                 Ok(fetched) => return self.name(fetched, file).await,
+                Err(error) if !is_last_resort && self.0.was_cut_short(source.node, &error) => {
+                    tries.push_back((source, true))
+                }
                 // It is our own disk, so no other source would help.
                 Err(error) if error.state == SqlState::DISK_FULL => {
                     let context = format!("node {} fetches a segment of shard {}", self.0.me, segment.shard);

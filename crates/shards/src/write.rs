@@ -1,7 +1,7 @@
 use std::sync::{Arc, OnceLock};
 
 use catalog::{IntentId, Segment, Snapshot};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream::FuturesUnordered};
 use memory::Account;
 use model::{Batches, Error, Replica, Result, RowId, RowIds, SegmentKind, SqlState, Table};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use storage::NewFile;
 use timeouts::{STALL_LIMIT, STRAGGLER_WAIT};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Shards, gate, load::Load, place::FileId};
+use crate::{Shards, gate, load::Load, place::FileId, stand_in::time_after_majority_failed};
 
 /// What a write has made durable. It travels up the query's tree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -89,14 +89,13 @@ impl Shards {
             None => self.name(file, FileId::on(self.0.me, &segment, &snapshot)).await?,
         }
         // Whatever is sent to a node that is unwell may pile up there, so it is asked only if there is no majority without it.
-        let is_unwell = |node| self.0.transport.health().read(|monitor| monitor.unwell().contains_key(&node));
         let mut reserves: Vec<_> =
-            waiting.extract_if(.., |replica| Some(*replica) != ours && is_unwell(replica.node)).collect();
+            waiting.extract_if(.., |replica| Some(*replica) != ours && self.0.is_unwell(replica.node)).collect();
         let store =
             |replica| self.store(&segment, &source, replica, patience, || ()).map(move |done| (replica, done)).boxed();
         stores.extend(waiting.iter().copied().filter(|&replica| Some(replica) != ours).map(store));
 
-        let (mut holders, mut failure) = (Vec::new(), None::<Error>);
+        let (mut holders, mut passed_over, mut failure) = (Vec::new(), Vec::new(), None::<Error>);
         loop {
             if holders.iter().chain(&waiting).filter(|replica| replicas.contains(replica)).count() < majority {
                 stores.extend(reserves.iter().copied().map(store));
@@ -118,6 +117,9 @@ impl Shards {
             };
             let Some((replica, outcome)) = next else { break };
             waiting.retain(|&other| other != replica);
+            if outcome.as_ref().is_err_and(|error| Some(replica) != ours && self.0.was_cut_short(replica.node, error)) {
+                passed_over.push(replica);
+            }
             match outcome {
                 Ok(()) => holders.push(replica),
                 Err(error) if error.is_overdue => failure = Some(error),
@@ -142,8 +144,14 @@ impl Shards {
             self.find_stand_ins(&segment, &mut holders, copy).await?;
         }
         let latest = self.0.catalog.latest();
-        let is_enough = majority_at.get().is_some() || latest.are_enough(latest.shard_at(segment.hashes.0), &holders);
-        match (is_enough, failure) {
+        let are_enough = |holders: &[Replica]| {
+            holders.iter().filter(|holder| replicas.contains(holder)).count() >= majority
+                || latest.are_enough(latest.shard_at(segment.hashes.0), holders)
+        };
+        let patience = time_after_majority_failed(began.elapsed());
+        let copy = |replica| self.copy_to(&segment, &source, replica, move || patience, || ());
+        let failure = self.wait_for_unwell(&passed_over, &mut holders, are_enough, copy).await.or(failure);
+        match (are_enough(&holders), failure) {
             (false, Some(error)) => Err(error.with_detail(format!(
                 "A write needs {majority} of the {} replicas of shard {}.",
                 replicas.len(),
@@ -156,6 +164,32 @@ impl Shards {
                 Ok(segment)
             }
         }
+    }
+
+    /// The last resort of a segment that has too few holders, and no stand-in to make up for them. It waits for the
+    /// replicas that were passed over for their verdicts, unless their progress stops. Gives the last failure, if any.
+    pub(crate) async fn wait_for_unwell<F: Future<Output = Result<()>>>(
+        &self,
+        passed_over: &[Replica],
+        holders: &mut Vec<Replica>,
+        are_enough: impl Fn(&[Replica]) -> bool,
+        copy: impl Fn(Replica) -> F,
+    ) -> Option<Error> {
+        let lacking = Vec::from_iter(passed_over.iter().copied().filter(|replica| !holders.contains(replica)));
+        if are_enough(holders) || !are_enough(&[&holders[..], &lacking].concat()) {
+            return None;
+        }
+        let insist = |it: Replica| self.0.insist(it.node, std::future::pending(), copy(it)).map_ok(move |()| it);
+        let (mut copies, mut failure) = (FuturesUnordered::from_iter(lacking.into_iter().map(insist)), None);
+        while !are_enough(holders)
+            && let Some(copied) = copies.next().await
+        {
+            match copied {
+                Ok(holder) => holders.push(holder),
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure
     }
 }
 

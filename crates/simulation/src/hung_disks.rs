@@ -34,7 +34,7 @@ fn start_with_victim(seed: u64, root: &Path) -> (Cluster, History, usize) {
     (cluster, history, victim)
 }
 
-fn number(value: Value) -> usize {
+pub fn number(value: Value) -> usize {
     if let Value::Int(number) = value { number as usize } else { panic!() }
 }
 

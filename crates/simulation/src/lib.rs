@@ -34,6 +34,7 @@ mod logins;
 mod lost_data;
 mod moved_votes;
 mod network;
+mod overload;
 mod process;
 mod restarts;
 mod restores;

@@ -25,6 +25,7 @@ struct Lost {
     time: Duration,
     /// Waits that overlap count once.
     counted_until: Option<Instant>,
+    advanced: Option<Instant>,
 }
 
 impl Deadline {
@@ -35,7 +36,7 @@ impl Deadline {
 
     /// Continues a statement's deadline on another node.
     pub fn with_left(left: Duration) -> Self {
-        Self(Arc::new(Mutex::new(Lost { time: STALL_LIMIT.saturating_sub(left), counted_until: None })))
+        Self(Arc::new(Mutex::new(Lost { time: STALL_LIMIT.saturating_sub(left), ..Lost::default() })))
     }
 
     /// Makes this the `current` deadline of `work`, but not of tasks that it spawns.
@@ -78,10 +79,22 @@ impl Deadline {
     /// The statement has come further than it ever was, and gets the whole limit again.
     pub fn progress(&self) {
         self.set_left(STALL_LIMIT);
+        self.advance();
+    }
+
+    /// The statement has moved on, as by taking more of its client's rows. That gives it back no time that it has lost.
+    pub fn advance(&self) {
+        self.0.lock().advanced = Some(Instant::now());
+    }
+
+    /// For how long work that `began` then has not advanced.
+    pub fn idle_since(&self, began: Instant) -> Duration {
+        self.0.lock().advanced.map_or(began, |advanced| advanced.max(began)).elapsed()
     }
 
     pub fn set_left(&self, left: Duration) {
-        *self.0.lock() = Lost { time: STALL_LIMIT.saturating_sub(left), counted_until: Some(Instant::now()) };
+        let mut lost = self.0.lock();
+        (lost.time, lost.counted_until) = (STALL_LIMIT.saturating_sub(left), Some(Instant::now()));
     }
 }
 

@@ -146,6 +146,10 @@ pub const SLOW_DISK_PROBE_EVERY: Duration = millis(250);
 /// since there may be no leader to give a verdict.
 pub const DISK_HANGS_AFTER: Duration = seconds(16);
 
+/// A node that is unwell ends its own clients' statements once what they need has finished nothing for this long. A
+/// shorter stall may be an overload. It leaves a busy machine time to answer within the promised 20 seconds.
+pub const UNWELL_GIVES_UP_AFTER: Duration = seconds(14);
+
 /// The CPU's probe is a thread that is to wake about this often, and notes how late it does.
 pub const WAKE_EVERY: Duration = millis(500);
 
@@ -166,7 +170,7 @@ pub const BADLY_STARVED_DELAY: Duration = millis(500);
 pub const LONG_STOP: Duration = millis(1500);
 
 /// A badly starved node turns its clients away without a verdict if no leader has answered it for this long. Nor does it
-/// make another attempt at a statement that is this old. A node that hardly runs ends such a statement wherever it is.
+/// go on with a statement that has not advanced for this long. A node that hardly runs ends any that is this old.
 pub const STARVED_GIVES_UP_AFTER: Duration = seconds(12);
 
 /// A badly starved node hardly runs if its recent stops, of which there were several, add up to this.
@@ -220,7 +224,7 @@ pub const SUSPECT_WAIT: Duration = millis(100);
 /// How long it waits for a replica that has no verdict against it, and yet does not finish.
 pub const STRAGGLER_WAIT: Duration = seconds(30);
 
-/// Work that depends on a node which is unwell gets this long, since it may not need the part that is stuck.
+/// Work gets this long before it goes around a node that is unwell, since it may not need the part that is stuck.
 pub const UNWELL_WAIT: Duration = seconds(2);
 
 /// A leader that is unwell, or on a lossy link, tries this often to hand over to another voter.
@@ -398,6 +402,7 @@ const _: () = {
     // Nor is waiting for the faults that take longest to notice, and the error still comes in time.
     let hang_noticed = sum(&[PROBE_EVERY, DISK_HANGS_AFTER, CONNECTION_TICK]);
     assert!(fits(&[UNACKNOWLEDGED_LIMIT, CONNECTION_TICK], LONG_ATTEMPT) && fits(&[hang_noticed], LONG_ATTEMPT));
+    assert!(fits(&[PROMISED_AVOIDANCE], UNWELL_GIVES_UP_AFTER) && fits(&[UNWELL_GIVES_UP_AFTER], DISK_HANGS_AFTER));
     let two_more_replicas = sum(&[CONNECTION_TICK; 2]);
     assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_FOR_OTHER_REPLICAS, RETRY_PAUSE], PROMISED_ERROR));
     assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_AFTER_A_HANG, RETRY_PAUSE], ERROR_DUE));

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, mem::take, time::Duration};
 
 pub use links::{LinkTest, LinkTimes};
 use model::{NodeId, hash::remix};
-use timeouts::{BULLETIN_EVERY, JUDGE_TICK, NOTICE_LASTS};
+use timeouts::{BULLETIN_EVERY, JUDGE_TICK, NOTICE_LASTS, VITALS_EVERY};
 
 use self::{links::Links, progress::Progress, reachability::Reachability, stragglers::Stragglers};
 use crate::{Ailment, Bulletin, Evidence, Reading, Verdict};
@@ -30,8 +30,8 @@ pub struct Judge {
     links: Links,
     /// Nodes that have said that they are starting or stopping, and until when that holds.
     notices: BTreeMap<NodeId, (Verdict, Duration)>,
-    /// The last bulletin's list, and its time.
-    published: (Vec<(NodeId, Ailment)>, Duration),
+    /// The last bulletin, and its time.
+    published: (Bulletin, Duration),
     /// Nodes on lossy links that no bulletin has named yet.
     unpublished: Vec<NodeId>,
 }
@@ -120,12 +120,16 @@ impl Judge {
     pub fn take_bulletin(&mut self) -> Option<Bulletin> {
         let unwell: Vec<_> = self.progress.unwell().map(|(node, ailment)| (node, ailment.clone())).collect();
         let (silent, lossy) = (self.reachability.take_silent(), take(&mut self.unpublished));
-        let is_due = !unwell.is_empty() && self.now >= self.published.1 + BULLETIN_EVERY;
-        if silent.is_empty() && lossy.is_empty() && unwell == self.published.0 && !is_due {
+        let (advancing, (last, sent)) = (Vec::from_iter(self.progress.advancing()), &self.published);
+        // Statements may be about to give up on a node whose stall has just ended.
+        let has_resumed = advancing.iter().any(|node| last.advancing.binary_search(node).is_err());
+        let is_due = !unwell.is_empty() && self.now >= *sent + if has_resumed { VITALS_EVERY } else { BULLETIN_EVERY };
+        if silent.is_empty() && lossy.is_empty() && unwell == last.unwell && !is_due {
             return None;
         }
-        self.published = (unwell.clone(), self.now);
-        Some(Bulletin { silent, lossy, unwell })
+        self.progress.published();
+        self.published = (Bulletin { silent, lossy, unwell, advancing }, self.now);
+        Some(self.published.0.clone())
     }
 
     /// Of all nodes that have one. A node gets the gravest that applies.

@@ -9,7 +9,7 @@ use model::NodeId;
 use timeouts::{BULLETIN_EVERY, BULLETIN_LASTS, STARVED_LOSS, VITALS_EVERY};
 
 use super::Member;
-use crate::{Ailment, Reading, Resource};
+use crate::{Ailment, Reading, Resource, vitals::longest_stall};
 
 /// Enough for a median, and the same for a cluster of any size.
 const SURVEYED_NODES: usize = 9;
@@ -31,13 +31,35 @@ struct Unwell {
     ailment: Ailment,
     since: Duration,
     last_heard: Duration,
+    /// The `longest_stall` of its last report.
+    stalled_for: Duration,
+    /// Whether that report showed progress, and whether any has since the last bulletin.
+    is_advancing: bool,
+    has_advanced: bool,
+}
+
+impl Unwell {
+    fn new(ailment: Ailment, stalled_for: Duration, now: Duration) -> Self {
+        Self { ailment, since: now, last_heard: now, stalled_for, is_advancing: false, has_advanced: false }
+    }
+
+    /// A report shows only that the node lives. It has made progress if the call or task that it was stuck in has ended.
+    fn hear(&mut self, readings: &[Reading], now: Duration) {
+        let stalled_for = longest_stall(readings);
+        let has_ended = stalled_for.is_zero() || stalled_for < self.stalled_for;
+        self.is_advancing = has_ended && readings.iter().all(|reading| !reading.is_failing);
+        self.has_advanced |= self.is_advancing;
+        (self.stalled_for, self.last_heard) = (stalled_for, now);
+        if let Some(symptom) = readings.iter().find_map(Reading::symptom) {
+            self.ailment = symptom;
+        }
+    }
 }
 
 impl Progress {
     pub fn inheriting(unwell: &BTreeMap<NodeId, Ailment>) -> Self {
-        let (since, last_heard) = (Duration::ZERO, Duration::ZERO);
         let unwell =
-            unwell.iter().map(|(node, ailment)| (*node, Unwell { ailment: ailment.clone(), since, last_heard }));
+            unwell.iter().map(|(node, ailment)| (*node, Unwell::new(ailment.clone(), Duration::ZERO, Duration::ZERO)));
         Self { unwell: unwell.collect(), ..Self::default() }
     }
 
@@ -48,10 +70,7 @@ impl Progress {
                 tracing::info!(%node, "a node is well again");
                 self.unwell.remove(&node);
             }
-            Some(unwell) => {
-                unwell.last_heard = now;
-                unwell.ailment = symptom.unwrap_or_else(|| unwell.ailment.clone());
-            }
+            Some(unwell) => unwell.hear(&readings, now),
             None if symptom.is_some() => drop(self.pending.insert(node, readings)),
             None => drop(self.pending.remove(&node)),
         }
@@ -90,13 +109,22 @@ impl Progress {
             let mut symptoms = compared.filter_map(|reading| Some((reading, reading.symptom()?)));
             if let Some((_, ailment)) = symptoms.find(|(reading, _)| stands_out(reading, peers())) {
                 tracing::warn!(%node, "statements will avoid a node that is unwell: {ailment}");
-                self.unwell.insert(node, Unwell { ailment, since: now, last_heard: now });
+                self.unwell.insert(node, Unwell::new(ailment, longest_stall(&readings), now));
             }
         }
     }
 
     pub fn unwell(&self) -> impl Iterator<Item = (NodeId, &Ailment)> {
         self.unwell.iter().map(|(node, unwell)| (*node, &unwell.ailment))
+    }
+
+    /// Those that are unwell, and have made progress since the last call of `published`.
+    pub fn advancing(&self) -> impl Iterator<Item = NodeId> {
+        self.unwell.iter().filter(|(_, it)| it.is_advancing || it.has_advanced).map(|(node, _)| *node)
+    }
+
+    pub fn published(&mut self) {
+        self.unwell.values_mut().for_each(|unwell| unwell.has_advanced = false);
     }
 
     /// Those that are unwell, and whose reports have stopped. A node may be too slow to send them.

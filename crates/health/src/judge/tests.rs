@@ -65,7 +65,7 @@ impl Court {
         let well = self.verdicts.keys().filter(|node| !verdicts.contains_key(node));
         self.transcript.extend(well.map(|node| format!("{at} n{node} well")));
         self.verdicts = verdicts;
-        if let Some(Bulletin { silent, lossy, unwell }) = self.judge.take_bulletin() {
+        if let Some(Bulletin { silent, lossy, unwell, .. }) = self.judge.take_bulletin() {
             let unwell = unwell.iter().map(|(node, _)| format!(" unwell n{node}"));
             let news =
                 silent.iter().map(|it| format!(" silent n{it}")).chain(lossy.iter().map(|it| format!(" lossy n{it}")));
@@ -339,11 +339,15 @@ fn a_link_is_quarantined_until_it_is_as_fast_as_another() {
     assert_eq!(court.transcript(), expected);
 }
 
-/// As on a machine whose file system serves some of its 400 nodes long before the others.
+/// Each number is for how many seconds the disk's probe has waited at one report.
 #[test]
-fn an_overload_that_stalls_two_fifths_of_the_nodes_first_blames_nobody() {
-    let mut court = Court::new(400, 1);
-    court.disks_stall(&Vec::from_iter(0..160), 4, 12);
-    // The peers that are surveyed are drawn at random.
-    crate::known_bug::may_show("no node is blamed for an overload of all", court.verdicts.is_empty());
+fn a_node_advances_when_a_stall_ends_and_not_because_it_reports() {
+    let mut court = Court::new(8, 1);
+    court.disks_stall(&[3], 4, 5);
+    let advances = [5, 6, 7, 4, 5, 0, 0, 4].map(|waiting| {
+        court.judge.hear(NodeId(3), Evidence::Vitals(disk(Duration::from_secs(waiting), Some(Duration::from_secs(7)))));
+        court.judge.now += BULLETIN_EVERY;
+        if court.judge.take_bulletin().unwrap().advancing == [NodeId(3)] { '+' } else { '-' }
+    });
+    assert_eq!(String::from_iter(advances), "---+-++-");
 }

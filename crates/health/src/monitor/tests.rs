@@ -37,6 +37,7 @@ fn transcript(events: &str, show: impl Fn(&mut Monitor) -> char) -> String {
             'S' => monitor.hear(ME, Bulletin { silent: vec![PEER], ..Bulletin::default() }),
             'L' => monitor.hear(ME, Bulletin { lossy: vec![PEER], ..Bulletin::default() }),
             'U' => monitor.hear(ME, hung(PEER)),
+            'A' => monitor.hear(ME, Bulletin { advancing: vec![PEER], ..hung(PEER) }),
             'M' => monitor.hear(ME, hung(ME)),
             'W' => monitor.hear(ME, Bulletin::default()),
             _ => unreachable!(),
@@ -146,6 +147,27 @@ fn a_disk_has_hung_for_long_once_its_verdict_is_old_and_unbroken() {
     let three_seconds = "U......";
     assert!(has_hung(three_seconds.repeat(4)) && !has_hung(three_seconds.repeat(3)));
     assert!(!has_hung(three_seconds.repeat(3) + "W" + &three_seconds.repeat(3)));
+}
+
+#[test]
+fn a_node_that_is_unwell_has_stopped_only_after_a_long_time_without_progress() {
+    let condition = |bulletins: &str| {
+        let events: String = bulletins.chars().map(|bulletin| format!("{bulletin}......")).collect();
+        let shown = transcript(&events, |monitor| ['-', '+', 'x', 'X'][monitor.condition(PEER) as usize]);
+        String::from_iter(shown.chars().skip(6).step_by(7))
+    };
+    assert_eq!(condition("UUUUUAW"), "xxxXX+-");
+    assert_eq!(condition("UUAUUAAAAAUUU"), "xx+xx+++++xxX");
+}
+
+#[test]
+fn a_verdict_alone_does_not_end_the_wait_for_a_nodes_own_disk() {
+    let hangs = |events: String| {
+        transcript(&events, |monitor| if monitor.own_disk_hangs(ME) { 'x' } else { '-' }).ends_with('x')
+    };
+    let seconds = |count| "M..".repeat(count);
+    assert!(!hangs(format!("({}", seconds(13))) && hangs(format!("({}", seconds(14))));
+    assert!(!hangs(format!("({0}y{0}y{0}", seconds(13))));
 }
 
 #[test]
