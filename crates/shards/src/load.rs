@@ -5,6 +5,7 @@ use arrow::{
     compute::{filter_record_batch, is_not_null},
 };
 use catalog::{IntentId, Segment, SegmentId, Snapshot};
+use futures::FutureExt;
 use memory::{Account, Caller, Reservation, Tasks};
 use model::{Error, Result, SegmentKind, SqlState, Table, Type, schema_of};
 use statistics::Collector;
@@ -26,6 +27,10 @@ const OPEN_FILES: usize = 64;
 
 /// Finished segments on their way to their replicas. With more, the write waits.
 const SEGMENTS_IN_FLIGHT: usize = 8;
+
+/// The same for all of a node's writes together. Beyond it, a write sends a segment only once its last one is confirmed. So
+/// the queues for the disks stay short, and yet no write waits for another, whose replicas may hang.
+const NODE_SEGMENTS_IN_FLIGHT: usize = 16;
 
 /// One node's part of one write: the segments that it is filling, and those on their way to their replicas.
 pub(crate) struct Load<'a> {
@@ -163,10 +168,15 @@ impl<'a> Load<'a> {
     async fn end_segment(&mut self, slot: Slot) -> Result<()> {
         let Some(piece) = self.pieces.remove(&slot) else { return Ok(()) };
         self.wait_for_replicas(SEGMENTS_IN_FLIGHT - 1).await?;
+        while !self.copying.is_empty() && Arc::strong_count(&self.shards.0.unconfirmed) > NODE_SEGMENTS_IN_FLIGHT {
+            self.wait_for_replicas(self.copying.len() - 1).await?;
+        }
         // A counter would start again after a restart, which an intent can outlive.
         let id = SegmentId { intent: self.intent, writer: self.shards.0.me, number: rand::random() };
         let (segment, file) = piece.finish(id, |hash| self.snapshot.shard_at(hash).id)?;
-        self.copying.spawn(Caller, self.shards.clone().replicate(self.snapshot.clone(), segment, file));
+        let unconfirmed = self.shards.0.unconfirmed.clone();
+        let replicate = self.shards.clone().replicate(self.snapshot.clone(), segment, file);
+        self.copying.spawn(Caller, replicate.inspect(move |_| drop(unconfirmed)));
         Ok(())
     }
 

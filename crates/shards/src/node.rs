@@ -55,6 +55,8 @@ pub(crate) struct StorageNode {
     pub cut_short: CutShort,
     /// Each write that is running holds a clone.
     pub writing: Arc<()>,
+    /// So does each of their segments, until the disks of its holders have confirmed it.
+    pub unconfirmed: Arc<()>,
     /// Whether this process has told the catalog which files its disk has lost.
     pub has_reported_losses: AtomicBool,
     pub account: Account,
@@ -89,6 +91,7 @@ impl Shards {
             stalls: Stalls::default(),
             cut_short: CutShort::default(),
             writing: Arc::default(),
+            unconfirmed: Arc::default(),
             has_reported_losses: AtomicBool::new(false),
             account,
             workers,

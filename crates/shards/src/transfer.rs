@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::{Fingerprint, NewFile, open_file};
 use timeouts::{DEADLINE_TICK, ticks};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use transport::{Channel, Service};
 
 use crate::{
@@ -38,10 +38,14 @@ pub(crate) const FETCHES: usize = 16;
 /// Caches that one fetch asks. The next asks others, so repair comes to all of them.
 const CACHES_ASKED: usize = 8;
 
+/// An idle disk has answered long before, and a writer's patience is several times as long.
+const SYNCS_REPORTED_EVERY: Duration = Duration::from_secs(2);
+
 /// The first message of a channel. The answer is a `Result<()>`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The file's bytes follow. It is answered once they are durable.
+    /// The file's bytes follow. It is answered once they are durable. Until then, an empty message says that the
+    /// disk has synced files that were ahead of it.
     Store(FileId, Fingerprint),
     /// The file's bytes follow the answer.
     Fetch(FileId, Fingerprint, Pace),
@@ -75,7 +79,12 @@ impl Shards {
         let answer = async {
             match request? {
                 Request::Store(file, fingerprint) => {
-                    self.name(self.receive(&mut channel, fingerprint, Pace::Full).await?, file).await
+                    let received = self.receive(&mut channel, fingerprint, Pace::Full).await?;
+                    tokio::select! {
+                        biased;
+                        named = self.name(received, file) => named,
+                        error = self.report_syncs(&mut channel) => Err(error),
+                    }
                 }
                 Request::Fetch(file, fingerprint, pace) => {
                     wanted = Some((open_file(&file.path(&self.0.disk))?, fingerprint.bytes, pace));
@@ -104,6 +113,19 @@ impl Shards {
         }
     }
 
+    /// So a writer can tell a long queue for the disk from a disk that hangs. It ends once the writer has left.
+    async fn report_syncs(&self, channel: &mut Channel) -> Error {
+        let mut reported = self.0.disk.finished_syncs();
+        loop {
+            sleep(SYNCS_REPORTED_EVERY).await;
+            if std::mem::replace(&mut reported, self.0.disk.finished_syncs()) != reported
+                && let Err(error) = channel.send(Default::default()).await
+            {
+                return error;
+            }
+        }
+    }
+
     pub(crate) async fn ask(&self, node: NodeId, request: &Request) -> Result<()> {
         self.0.request(node, self.0.transport.call(node, Service::Shards, request)).await
     }
@@ -115,25 +137,25 @@ impl Shards {
         source: &File,
         replica: Replica,
         patience: impl Fn() -> Duration,
-        on_chunk: impl Fn(),
+        on_progress: impl Fn(),
     ) -> Result<()> {
-        self.0.request(replica.node, self.copy_to(segment, source, replica, patience, on_chunk)).await
+        self.0.request(replica.node, self.copy_to(segment, source, replica, patience, on_progress)).await
     }
 
     /// Returns once the segment is durable in the replica. It may take any time, but fails if the node stops taking bytes,
-    /// or has them all and does not answer, for as long as its `patience` is by then.
+    /// or has them all and syncs nothing, for as long as its `patience` is by then.
     pub(crate) async fn copy_to(
         &self,
         segment: &Segment,
         source: &File,
         replica: Replica,
         patience: impl Fn() -> Duration,
-        on_chunk: impl Fn(),
+        on_progress: impl Fn(),
     ) -> Result<()> {
         let has_moved = AtomicBool::new(false);
         let sending = self.send_to_store(segment, source, replica, || {
             has_moved.store(true, Ordering::Relaxed);
-            on_chunk()
+            on_progress()
         });
         let (mut sending, mut idle_ticks) = (pin!(sending), 0);
         while idle_ticks < ticks(patience(), DEADLINE_TICK) {
@@ -152,21 +174,24 @@ impl Shards {
         segment: &Segment,
         source: &File,
         replica: Replica,
-        on_chunk: impl Fn(),
+        on_progress: impl Fn(),
     ) -> Result<()> {
         let mut channel = self.0.transport.open(replica.node, Service::Shards);
         let sending = async {
             channel
                 .send(model::encode(&Request::Store(FileId::in_replica(segment, replica), fingerprint(segment))))
                 .await?;
-            self.send_file(&mut channel, source, segment.bytes, Pace::Full, on_chunk).await
+            self.send_file(&mut channel, source, segment.bytes, Pace::Full, &on_progress).await
         };
         let sent = sending.await;
         // A receiver that gave up, as on a full disk, has said why. Ending our side makes sure that it does not wait.
         let (_, mut answers) = channel.split();
-        match answers.recv().await {
-            Ok(Some(answer)) => model::decode(&answer)?,
-            ended => sent.and(ended).and(Err(hung_up(replica.node))),
+        loop {
+            match answers.recv().await {
+                Ok(Some(progress)) if progress.is_empty() => on_progress(),
+                Ok(Some(answer)) => return model::decode(&answer)?,
+                ended => return sent.and(ended).and(Err(hung_up(replica.node))),
+            }
         }
     }
 
@@ -339,14 +364,14 @@ impl Shards {
         file: &File,
         bytes: u64,
         pace: Pace,
-        on_chunk: impl Fn(),
+        on_progress: impl Fn(),
     ) -> Result<()> {
         for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
             let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
             memory::file_call(|| file.read_exact_at(&mut chunk, offset))?;
             self.0.throttle.pass(chunk.len() as u64, pace).await;
             channel.send(chunk.into()).await?;
-            on_chunk();
+            on_progress();
         }
         Ok(())
     }

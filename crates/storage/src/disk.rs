@@ -16,7 +16,10 @@ use model::{Error, Result, SqlState};
 use nix::unistd::{UnlinkatFlags, unlinkat};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::{runtime::Handle, sync::oneshot};
 use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::sync_queue::{Job, SyncQueue};
 
 /// Files are written here and then renamed, so a file under its real name is always whole.
 const PARTIAL_FOLDER: &str = "partial";
@@ -26,6 +29,10 @@ const PROBE_FILE: &str = "probe";
 
 /// Enough to hide the cost of a system call.
 const READ_BYTES: usize = 64 << 10;
+
+/// Threads that sync at once, beyond one for each of the runtime's workers. More would only queue in the kernel, where they
+/// hold up every other call on the disk. It leaves one of a node's blocking threads free.
+const SPARE_SYNC_THREADS: usize = 2;
 
 /// A directory of folders of immutable files.
 #[derive(Clone)]
@@ -38,6 +45,11 @@ pub struct Disk {
     next_partial: Arc<AtomicU64>,
     /// The last folder that refused to take a file, until a probe finds that it takes one.
     failed_folder: Arc<Mutex<Option<PathBuf>>>,
+    syncs: Arc<Mutex<SyncQueue<NewFile>>>,
+    /// How often a folder was made. It is locked meanwhile, so whoever has seen the folder sees it counted.
+    folders_made: Arc<Mutex<u64>>,
+    /// What that was when the last successful sync of the directory began.
+    folders_synced: Arc<AtomicU64>,
     /// The length at which a file finds the disk full.
     #[cfg(test)]
     pub(crate) full_at_bytes: u64,
@@ -91,6 +103,9 @@ impl Disk {
             dir: dir.into(),
             next_partial: Arc::default(),
             failed_folder: Arc::default(),
+            syncs: Arc::default(),
+            folders_made: Arc::default(),
+            folders_synced: Arc::default(),
             #[cfg(test)]
             full_at_bytes: u64::MAX,
         })
@@ -173,6 +188,47 @@ impl Disk {
         Ok(synced.and(fs::remove_file(path))?)
     }
 
+    /// It grows for as long as the files that were given to `NewFile::persist` get nearer to being durable.
+    pub fn finished_syncs(&self) -> u64 {
+        self.syncs.lock().finished()
+    }
+
+    fn sync_until_idle(&self) {
+        let next = || self.syncs.lock().next_job();
+        while let Some(job) = next() {
+            match job {
+                // Its write has been given up, or has gone around this node.
+                Job::File(.., waiter) if waiter.is_closed() => {}
+                Job::File(file, path, waiter) => {
+                    let named =
+                        sync_call(|| file.file.sync_all()).map_err(Error::from).and_then(|()| file.rename(&path));
+                    self.syncs.lock().file_synced(path.parent().unwrap_or(&self.dir), waiter, named);
+                }
+                Job::Folder(folder, waiters) => {
+                    let synced = self.sync_folder(&folder);
+                    self.syncs.lock().folder_synced(waiters, synced);
+                }
+            }
+        }
+    }
+
+    fn sync_folder(&self, folder: &Path) -> Result<()> {
+        sync_call(|| sync_dir(folder))?;
+        let made = *self.folders_made.lock();
+        if self.folders_synced.load(Relaxed) < made {
+            sync_call(|| sync_dir(&self.dir))?;
+            self.folders_synced.fetch_max(made, Relaxed);
+        }
+        Ok(self.check_in_place()?)
+    }
+
+    fn make_folder_for(&self, file: &Path) -> io::Result<()> {
+        let Some(folder) = file.parent().filter(|folder| !folder.is_dir()) else { return Ok(()) };
+        let mut made = self.folders_made.lock();
+        *made += 1;
+        fs::create_dir_all(folder)
+    }
+
     /// The folder and name of every whole file. They are read as they are taken, since there may be very many.
     pub fn files(&self) -> Result<impl Iterator<Item = io::Result<(String, String)>>> {
         self.check_in_place()?;
@@ -212,20 +268,22 @@ impl NewFile {
 
     /// Gives the file its name, a `Disk::path`. Once this returns, it survives a loss of power.
     pub async fn persist(self, path: PathBuf) -> Result<()> {
-        let persist = move || {
-            let disk = self.disk.clone();
-            sync_call(|| self.file.sync_all())?;
-            self.rename(&path)?;
-            sync_folders(&path)?;
-            Ok(disk.check_in_place()?)
-        };
-        memory::spawn_blocking(TheNode, persist).await.map_err(Error::internal)?
+        let (disk, (waiter, outcome)) = (self.disk.clone(), oneshot::channel());
+        let most_threads = Handle::current().metrics().num_workers() + SPARE_SYNC_THREADS;
+        if disk.syncs.lock().push(self, path, waiter, most_threads) {
+            memory::spawn_blocking(TheNode, move || disk.sync_until_idle());
+        }
+        outcome.await.map_err(Error::internal)?
     }
 
     /// Gives the file its name without waiting for the disk. It is for files that can be fetched again.
     pub fn rename(self, path: &Path) -> Result<()> {
-        let renamed =
-            file_call(|| path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::rename(&self.path, path)));
+        // Linux renames between directories under one lock for the whole file system, and holds it while it waits for the
+        // disk. A link locks only its folder. But it replaces no damaged file, and some file systems have no links.
+        let renamed = file_call(|| {
+            self.disk.make_folder_for(path)?;
+            fs::hard_link(&self.path, path).or_else(|_| fs::rename(&self.path, path))
+        });
         Ok(renamed.inspect_err(|_| *self.disk.failed_folder.lock() = path.parent().map(Path::to_path_buf))?)
     }
 }
@@ -250,7 +308,7 @@ impl Write for NewFile {
 
 impl Drop for NewFile {
     fn drop(&mut self) {
-        // After a rename there is nothing to remove, and whatever else stays behind goes at the next start.
+        // Whatever stays behind goes at the next start.
         let _ = fs::remove_file(&self.path);
     }
 }

@@ -18,6 +18,7 @@ mod prune;
 mod request;
 mod scan;
 mod segment_writer;
+mod sync_queue;
 #[cfg(test)]
 mod tests;
 
