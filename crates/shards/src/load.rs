@@ -168,7 +168,7 @@ impl<'a> Load<'a> {
     async fn end_segment(&mut self, slot: Slot) -> Result<()> {
         let Some(piece) = self.pieces.remove(&slot) else { return Ok(()) };
         self.wait_for_replicas(SEGMENTS_IN_FLIGHT - 1).await?;
-        while std::env::var("CHANGES").is_ok_and(|changes| changes.contains('p')) && !self.copying.is_empty() && Arc::strong_count(&self.shards.0.unconfirmed) > NODE_SEGMENTS_IN_FLIGHT {
+        while !self.copying.is_empty() && Arc::strong_count(&self.shards.0.unconfirmed) > NODE_SEGMENTS_IN_FLIGHT {
             self.wait_for_replicas(self.copying.len() - 1).await?;
         }
         // A counter would start again after a restart, which an intent can outlive.

@@ -268,16 +268,6 @@ impl NewFile {
 
     /// Gives the file its name, a `Disk::path`. Once this returns, it survives a loss of power.
     pub async fn persist(self, path: PathBuf) -> Result<()> {
-        if !has('q') {
-            let persist = move || {
-                let disk = self.disk.clone();
-                sync_call(|| self.file.sync_all())?;
-                self.rename(&path)?;
-                sync_folders(&path)?;
-                Ok(disk.check_in_place()?)
-            };
-            return memory::spawn_blocking(TheNode, persist).await.map_err(Error::internal)?;
-        }
         let (disk, (waiter, outcome)) = (self.disk.clone(), oneshot::channel());
         let most_threads = Handle::current().metrics().num_workers() + SPARE_SYNC_THREADS;
         if disk.syncs.lock().push(self, path, waiter, most_threads) {
@@ -292,9 +282,6 @@ impl NewFile {
         // disk. A link locks only its folder. But it replaces no damaged file, and some file systems have no links.
         let renamed = file_call(|| {
             self.disk.make_folder_for(path)?;
-            if !has('l') {
-                return fs::rename(&self.path, path);
-            }
             fs::hard_link(&self.path, path).or_else(|_| fs::rename(&self.path, path))
         });
         Ok(renamed.inspect_err(|_| *self.disk.failed_folder.lock() = path.parent().map(Path::to_path_buf))?)
@@ -347,10 +334,6 @@ pub async fn sync_name(path: PathBuf) -> Result<()> {
 /// The folder may be new, and whoever made it may not have synced the directory above it yet.
 fn sync_folders(file: &Path) -> io::Result<()> {
     file.ancestors().skip(1).take(2).try_for_each(|dir| sync_call(|| sync_dir(dir)))
-}
-
-fn has(change: char) -> bool {
-    std::env::var("CHANGES").is_ok_and(|changes| changes.contains(change))
 }
 
 fn sync_dir(dir: &Path) -> io::Result<()> {
