@@ -7,10 +7,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 
-use crate::{
-    harness::{Cluster, patiently, shardline},
-    known_bug,
-};
+use crate::harness::{Cluster, patiently, shardline};
 
 pub const EVERY_TYPE: &str = r#"
     CREATE TABLE every (id bigint NOT NULL, b boolean, s smallint, i integer, n numeric(38,10), a numeric, r real,
@@ -80,7 +77,7 @@ async fn a_bad_row_is_named_and_leaves_nothing_behind() {
         ("id,note\n1,\"two\nlines\"\n,none\n".into(), "bad.csv, line 4"),
         ("id,note\n1,a,b\n".into(), "extra data"),
         ("id,note\n1,\"open\n".into(), "unterminated"),
-        ("id;note\n1;a\n".into(), "--delimiter"),
+        ("id;note,x\n1;a,b\n".into(), "--delimiter"),
         ("id,colour\n".into(), "bad.csv has a column \"colour\""),
         ("note\na\n".into(), "bad.csv has no column \"id\""),
         // Only the node knows that this is too long for it.
@@ -337,7 +334,139 @@ async fn a_column_that_is_created_for_integers_and_decimals_holds_both() {
     let cluster = Cluster::start(1).await;
     tool(&cluster, &["export", "SELECT 1000000::bigint AS x", "whole.parquet"]).await.unwrap();
     tool(&cluster, &["export", "SELECT 1.25::numeric(5,2) AS x", "decimal.parquet"]).await.unwrap();
-    let outcome = tool(&cluster, &["load", "t", "whole.parquet", "decimal.parquet", "--create"]).await;
-    assert!(outcome.as_ref().err().is_none_or(|error| error.contains("22003")), "{outcome:?}");
-    known_bug::shows("the new column holds the values of both files", outcome.is_ok());
+    tool(&cluster, &["export", "SELECT 12345.5::numeric(6,1) AS x", "other.parquet"]).await.unwrap();
+    tool(&cluster, &["export", "SELECT 0.5::numeric(38,30) AS x", "fine.parquet"]).await.unwrap();
+    let client = cluster.connect(1).await;
+    for (table, first, second, sum) in [
+        ("a", "whole", "decimal", "1000001.25"),
+        ("b", "decimal", "other", "12346.75"),
+        ("c", "fine", "whole", "1000000.5"),
+    ] {
+        tool(&cluster, &["load", table, &format!("{first}.parquet"), &format!("{second}.parquet"), "--create"])
+            .await
+            .unwrap();
+        assert_eq!(client.row(&format!("SELECT sum(x) = {sum} FROM {table}")).await, "t");
+    }
+}
+
+/// Loads `text` into the table `t`.
+async fn load_text(cluster: &Cluster, text: impl AsRef<[u8]>, options: &str) -> Result<String, String> {
+    put(cluster, "t.csv", text);
+    tool(cluster, &Vec::from_iter(["load", "t", "t.csv"].into_iter().chain(options.split_whitespace()))).await
+}
+
+#[tokio::test]
+async fn a_type_that_was_guessed_from_one_file_changes_no_value_of_the_next() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let cases = [
+        ("10.5", "19.99", "20.0"),
+        ("12345", "01234", "1234"),
+        ("1e3", "9007199254740993", "9.007199254740992e+15"),
+        ("2024-03-01", "2024-03-02 10:30", "2024-03-02"),
+        ("2024-03-01 10:00", "2024-03-02 10:00+02", "2024-03-02 10:00:00"),
+        ("2024-03-01 10:00Z", "2024-03-02 10:00:00.1234567Z", "2024-03-02 10:00:00.123457+00"),
+    ];
+    for (first, next, coerced) in cases {
+        load_text(&cluster, format!("x\n{first}\n"), "--create").await.unwrap();
+        let complaint = load_text(&cluster, format!("x\n{first}\n{next}\n"), "").await.unwrap_err();
+        assert!(complaint.contains("line 3, column x") && complaint.contains("--coerce"), "{complaint}");
+        load_text(&cluster, format!("x\n{next}\n"), "--truncate --coerce").await.unwrap();
+        assert_eq!(client.rows("TABLE t").await, [coerced]);
+        client.run("DROP TABLE t").await;
+    }
+    client.run("CREATE TABLE t (x numeric(9,1))").await;
+    load_text(&cluster, "x\n19.99\n", "").await.unwrap();
+    assert_eq!(client.row("TABLE t").await, "20.0");
+}
+
+#[tokio::test]
+async fn a_file_as_a_spreadsheet_saves_it_gives_the_clean_rows_or_names_the_option_that_does() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let clean = "id,city,amount,day\n1,Malmö,1234.50,2024-02-03\n2,Lima,7.25,2024-12-31\n";
+    let dated = |first, second| clean.replace("2024-02-03", first).replace("2024-12-31", second).into_bytes();
+    let cases: [(Vec<u8>, _); _] = [
+        (clean.replace(',', ";").replace("city", "CITY").into(), ""),
+        (clean.replace(',', ", ").replace('\n', "\r").into(), ""),
+        (clean.replace('\n', ",\r\n  \r\n").into(), ""),
+        (dated("03.02.2024", "31.12.2024"), ""),
+        (dated("2/3/2024", "12/31/2024"), ""),
+        (dated("3 Feb 2024", "\"Dec 31, 2024\""), ""),
+        (dated("03/02/24", "31/12/24"), "--date-order dmy"),
+        (format!("Sales,,,\n,,,\n{clean}").into(), "--skip 2"),
+        (format!("{clean},,,\n").into(), "--empty-rows skip"),
+        (clean.chars().map(|letter| letter as u8).collect(), "--encoding latin1"),
+        (format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect(), "--encoding utf-16le"),
+        (clean.replace(',', ";").replace('.', ",").replace("1234", "1.234").into(), "--decimal-comma"),
+    ];
+    for (text, options) in cases {
+        if let Some(option) = options.split_whitespace().next() {
+            let complaint = load_text(&cluster, &text, "--create").await.unwrap_err();
+            assert!(complaint.contains(option), "{complaint}");
+        }
+        for how in ["--create", "--truncate"] {
+            load_text(&cluster, &text, &format!("{how} {options}")).await.unwrap();
+            let rows = client.rows("SELECT * FROM t ORDER BY id").await;
+            assert_eq!(rows, ["1|Malmö|1234.50|2024-02-03", "2|Lima|7.25|2024-12-31"], "{}", text.escape_ascii());
+        }
+        client.run("DROP TABLE t").await;
+    }
+
+    let refused = [
+        (dated("03/02/2024", "01/12/2024"), "", "line 2, column day"),
+        (dated("13/02/2024", "12/31/2024"), "", "the other order"),
+        (format!("{clean}Total,,1241.75,\n").into(), "", "a row of totals"),
+        (b"a\n\x81 \n".into(), "--encoding shift_jis", "not in Shift_JIS"),
+    ];
+    for (text, options, expected) in refused {
+        let complaint = load_text(&cluster, text, &format!("--create {options}")).await.unwrap_err();
+        assert!(complaint.contains(expected), "{complaint}");
+    }
+
+    let long = "É".repeat(40);
+    load_text(&cluster, format!("{long}a,{long}b\n1,12\" x 5\"\n,\n"), "--create --empty-rows keep").await.unwrap();
+    let query = format!("SELECT {}, {}_2 FROM t ORDER BY 1", "é".repeat(31), "é".repeat(30));
+    assert_eq!(client.rows(&query).await, ["1|12\" x 5\"", "NULL|NULL"]);
+}
+
+#[tokio::test]
+async fn libpqs_variables_are_heeded_or_refused_by_name() {
+    let cluster = Cluster::start(1).await;
+    let (node, client) = (cluster.node(1), cluster.connect(1).await);
+    client.run("CREATE SCHEMA dev; CREATE TABLE dev.t AS SELECT 1 AS id; CREATE TABLE t AS SELECT 2 AS id").await;
+    put(&cluster, "t.csv", "id\n3\n");
+    put(&cluster, "ca.pem", "");
+    let load = async |dsn: &str, options: &[&str], variable: &str| {
+        let mut command = shardline();
+        command.args(["load", "t", "t.csv", "--truncate", "--dsn", dsn]).args(options).current_dir(cluster.dir());
+        let output =
+            command.env("PGOPTIONS", "-c search_path=dev").envs(variable.split_once('=')).output().await.unwrap();
+        if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+    };
+    let host = node.sql.split_once(':').unwrap().0;
+    load(&node.dsn.replace(host, "node.invalid"), &[], &format!("PGHOSTADDR={host}")).await.unwrap();
+    assert_eq!(client.row("SELECT (TABLE dev.t), (TABLE public.t)").await, "3|2");
+
+    let refused = [
+        ("PGSERVICE=dev", "PGSERVICE"),
+        ("PGSSLCRL=revoked.pem", "PGSSLCRL"),
+        ("PGGSSENCMODE=require", "PGGSSENCMODE"),
+        ("PGSSLMODE=verify_full", "PGSSLMODE"),
+        ("PGSSLMODE=verify-full", "TLS"),
+        ("PGREQUIRESSL=1", "TLS"),
+        ("PGCHANNELBINDING=require", "channel binding"),
+    ];
+    for (variable, expected) in refused {
+        let complaint = load(node.dsn.split('?').next().unwrap(), &[], variable).await.unwrap_err();
+        assert!(complaint.contains(expected), "{variable}: {complaint}");
+    }
+    for mode in ["prefer", "allow", "disable"] {
+        let plain = node.dsn.split('?').next().unwrap();
+        for (dsn, variable) in
+            [(format!("{plain}?sslmode={mode}"), String::new()), (plain.into(), format!("PGSSLMODE={mode}"))]
+        {
+            assert!(load(&dsn, &["--ca", "ca.pem"], &variable).await.unwrap_err().contains("TLS"));
+        }
+    }
 }

@@ -64,14 +64,15 @@ async fn a_link_does_not_lead_into_a_table_with_a_log() {
 async fn what_would_lose_or_double_rows_is_refused() {
     let cluster = Cluster::start(1).await;
     cluster.connect(1).await.run("CREATE TABLE t (id integer, name text)").await;
-    put(&cluster, "quotes.tsv", "id\tname\n1\t12\" pipe\n2\tnut\n3\t5\" nail\n");
+    put(&cluster, "quotes.tsv", "id\tname\n1\t\"pipe\n2\tnut\n3\t5\" nail\n");
+    put(&cluster, "inches.tsv", "id\tname\n1\t12\" pipe\n2\tnut\n3\t5\" nail\n");
     put(&cluster, "empty.csv.gz", "");
     for name in ["days/monday/a.csv", "stream/a.csv", "stream/_spark_metadata/0"] {
         put(&cluster, name, "id\n1\n");
     }
     symlink("monday", cluster.dir().join("days/latest")).unwrap();
     let cases: [(&[&str], _); 5] = [
-        (&["quotes.tsv"], "quotes.tsv, line 2: a quote in the middle"),
+        (&["quotes.tsv"], "quotes.tsv, line 2: a field begins with a quote"),
         (&["empty.csv.gz"], "cut short"),
         (&["days"], "days/latest/a.csv would be loaded twice"),
         (&["days/monday", "days/monday/a.csv"], "loaded twice"),
@@ -81,6 +82,8 @@ async fn what_would_lose_or_double_rows_is_refused() {
         let complaint = tool(&cluster, &[&["load", "t"], sources].concat()).await.unwrap_err();
         assert!(complaint.contains(expected), "{complaint}");
     }
+    tool(&cluster, &["load", "t", "inches.tsv"]).await.unwrap();
+    assert_eq!(cluster.connect(1).await.rows("SELECT name FROM t ORDER BY id").await, ["12\" pipe", "nut", "5\" nail"]);
 }
 
 #[tokio::test]

@@ -71,7 +71,7 @@ def gateway(aws, answer):
             self.end_headers()
             self.wfile.write(body)
 
-        do_HEAD = do_PUT = do_DELETE = do_GET
+        do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -359,3 +359,136 @@ def test_passwords_rights_and_certificates_are_checked(start_cluster, tmp_path):
     assert "certificate" in shardline(cluster, *backup, "--ca", other, fails=True, **ann)
     assert "certificate" in shardline(cluster, *backup, fails=True, **ann)
     assert "28P01" in shardline(cluster, *backup, "--ca", ours, fails=True, PGPASSWORD="wrong", **ann)
+
+
+def write_foreign(path, columns, footer=(), **options):
+    """Writes Parquet without Arrow's schema, as other libraries do."""
+    table = pa.table(columns)
+    with pq.ParquetWriter(path, table.schema, store_schema=False, **options) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata(dict(footer))
+
+
+def test_a_later_parquet_file_is_loaded_exactly_or_not_at_all(cluster, tmp_path):
+    path, noon = tmp_path / "a.parquet", dt.datetime(2024, 3, 1, 12)
+    cases = [
+        ([Decimal("1.5")], [Decimal("1000.50")], [Decimal("19.99")]),
+        ([Decimal("0.00000000000000001")], [0.1 + 0.2], [1e-18]),
+        ([1], [3.0], [2.5]),
+        ([0.5], [2**53], [2**53 + 1]),
+        (pa.array([1], pa.float32()), [0.25], [1 / 3]),
+        ([noon.date()], [noon.replace(hour=0)], [noon]),
+        ([noon], pa.array([1000], pa.timestamp("ns")), pa.array([1001], pa.timestamp("ns"))),
+        ([1], ["7"], ["007"]),
+    ]
+    for number, (first, kept, changed) in enumerate(cases):
+        for values, options in (first, ["--create"]), (kept, ["--truncate"]):
+            pq.write_table(pa.table({"x": values}), path)
+            shardline(cluster, "load", f"later{number}", path, *options)
+        for int96 in False, True:
+            pq.write_table(pa.table({"x": changed}), path, use_deprecated_int96_timestamps=int96)
+            complaint = shardline(cluster, "load", f"later{number}", path, fails=True)
+            assert 'column "x"' in complaint and "--coerce" in complaint
+        shardline(cluster, "load", f"later{number}", path, "--coerce")
+    assert rows(cluster, "SELECT max(x) FROM later1") == [(Decimal("0.30000000000000004"),)]
+
+
+def test_enums_and_unmarked_strings_are_text(cluster, tmp_path):
+    path = tmp_path / "a.parquet"
+    write_foreign(path, {"state": ["open"]})
+    # pyarrow writes no enums, so the converted type and the logical type in its footer are replaced.
+    path.write_bytes(path.read_bytes().replace(bytes([0x25, 0, 0x4C, 0x1C]), bytes([0x25, 8, 0x4C, 0x4C])))
+    assert pq.ParquetFile(path).schema[0].logical_type.type == "ENUM"
+    shardline(cluster, "load", "states", path, "--create")
+    write_foreign(path, {"state": [b"shut"]})
+    shardline(cluster, "load", "states", path)
+    write_foreign(path, {"state": [b"\xff"]})
+    shardline(cluster, "load", "states", path, fails=True)
+    assert rows(cluster, "SELECT state FROM states ORDER BY 1") == [("open",), ("shut",)]
+
+
+@pytest.mark.parametrize("int96", [False, True])
+def test_sparks_legacy_calendar_is_undone(cluster, tmp_path, int96):
+    def hybrid_day(date):
+        if date >= dt.date(1582, 10, 15):
+            return (date - dt.date(1970, 1, 1)).days
+        in_year = date.replace(year=2000 + date.year % 4).timetuple().tm_yday
+        return (date.year - 1) * 1461 // 4 + in_year - 719165
+
+    dates = [dt.date(year, *day) for year in (1, *range(100, 2001, 100)) for day in ((1, 1), (2, 28), (3, 1))]
+    dates = sorted([*dates, dt.date(1582, 10, 4), dt.date(1582, 10, 15)])
+    path, table = tmp_path / "a.parquet", f"spark_{int96}"
+
+    def write(day_number, **footer):
+        days = [day_number(date) for date in dates]
+        noons = pa.array([(24 * day + 12) * 3600 * 10**6 for day in days], pa.timestamp("us", "UTC"))
+        footer = {f"org.apache.spark.{key}": value for key, value in footer.items()}
+        write_foreign(path, {"d": pa.array(days, pa.date32()), "t": noons}, footer, use_deprecated_int96_timestamps=int96)
+
+    for day_number, marks in [
+        (hybrid_day, {"legacyDateTime": "", "legacyINT96": ""}),
+        (lambda date: (date - dt.date(1970, 1, 1)).days, {}),
+    ]:
+        write(day_number, version="3.5.1", timeZone="UTC", **marks)
+        shardline(cluster, "load", table, path, "--create", "--time-zone", "Asia/Tokyo")
+        loaded = rows(cluster, f"SELECT d::text, t::text FROM {table} ORDER BY 1")
+        assert loaded == [(str(date), f"{date} 12:00:00+00") for date in dates]
+        rows(cluster, f"DROP TABLE {table}")
+    write(hybrid_day, version="2.4.8")
+    assert "legacy calendar" in shardline(cluster, "load", table, path, "--create", fails=True)
+
+
+def test_int96_of_an_unknown_writer_is_not_moved_to_a_zone_on_a_guess(cluster, tmp_path):
+    path = tmp_path / "a.parquet"
+    write_foreign(path, {"t": [dt.datetime(2024, 3, 1, 12)]}, use_deprecated_int96_timestamps=True)
+    rows(cluster, "CREATE TABLE instants (t timestamptz)")
+    assert "INT96" in shardline(cluster, "load", "instants", path, "--time-zone", "Asia/Tokyo", fails=True)
+    shardline(cluster, "load", "instants", path)
+    assert rows(cluster, "SELECT t::text FROM instants") == [("2024-03-01 12:00:00+00",)]
+
+
+def test_zstandard_may_begin_with_a_skippable_frame(cluster, tmp_path):
+    skippable = bytes.fromhex("5e2a4d18 02000000 abcd")
+    frames = [pa.compress(text, "zstd", asbytes=True) for text in (b"id\n1\n", b"2\n")]
+    (tmp_path / "a.csv.zst").write_bytes(skippable + skippable.join(frames))
+    shardline(cluster, "load", "framed", tmp_path, "--create")
+    assert rows(cluster, "SELECT sum(id) FROM framed") == [(3,)]
+
+
+def test_an_upload_in_parts_gets_its_name_at_its_end_and_only_if_that_is_free(cluster, s3):
+    (client, aws), completed, named_early = s3, set(), []
+
+    def answer(request, send):
+        key = request.path.removeprefix("/lake/").split("?")[0]
+        if request.command != "POST" or "uploadId" not in request.path or key in completed:
+            return send()
+        completed.add(key)
+        named_early.extend(client.list_objects_v2(Bucket="lake", Prefix=key).get("Contents", []))
+        if "raced" in key:
+            client.put_object(Bucket="lake", Key=key, Body="theirs")
+        send()
+        return 500, b""
+
+    export = ["export", "SELECT repeat('y', 999) AS y FROM generate_series(1, 11000)"]
+    with gateway(aws, answer) as lossy:
+        shardline(cluster, *export, "s3://lake/parts.csv", **lossy)
+        assert "exists already" in shardline(cluster, *export, "s3://lake/raced.csv", fails=True, **lossy)
+    sizes = [client.head_object(Bucket="lake", Key=key)["ContentLength"] for key in sorted(completed)]
+    assert (named_early, sizes) == ([], [11_000_002, len("theirs")])
+
+
+def test_a_folder_of_an_export_does_not_load_until_it_is_whole(cluster, s3):
+    (_, aws), complaints = s3, []
+    load = ["load", "folded", "s3://lake/folded/", "--create"]
+
+    def answer(request, send):
+        if request.command == "PUT" and "part-00002" in request.path:
+            complaints.append(shardline(cluster, *load, fails=True, **aws))
+        return send()
+
+    with gateway(aws, answer) as watched:
+        query = "SELECT n FROM generate_series(1, 30000) n"
+        shardline(cluster, "export", query, "s3://lake/folded", "--file-bytes", "1000", **watched)
+    assert len(complaints) == 1 and "has not finished" in complaints[0]
+    shardline(cluster, *load, **aws)
+    assert rows(cluster, "SELECT count(*) FROM folded") == [(30000,)]

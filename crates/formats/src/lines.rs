@@ -26,8 +26,6 @@ pub struct Lines {
     line_end_bytes: Option<usize>,
     /// The end marker has been seen, and the rest is ignored.
     ended: bool,
-    /// A file has no end marker, and its line ends may be mixed.
-    is_file: bool,
     most_rows: usize,
 }
 
@@ -76,18 +74,12 @@ impl Lines {
             in_header: options.header,
             line_end_bytes: None,
             ended: false,
-            is_file: false,
             most_rows: BATCH_ROWS,
         }
     }
 
     pub fn with_most_rows(self, most_rows: usize) -> Self {
         Self { most_rows, ..self }
-    }
-
-    /// A file ends where its bytes do, so a line `\.` is a row like any other.
-    pub fn of_file(options: &CopyOptions) -> Self {
-        Self { is_file: true, ..Self::new(options) }
     }
 
     fn find_newline(&mut self) -> Option<usize> {
@@ -143,12 +135,12 @@ impl Lines {
         let line_end_bytes = next - self.start - line.len();
         let before = self.line_end_bytes.replace(line_end_bytes);
         // As in PostgreSQL, the marker needs a line end, and the same as the line before. Otherwise it may be data.
-        if !self.is_file && line == b"\\." && next > end {
+        if line == b"\\." && next > end {
             if before.is_some_and(|before| before != line_end_bytes) {
                 return Err(bad_format("end-of-copy marker does not match previous newline style"));
             }
             self.ended = true;
-        } else if !self.is_file && line_end_bytes > 0 && before.is_some_and(|it| it != line_end_bytes || next == end) {
+        } else if line_end_bytes > 0 && before.is_some_and(|it| it != line_end_bytes || next == end) {
             // The odd carriage return, or the odd newline, may have been meant as data.
             let how = if self.options.format == CopyFormat::Csv { "unquoted" } else { "literal" };
             let what = if next > end && line_end_bytes == 1 { "newline" } else { "carriage return" };

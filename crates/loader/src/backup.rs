@@ -5,7 +5,8 @@ use clap::Args;
 use model::FullName;
 
 use crate::{
-    connection::{Address, Connection, literal},
+    address::Address,
+    connection::{Connection, literal},
     definitions::{self, Without},
     interruptible,
     manifest::{FORMAT, Manifest, SavedTable},
@@ -44,7 +45,7 @@ impl Backup {
                 format_args!("Saved {} in {root}\nUsers and their passwords are not in it.", manifest.summary()),
             ),
             Err(error) => {
-                new_file::delete(made).await;
+                new_file::delete_all(&made).await;
                 for output in outputs {
                     output.remove().await;
                 }
@@ -71,6 +72,12 @@ impl Backup {
             let output = outputs.last_mut().expect("one was just added");
             let rows = Rows::of_relation(connection, &table, &objects, self.file_bytes).await?;
             output.write(connection, &rows, &progress).await.with_context(|| format!("cannot save {table}"))?;
+            output.name_files().await?;
+            // A bucket for backups may allow no deletes, and a restore reads only what the manifest lists.
+            if let Err(error) = output.unmark().await {
+                let effect = "The backup can be restored, but this folder cannot be loaded while that file is in it";
+                crate::report(std::io::stderr(), format_args!("warning: {error:#}\n{effect}."));
+            }
             saved.rows = rows.expected.with_context(|| format!("the cluster has no count for {table}"))?;
             saved.files = std::mem::take(&mut output.saved);
         }

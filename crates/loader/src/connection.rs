@@ -1,42 +1,12 @@
-//! Reaching a cluster, and asking it about its tables.
+//! Asking a cluster about its tables.
 
-use std::{
-    env, fs,
-    net::IpAddr,
-    path::{Path, PathBuf},
-    time::Duration,
-};
-
-use anyhow::{Context, Result, anyhow, ensure};
-use clap::Args;
+use anyhow::{Context, Result, anyhow};
 use expression::oids;
 use model::{FullName, TableColumn};
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_postgres::{
-    Client, Config, SimpleQueryMessage,
-    config::{Host, SslMode},
+    Client, SimpleQueryMessage,
     error::{Severity, SqlState},
 };
-use tokio_postgres_rustls::MakeRustlsConnect;
-
-/// A node that loses its power says nothing, and by default the kernel would first ask after two hours.
-const KEEPALIVE_EVERY: Duration = Duration::from_secs(5);
-const KEEPALIVES: u32 = 6;
-
-#[derive(Args)]
-#[command(next_help_heading = "Connection")]
-pub struct Address {
-    /// Any node, as postgresql://USER:PASSWORD@HOST:PORT or "host=.. port=..". What it leaves out comes from PGHOST,
-    /// PGPORT, PGUSER, PGPASSWORD and PGPASSFILE, or else is shardline@127.0.0.1:5433
-    #[arg(long, env = "SHARDLINE_DSN", hide_env_values = true)]
-    dsn: Option<String>,
-    // Rules out an unencrypted connection and a false server. Its cost was not measured, and no journal entry covers
-    // it. Off because a node has no certificate by default. Give it when the nodes' certificate is from your own
-    // authority.
-    /// Insist on TLS, with a certificate that this authority has signed. By default the system's authorities are trusted
-    #[arg(long, value_name = "FILE", env = "PGSSLROOTCERT")]
-    ca: Option<PathBuf>,
-}
 
 pub struct Connection {
     pub client: Client,
@@ -46,108 +16,6 @@ pub struct Connection {
 pub struct Relation {
     pub name: FullName,
     pub columns: Vec<TableColumn>,
-}
-
-impl Address {
-    pub async fn connect(&self) -> Result<Connection> {
-        let mut config = self.config()?;
-        config.keepalives_idle(KEEPALIVE_EVERY).keepalives_interval(KEEPALIVE_EVERY).keepalives_retries(KEEPALIVES);
-        let mut roots = rustls::RootCertStore::empty();
-        if let Some(file) = &self.ca {
-            let certificates = CertificateDer::pem_file_iter(file).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            roots.add_parsable_certificates(certificates.with_context(|| format!("cannot read {}", file.display()))?);
-        } else if config.get_ssl_mode() != SslMode::Disable {
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        }
-        let tls = rustls::ClientConfig::builder_with_provider(transport::crypto_provider().into());
-        let tls = tls.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
-        // An error names the host and not the whole `dsn`, which may hold a password.
-        let unreached = || format!("cannot connect to {}, port {}", host(&config), config.get_ports()[0]);
-        let connected = config.connect(MakeRustlsConnect::new(tls)).await;
-        let (client, connection) = connected.map_err(refusal).with_context(unreached)?;
-        tokio::spawn(connection);
-        Ok(Connection { client })
-    }
-
-    pub fn is_given(&self) -> bool {
-        self.dsn.as_ref().is_some_and(|dsn| !dsn.is_empty())
-            || ["PGHOST", "PGPORT"].iter().any(|name| env::var_os(name).is_some())
-    }
-
-    fn config(&self) -> Result<Config> {
-        let dsn = self.dsn.as_deref().unwrap_or_default();
-        ensure!(!dsn.contains("sslrootcert="), "name the authority's certificate with --ca, and not in the DSN");
-        // The library knows only `require`. Whenever we use TLS, we check the certificate and the host's name.
-        let dsn = dsn.replace("sslmode=verify-full", "sslmode=require").replace("sslmode=verify-ca", "sslmode=require");
-        let variable = |name, default: &str| env::var(name).unwrap_or_else(|_| default.into());
-        let port = variable("PGPORT", "5433");
-        let mut config: Config = with_ports(&dsn, &port).parse().context("cannot understand the DSN")?;
-        if config.get_hosts().is_empty() {
-            config.host(variable("PGHOST", "127.0.0.1"));
-        }
-        if config.get_ports().is_empty() {
-            config.port(port.parse().context("PGPORT is not a port")?);
-        }
-        if config.get_user().is_none() {
-            config.user(variable("PGUSER", "shardline"));
-        }
-        if config.get_dbname().is_none() {
-            config.dbname("shardline");
-        }
-        if config.get_password().is_none() {
-            let file = env::var_os("PGPASSFILE").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".pgpass")));
-            let password = env::var("PGPASSWORD").ok().or_else(|| stored_password(&file?, &config));
-            config.password(password.unwrap_or_default());
-        }
-        let asked = variable("PGSSLMODE", "");
-        let is_local = host(&config) == "localhost" || host(&config).parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        if !dsn.contains("sslmode=") {
-            config.ssl_mode(match asked.as_str() {
-                "disable" => SslMode::Disable,
-                "require" | "verify-ca" | "verify-full" => SslMode::Require,
-                _ if self.ca.is_some() => SslMode::Require,
-                // A node's certificate rarely names loopback, where it does not ask for TLS either.
-                _ if is_local => SslMode::Disable,
-                _ => SslMode::Prefer,
-            });
-        }
-        Ok(config)
-    }
-}
-
-/// Gives `port` to each host of a URL that has none. The library would give it PostgreSQL's.
-fn with_ports(dsn: &str, port: &str) -> String {
-    let Some(rest) = dsn.strip_prefix("postgresql://").or(dsn.strip_prefix("postgres://")) else { return dsn.into() };
-    let rest = rest.split_once('@').map_or(rest, |(_login, rest)| rest);
-    let (hosts, after) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
-    let lacks_port = |host: &str| host.ends_with(']') || !host.is_empty() && !host.contains(':');
-    let with_port = |host| if lacks_port(host) { format!("{host}:{port}") } else { host.to_owned() };
-    let hosts: Vec<_> = hosts.split(',').map(with_port).collect();
-    format!("{}{}{after}", &dsn[..dsn.len() - rest.len()], hosts.join(","))
-}
-
-fn host(config: &Config) -> String {
-    match &config.get_hosts()[0] {
-        Host::Tcp(name) => name.clone(),
-        Host::Unix(path) => path.display().to_string(),
-    }
-}
-
-/// From a file of libpq's, whose lines are `host:port:database:user:password`.
-fn stored_password(file: &Path, config: &Config) -> Option<String> {
-    let wanted = [&host(config), &config.get_ports()[0].to_string(), config.get_dbname()?, config.get_user()?];
-    fs::read_to_string(file).ok()?.lines().find_map(|line| {
-        let (mut fields, mut letters) = (vec![String::new()], line.chars());
-        while let Some(letter) = letters.next() {
-            match letter {
-                ':' => fields.push(String::new()),
-                '\\' => fields.last_mut()?.extend(letters.next()),
-                _ => fields.last_mut()?.push(letter),
-            }
-        }
-        let applies = fields.iter().zip(wanted).all(|(field, wanted)| field == "*" || field == wanted);
-        fields.into_iter().nth(wanted.len()).filter(|_| applies)
-    })
 }
 
 impl Connection {

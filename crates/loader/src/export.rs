@@ -5,7 +5,8 @@ use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
 
 use crate::{
-    connection::{Address, Connection},
+    address::Address,
+    connection::Connection,
     csv::Dialect,
     interruptible,
     output::{FILE_BYTES, Output},
@@ -52,7 +53,12 @@ impl Export {
 
         let mut output = Output::new(location, csv, named.is_none().then_some(self.file_bytes));
         let progress = row_bar("exporting".into(), rows.expected);
-        if let Err(error) = interruptible(output.write(&connection, &rows, &progress)).await {
+        let written = async {
+            interruptible(output.write(&connection, &rows, &progress)).await?;
+            output.name_files().await?;
+            output.unmark().await
+        };
+        if let Err(error) = written.await {
             output.remove().await;
             return Err(error.context("nothing was exported"));
         }

@@ -2,23 +2,28 @@
 //!
 //! It is an ordinary client, which speaks SQL and binary COPY on one connection. It never knows where rows live.
 
+mod address;
 mod backup;
 mod connection;
 mod csv;
 mod definitions;
+mod exact;
 mod export;
-mod infer;
-mod listings;
 mod load;
 mod local;
 mod manifest;
+mod names;
 mod new_file;
+mod new_table;
 mod output;
 mod parquet;
+mod parquet_column;
 mod restore;
 mod rows;
+mod s3_client;
 mod send;
 mod skew;
+mod spark;
 mod store;
 mod table_formats;
 

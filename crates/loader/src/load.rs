@@ -1,34 +1,26 @@
 //! `shardline load`.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Instant,
-};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, stream};
-use indicatif::{HumanBytes, HumanCount, ProgressBar};
-use model::{TableColumn, Type};
-use tokio::task::spawn_blocking;
+use indicatif::{HumanBytes, HumanCount};
+use model::TableColumn;
 
 use crate::{
+    address::Address,
     byte_bar,
-    connection::{Address, Connection},
-    csv::{CsvFile, Dialect},
+    connection::Connection,
+    csv::Reading,
     default_jobs,
-    infer::{Guess, guesses},
+    exact::Conversion,
     manifest,
-    parquet::ParquetFile,
-    send::{FOOTERS_AHEAD, Sender, check_folders},
+    new_table::{csv_columns, parquet_columns},
+    send::Sender,
     skew,
     store::{File, Format, Location, Place},
     table_formats::Ancestors,
 };
-
-/// Each holds some megabytes, and has its chunks judged on all threads.
-const FILES_INFERRED_AT_ONCE: usize = 4;
 
 #[derive(Args)]
 pub struct Load {
@@ -71,11 +63,16 @@ pub struct Load {
     /// The time zone of timestamps that name none
     #[arg(long, value_name = "ZONE", default_value = "UTC")]
     time_zone: String,
+    // Loads values that their columns cannot keep; it also spares the checks (journal 1060). Off because a type that
+    // --create chose from earlier files would change them without a word. Turn it on when the types are as you want them.
+    /// Fit values to their columns as an INSERT does, by rounding them or dropping a time of day, an offset or leading zeros
+    #[arg(long)]
+    coerce: bool,
     /// Threads that convert rows
     #[arg(long, default_value_t = default_jobs(), value_parser = clap::value_parser!(u16).range(1..=256))]
     jobs: u16,
     #[command(flatten)]
-    dialect: Dialect,
+    reading: Reading,
     #[command(flatten)]
     address: Address,
 }
@@ -117,7 +114,7 @@ impl Load {
     }
 
     async fn write(&self, connection: &Connection, files: Vec<(File, Format)>, bytes: u64) -> Result<u64> {
-        let (name, time_zone) = (&self.table, expression::TimeZone::parse(&self.time_zone)?);
+        let (name, conversion) = (&self.table, self.conversion()?);
         let mut definition = None;
         if self.create {
             ensure!(
@@ -139,13 +136,17 @@ impl Load {
         let progress = byte_bar(format!("loading {name}"), bytes);
         let sender = Sender {
             table,
-            dialect: self.dialect.clone(),
-            time_zone,
+            reading: self.reading.clone(),
+            conversion,
             jobs: self.jobs.into(),
             are_plain: self.plain_files,
             progress,
         };
         sender.send(connection, files).await
+    }
+
+    fn conversion(&self) -> Result<Conversion> {
+        Ok(Conversion { time_zone: expression::TimeZone::parse(&self.time_zone)?, coerces: self.coerce })
     }
 
     async fn files(&self) -> Result<Vec<(File, Format)>> {
@@ -176,7 +177,10 @@ impl Load {
         let of = |wanted| files.iter().filter(move |(_, format)| *format == wanted).map(|(file, _)| file.clone());
         let (csv, parquet): (Vec<_>, Vec<_>) = (of(Format::Csv).collect(), of(Format::Parquet).collect());
         ensure!(csv.is_empty() || parquet.is_empty(), "--create needs files of one format");
-        let columns = if csv.is_empty() { parquet_columns(parquet).await? } else { self.csv_columns(csv).await? };
+        let columns = match csv.is_empty() {
+            true => parquet_columns(parquet).await?,
+            false => csv_columns(csv, &self.reading, self.conversion()?, self.jobs.into()).await?,
+        };
         let columns: Vec<_> = columns.into_iter().map(|(name, ty)| TableColumn { name, ty, not_null: false }).collect();
         let distribution = match &self.distributed_by {
             _ if self.replicated => "REPLICATED".into(),
@@ -184,23 +188,6 @@ impl Load {
             None => format!("BY ({})", sql::quote(&columns.first().context("the files have no columns")?.name)),
         };
         Ok(sql::create_table(&self.table, &columns, &distribution))
-    }
-
-    /// Names are put in lower case, as SQL does with those that are not in quotes.
-    async fn csv_columns(&self, files: Vec<File>) -> Result<Vec<(String, Type)>> {
-        let progress = byte_bar("finding the types".into(), files.iter().map(|file| file.bytes).sum());
-        let infer = |file| {
-            let (dialect, progress, jobs) = (self.dialect.clone(), progress.clone(), self.jobs.into());
-            async move { spawn_blocking(move || infer_file(&file, &dialect, progress, jobs)).await? }
-        };
-        let (mut files, mut columns) = (stream::iter(files).map(infer).buffered(FILES_INFERRED_AT_ONCE), Vec::new());
-        while let Some(found) = files.try_next().await? {
-            for (name, guess) in found {
-                let known = column(&mut columns, name.to_lowercase(), guess);
-                *known = known.and(guess);
-            }
-        }
-        Ok(columns.into_iter().map(|(name, guess)| (name, guess.ty())).collect())
     }
 }
 
@@ -216,72 +203,4 @@ fn check_once(files: &[(File, Format)]) -> Result<()> {
         );
     }
     Ok(())
-}
-
-fn infer_file(file: &File, dialect: &Dialect, progress: ProgressBar, jobs: usize) -> Result<Vec<(String, Guess)>> {
-    let Some(CsvFile { layout, chunks }) = CsvFile::open(file, dialect, progress)? else { return Ok(Vec::new()) };
-    check_folders(file, &layout.names, &[])?;
-    let (layout, runtime) = (Arc::new(layout), tokio::runtime::Handle::current());
-    let (mut all, mut judging) = (vec![Guess::default(); layout.names.len()], std::collections::VecDeque::new());
-    let mut add = |found: Vec<Guess>| all.iter_mut().zip(found).for_each(|(known, guess)| *known = known.and(guess));
-    for chunk in chunks {
-        let (chunk, layout) = (chunk?, layout.clone());
-        judging.push_back(spawn_blocking(move || guesses(&chunk, &layout.options, layout.names.len())));
-        if judging.len() >= jobs {
-            add(runtime.block_on(judging.pop_front().expect("one was just added"))?);
-        }
-    }
-    for judged in judging {
-        add(runtime.block_on(judged)?);
-    }
-    Ok(layout.names.iter().cloned().zip(all).collect())
-}
-
-/// Names that differ only in case are one column, named in lower case, unless some file has both.
-async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
-    let (mut files, mut spellings) = (stream::iter(files).map(ParquetFile::open).buffered(FOOTERS_AHEAD), Vec::new());
-    let mut told_apart_by_case = HashSet::new();
-    while let Some(ParquetFile { file, columns: found, .. }) = files.try_next().await? {
-        check_folders(&file, &found.iter().map(|column| column.name.clone()).collect::<Vec<_>>(), &[])?;
-        let mut in_this_file = HashSet::new();
-        for TableColumn { name, ty, .. } in found {
-            told_apart_by_case.extend(in_this_file.replace(name.to_lowercase()));
-            let known = column(&mut spellings, name.clone(), ty);
-            let [a, b] = [*known, ty].map(sql::declaration);
-            let differs =
-                || format!("column {name} is {b} in {}, but {a} before. Create the table first", file.location);
-            *known = wider(*known, ty).with_context(differs)?;
-        }
-    }
-    let mut seen = HashSet::new();
-    let respelled: HashSet<_> = spellings.iter().filter_map(|(name, _)| seen.replace(name.to_lowercase())).collect();
-    let (merged, mut columns) = (&respelled - &told_apart_by_case, Vec::new());
-    for (name, ty) in spellings {
-        let known = column(&mut columns, merged.get(&name.to_lowercase()).unwrap_or(&name).clone(), ty);
-        let [a, b] = [*known, ty].map(sql::declaration);
-        let differs =
-            || format!("column {name} is {b}, but {a} where its name has another case. Create the table first");
-        *known = wider(*known, ty).with_context(differs)?;
-    }
-    Ok(columns)
-}
-
-/// The one that holds every value of the other.
-fn wider(a: Type, b: Type) -> Option<Type> {
-    let holds = |wide: Type, narrow: Type| match (wide, narrow) {
-        (Type::Numeric(wide), Type::Numeric(narrow)) => {
-            wide.scale >= narrow.scale && wide.precision - wide.scale >= narrow.precision - narrow.scale
-        }
-        _ => narrow == Type::Unknown || narrow.widens_to(wide),
-    };
-    holds(a, b).then_some(a).or(holds(b, a).then_some(b))
-}
-
-/// What is known of the column of this name. A new one is added at the end.
-fn column<T>(columns: &mut Vec<(String, T)>, name: String, first: T) -> &mut T {
-    let at = columns.iter().position(|(known, _)| *known == name).unwrap_or(columns.len());
-    if at == columns.len() {
-        columns.push((name, first));
-    }
-    &mut columns[at].1
 }

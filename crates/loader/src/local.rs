@@ -113,27 +113,39 @@ pub fn read(path: &Path, expected_tag: Option<&str>, range: Range<u64>) -> io::R
 
 /// A file under a hidden name of its own, which goes when this is dropped.
 pub struct Unfinished {
-    pub file: fs::File,
     path: PathBuf,
+    destination: PathBuf,
 }
 
 impl Unfinished {
-    pub fn beside(destination: &Path) -> io::Result<Self> {
+    pub fn beside(destination: PathBuf) -> io::Result<(Self, fs::File)> {
         destination.parent().map_or(Ok(()), fs::create_dir_all)?;
         let nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        let path = destination.with_file_name(format!("{UNFINISHED}{}-{nanos}", std::process::id()));
-        Ok(Self { file: fs::File::create_new(&path)?, path })
+        Self::create(destination, format_args!("{}-{nanos}", std::process::id()))
     }
 
-    /// Gives it its name and makes it durable, unless the name is taken. After an error no file of ours has the name.
-    pub fn finish(self, destination: &Path) -> io::Result<()> {
-        self.file.sync_all()?;
-        // Not every file system has hard links. There, an empty file claims the name first.
-        let named = match fs::hard_link(&self.path, destination) {
-            Ok(()) => fs::remove_file(&self.path),
-            Err(_) => fs::File::create_new(destination).map(|_| fs::rename(&self.path, destination))?,
-        };
-        named.and_then(|()| sync_folders(destination)).inspect_err(|_| drop(fs::remove_file(destination)))
+    fn create(destination: PathBuf, suffix: std::fmt::Arguments) -> io::Result<(Self, fs::File)> {
+        let path = destination.with_file_name(format!("{UNFINISHED}{suffix}"));
+        let file = fs::File::create_new(&path)?;
+        Ok((Self { path, destination }, file))
+    }
+
+    /// Gives it its name durably, unless the name is taken. After an error no file of ours has the name.
+    pub fn finish(&self) -> io::Result<()> {
+        let Self { path, destination } = self;
+        fs::hard_link(path, destination).or_else(|_| self.rename_if_free())?;
+        fs::remove_file(path).ok();
+        sync_folders(destination).inspect_err(|_| drop(fs::remove_file(destination)))
+    }
+
+    /// For file systems without hard links. A hidden file keeps rivals out between the look and the renaming.
+    fn rename_if_free(&self) -> io::Result<()> {
+        let name = self.destination.file_name().unwrap_or_default().display();
+        let _lock = Self::create(self.destination.clone(), format_args!("{name}.lock"))?;
+        if self.destination.symlink_metadata().is_ok() {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        fs::rename(&self.path, &self.destination)
     }
 }
 
@@ -141,6 +153,10 @@ impl Drop for Unfinished {
     fn drop(&mut self) {
         fs::remove_file(&self.path).ok();
     }
+}
+
+pub fn delete(file: &Path) -> io::Result<()> {
+    fs::remove_file(file).and_then(|()| sync_folders(file))
 }
 
 /// Any of the folders above may be new. One that we cannot open is not.

@@ -88,7 +88,7 @@ impl Manifest {
         self.seal()?;
         let mut file = NewFile::create(root.join(MANIFEST)?)?;
         file.write(serde_json::to_vec_pretty(self)?).await?;
-        file.finish(made).await.map(drop)
+        file.finish(made).await
     }
 
     fn seal(&mut self) -> Result<()> {

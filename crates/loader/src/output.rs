@@ -16,19 +16,23 @@ use crate::{
     new_file::{self, NewFile},
     parquet::ParquetWriter,
     rows::Rows,
-    store::Location,
+    store::{Location, UNFINISHED_MARKER},
 };
 
 /// A file in a folder ends after about this much, and a table is asked for in parts that are stored in about as much.
 pub const FILE_BYTES: u64 = 128 << 20;
 
-/// One file, or a folder of them.
+/// One file, or a folder of them. None has its name until all are written.
 pub struct Output {
     location: Location,
     csv: Option<Dialect>,
     /// Only for a folder.
     file_bytes: Option<u64>,
     open: Option<(NewFile, Option<ParquetWriter>)>,
+    unnamed: Vec<NewFile>,
+    /// The file that says that only some have their names, while it exists.
+    marker: Option<Location>,
+    is_naming: bool,
     made: Vec<Location>,
     pub saved: Vec<SavedFile>,
 }
@@ -43,7 +47,17 @@ pub struct SavedFile {
 
 impl Output {
     pub fn new(location: Location, csv: Option<Dialect>, file_bytes: Option<u64>) -> Self {
-        Self { location, csv, file_bytes, open: None, made: Vec::new(), saved: Vec::new() }
+        Self {
+            location,
+            csv,
+            file_bytes,
+            open: None,
+            unnamed: Vec::new(),
+            marker: None,
+            is_naming: false,
+            made: Vec::new(),
+            saved: Vec::new(),
+        }
     }
 
     /// Even no rows make a file, which has the columns.
@@ -62,12 +76,43 @@ impl Output {
         self.end_file().await
     }
 
+    /// Several files cannot get their names at one instant, so a marker lies among them until `unmark`. It is named like
+    /// data and is none, so that other programs stumble over it too.
+    pub async fn name_files(&mut self) -> Result<()> {
+        if self.unnamed.len() > 1 {
+            let mut marker = NewFile::create(self.location.join(&format!("{UNFINISHED_MARKER}{}", self.extension()))?)?;
+            marker.write(b"Some files of this folder are missing since their export has not finished\n".into()).await?;
+            marker.finish(&mut self.made).await?;
+            self.marker = self.made.pop();
+        }
+        self.unnamed.reverse();
+        while let Some(file) = self.unnamed.pop() {
+            self.is_naming = true;
+            let named = file.finish(&mut self.made).await;
+            self.is_naming = false;
+            named?;
+        }
+        Ok(())
+    }
+
+    /// To be called once `name_files` has succeeded.
+    pub async fn unmark(&mut self) -> Result<()> {
+        if let Some(marker) = &self.marker {
+            new_file::delete(marker).await?;
+        }
+        self.marker = None;
+        Ok(())
+    }
+
     /// Removes what it has written, as far as that is possible.
-    pub async fn remove(mut self) {
-        if let Some((file, _)) = self.open.take() {
+    pub async fn remove(self) {
+        for file in self.unnamed.into_iter().chain(self.open.map(|(file, _)| file)) {
             file.abandon().await;
         }
-        new_file::delete(self.made).await;
+        // A request that was interrupted may yet name its file, and then the marker must still be there.
+        if new_file::delete_all(&self.made).await && !self.is_naming {
+            new_file::delete_all(self.marker.as_slice()).await;
+        }
     }
 
     async fn add(&mut self, columns: &[TableColumn], batch: &RecordBatch) -> Result<()> {
@@ -99,18 +144,23 @@ impl Output {
     }
 
     async fn end_file(&mut self) -> Result<()> {
-        let Some((mut file, parquet)) = self.open.take() else { return Ok(()) };
-        if let Some(parquet) = parquet {
+        let name = self.next_name();
+        let Some((file, parquet)) = &mut self.open else { return Ok(()) };
+        if let Some(parquet) = parquet.take() {
             file.write(block_in_place(|| parquet.finish())?).await?;
         }
-        let saved =
-            SavedFile { name: self.next_name(), bytes: file.bytes, checksum: file.finish(&mut self.made).await? };
-        self.saved.push(saved);
+        file.close().await?;
+        self.saved.push(SavedFile { name, bytes: file.bytes, checksum: file.checksum() });
+        self.unnamed.extend(self.open.take().map(|(file, _)| file));
         Ok(())
     }
 
     fn next_name(&self) -> String {
-        format!("part-{:05}.{}", self.saved.len() + 1, if self.csv.is_some() { "csv" } else { "parquet" })
+        format!("part-{:05}.{}", self.saved.len() + 1, self.extension())
+    }
+
+    fn extension(&self) -> &'static str {
+        if self.csv.is_some() { "csv" } else { "parquet" }
     }
 
     fn csv_options(&self) -> CopyOptions {

@@ -4,16 +4,16 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::{
-    array::{ArrayRef, RecordBatch},
-    datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit},
+    array::{ArrayRef, AsArray, RecordBatch},
+    datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
 };
 use bytes::{Buf, Bytes};
 use formats::columns::{self, TYPE_KEY};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
-use model::{BATCH_BYTES, TableColumn, Type};
+use model::{BATCH_BYTES, Numeric, TableColumn, Type};
 use parquet::{
     arrow::{
-        ArrowSchemaConverter, ArrowWriter, ParquetRecordBatchStreamBuilder,
+        ARROW_SCHEMA_META_KEY, ArrowSchemaConverter, ArrowWriter, ParquetRecordBatchStreamBuilder, ProjectionMask,
         arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions},
         arrow_writer::ArrowWriterOptions,
         async_reader::{AsyncFileReader, ParquetRecordBatchStream},
@@ -27,7 +27,12 @@ use parquet::{
     schema::types::{SchemaDescriptor, Type as Node},
 };
 
-use crate::store::File;
+use crate::{
+    exact::guessed_numeric,
+    names,
+    spark::{self, Calendar},
+    store::File,
+};
 
 /// A writer holds a row group in memory, and so does a reader.
 const ROW_GROUP_BYTES: usize = 32 << 20;
@@ -49,13 +54,26 @@ const UNLISTED_BYTES: u64 = 1 << 20;
 
 const COLUMNS_FETCHED_AT_ONCE: usize = 8;
 
+/// That of the schema in our files. The library's own is `arrow_schema`.
+const ROOT_NAME: &str = "schema";
+
 pub struct ParquetFile {
     pub file: File,
     /// As a table made for this file would have them.
     pub columns: Vec<TableColumn>,
-    /// Those of its arrays, once `columns::convert` has had them.
-    pub array_types: Vec<Type>,
+    pub arrays: Vec<Stored>,
     metadata: ArrowReaderMetadata,
+    /// The same file, with its INT96 columns counted in nanoseconds.
+    in_nanoseconds: ArrowReaderMetadata,
+}
+
+/// What a column's arrays mean.
+#[derive(Clone, Copy)]
+pub struct Stored {
+    /// Once `columns::convert` has had them.
+    pub ty: Type,
+    pub calendar: Calendar,
+    pub is_int96: bool,
 }
 
 impl ParquetFile {
@@ -67,7 +85,12 @@ impl ParquetFile {
     async fn read_footer(mut file: File) -> Result<Self> {
         let found = ArrowReaderMetadata::load_async(&mut file, ArrowReaderOptions::new()).await?;
         check_single(&file, found.metadata()).await?;
-        let (mut fields, mut columns, mut array_types) = (Vec::new(), Vec::new(), Vec::new());
+        let (footer, mut fields, mut columns, mut arrays) = (found.metadata(), Vec::new(), Vec::new(), Vec::new());
+        let writer = footer.file_metadata().created_by().unwrap_or_default();
+        let is_export = writer.starts_with("parquet-rs") && found.parquet_schema().name() == ROOT_NAME;
+        // INT96 does not say whether it is an instant or a clock's reading. Spark and Hive write instants.
+        let has_instants = property(footer, ARROW_SCHEMA_META_KEY).is_none()
+            && (writer.starts_with("parquet-mr version") || spark::version(footer).is_some());
         for (field, node) in found.schema().fields().iter().zip(found.parquet_schema().root_schema().get_fields()) {
             let (mut field, info) = (Field::clone(field), node.get_basic_info());
             let name = field.name().clone();
@@ -76,17 +99,29 @@ impl ParquetFile {
             }
             field.set_data_type(read_as(field.data_type()));
             // Spark's old timestamps. Counted in nanoseconds, the year 9999 would wrap around.
-            if node.is_primitive() && node.get_physical_type() == Physical::INT96 {
+            let is_int96 = node.is_primitive() && node.get_physical_type() == Physical::INT96;
+            if is_int96 {
                 let zone = if let DataType::Timestamp(_, zone) = field.data_type() { zone.clone() } else { None };
-                field.set_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone));
+                field.set_data_type(DataType::Timestamp(
+                    TimeUnit::Microsecond,
+                    zone.or(has_instants.then(|| "UTC".into())),
+                ));
             }
-            let array_type = match info.logical_type_ref() {
-                Some(LogicalType::Uuid) => Type::Uuid,
+            let array_type = match (info.logical_type_ref(), info.converted_type()) {
+                (Some(LogicalType::Uuid), _) => Type::Uuid,
+                (Some(LogicalType::Enum), _) | (_, ConvertedType::ENUM) => Type::Text,
                 _ => columns::sql_type(&field).map_err(|error| anyhow!("column {name}: {error}"))?,
             };
-            let ty = field.metadata().get(TYPE_KEY).and_then(|text| declared(text)).unwrap_or(array_type);
+            let ty = match array_type {
+                _ if let Some(ty) = field.metadata().get(TYPE_KEY).and_then(|text| declared(text)) => ty,
+                // Other writers often take the digits from the values at hand, so those are a guess too.
+                Type::Numeric(Numeric { precision, scale }) if !is_export => {
+                    guessed_numeric((precision - scale).into(), scale.into()).unwrap_or(array_type)
+                }
+                _ => array_type,
+            };
             columns.push(TableColumn { name, ty, not_null: false });
-            array_types.push(array_type);
+            arrays.push(Stored { ty: array_type, calendar: Calendar::of(footer, array_type, is_int96), is_int96 });
             fields.push(field);
         }
         if let Some(name) = range_index(found.metadata()).filter(|name| columns.iter().all(|it| it.name != *name)) {
@@ -95,9 +130,38 @@ impl ParquetFile {
                  index=True, or with index=False to do without it"
             );
         }
+        let written: Vec<_> = columns.iter().map(|column| column.name.clone()).collect();
+        columns.iter_mut().zip(names::distinct(&written)).for_each(|(column, name)| column.name = name);
         let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
-        let metadata = ArrowReaderMetadata::try_new(found.metadata().clone(), options)?;
-        Ok(Self { file, columns, array_types, metadata })
+        let metadata = ArrowReaderMetadata::try_new(footer.clone(), options)?;
+        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+        let in_nanoseconds = ArrowReaderMetadata::try_new(footer.clone(), options)?;
+        Ok(Self { file, columns, arrays, metadata, in_nanoseconds })
+    }
+
+    /// An INT96 column of the row group that has fractions of a microsecond. The library drops those without a word, so
+    /// the columns are read in both units. Nanoseconds wrap around, and so does the product that they are compared with.
+    pub async fn column_with_nanoseconds(&self, group: usize) -> Result<Option<usize>> {
+        let suspects: Vec<_> = (0..self.arrays.len()).filter(|&at| self.arrays[at].is_int96).collect();
+        if suspects.is_empty() || spark::version(self.metadata.metadata()).is_some() {
+            return Ok(None);
+        }
+        let read = |metadata: &ArrowReaderMetadata| {
+            let only = ProjectionMask::roots(metadata.parquet_schema(), suspects.iter().copied());
+            let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(self.file.clone(), metadata.clone());
+            builder.with_row_groups(vec![group]).with_projection(only).build()
+        };
+        let mut batches = read(&self.metadata)?.zip(read(&self.in_nanoseconds)?);
+        while let Some((micros, nanos)) = batches.next().await {
+            for ((micros, nanos), &at) in micros?.columns().iter().zip(nanos?.columns()).zip(&suspects) {
+                let kept =
+                    micros.as_primitive::<TimestampMicrosecondType>().iter().map(|it| Some(it?.wrapping_mul(1000)));
+                if kept.ne(nanos.as_primitive::<TimestampNanosecondType>()) {
+                    return Ok(Some(at));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Whether it is written as the files of a table with a log are. Iceberg numbers its columns, as do DuckLake and
@@ -178,7 +242,7 @@ async fn check_single(file: &File, footer: &ParquetMetaData) -> Result<()> {
     Ok(())
 }
 
-fn property<'a>(footer: &'a ParquetMetaData, key: &str) -> Option<&'a str> {
+pub fn property<'a>(footer: &'a ParquetMetaData, key: &str) -> Option<&'a str> {
     footer.file_metadata().key_value_metadata()?.iter().find(|it| it.key == key)?.value.as_deref()
 }
 
@@ -243,7 +307,7 @@ impl ParquetWriter {
             _ => Ok(node.clone()),
         };
         let nodes = plain.root_schema().get_fields().iter().zip(columns).map(node).collect::<Result<_, _>>()?;
-        let root = Node::group_type_builder("schema").with_fields(nodes).build()?;
+        let root = Node::group_type_builder(ROOT_NAME).with_fields(nodes).build()?;
         let properties = WriterProperties::builder()
             .set_compression(Compression::ZSTD(Default::default()))
             .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));

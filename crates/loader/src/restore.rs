@@ -13,8 +13,9 @@ use model::Table;
 use tokio_postgres::error::SqlState;
 
 use crate::{
+    address::Address,
     byte_bar,
-    connection::{Address, Connection, Relation, refusal},
+    connection::{Connection, Relation, refusal},
     default_jobs,
     definitions::{self, Without, cannot_restore},
     manifest::{Manifest, SavedTable},
@@ -155,8 +156,8 @@ async fn fill(
 }
 
 fn sender(table: Relation, progress: &ProgressBar) -> Sender {
-    let (table, (dialect, time_zone)) = (Arc::new(table), Default::default());
-    Sender { table, dialect, time_zone, jobs: default_jobs().into(), are_plain: true, progress: progress.clone() }
+    let (table, (reading, conversion)) = (Arc::new(table), Default::default());
+    Sender { table, reading, conversion, jobs: default_jobs().into(), are_plain: true, progress: progress.clone() }
 }
 
 fn check_count(saved: &SavedTable, rows: u64) -> Result<()> {

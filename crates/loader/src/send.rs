@@ -6,8 +6,8 @@ use std::{pin::pin, sync::Arc};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use bytes::Bytes;
-use expression::{ColumnWriter, Environment, TimeZone};
-use formats::{BINARY_HEADER, Cast, Chunk, Parser, columns, in_column, write_tuple};
+use expression::{ColumnWriter, TimeZone};
+use formats::{BINARY_HEADER, in_column, write_tuple};
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use model::TableColumn;
@@ -19,9 +19,11 @@ use tokio::{
 
 use crate::{
     connection::{Connection, Relation, refusal},
-    csv::{CsvFile, Dialect},
+    csv::{CsvFile, Reading, convert::CsvConverter},
+    exact::{self, Conversion},
     explained,
     parquet::{ParquetFile, slices},
+    parquet_column::ParquetColumn,
     store::{File, Format},
     table_formats,
 };
@@ -68,8 +70,8 @@ struct Place {
 #[derive(Clone)]
 pub struct Sender {
     pub table: Arc<Relation>,
-    pub dialect: Dialect,
-    pub time_zone: TimeZone,
+    pub reading: Reading,
+    pub conversion: Conversion,
     pub jobs: usize,
     /// The files are known to belong to no table with a log.
     pub are_plain: bool,
@@ -156,36 +158,31 @@ impl Sender {
     }
 
     fn read_csv(&self, file: &File, pieces: &Pieces) -> Result<()> {
-        let Some(CsvFile { layout, chunks }) = CsvFile::open(file, &self.dialect, self.progress.clone())? else {
+        let Some(CsvFile { mut layout, blocks }) = CsvFile::open(file, &self.reading, self.progress.clone())? else {
             return Ok(());
         };
-        let targets = match layout.has_header {
-            true => self.targets(file, &layout.names)?,
-            false => {
-                let names: Vec<_> = self.table.columns.iter().map(|column| column.name.clone()).collect();
-                check_folders(file, &names, &[]).map(|()| (0..names.len()).collect())?
-            }
+        let ours: Vec<_> = self.table.columns.iter().map(|column| column.name.clone()).collect();
+        let (width, targets) = if self.reading.dialect.no_header {
+            check_folders(file, &ours, &[])?;
+            (ours.len(), (0..ours.len()).collect())
+        } else {
+            let width = layout.names.len();
+            while layout.names.len() > layout.named && layout.names.pop_if(|last| !ours.contains(last)).is_some() {}
+            let doubted = |error| if let Some(doubt) = &layout.doubt { anyhow!("{error}: {doubt}") } else { error };
+            (width, self.targets(file, &layout.names).map_err(doubted)?)
         };
-        let parser = Parser {
-            origin: file.location.to_string(),
-            table: self.table.name.name.clone(),
-            columns: targets.iter().map(|&at| self.table.columns[at].clone()).collect(),
-            options: layout.options,
-            time_zone: self.time_zone,
-        };
-        let shared = Arc::new((parser, targets, self.table.clone(), Arc::<str>::from(file.location.to_string())));
-        for chunk in chunks {
-            let (mut chunk, shared): (Chunk, _) = (chunk?, shared.clone());
+        let columns = targets.iter().map(|&at| self.table.columns[at].clone()).collect();
+        let converter = CsvConverter::new(file.clone(), self.reading.clone(), self.conversion, columns, width);
+        let shared = Arc::new((converter, targets, self.table.clone(), Arc::<str>::from(file.location.to_string())));
+        for block in blocks {
+            let (block, shared) = (block?, shared.clone());
             hand_on(pieces, move || {
-                let (parser, targets, table, file) = &*shared;
-                // Only in a file of one column is a blank line a row.
-                chunk.lines.retain(|line| !line.is_empty() || targets.len() == 1);
-                let batch = parser.parse(&chunk).map_err(explained)?;
-                let line = |at: Option<&std::ops::Range<usize>>| chunk.line_number(at.map_or(0, |at| at.start)) as u64;
-                let (first, last, rows) =
-                    (line(chunk.lines.first()), line(chunk.lines.last()), batch.num_rows() as u64);
-                let place = Place { file: file.clone(), unit: "line", first, rows, is_exact: last + 1 == first + rows };
-                Ok(Converted { tuples: tuples(&table.columns, targets, batch.columns()), place })
+                let (converter, targets, table, file) = &*shared;
+                let (arrays, lines) = converter.convert(block)?;
+                let (first, rows) = (lines.first().copied().unwrap_or(0), lines.len() as u64);
+                let is_exact = lines.last().is_none_or(|last| last + 1 == first + rows);
+                let place = Place { file: file.clone(), unit: "line", first, rows, is_exact };
+                Ok(Converted { tuples: tuples(&table.columns, targets, &arrays), place })
             })?;
         }
         Ok(())
@@ -197,11 +194,19 @@ impl Sender {
         }
         let names: Vec<_> = file.columns.iter().map(|column| column.name.clone()).collect();
         let (targets, name) = (self.targets(&file.file, &names)?, file.file.location.to_string());
-        let environment = Environment { time_zone: self.time_zone, ..Default::default() };
-        let cast = |(&from, &at): (_, &usize)| Cast::new(from, &self.table.columns[at], &environment);
-        let casts = file.array_types.iter().zip(&targets).map(cast).collect::<Result<_, _>>();
-        let casts = casts.map_err(|error| anyhow!("{name}, {}", explained(error)))?;
-        Ok(Converter { file, name: name.into(), table: self.table.clone(), targets, casts })
+        let column = |(at, &target): (usize, &usize)| {
+            ParquetColumn::new(file.arrays[at], file.columns[at].ty, &self.table.columns[target], self.conversion)
+        };
+        let columns = targets.iter().enumerate().map(column).collect::<Result<_, _>>();
+        let columns = columns.map_err(|error| anyhow!("{name}, {}", explained(error)))?;
+        Ok(Converter {
+            file,
+            name: name.into(),
+            table: self.table.clone(),
+            targets,
+            columns,
+            coerces: self.conversion.coerces,
+        })
     }
 
     /// The table's column for each of a file's: the one of that name, or else of that name in any case.
@@ -256,7 +261,8 @@ struct Converter {
     name: Arc<str>,
     table: Arc<Relation>,
     targets: Vec<usize>,
-    casts: Vec<Cast>,
+    columns: Vec<ParquetColumn>,
+    coerces: bool,
 }
 
 impl Converter {
@@ -269,6 +275,13 @@ impl Converter {
         done: impl Fn(u64),
     ) -> Result<()> {
         let (mut batches, unread) = (self.file.read(group)?, || format!("cannot read {}", self.name));
+        if !self.coerces
+            && let Some(at) =
+                Handle::current().block_on(self.file.column_with_nanoseconds(group)).with_context(unread)?
+        {
+            let TableColumn { name, ty, .. } = &self.file.columns[at];
+            bail!("{}, {}", self.name, explained(in_column(exact::lost_nanoseconds(*ty), name)));
+        }
         let room = Arc::new(Semaphore::new(BATCHES_AHEAD_KIB));
         let end = first + listed_rows;
         while let Some(batch) = Handle::current().block_on(batches.try_next()).with_context(unread)? {
@@ -300,23 +313,8 @@ impl Converter {
     }
 
     fn arrays(&self, batch: &RecordBatch) -> model::Result<Vec<ArrayRef>> {
-        let array = |at: usize| {
-            let column = &self.table.columns[self.targets[at]];
-            let ours = columns::convert(batch.column(at), self.file.array_types[at]);
-            let array = self.casts[at].apply(&ours.map_err(|error| in_column(error, &column.name))?)?;
-            // Older builds wrote such a column as a decimal of 18 places, and printed it without trailing zeros.
-            let is_padded = self.file.columns[at].ty == model::Type::LongNumeric
-                && self.file.array_types[at] != model::Type::LongNumeric;
-            let array =
-                if is_padded && column.ty == model::Type::LongNumeric { expression::canonical(&array) } else { array };
-            if column.not_null && array.null_count() > 0 {
-                let error =
-                    model::Error::new(model::SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint");
-                return Err(in_column(error, &column.name));
-            }
-            Ok(array)
-        };
-        let arrays: Vec<_> = (0..self.targets.len()).map(array).collect::<Result<_, _>>()?;
+        let arrays = self.columns.iter().zip(batch.columns()).map(|(column, array)| column.convert(array));
+        let arrays: Vec<_> = arrays.collect::<Result<_, _>>()?;
         expression::check_row_lengths(&arrays).map(|()| arrays)
     }
 }
@@ -402,9 +400,9 @@ mod tests {
         writer.close().unwrap();
 
         let columns = vec![TableColumn { name: "a".into(), ty: Type::Text, not_null: false }];
-        let (table, (dialect, time_zone)) =
+        let (table, (reading, conversion)) =
             (Arc::new(Relation { name: FullName::public("t"), columns }), Default::default());
-        let sender = Sender { table, dialect, time_zone, jobs: 2, are_plain: false, progress: ProgressBar::hidden() };
+        let sender = Sender { table, reading, conversion, jobs: 2, are_plain: false, progress: ProgressBar::hidden() };
         let file = Location::parse(path.to_str().unwrap()).unwrap().file().await.unwrap().unwrap();
         assert_eq!(sender.count(vec![(file, Format::Parquet)]).await.unwrap(), rows as u64);
     }

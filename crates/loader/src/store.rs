@@ -18,11 +18,14 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, aws::Ama
 use tokio::{runtime::Handle, task::spawn_blocking};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{listings::CheckingConnector, local, table_formats};
+use crate::{local, s3_client::CheckingConnector, table_formats};
 
 /// A request to S3 takes tens of milliseconds to begin, so each is large, and a few are under way at once.
 const REQUEST_BYTES: u64 = 4 << 20;
 pub const REQUESTS: usize = 4;
+
+/// With an extension, the name of a file that lies in an export's folder while only some of its files are there.
+pub const UNFINISHED_MARKER: &str = "export-is-unfinished.";
 
 /// A file or a folder, which need not exist.
 #[derive(Clone)]
@@ -208,6 +211,10 @@ impl Location {
             let others = if hidden.len() > 1 { format!(" and {} more", hidden.len() - 1) } else { String::new() };
             let why = "A name that starts with _ or . is loaded only if you name it";
             crate::report(io::stderr(), format_args!("warning: passed over {self}/{first}{others}. {why}."));
+        }
+        let is_unfinished = |file: &&File| file.below.split('/').any(|name| name.starts_with(UNFINISHED_MARKER));
+        if let Some(marker) = files.iter().find(is_unfinished) {
+            bail!("an export has not finished, so some of its files may be missing: see {}", marker.location);
         }
         files.sort_by(|a, b| a.below.cmp(&b.below));
         Ok(files)

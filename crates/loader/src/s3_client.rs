@@ -1,12 +1,14 @@
-//! The HTTP client for S3, which makes sure that the answer to a request for a listing is one.
+//! The HTTP client for S3, which makes up for two things that `object_store` does not do.
 //!
-//! S3 or a proxy may answer with status 200 and an error. `object_store` takes any XML without entries for an empty last page.
+//! - It checks that the answer to a request for a listing is one. S3 or a proxy may answer with status 200 and an error,
+//!   and the library takes any XML without entries for an empty last page.
+//! - It completes an upload in parts only if the name is free. S3 can do that, but the library has no way to ask for it.
 
 use std::io;
 
 use async_trait::async_trait;
 use object_store::{
-    ClientOptions,
+    ClientOptions, HeaderValue,
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
     },
@@ -26,8 +28,13 @@ struct CheckingClient(HttpClient);
 
 #[async_trait]
 impl HttpService for CheckingClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_listing = request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let asks = |start| request.uri().query().is_some_and(|query| query.split('&').any(|it| it.starts_with(start)));
+        let is_listing = asks("list-type=2");
+        if request.method() == "POST" && asks("uploadId=") {
+            // The request is signed already, but a signature need not cover this header.
+            request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
+        }
         let response = self.0.execute(request).await?;
         if !is_listing || !response.status().is_success() {
             return Ok(response);

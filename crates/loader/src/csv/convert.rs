@@ -1,0 +1,148 @@
+//! The fields of a file as the columns of a table.
+
+use std::sync::OnceLock;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use arrow::array::ArrayRef;
+use expression::ColumnBuilder;
+use indicatif::ProgressBar;
+use model::{SqlState, TableColumn, Type};
+
+use super::{
+    CsvFile, EmptyRows, Reading,
+    records::{Block, Row},
+    spelling::{Date, DateOrder, with_decimal_point},
+};
+use crate::{exact::Conversion, explained, store::File};
+
+pub struct CsvConverter {
+    file: File,
+    reading: Reading,
+    conversion: Conversion,
+    /// For the first fields of a row.
+    columns: Vec<TableColumn>,
+    /// The most fields of a row. Those beyond `columns` must be empty.
+    width: usize,
+    /// For each column, what its dates show, once one has needed it.
+    date_orders: Vec<OnceLock<Result<Option<DateOrder>>>>,
+}
+
+impl CsvConverter {
+    pub fn new(file: File, reading: Reading, conversion: Conversion, columns: Vec<TableColumn>, width: usize) -> Self {
+        Self {
+            file,
+            reading,
+            conversion,
+            date_orders: columns.iter().map(|_| OnceLock::new()).collect(),
+            columns,
+            width,
+        }
+    }
+
+    /// Gives the columns, and the line of each row. This blocks.
+    pub fn convert(&self, block: Block) -> Result<(Vec<ArrayRef>, Vec<u64>)> {
+        let builder = |column: &TableColumn| ColumnBuilder::new(column.ty, self.conversion.time_zone);
+        let mut builders: Vec<_> = self.columns.iter().map(builder).collect();
+        let (records, mut lines, mut respelled) = (block.records(), Vec::new(), Vec::new());
+        for row in records.rows() {
+            let place = || format!("{}, line {}", self.file.location, row.line);
+            if !self.is_data(row).map_err(|error| error.context(place()))? {
+                continue;
+            }
+            for (at, ((column, builder), field)) in self.columns.iter().zip(&mut builders).zip(row.fields()).enumerate()
+            {
+                let Some(value) = field.value(&self.reading) else {
+                    ensure!(
+                        !column.not_null,
+                        "{}, column {}: null value violates not-null constraint",
+                        place(),
+                        column.name
+                    );
+                    builder.append_null();
+                    continue;
+                };
+                self.append(at, value, builder, &mut respelled).map_err(|error| {
+                    anyhow!("{}, column {}: \"{:.100}\": {error}", place(), column.name, String::from_utf8_lossy(value))
+                })?;
+            }
+            lines.push(row.line);
+        }
+        Ok((builders.iter_mut().map(ColumnBuilder::finish).collect(), lines))
+    }
+
+    fn is_data(&self, row: Row) -> Result<bool> {
+        if row.is_empty() {
+            match self.reading.empty_rows {
+                Some(EmptyRows::Skip) => return Ok(false),
+                // Only in a file of one column is a blank line a row.
+                _ if self.width == 1 => {}
+                _ if row.width() == 1 => return Ok(false),
+                Some(EmptyRows::Keep) => {}
+                None => bail!(
+                    "the row is empty. Say --empty-rows skip if a spreadsheet has left it, or --empty-rows keep if it is data"
+                ),
+            }
+        }
+        if let Some(missing) = self.columns.get(row.width()) {
+            bail!("missing data for column \"{}\"", missing.name);
+        }
+        let mut beyond = row.fields().rev().take(row.width() - self.columns.len());
+        ensure!(row.width() <= self.width && beyond.all(|it| it.is_blank()), "extra data after last expected column");
+        Ok(true)
+    }
+
+    #[inline]
+    fn append(&self, at: usize, value: &[u8], builder: &mut ColumnBuilder, respelled: &mut Vec<u8>) -> Result<()> {
+        let ty = self.columns[at].ty;
+        let value = match ty {
+            Type::Date | Type::Timestamp | Type::TimestampTz if let Some(date) = Date::needing_order(value) => {
+                date.respell(self.date_order(at, &date)?, respelled)
+            }
+            Type::SmallInt
+            | Type::Integer
+            | Type::BigInt
+            | Type::Numeric(_)
+            | Type::LongNumeric
+            | Type::Real
+            | Type::Double
+                if self.reading.decimal_comma =>
+            {
+                with_decimal_point(value, respelled)
+                    .ok_or_else(|| anyhow!("with --decimal-comma, a point can only stand between thousands"))?
+            }
+            _ => value,
+        };
+        builder.append_text(value).map_err(|error| match error.state == SqlState::INVALID_ENCODING {
+            true => explained(error.with_hint("If the file is not in UTF-8, say which is its --encoding.")),
+            false => explained(error),
+        })?;
+        if self.conversion.checks(ty) { self.conversion.check(value, ty).map_err(explained) } else { Ok(()) }
+    }
+
+    fn date_order(&self, column: usize, date: &Date) -> Result<DateOrder> {
+        if let Some(order) = self.reading.date_order.or(date.is_the_same_in_both_orders().then_some(DateOrder::Mdy)) {
+            return Ok(order);
+        }
+        match self.date_orders[column].get_or_init(|| self.find_date_order(column)) {
+            Ok(Some(order)) if date.shown_order().is_none_or(|own| own == *order) => Ok(*order),
+            Ok(Some(_)) => bail!("an earlier date of this column has its day and its month in the other order"),
+            Ok(None) => {
+                bail!("the date is ambiguous, as are all of this column. Say --date-order dmy or --date-order mdy")
+            }
+            Err(error) => bail!("the order of its day and month is unknown, since {error:#}"),
+        }
+    }
+
+    /// Reads the file again, as far as the column's first date that shows it.
+    fn find_date_order(&self, column: usize) -> Result<Option<DateOrder>> {
+        let shown = |row: Row| Date::needing_order(row.fields().nth(column)?.value(&self.reading)?)?.shown_order();
+        for block in
+            CsvFile::open(&self.file, &self.reading, ProgressBar::hidden())?.into_iter().flat_map(|it| it.blocks)
+        {
+            if let Some(order) = block?.records().rows().find_map(shown) {
+                return Ok(Some(order));
+            }
+        }
+        Ok(None)
+    }
+}

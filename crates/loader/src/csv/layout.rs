@@ -1,0 +1,115 @@
+//! What the first lines of a file tell: its delimiter, and the names of its columns.
+
+use anyhow::{Context, Result, bail};
+
+use super::{
+    Reading,
+    infer::is_text,
+    records::{Blocks, Records, Row},
+};
+use crate::names;
+
+const DELIMITERS: [u8; 4] = *b",\t;|";
+
+/// How many rows are looked at. A title with notes is shorter.
+const SAMPLE_ROWS: usize = 32;
+
+pub struct Layout {
+    pub delimiter: u8,
+    /// Those that the file does not give are `column1`, `column2` and so on.
+    pub names: Vec<String>,
+    /// The columns up to the last one that has a name. Any others may be there only because lines end with a delimiter.
+    pub named: usize,
+    /// What to tell the user, if the line that was taken for the header looks like a title.
+    pub doubt: Option<String>,
+}
+
+impl Layout {
+    /// Leaves `blocks` at the first row, and ready to split it. None if there is not even a header.
+    pub(super) fn read(blocks: &mut Blocks, reading: &Reading) -> Result<Option<Self>> {
+        let (has_header, mut skipped) = (!reading.dialect.no_header, 0);
+        // Excel's way to name the delimiter.
+        let declared = blocks.take_line(|line| match line {
+            [word @ .., byte] if word.eq_ignore_ascii_case(b"sep=") && byte.is_ascii() && *byte != b'"' => Some(*byte),
+            _ => None,
+        })?;
+        skipped += usize::from(declared.is_some());
+        let is_skipped = |line: &[u8], at| at < reading.skip.unwrap_or(0) || has_header && line.trim_ascii().is_empty();
+        while blocks.take_line(|line| is_skipped(line, skipped).then_some(()))?.is_some() {
+            skipped += 1;
+        }
+        let given = reading.dialect.delimiter.or(declared);
+        let (delimiter, doubt) = match given {
+            Some(delimiter) => (delimiter, title(&blocks.peek(delimiter, SAMPLE_ROWS)?)),
+            None => find_delimiter(blocks)?,
+        };
+        let first = blocks.peek(delimiter, 1)?;
+        let Some(first) = first.rows().next() else { return Ok(None) };
+        let later = || first.fields().skip(1).filter(|field| !field.is_blank());
+        let is_padded = later().any(|it| it.is_padded) && later().all(|it| it.is_padded || it.is_quoted);
+        let syntax = blocks.syntax();
+        (syntax.delimiter, syntax.is_padded) = (delimiter, has_header && is_padded);
+
+        let (mut written, mut named) = (Vec::new(), None);
+        for field in first.fields() {
+            let name = str::from_utf8(field.text).ok().filter(|name| !name.contains('\0'));
+            let name = name.with_context(|| format!("{} is not in UTF-8. Say which is its --encoding", blocks.name))?;
+            if has_header && !field.is_blank() {
+                written.push(name.trim_ascii().to_owned());
+                named = Some(written.len());
+            } else {
+                written.push(format!("column{}", written.len() + 1));
+            }
+        }
+        if has_header {
+            blocks.take_rows(1)?;
+        }
+        let doubt =
+            doubt.filter(|_| has_header && reading.skip.is_none()).map(|it| format!("in {}, {it}", blocks.name));
+        Ok(Some(Self { delimiter, named: named.unwrap_or(written.len()), names: names::distinct(&written), doubt }))
+    }
+}
+
+/// The one that gives all of the first rows the same number of fields, or else the header the most. With it comes any
+/// doubt about the header.
+fn find_delimiter(blocks: &mut Blocks) -> Result<(u8, Option<String>)> {
+    let usual = blocks.syntax().delimiter;
+    let candidates = [usual].into_iter().chain(DELIMITERS.into_iter().filter(|&other| other != usual));
+    // Quotes make no sense with the wrong delimiter. An error that holds for the right one comes again later.
+    let samples: Vec<_> = candidates.filter_map(|it| Some((it, blocks.peek(it, SAMPLE_ROWS).ok()?))).collect();
+    let width = |sample: &Records| sample.rows().next().map_or(0, Row::width);
+    let splitting = || samples.iter().filter(|(_, sample)| width(sample) > 1);
+    let is_even = |sample: &Records| sample.rows().all(|row| row.width() == width(sample) || row.is_blank_line());
+    let even: Vec<_> = splitting().filter(|(_, sample)| is_even(sample)).collect();
+    // Commas in every value of a column are common, as in 1,5. Other delimiters in every value are not.
+    if let [(b',', _), (other @ (b';' | b'\t'), _), ..] = even[..] {
+        bail!(
+            "both ',' and {:?} could separate the fields of {}. Say which is the --delimiter",
+            *other as char,
+            blocks.name
+        );
+    }
+    Ok(match even.first().copied().or_else(|| splitting().rev().max_by_key(|(_, sample)| width(sample))) {
+        Some((delimiter, sample)) => (*delimiter, title(sample)),
+        None => (usual, samples.iter().find_map(|(_, sample)| title(sample))),
+    })
+}
+
+/// Says so if the first row leaves columns without a name, and a later one has words for them all.
+fn title(sample: &Records) -> Option<String> {
+    let filled = |row: Row| row.fields().rposition(|field| !field.is_blank()).map_or(0, |last| last + 1);
+    let (first, columns) = (sample.rows().next()?, sample.rows().map(filled).max()?);
+    // pandas and R leave the first columns of a header unnamed, for their index.
+    let names_all = |row: Row| {
+        filled(row) == columns && row.fields().take(columns).skip_while(|it| it.is_blank()).all(|it| !it.is_blank())
+    };
+    let header = sample.rows().find(|&row| names_all(row))?;
+    (header.line > first.line && header.fields().all(|field| is_text(field.text))).then(|| {
+        let (first, header) = (first.line, header.line);
+        format!(
+            "line {first} looks like a title, and line {header} like the header. If so, say --skip {}, or else --skip {}",
+            header - 1,
+            first - 1
+        )
+    })
+}

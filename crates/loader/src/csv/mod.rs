@@ -1,0 +1,116 @@
+//! CSV files, as programs and spreadsheets write them.
+//!
+//! `text` undoes compression and encoding, `layout` finds the delimiter and the header, and `records` splits the rest
+//! into fields. Of those, `infer` finds the types for a new table, and `convert` makes columns.
+
+pub mod convert;
+pub mod infer;
+mod layout;
+mod records;
+mod spelling;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, ValueEnum};
+use encoding_rs::Encoding;
+use indicatif::ProgressBar;
+pub use layout::Layout;
+use records::{Blocks, Quoting};
+use spelling::DateOrder;
+use sql::{CopyFormat, CopyOptions};
+
+use crate::store::File;
+
+/// What a load and an export both take.
+#[derive(Args, Clone, Default)]
+#[command(next_help_heading = "CSV")]
+pub struct Dialect {
+    /// One character, or "tab" [default: a comma, or a tab in a .tsv file. A load also finds ; and |]
+    #[arg(long, value_parser = delimiter)]
+    pub delimiter: Option<u8>,
+    /// What stands for NULL when it is not in quotes [default: nothing]
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    pub null: String,
+    // Keeps the first row of a file that has no header; there is no gain to measure. Off because most files have one.
+    // Turn it on for those that do not. No journal entry covers it.
+    /// The first line is a row, and not the names of the columns
+    #[arg(long)]
+    pub no_header: bool,
+}
+
+fn delimiter(text: &str) -> Result<u8> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        [byte] if !b"\"\r\n".contains(byte) => Ok(*byte),
+        _ => bail!("it must be one ASCII character, and no quote or line end"),
+    }
+}
+
+impl Dialect {
+    /// The header is left to the caller.
+    pub fn options(&self, file_name: &str) -> CopyOptions {
+        let is_tsv = [".tsv", ".tsv.gz", ".tsv.zst"].iter().any(|end| file_name.to_lowercase().ends_with(end));
+        let delimiter = self.delimiter.unwrap_or(if is_tsv { b'\t' } else { b',' });
+        CopyOptions { delimiter, null: self.null.clone(), ..CopyOptions::of(CopyFormat::Csv) }
+    }
+}
+
+/// How to read files. Each option settles something that a file may leave open, and a load that needs one fails and names
+/// it. None is on by default, because a wrong guess would change rows without a word (journal 1061).
+#[derive(Args, Clone, Default)]
+#[command(next_help_heading = "CSV")]
+pub struct Reading {
+    #[command(flatten)]
+    pub dialect: Dialect,
+    /// Such as windows-1252, utf-16le or shift_jis [default: utf-8]
+    #[arg(long, value_parser = encoding)]
+    pub encoding: Option<&'static Encoding>,
+    /// Lines to pass over at the start of each file, such as a title
+    #[arg(long, value_name = "LINES")]
+    pub skip: Option<usize>,
+    /// What a quote at the start of a field means [default: csv, but tab-separated files that could be either are refused]
+    #[arg(long)]
+    quoting: Option<Quoting>,
+    /// What to do with rows of nothing but delimiters [default: refuse them]
+    #[arg(long)]
+    empty_rows: Option<EmptyRows>,
+    /// How to read 01/02/2024 [default: as the other dates of its column and file show]
+    #[arg(long)]
+    date_order: Option<DateOrder>,
+    /// Numbers are written as 1234,5 or 1.234,5
+    #[arg(long)]
+    decimal_comma: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum EmptyRows {
+    /// Leave them out
+    Skip,
+    /// Load them as rows of empty fields
+    Keep,
+}
+
+fn encoding(label: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(label.as_bytes()).context("the Encoding Standard has no such label")
+}
+
+pub struct CsvFile {
+    pub layout: Layout,
+    /// Those after the header.
+    pub blocks: Blocks,
+}
+
+impl CsvFile {
+    /// None if it has not even one line. This blocks, as reading its blocks does.
+    pub fn open(file: &File, reading: &Reading, progress: ProgressBar) -> Result<Option<Self>> {
+        let name = file.location.to_string();
+        let is_compressed = [".gz", ".zst"].iter().any(|end| name.to_lowercase().ends_with(end));
+        ensure!(file.bytes > 0 || !is_compressed, "{name} is cut short: even with no rows it would not be empty");
+        let text =
+            text::open(file.reader(progress), reading.encoding).with_context(|| format!("cannot read {name}"))?;
+        let mut blocks = Blocks::new(name, text, reading);
+        Ok(Layout::read(&mut blocks, reading)?.map(|layout| Self { layout, blocks }))
+    }
+}

@@ -1,0 +1,103 @@
+//! Dates and numbers whose meaning depends on where they were written.
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum DateOrder {
+    /// Day, month, year
+    Dmy,
+    /// Month, day, year
+    Mdy,
+}
+
+/// Three numbers or words at the start of a value, as in `31.01.2024` or `Jan 31, 2024 10:00`.
+pub struct Date<'a> {
+    parts: [&'a [u8]; 3],
+    mark: u8,
+    pub rest: &'a [u8],
+}
+
+impl<'a> Date<'a> {
+    pub fn split(value: &'a [u8]) -> Option<Self> {
+        let run =
+            |text: &'a [u8], is_in: fn(&u8) -> bool| text.split_at(text.iter().take_while(|it| is_in(it)).count());
+        let part = |text| match run(text, u8::is_ascii_alphanumeric) {
+            (part @ [_, ..], [b',', mark @ b' ', rest @ ..] | [mark @ (b'-' | b'/' | b'.' | b' '), rest @ ..]) => {
+                Some((part, *mark, rest))
+            }
+            _ => None,
+        };
+        let (first, mark, rest) = part(value)?;
+        let (second, _, rest) = part(rest).filter(|&(_, again, _)| again == mark)?;
+        let (third, rest) = run(rest, u8::is_ascii_digit);
+        (!third.is_empty()).then_some(Self { parts: [first, second, third], mark, rest })
+    }
+
+    /// One that begins with two short numbers, either of which may be the day.
+    #[inline]
+    pub fn needing_order(value: &'a [u8]) -> Option<Self> {
+        let value = value.trim_ascii_start();
+        if value.first_chunk::<3>()?.iter().all(u8::is_ascii_digit) {
+            return None;
+        }
+        Self::split(value).filter(|date| date.parts[..2].iter().all(|part| part.len() <= 2 && is_number(part)))
+    }
+
+    /// Whether it is more likely a date than a version or a code, such as `1.2.10` or `12-10-11`.
+    pub fn is_customary(&self) -> bool {
+        let names_month = !self.parts.iter().all(|part| is_number(part));
+        match (self.parts.map(<[u8]>::len), self.mark) {
+            ([4, ..] | [_, _, 2 | 4], _) if names_month => true,
+            (_, b' ') => false,
+            ([4, 2, 2] | [1 | 2, 1 | 2, 4], _) | ([4, 1 | 2, 1 | 2], b'/' | b'-') => true,
+            ([1 | 2, 1 | 2, 2], b'/') | ([2, 2, 2], b'.') => true,
+            _ => false,
+        }
+    }
+
+    /// The only order in which it can be a date. With a year of two digits, that could come first too.
+    pub fn shown_order(&self) -> Option<DateOrder> {
+        (!self.has_short_year() && (self.number(0) > 12) != (self.number(1) > 12)).then(|| self.possible_order())
+    }
+
+    /// An order in which it is a date, if there is one.
+    pub fn possible_order(&self) -> DateOrder {
+        if self.number(0) > 12 { DateOrder::Dmy } else { DateOrder::Mdy }
+    }
+
+    pub fn is_the_same_in_both_orders(&self) -> bool {
+        !self.has_short_year() && self.number(0) == self.number(1)
+    }
+
+    /// Writes it with the month first, as SQL reads it.
+    pub fn respell<'b>(&self, order: DateOrder, out: &'b mut Vec<u8>) -> &'b [u8] {
+        let [first, second, year] = self.parts;
+        let (month, day) = if order == DateOrder::Mdy { (first, second) } else { (second, first) };
+        out.clear();
+        [month, b"/", day, b"/", year, self.rest].iter().for_each(|part| out.extend_from_slice(part));
+        out
+    }
+
+    fn has_short_year(&self) -> bool {
+        self.parts[2].len() <= 2
+    }
+
+    fn number(&self, at: usize) -> u8 {
+        str::from_utf8(self.parts[at]).ok().and_then(|digits| digits.parse().ok()).unwrap_or(0)
+    }
+}
+
+fn is_number(text: &[u8]) -> bool {
+    text.iter().all(u8::is_ascii_digit)
+}
+
+/// `1.234,5` as `1234.5`. None if a point stands anywhere but between thousands.
+pub fn with_decimal_point<'a>(value: &[u8], out: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    let (whole, fraction) = value.split_at(memchr::memchr(b',', value).unwrap_or(value.len()));
+    let mut groups = whole.strip_prefix(b"-").unwrap_or(whole).split(|&byte| byte == b'.');
+    let may_be_grouped = matches!(groups.next()?, first @ [b'1'..=b'9', ..] if first.len() <= 3);
+    if fraction.contains(&b'.') || !groups.all(|group| may_be_grouped && group.len() == 3) {
+        return None;
+    }
+    out.clear();
+    out.extend(value.iter().filter(|&&byte| byte != b'.').map(|&byte| if byte == b',' { b'.' } else { byte }));
+    Some(out)
+}

@@ -1,0 +1,81 @@
+use std::io::{BufReader, Cursor};
+
+use model::{BATCH_BYTES, BATCH_ROWS};
+
+use super::*;
+
+/// The names, and then each row with its line. `~` stands for a quote, and a field that had quotes is shown in brackets.
+fn read(name: &str, text: &str) -> Result<Vec<String>> {
+    let (reading, text) = (Reading::default(), BufReader::new(Cursor::new(text.replace('~', "\""))));
+    let mut blocks = Blocks::new(name.into(), Box::new(text), &reading);
+    let layout = Layout::read(&mut blocks, &reading)?.context("no header")?;
+    ensure!(layout.doubt.is_none(), "{:?}", layout.doubt);
+    let mut rows = vec![layout.names.join("/")];
+    for block in blocks {
+        for row in block?.records().rows() {
+            let shown = |field: records::Field| match String::from_utf8_lossy(field.text).replace('"', "~") {
+                text if field.is_quoted => format!("[{text}]"),
+                text => text,
+            };
+            rows.push(format!("{}:{}", row.line, row.fields().map(shown).collect::<Vec<_>>().join("/")));
+        }
+    }
+    Ok(rows)
+}
+
+#[test]
+fn fields_are_read_as_their_writer_meant() {
+    let cases = [
+        ("a,b\n12~ x 5~,~Big~ Joe\n3~,~~", "a/b 2:12~ x 5~/~Big~ Joe 3:3~/[]"),
+        ("a,b\r~x\r\n~~y~~~,\r\r1,~~~~\r", "a/b 2:[x\r\n~y~]/ 4: 5:1/[~]"),
+        ("\n \n~a~;~b,c~\n1,5;2\n", "a/b,c 4:1,5/2"),
+        ("a\tb, c\n1\t2\n", "a/b, c 2:1/2"),
+        ("SEP=:\r\na:b\r\n1:2", "a/b 3:1/2"),
+        ("a, ~b,c~\n1, ~x,y~\n2,  z", "a/b,c 2:1/[x,y] 3:2/z"),
+        ("a, b\n1,  z \n \n", "a/b 2:1/z  3:"),
+        ("a,b\n1, z\n\u{feff}2,~~", "a/b 2:1/ z 3:\u{feff}2/[]"),
+        (",a,a,a_2\nx,y,z,w", "column1/a/a_3/a_2 2:x/y/z/w"),
+    ];
+    for (text, expected) in cases {
+        assert_eq!(read("a.csv", text).unwrap().join(" "), expected);
+    }
+}
+
+#[test]
+fn what_can_be_read_in_two_ways_is_refused() {
+    let cases = [
+        ("a.csv", "a,b\n1,~say ~hi~ now~\n", "line 2: a field begins with a quote"),
+        ("a.csv", "a,b\n1,2\n1,~open\n2,5~ nail\n", "line 3: a field begins with a quote"),
+        ("a.csv", "a,b\n1,~open\n", "line 2: unterminated"),
+        ("a.csv", "name;price, net\nnut;1,5\n", "--delimiter"),
+        ("a.csv", "Sales\n\nid;city\n1;Oslo\n", "--skip 2"),
+        ("a.csv", "Who,,What,\nid,city,a,b\n1,Oslo,2,3\n", "--skip 1"),
+        ("a.tsv", "a\tb\n1\t~open\n2\t5~\n", "line 2: quotes may enclose"),
+        ("a.tsv", "a\tb\n1\t~Heroes~\n2\t5~ nail\n", "line 3: quotes may enclose"),
+    ];
+    for (name, text, expected) in cases {
+        let complaint = read(name, text).unwrap_err().to_string();
+        assert!(complaint.contains(expected), "{text}: {complaint}");
+    }
+}
+
+#[test]
+fn no_row_or_line_is_lost_where_a_block_ends() {
+    let long = "x\r\n".repeat(BATCH_BYTES);
+    for end in ["\n", "\r\n", "\r"] {
+        let (mut text, mut expected, mut line) = (format!("a,b{end}"), vec!["a/b".to_owned()], 2);
+        for id in 0..5 * BATCH_ROWS {
+            let (value, is_quoted) = match id {
+                20_000 => (long.clone(), true),
+                ..15_000 => ("y".repeat(id % 211), false),
+                _ => ("z\n".repeat(id % 3), true),
+            };
+            let (written, shown) =
+                if is_quoted { (format!("~{value}~"), format!("[{value}]")) } else { (value.clone(), value) };
+            text += &format!("{id},{written}{end}");
+            expected.push(format!("{line}:{id}/{shown}"));
+            line += 1 + written.matches('\n').count();
+        }
+        assert!(read("a.csv", &text).unwrap() == expected, "{end:?}");
+    }
+}

@@ -1,0 +1,181 @@
+//! Whether a column's type would change a value.
+//!
+//! SQL rounds a value to its column's type, which is right for a type that somebody chose. `load --create` chooses from
+//! the files that it has seen, and the catalog does not record who chose. So a load refuses to change a value for any
+//! type that `--create` can give (journal 1060).
+
+use std::{fmt::LowerExp, str::FromStr};
+
+use expression::{Environment, TimeZone};
+use model::{Error, Numeric, Result, SqlState, Type};
+
+/// The precisions of the numerics that `--create` gives. Any other was declared, and is rounded to.
+const GUESSED_PRECISIONS: [u8; 2] = [18, 38];
+
+const LOST_NANOSECONDS: &str = "would be rounded to microseconds";
+const ROUNDED: &str = "would be rounded";
+
+/// How values become those of their columns.
+#[derive(Clone, Copy, Default)]
+pub struct Conversion {
+    pub time_zone: TimeZone,
+    /// Values may be changed, as by an INSERT.
+    pub coerces: bool,
+}
+
+/// The numeric that `--create` gives to so many digits. None if they are too many.
+pub fn guessed_numeric(whole: usize, places: usize) -> Option<Type> {
+    let precision = GUESSED_PRECISIONS.into_iter().find(|&precision| whole + places <= precision.into())?;
+    Some(Type::numeric(precision, places as u8))
+}
+
+impl Conversion {
+    /// Whether `check` can fail for the type.
+    pub fn checks(self, ty: Type) -> bool {
+        match ty {
+            _ if self.coerces => false,
+            Type::Numeric(numeric) => GUESSED_PRECISIONS.contains(&numeric.precision),
+            Type::SmallInt | Type::Integer | Type::BigInt | Type::Real | Type::Double => true,
+            Type::Date | Type::Timestamp | Type::TimestampTz => true,
+            _ => false,
+        }
+    }
+
+    /// Fails if the type would not keep what the text says. A text that it cannot read at all may pass.
+    #[inline]
+    pub fn check(self, text: &[u8], ty: Type) -> Result<()> {
+        let text = text.trim_ascii();
+        let is_code =
+            || matches!(text, [b'0' | b'+', rest @ ..] if !rest.is_empty() && rest.iter().all(u8::is_ascii_digit));
+        let loss = match ty {
+            Type::BigInt | Type::Numeric(_) | Type::Double if is_code() => Some("would lose its leading 0 or +"),
+            Type::SmallInt | Type::Integer | Type::BigInt => has_more_places(text, 0).then_some(ROUNDED),
+            Type::Numeric(Numeric { scale, .. }) => has_more_places(text, scale).then_some(ROUNDED),
+            Type::Real => (!float_keeps::<f32>(text, f32::DIGITS)).then_some(ROUNDED),
+            Type::Double => (!float_keeps::<f64>(text, f64::DIGITS)).then_some(ROUNDED),
+            Type::Date | Type::Timestamp | Type::TimestampTz => self.loss_of_time(text, ty),
+            _ => None,
+        };
+        loss.map_or(Ok(()), |loss| Err(changed(&String::from_utf8_lossy(text), loss, ty)))
+    }
+
+    fn loss_of_time(self, text: &[u8], ty: Type) -> Option<&'static str> {
+        let (clock, after) = split_clock(&text[text.iter().position(|&byte| byte == b':')?..]);
+        if has_nanoseconds(clock) {
+            return Some(LOST_NANOSECONDS);
+        } else if clock.get(3..6) == Some(b":60") {
+            return Some("would lose its leap second");
+        }
+        let is_utc = self.time_zone == TimeZone::default();
+        let is_local = after.is_empty() || is_utc && matches!(after, b"Z" | b"+00" | b"+00:00");
+        if ty == Type::TimestampTz || ty == Type::Timestamp && is_local {
+            return None;
+        }
+        let read =
+            |ty, time_zone| match expression::parse_text(text, ty, &Environment { time_zone, ..Default::default() }) {
+                Ok(model::Value::Int(micros)) => Some(micros),
+                _ => None,
+            };
+        let (local, instant) = (read(Type::Timestamp, self.time_zone)?, read(Type::TimestampTz, TimeZone::default())?);
+        // A text names its zone if it is the same instant wherever it is read.
+        if instant != local || !is_utc && read(Type::TimestampTz, TimeZone::parse("1").ok()?)? == instant {
+            return Some("would lose its time zone");
+        }
+        (ty == Type::Date && local % DAY_MICROS != 0).then_some("would lose its time of day")
+    }
+}
+
+pub const DAY_MICROS: i64 = arrow::temporal_conversions::MICROSECONDS_IN_DAY;
+
+pub fn lost_nanoseconds(ty: Type) -> Error {
+    changed("a value with nanoseconds", LOST_NANOSECONDS, ty)
+}
+
+#[cold]
+fn changed(value: &str, loss: &str, ty: Type) -> Error {
+    Error::new(
+        SqlState::INVALID_PARAMETER_VALUE,
+        format!("{value:.100} {loss} in a column of {}", sql::declaration(ty)),
+    )
+    .with_hint("Load into a column of a type that holds it, or say --coerce to change it as an INSERT would.")
+}
+
+/// The time of day at the start of the text, and what follows it.
+pub fn split_clock(text: &[u8]) -> (&[u8], &[u8]) {
+    text.split_at(text.iter().take_while(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.')).count())
+}
+
+fn has_nanoseconds(clock: &[u8]) -> bool {
+    clock.iter().skip_while(|&&byte| byte != b'.').skip(".000000".len()).any(|&digit| digit != b'0')
+}
+
+#[inline]
+fn has_more_places(number: &[u8], scale: u8) -> bool {
+    let last_digits = number.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+    match number[..number.len() - last_digits] {
+        [] | [b'-'] => false,
+        [.., b'.'] if last_digits <= scale.into() => false,
+        _ => significant(number).is_some_and(|(_, exponent)| exponent < -i64::from(scale)),
+    }
+}
+
+/// Whether the number is what some float prints as, with as few digits as possible or with as many as it has. The type
+/// keeps any number of `sure_digits`.
+pub fn float_keeps<T: FromStr + LowerExp>(number: &[u8], sure_digits: u32) -> bool {
+    let compare = || {
+        let written = significant(number).filter(|(digits, _)| digits.len() > sure_digits as usize)?;
+        let float: T = str::from_utf8(number).ok()?.parse().ok()?;
+        let is_written = |printed: String| significant(printed.as_bytes()).as_ref() == Some(&written);
+        let places = (written.0.len() - 1).min(u8::MAX.into());
+        Some(is_written(format!("{float:e}")) || is_written(format!("{float:.places$e}")))
+    };
+    number.len() <= sure_digits as usize || compare().unwrap_or(true)
+}
+
+/// A number's digits without the zeros at either end, and the power of ten of the last.
+fn significant(number: &[u8]) -> Option<(String, i64)> {
+    let number = str::from_utf8(number).ok()?.trim_start_matches(['+', '-']);
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let all = Some([whole, fraction].concat()).filter(|all| all.bytes().all(|byte| byte.is_ascii_digit()))?;
+    let digits = all.trim_end_matches('0');
+    let exponent = i64::from(exponent.parse::<i32>().ok()?) + whole.len() as i64 - digits.len() as i64;
+    Some((digits.trim_start_matches('0').into(), if digits.is_empty() { 0 } else { exponent }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_values_that_a_type_keeps_pass() {
+        let cases = [
+            (Type::numeric(18, 1), "1|-0.5|19.900|1234e-1|1.25e1|0.00|0|+1.5", "19.99|1e-2|.05|007|+4412|1.255E1"),
+            (Type::Integer, "007|3.0|1e+15", "2.5"),
+            (
+                Type::Double,
+                "0.1|0.10000000000000001|1.000000000000000056e-01|1e23|NaN",
+                "9007199254740993|0.30000000000000005",
+            ),
+            (Type::Real, "0.1|16777216|-Infinity", "16777217|0.123456789"),
+            (Type::Date, "2024-03-01|2024-03-01 00:00:00|3/1/2024 12:00 AM", "2024-03-01 10:00|2024-03-01 00:00+02"),
+            (
+                Type::Timestamp,
+                "2024-03-01|2024-03-01T10:00:00.123456000Z|2024-03-01 1:00 PM|2024-03-01 10:00 UTC",
+                "2024-03-01 10:00+02|2024-03-01 10:00 Europe/Oslo|2024-03-01 10:00:00.1234567|2016-12-31 23:59:60",
+            ),
+            (Type::TimestampTz, "2024-03-01 10:00+02", "2024-03-01 10:00:00.000000001Z"),
+        ];
+        let conversion = Conversion { time_zone: TimeZone::parse("UTC").unwrap(), coerces: false };
+        for (ty, kept, changed) in cases {
+            for (values, is_kept) in [(kept, true), (changed, false)] {
+                for value in values.split('|') {
+                    assert_eq!(conversion.check(value.as_bytes(), ty).is_ok(), is_kept, "{value} as {ty}");
+                }
+            }
+        }
+        let oslo = Conversion { time_zone: TimeZone::parse("Europe/Oslo").unwrap(), coerces: false };
+        oslo.check(b"2024-03-01 1:00 PM", Type::Timestamp).unwrap();
+        oslo.check(b"2024-03-01 10:00Z", Type::Timestamp).unwrap_err();
+    }
+}

@@ -1,0 +1,166 @@
+//! The columns that `load --create` gives a table.
+
+use std::collections::{HashSet, VecDeque};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use model::{Numeric, TableColumn, Type};
+use tokio::{runtime::Handle, task::spawn_blocking};
+
+use crate::{
+    byte_bar,
+    csv::{
+        CsvFile, Reading,
+        infer::{Guess, Survey, survey},
+    },
+    exact::{Conversion, guessed_numeric},
+    names,
+    parquet::ParquetFile,
+    send::{FOOTERS_AHEAD, check_folders},
+    store::File,
+};
+
+/// Each holds some megabytes, and has its blocks judged on all threads.
+const FILES_INFERRED_AT_ONCE: usize = 4;
+
+pub async fn csv_columns(
+    files: Vec<File>,
+    reading: &Reading,
+    conversion: Conversion,
+    jobs: usize,
+) -> Result<Vec<(String, Type)>> {
+    let progress = byte_bar("finding the types".into(), files.iter().map(|file| file.bytes).sum());
+    let infer = |file| {
+        let (reading, progress) = (reading.clone(), progress.clone());
+        async move { spawn_blocking(move || infer_file(&file, &reading, conversion, progress, jobs)).await? }
+    };
+    let (mut files, mut columns) = (stream::iter(files).map(infer).buffered(FILES_INFERRED_AT_ONCE), Vec::new());
+    let mut warned_of = HashSet::new();
+    while let Some(found) = files.try_next().await? {
+        for (name, guess, warning) in found {
+            if let Some(warning) = warning.filter(|_| warned_of.insert(name.clone())) {
+                progress.suspend(|| crate::report(std::io::stderr(), format_args!("warning: {warning}")));
+            }
+            let known = column(&mut columns, name, guess);
+            *known = known.and(guess);
+        }
+    }
+    Ok(columns.into_iter().map(|(name, guess)| (name, guess.ty())).collect())
+}
+
+/// Each column's name, what its values are, and any warning about it.
+fn infer_file(
+    file: &File,
+    reading: &Reading,
+    conversion: Conversion,
+    progress: ProgressBar,
+    jobs: usize,
+) -> Result<Vec<(String, Guess, Option<String>)>> {
+    let Some(CsvFile { layout, blocks }) = CsvFile::open(file, reading, progress)? else { return Ok(Vec::new()) };
+    if let Some(doubt) = layout.doubt {
+        bail!(doubt);
+    }
+    check_folders(file, &layout.names, &[])?;
+    let (width, mut judging) = (layout.names.len(), VecDeque::new());
+    let mut all = vec![Survey::default(); width];
+    let mut add = |found: Vec<Survey>| all.iter_mut().zip(found).for_each(|(known, later)| known.add(later));
+    for block in blocks {
+        let (block, reading) = (block?, reading.clone());
+        judging.push_back(spawn_blocking(move || survey(block, width, &reading, conversion)));
+        if judging.len() >= jobs {
+            add(Handle::current().block_on(judging.pop_front().expect("one was just added"))?);
+        }
+    }
+    for judged in judging {
+        add(Handle::current().block_on(judged)?);
+    }
+    while all.len() > layout.named && all.pop_if(|last| last.guess == Guess::OnlyNulls).is_some() {}
+    let described = |(name, survey): (String, Survey)| {
+        let warning = why_text(file, layout.delimiter, &name, &survey)?;
+        Ok((name, survey.guess, warning))
+    };
+    names::folded(&layout.names).into_iter().zip(all).map(described).collect()
+}
+
+/// Explains a column that becomes text although it seems meant as something else. It fails where the cause is all but sure.
+fn why_text(file: &File, delimiter: u8, name: &str, survey: &Survey) -> Result<Option<String>> {
+    let Some((line, text)) = survey.first_text.as_ref().filter(|_| survey.guess.ty() == Type::Text) else {
+        return Ok(None);
+    };
+    let cause = format!("{}, line {line}: {text:?} makes text of the column {name}", file.location);
+    let otherwise = "To load it as text, create the table first";
+    ensure!(
+        survey.guess != Guess::CommaNumber || delimiter != b';',
+        "{cause}. If it is a number with a decimal comma, say --decimal-comma. {otherwise}"
+    );
+    let is_total = ["total", "totals", "grand total", "sum"].contains(&text.to_lowercase().trim_end_matches(':'));
+    ensure!(
+        !(is_total && survey.texts == 1 && survey.others > 0),
+        "{cause}. If that is a row of totals, remove it, or sums would count everything twice. {otherwise}"
+    );
+    let is_mark = |letter| ",()%$€£¥−".contains(letter);
+    let is_formatted_number = text.contains(char::is_numeric)
+        && text.chars().all(|it| it.is_numeric() || it.is_whitespace() || ".-".contains(it) || is_mark(it))
+        && (text.contains(is_mark) || text.trim() != text);
+    Ok((is_formatted_number || survey.others >= survey.texts).then_some(cause))
+}
+
+/// Names that differ only in case are one column, named in lower case, unless some file has both.
+pub async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
+    let (mut files, mut spellings) = (stream::iter(files).map(ParquetFile::open).buffered(FOOTERS_AHEAD), Vec::new());
+    let mut told_apart_by_case = HashSet::new();
+    while let Some(ParquetFile { file, columns: found, .. }) = files.try_next().await? {
+        check_folders(&file, &found.iter().map(|column| column.name.clone()).collect::<Vec<_>>(), &[])?;
+        let mut in_this_file = HashSet::new();
+        for TableColumn { name, ty, .. } in found {
+            told_apart_by_case.extend(in_this_file.replace(name.to_lowercase()));
+            let known = column(&mut spellings, name.clone(), ty);
+            let [a, b] = [*known, ty].map(sql::declaration);
+            let differs =
+                || format!("column {name} is {b} in {}, but {a} before. Create the table first", file.location);
+            *known = wider(*known, ty).with_context(differs)?;
+        }
+    }
+    let mut seen = HashSet::new();
+    let respelled: HashSet<_> = spellings.iter().filter_map(|(name, _)| seen.replace(name.to_lowercase())).collect();
+    let (merged, mut columns) = (&respelled - &told_apart_by_case, Vec::new());
+    for (name, ty) in spellings {
+        let known = column(&mut columns, merged.get(&name.to_lowercase()).unwrap_or(&name).clone(), ty);
+        let [a, b] = [*known, ty].map(sql::declaration);
+        let differs =
+            || format!("column {name} is {b}, but {a} where its name has another case. Create the table first");
+        *known = wider(*known, ty).with_context(differs)?;
+    }
+    Ok(columns)
+}
+
+/// A type for the values of both. A double lacks some bigints, and a load refuses those.
+fn wider(a: Type, b: Type) -> Option<Type> {
+    let digits = |ty| match ty {
+        Type::SmallInt => Some((5, 0)),
+        Type::Integer => Some((10, 0)),
+        Type::BigInt => Some((19, 0)),
+        Type::Numeric(Numeric { precision, scale }) => Some((usize::from(precision - scale), usize::from(scale))),
+        _ => None,
+    };
+    let widened = |wide: Type, narrow: Type| match (wide, narrow) {
+        _ if narrow == wide || narrow == Type::Unknown => Some(wide),
+        (Type::Numeric(_), _) => {
+            let ((whole, places), (other_whole, other_places)) = digits(wide).zip(digits(narrow))?;
+            Some(guessed_numeric(whole.max(other_whole), places.max(other_places)).unwrap_or(Type::LongNumeric))
+        }
+        (Type::Real | Type::Double, Type::SmallInt | Type::Integer | Type::BigInt) => Some(Type::Double),
+        _ => narrow.widens_to(wide).then_some(wide),
+    };
+    widened(a, b).or(widened(b, a))
+}
+
+/// What is known of the column of this name. A new one is added at the end.
+fn column<T>(columns: &mut Vec<(String, T)>, name: String, first: T) -> &mut T {
+    let at = columns.iter().position(|(known, _)| *known == name).unwrap_or(columns.len());
+    if at == columns.len() {
+        columns.push((name, first));
+    }
+    &mut columns[at].1
+}

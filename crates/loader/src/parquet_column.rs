@@ -1,0 +1,99 @@
+//! The arrays of a Parquet column as those of a table's.
+
+use arrow::{
+    array::{ArrayRef, AsArray},
+    compute::cast,
+    datatypes::{DataType, Int64Type, TimeUnit},
+};
+use expression::{Environment, TimeZone};
+use formats::{Cast, columns, in_column};
+use model::{Error, Result, SqlState, TableColumn, Type};
+
+use crate::{
+    exact::{self, Conversion},
+    parquet::Stored,
+};
+
+pub struct ParquetColumn {
+    from: Stored,
+    to: TableColumn,
+    conversion: Conversion,
+    cast: Cast,
+    /// The cast could change a value, so each is printed and checked as a field of CSV is.
+    is_checked: bool,
+    /// The cast starts from that text, since SQL's cast of a float to a numeric keeps only 15 digits.
+    casts_text: bool,
+    /// Older builds wrote a plain numeric as a decimal of 18 places, and printed it without trailing zeros.
+    is_padded: bool,
+}
+
+impl ParquetColumn {
+    /// `declared` is the type that the file names for the column.
+    pub fn new(mut from: Stored, declared: Type, to: &TableColumn, conversion: Conversion) -> Result<Self> {
+        let Conversion { time_zone, coerces } = conversion;
+        // Some writers do not mark their strings as such. A cast would give them in hexadecimal.
+        if from.ty == Type::Bytea && matches!(to.ty, Type::Text | Type::Varchar(_)) {
+            from.ty = Type::Text;
+        }
+        let gets_zone = (from.ty, to.ty) == (Type::Timestamp, Type::TimestampTz);
+        if from.is_int96 && gets_zone && time_zone != TimeZone::default() && !coerces {
+            let error = Error::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                "the file does not say whether its INT96 timestamps are in UTC",
+            );
+            return Err(in_column(
+                error.with_hint("If they are, leave out --time-zone. If they are in that zone, say --coerce."),
+                &to.name,
+            ));
+        }
+        let is_integer = |ty| matches!(ty, Type::SmallInt | Type::Integer | Type::BigInt);
+        let is_exact = from.ty == Type::Unknown
+            || from.ty.widens_to(to.ty)
+            || gets_zone
+            || is_integer(from.ty) && is_integer(to.ty);
+        let is_checked = conversion.checks(to.ty) && !is_exact;
+        let casts_text = !coerces && matches!(from.ty, Type::Real | Type::Double) && to.ty.is_numeric();
+        let environment = Environment { time_zone, ..Default::default() };
+        let cast = Cast::new(if casts_text { Type::Text } else { from.ty }, to, &environment)?;
+        let is_padded = declared == Type::LongNumeric && to.ty == declared && from.ty != declared;
+        Ok(Self { from, to: to.clone(), conversion, cast, is_checked, casts_text, is_padded })
+    }
+
+    pub fn convert(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        self.as_written(array).and_then(|array| self.fitted(&array)).map_err(|error| in_column(error, &self.to.name))
+    }
+
+    fn as_written(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        let Stored { ty, calendar, .. } = self.from;
+        match array.data_type() {
+            DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Duration(TimeUnit::Nanosecond)
+                if !self.conversion.coerces =>
+            {
+                let nanos = cast(array, &DataType::Int64)?;
+                if nanos.as_primitive::<Int64Type>().iter().flatten().any(|nanos| nanos % 1000 != 0) {
+                    return Err(exact::lost_nanoseconds(ty));
+                }
+            }
+            // In this form it is checked for being UTF-8.
+            DataType::LargeBinary | DataType::FixedSizeBinary(_) if ty == Type::Text => {
+                return columns::convert(&cast(array, &DataType::BinaryView)?, ty);
+            }
+            _ => {}
+        }
+        calendar.rebase(columns::convert(array, ty)?, ty)
+    }
+
+    fn fitted(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        let texts = (self.is_checked || self.casts_text)
+            .then(|| expression::to_text(array, self.from.ty, self.conversion.time_zone));
+        if let Some(texts) = texts.as_ref().filter(|_| self.is_checked) {
+            let check = |text: &str| self.conversion.check(text.as_bytes(), self.to.ty);
+            texts.as_string::<i32>().iter().flatten().try_for_each(check)?;
+        }
+        let array = self.cast.apply(texts.as_ref().filter(|_| self.casts_text).unwrap_or(array))?;
+        if self.to.not_null && array.null_count() > 0 {
+            return Err(Error::new(SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint"));
+        }
+        Ok(if self.is_padded { expression::canonical(&array) } else { array })
+    }
+}
