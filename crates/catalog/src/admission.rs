@@ -3,7 +3,7 @@
 use std::{convert::Infallible, net::SocketAddr, path::Path, sync::atomic::Ordering, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use model::{Error, Incarnation, NodeId, Result, SqlState, Version};
+use model::{ClusterVersion, Error, Incarnation, NodeId, Result, SqlState, Version};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
@@ -36,7 +36,7 @@ const FOUNDER: NodeId = NodeId(1);
 #[derive(Serialize, Deserialize)]
 pub enum Knock {
     /// From a node with an empty directory. Any member passes it on to the leader.
-    Join { token: u128, profile: Profile },
+    Join { build: ClusterVersion, token: u128, profile: Profile },
     /// From a member that has started again, and may have moved.
     Greet { badge: Badge, incarnation: Option<Incarnation>, address: SocketAddr, voters: Vec<(NodeId, SocketAddr)> },
     /// Asks for the node's own badge.
@@ -83,7 +83,7 @@ pub async fn identify(
             .with_hint("Put its file `identity` back. To add a new node, give it an empty directory."));
     }
     let mut identity = match identity {
-        Some(identity) => identity,
+        Some(identity) => identity.upgrade(dir).map(|()| identity)?,
         None => {
             std::fs::create_dir_all(dir)?;
             sync_parent(dir)?;
@@ -106,7 +106,7 @@ pub async fn identify(
     transport.serve_calls(Service::Join, |_, _: Knock| async {
         Err::<Welcome, _>(Error::new(YET_TO_JOIN, "it has yet to join a cluster itself"))
     });
-    let join = Knock::Join { token: identity.token, profile: profile.clone() };
+    let join = Knock::Join { build: ClusterVersion::NEWEST, token: identity.token, profile: profile.clone() };
     let mut pause = FIRST_PAUSE;
     loop {
         for &seed in start.seeds() {
@@ -148,14 +148,14 @@ impl CatalogNode {
     ///
     /// It greets the others all that time: a first pull from a voter with an old disk may name only voters that are gone.
     pub async fn report(&self, identity: &Identity, seeds: &[SocketAddr]) -> Result<()> {
-        let profile = self.profile.clone();
+        let (build, profile) = (ClusterVersion::NEWEST, self.profile.clone());
         let report = async {
             let incarnation = self.incarnate().await?;
             if identity.founding {
-                let join = Command::Join { token: identity.token, profile: profile.clone() };
+                let join = Command::JoinWith { build, token: identity.token, profile: profile.clone() };
                 self.insist::<u64>(Request::Propose(join)).await?;
             }
-            let back = Command::Return { node: self.id, token: identity.token, incarnation, profile };
+            let back = Command::ReturnWith { build, node: self.id, token: identity.token, incarnation, profile };
             let version = Version(self.insist(Request::Propose(back)).await?);
             while self.follower.reach(version).await.is_err() {}
             Ok(())
@@ -190,7 +190,8 @@ impl CatalogNode {
             let state = self.follower.latest().member(self.id).map(|me| me.state);
             if let (Some(MemberState::Superseded), Some(incarnation)) = (state, self.transport.incarnation()) {
                 tracing::warn!("another node has joined at this one's address, so this one reports back");
-                let back = Command::Return { node: self.id, token, incarnation, profile: self.profile.clone() };
+                let (build, profile) = (ClusterVersion::NEWEST, self.profile.clone());
+                let back = Command::ReturnWith { build, node: self.id, token, incarnation, profile };
                 if let Ok(version) = self.client.ask(Request::Propose(back)).await {
                     self.say_serving().await;
                     let _ = self.follower.reach(Version(version)).await;
@@ -354,9 +355,10 @@ impl CatalogNode {
             Knock::Join { .. } if self.follower.latest().member(self.id).is_none() => {
                 return Err(Error::new(SqlState::NODE_UNAVAILABLE, "it is still starting"));
             }
-            Knock::Join { token, profile } => {
+            Knock::Join { build, token, profile } => {
                 self.check_next_id_is_free().await?;
-                let node = NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?);
+                let join = Command::JoinWith { build, token, profile };
+                let node = NodeId(self.client.ask(Request::Propose(join)).await?);
                 // The welcome must tell of the cluster as this join has left it.
                 let pinned: Pinned = self.client.ask(Request::Pin { loans: None }).await?;
                 self.follower.reach(pinned.mark.version).await.map(|()| node)?

@@ -291,7 +291,11 @@ impl Catalog {
         changes: Vec<Change>,
         stop: impl Future<Output = Error>,
     ) -> Result<Version> {
-        let commands = stream::iter(parts::commands(intent.id(), changes)).map(Ok);
+        let commands = parts::commands(intent.id(), changes);
+        // Unlike a refusal by the catalog, this one leaves the intent for its holder to end.
+        let cluster_version = self.node.follower.latest().cluster_version();
+        commands.iter().try_for_each(|command| command.check_allowed_in(cluster_version))?;
+        let commands = stream::iter(commands).map(Ok);
         let propose = |previous: Option<u64>, command| {
             // A large commit has many parts, and each that is accepted is progress.
             previous.inspect(|_| Deadline::current().progress());
@@ -429,6 +433,7 @@ impl Catalog {
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<u64> {
+        command.check_allowed_in(self.node.follower.latest().cluster_version())?;
         self.node.client.ask(Request::Propose(command)).await
     }
 }

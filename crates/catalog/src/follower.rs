@@ -1,6 +1,6 @@
 use std::{convert::Infallible, sync::Arc};
 
-use model::{Result, Version};
+use model::{ClusterVersion, Result, Version};
 use parking_lot::Mutex;
 use timeouts::Deadline;
 use tokio::{
@@ -14,7 +14,8 @@ use crate::{
     directory::Directory,
     mirror::Mirror,
     protocol::Request,
-    state::feed::Update,
+    records::Record,
+    state::{builds::check_build, feed::Update},
 };
 
 /// Brings the node's mirror of the catalog up to the latest version that the node has heard of, from whomever.
@@ -88,6 +89,13 @@ impl Follower {
                 renewed = Instant::now();
             }
             let (mut update, mark): (Update, HistoryMark) = client.ask(Request::Pull { position, through }).await?;
+            for (.., record) in &update.entries {
+                // The version may have risen while this node was cut off and taken for lost.
+                if let Record::ClusterVersion(version) = *record {
+                    check_build(ClusterVersion::NEWEST, version).map_err(|error| client.halt(error))?;
+                    tracing::info!("the cluster is at version {version}");
+                }
+            }
             if mark.version > client.seen.borrow().version {
                 client.seen.send_replace(mark);
             }

@@ -69,13 +69,23 @@ impl Identity {
         }
     }
 
+    /// Marks a directory of an earlier build as this build's, so that the earlier one refuses it from now on. Call it before
+    /// anything else there is written. Formats only grow, so this one atomic step is the whole upgrade.
+    pub fn upgrade(&self, dir: &Path) -> io::Result<()> {
+        if !fs::read(dir.join(FILE))?.starts_with(headers().as_bytes()) {
+            self.save(dir)?;
+            tracing::info!("this node's directory has been upgraded, and earlier builds can no longer open it");
+        }
+        Ok(())
+    }
+
     pub fn save(&self, dir: &Path) -> io::Result<()> {
         // Another node's disk may have been mounted in the place of ours.
         if Self::load(dir).is_ok_and(|found| found.is_some_and(|found| found.token != self.token)) {
             return Err(io::Error::other(format!("{} now has the identity of another node", dir.display())));
         }
-        let (path, headers) = (dir.join(FILE), FORMATS.map(Format::header).concat());
-        let body = [headers.as_bytes(), &model::encode(self)].concat();
+        let path = dir.join(FILE);
+        let body = [headers().as_bytes(), &model::encode(self)].concat();
         let fresh = path.with_extension("new");
         let mut file = File::create(&fresh)?;
         file.write_all(&[&body[..], &crc32fast::hash(&body).to_le_bytes()].concat())?;
@@ -83,6 +93,10 @@ impl Identity {
         fs::rename(fresh, &path)?;
         sync_parent(&path)
     }
+}
+
+fn headers() -> String {
+    FORMATS.map(Format::header).concat()
 }
 
 /// Names the node whose catalog is in `dir`, for the other stores in its directory. The cluster's id is not for everybody.

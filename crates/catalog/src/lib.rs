@@ -34,6 +34,7 @@ mod quorum;
 mod records;
 mod request_limiter;
 mod segment;
+mod since;
 mod snapshot;
 mod state;
 #[cfg(test)]

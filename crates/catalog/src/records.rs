@@ -1,7 +1,11 @@
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeBounds},
+    sync::Arc,
+};
 
 use itertools::Itertools;
-use model::{NodeId, Replica, SegmentKind, Shard, ShardId, Version};
+use model::{ClusterVersion, NodeId, Replica, SegmentKind, Shard, ShardId, Version};
 use serde::{Deserialize, Serialize};
 use transport::Lineage;
 
@@ -60,6 +64,8 @@ pub enum Key {
     Started(NodeId),
     Shard(ShardId),
     User(String),
+    ClusterVersion,
+    Build(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +77,9 @@ pub enum Record {
     Started(Started),
     Shard(Placed),
     User(Arc<User>),
+    ClusterVersion(ClusterVersion),
+    /// The newest cluster version of the build that a member last started with.
+    Build(ClusterVersion),
 }
 
 /// Until the first write there are no shard records: the map follows from this and the active members. Sending a new
@@ -127,11 +136,12 @@ impl Size {
 }
 
 impl Key {
-    pub const FIRST_NOT_OF_CLUSTER: Self = Self::User(String::new());
+    /// The keys of all users. Kinds of keys that were added later follow them.
+    pub const USERS: Range<Self> = Self::User(String::new())..Self::ClusterVersion;
 
     /// Whether it is about nodes and shards, as opposed to users.
     pub fn is_of_cluster(&self) -> bool {
-        *self < Self::FIRST_NOT_OF_CLUSTER
+        !matches!(self, Self::User(_))
     }
 }
 
@@ -194,21 +204,22 @@ impl Records {
         self.last_ended.min(self.version) <= version
     }
 
-    /// What a version sees, in the order of the keys from `first` on, if `ended` are the ended records that it sees.
+    /// What a version sees of these keys, in their order, if `ended` are the ended records that it sees.
     pub fn at<'a>(
         &'a self,
         version: Version,
         ended: &'a BTreeMap<Key, Entry>,
-        first: Key,
+        keys: impl RangeBounds<Key> + Clone,
     ) -> impl Iterator<Item = (&'a Key, &'a Entry)> {
-        let latest = self.entries.range(&first..).filter(move |(_, entry)| entry.made <= version);
+        let latest = self.entries.range(keys.clone()).filter(move |(_, entry)| entry.made <= version);
         // In the middle of an update, a follower has some records in both.
-        latest.merge_join_by(ended.range(first..), |one, other| one.0.cmp(other.0)).map(|it| it.into_left())
+        latest.merge_join_by(ended.range(keys), |one, other| one.0.cmp(other.0)).map(|it| it.into_left())
     }
 
     pub fn after(&self, version: Version) -> impl Iterator<Item = (Key, Entry)> {
-        let first = if self.cluster_is_as_at(version) { Key::FIRST_NOT_OF_CLUSTER } else { Key::Layout };
-        let later = self.entries.range(first..).filter(move |(_, entry)| entry.changed() > version);
+        let entries =
+            if self.cluster_is_as_at(version) { self.entries.range(Key::USERS) } else { self.entries.range(..) };
+        let later = entries.filter(move |(_, entry)| entry.changed() > version);
         later.map(|(key, entry)| (key.clone(), entry.clone()))
     }
 

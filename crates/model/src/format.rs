@@ -8,16 +8,21 @@ use std::fmt::Display;
 use crate::{Error, Result, SqlState};
 
 /// A node's identity, and a voter's log and state, with the tables' statistics.
-pub const CATALOG: Format = Format::new("catalog", include_str!("../../../compatibility/catalog.versions"));
+pub const CATALOG: Format =
+    Format::new("catalog", include_str!("../../../compatibility/catalog.versions")).read_from(12);
 
 /// The files that hold rows or deletion vectors, and their summaries in the catalog.
-pub const SEGMENT: Format = Format::new("segment", include_str!("../../../compatibility/segment.versions"));
+pub const SEGMENT: Format =
+    Format::new("segment", include_str!("../../../compatibility/segment.versions")).read_from(3);
 
-/// A way to lay data out in bytes, in the one version that this build writes and reads.
+/// A way to lay data out in bytes. It only grows, so what reads one version also reads the earlier ones.
 #[derive(Clone, Copy, Debug)]
 pub struct Format {
     pub name: &'static str,
+    /// The one that this build writes.
     pub version: u16,
+    /// The first that it reads.
+    pub oldest: u16,
 }
 
 impl Format {
@@ -28,23 +33,30 @@ impl Format {
             version += (*first == b'\n') as u16;
             rest = others;
         }
-        Self { name, version }
+        Self { name, version, oldest: version }
     }
 
-    /// Refuses `what` unless it is in this version. `found` is `None` if it has no version at all.
+    /// Also reads the versions from `oldest` on. That is the first release's, and is never raised.
+    pub const fn read_from(self, oldest: u16) -> Self {
+        Self { oldest, ..self }
+    }
+
+    /// Refuses `what` unless this build reads its version. `found` is `None` if it has no version at all.
     ///
     /// The error is not that of damaged data, so nothing repairs, replaces or deletes what is refused.
     pub fn check(self, found: Option<u64>, what: impl Display) -> Result<()> {
-        let Self { name, version } = self;
+        let Self { name, version, oldest } = self;
         let found = match found {
-            Some(found) if found == u64::from(version) => return Ok(()),
+            Some(found) if (oldest.into()..=version.into()).contains(&found) => return Ok(()),
             Some(found) => format!("is in version {found} of the {name} format"),
             None => format!("is from before the {name} format had versions"),
         };
-        let message = format!("{what} {found}, and this build of Shardline reads only version {version}");
+        let known =
+            if oldest == version { format!("version {version}") } else { format!("versions {oldest} to {version}") };
+        let message = format!("{what} {found}, and this build of Shardline reads only {known}");
         Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(
-            "It has been left as it is. Use the build that wrote it. To change builds, back the cluster up with that \
-             one, and restore the backup into a new cluster.",
+            "It has been left as it is. Use the build that wrote it. If that is the older one, back the cluster up \
+             with it, and restore the backup into a new cluster.",
         ))
     }
 

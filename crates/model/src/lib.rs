@@ -4,6 +4,7 @@
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
+mod cluster_version;
 mod error;
 mod expr;
 pub mod format;
@@ -21,6 +22,7 @@ mod table;
 mod types;
 mod value;
 
+pub use cluster_version::ClusterVersion;
 pub use error::{Error, Result, SqlState};
 pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, SortKey};
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, ShardId, TableId, Version};

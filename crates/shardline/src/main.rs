@@ -110,6 +110,7 @@ fn run() -> ExitCode {
         Command::Formats => {
             let formats = [server::WIRE, CATALOG, SEGMENT, cluster::FORMAT, loader::BACKUP_FORMAT];
             formats.iter().for_each(|format| println!("{} {}", format.name, format.version));
+            println!("cluster {}", model::ClusterVersion::NEWEST);
             Ok(())
         }
     });

@@ -7,7 +7,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use model::{FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version, View, hash::remix};
+use model::{
+    ClusterVersion, FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version, View,
+    hash::remix,
+};
 
 use self::uncommitted::Uncommitted;
 use crate::{
@@ -49,8 +52,10 @@ pub struct Snapshot {
 struct Cluster {
     /// When the newest of its records was made, and how many there are. Versions that agree on both see the same ones.
     stamp: (Version, usize),
+    version: ClusterVersion,
     members: Vec<Member>,
     started: BTreeMap<NodeId, Started>,
+    builds: BTreeMap<NodeId, ClusterVersion>,
     voters: Vec<NodeId>,
     lineage: transport::Lineage,
     layout: Layout,
@@ -70,7 +75,7 @@ impl Snapshot {
 
     /// `ended` are the ended records that the version sees. It shares what it can with `others`, of the same history.
     pub(crate) fn new(records: &Records, ended: &BTreeMap<Key, Entry>, version: Version, others: &[Arc<Self>]) -> Self {
-        let of_cluster = || records.at(version, ended, Key::Layout).take_while(|(key, _)| key.is_of_cluster());
+        let of_cluster = || records.at(version, ended, ..).filter(|(key, _)| key.is_of_cluster());
         let cluster = match others.iter().find(|other| records.cluster_is_as_at(other.version.min(version))) {
             Some(other) => other.cluster.clone(),
             None => {
@@ -81,7 +86,7 @@ impl Snapshot {
         };
         let user =
             |(_, entry): (_, &Entry)| if let Record::User(user) = &entry.record { Some(user.clone()) } else { None };
-        let users = Users(records.at(version, ended, Key::FIRST_NOT_OF_CLUSTER).filter_map(user).collect());
+        let users = Users(records.at(version, ended, Key::USERS).filter_map(user).collect());
         // Users seldom change, and a node keeps many snapshots.
         let same = others.iter().map(|other| &other.users).find(|other| ***other == users);
         Self { version, cluster, users: same.cloned().unwrap_or_else(|| Arc::new(users)), ..Self::default() }
@@ -304,6 +309,16 @@ impl Snapshot {
         self.cluster.started.get(&node).copied().unwrap_or_default()
     }
 
+    /// Nothing that is newer may be stored or sent, since some member's build may not have it.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.cluster.version
+    }
+
+    /// The newest cluster version of the build that the node last started with.
+    pub fn build_of(&self, node: NodeId) -> ClusterVersion {
+        self.cluster.builds.get(&node).copied().unwrap_or_default()
+    }
+
     pub fn voters(&self) -> &[NodeId] {
         &self.cluster.voters
     }
@@ -322,6 +337,10 @@ impl Cluster {
                 Record::Started(started) if let Key::Started(node) = key => {
                     cluster.started.insert(*node, *started);
                 }
+                Record::Build(build) if let Key::Build(node) = key => {
+                    cluster.builds.insert(*node, *build);
+                }
+                Record::ClusterVersion(version) => cluster.version = *version,
                 Record::Layout(layout) => cluster.layout = *layout,
                 Record::Lineage(lineage) => cluster.lineage = lineage.clone(),
                 Record::Voters(voters) => cluster.voters = voters.clone(),

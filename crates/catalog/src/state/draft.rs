@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use model::{NodeId, ShardId};
+use model::{ClusterVersion, NodeId, ShardId};
 use transport::Lineage;
 
 use super::{manifests::Edit, objects::Overlay};
@@ -38,6 +38,11 @@ impl Draft {
 
     pub fn has_records(&self) -> bool {
         !self.records.is_empty()
+    }
+
+    /// Those of the records that it changes.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.records.keys()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -88,4 +93,6 @@ getters! {
     Started(Started): started(id: NodeId);
     Shard(Placed): shard(id: ShardId), shards;
     User(Arc<User>): user(name: String), users;
+    ClusterVersion(ClusterVersion): cluster_version();
+    Build(ClusterVersion): build(id: NodeId);
 }

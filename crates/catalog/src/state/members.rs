@@ -150,6 +150,7 @@ impl State {
         }
         draft.remove(base, Key::Member(node));
         draft.remove(base, Key::Started(node));
+        draft.remove(base, Key::Build(node));
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Each command checks everything before it changes anything, so a refused command leaves no trace.
 
+pub mod builds;
 mod commit;
 mod definitions;
 mod draft;
@@ -26,7 +27,7 @@ mod users;
 
 use std::{collections::BTreeSet, fmt, io};
 
-use model::{Error, Incarnation, NodeId, Result, ShardId, Version};
+use model::{ClusterVersion, Error, Incarnation, NodeId, Result, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -72,6 +73,7 @@ impl Intents {
     }
 }
 
+/// A later build replays what an earlier one logged, so no command ever changes its meaning or its limits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Answers with the new node's id. The token, which the node keeps on its disk, makes asking twice harmless.
@@ -101,6 +103,20 @@ pub enum Command {
     KeepPart(Part),
     /// Makes or replaces a user, on the word of one who holds the cluster's secret.
     Appoint(User),
+    /// As `Join`, with the newest cluster version of the node's build. Only old logs have a `Join` or a `Return`.
+    JoinWith {
+        build: ClusterVersion,
+        token: u128,
+        profile: Profile,
+    },
+    /// As `Return`, likewise.
+    ReturnWith {
+        build: ClusterVersion,
+        node: NodeId,
+        token: u128,
+        incarnation: Incarnation,
+        profile: Profile,
+    },
 }
 
 /// An id or a version, or why the command was refused.
@@ -144,6 +160,14 @@ impl State {
                 self.readmit(rows, node, incarnation, profile)?;
                 self.bind_token(rows, token, node)?
             }
+            Command::JoinWith { build, token, profile } => {
+                return Ok(self.join_with(rows, build, token, profile)?.0.into());
+            }
+            Command::ReturnWith { build, node, token, incarnation, profile } => {
+                builds::check_build(build, self.cluster_version())?;
+                self.run(rows, Command::Return { node, token, incarnation, profile })?;
+                self.record_build(rows, node, build)?
+            }
             Command::SetVoters(voters) => {
                 let mut draft = Draft::default();
                 draft.put_if_new(&self.records, Key::Voters, Record::Voters(voters));
@@ -162,10 +186,11 @@ impl State {
     }
 
     /// Makes a new version of the draft, unless it is empty.
-    fn publish(&mut self, rows: &mut Rows, draft: Draft) -> io::Result<()> {
+    fn publish(&mut self, rows: &mut Rows, mut draft: Draft) -> io::Result<()> {
         if draft.is_empty() {
             return Ok(());
         }
+        self.raise_cluster_version(&mut draft);
         let version = self.next_version();
         removals::record(rows, version, &draft.removals)?;
         for (key, object) in draft.objects.changes() {

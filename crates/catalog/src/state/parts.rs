@@ -25,7 +25,7 @@ pub struct Changes {
     /// Tells the parts of this try from those of one after which the writer was told to top up.
     draw: u64,
     pub earlier_parts: u64,
-    last_part: Vec<Change>,
+    pub last_part: Vec<Change>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub struct Part {
     pub intent: IntentId,
     draw: u64,
     index: u64,
-    changes: Vec<Change>,
+    pub changes: Vec<Change>,
 }
 
 /// The commands that commit these changes. Each must be applied before the next is sent, and any may be repeated.

@@ -334,7 +334,11 @@ impl Voter {
 
     /// For upkeep, which is simply tried again on a later tick if it fails.
     async fn propose(&self, command: Command) {
-        if let Err(error) = self.raft.client_write(Proposal { draw: self.draw, command }).await {
+        let write = async {
+            command.check_allowed_in(self.machine.applied().borrow().cluster_version)?;
+            self.raft.client_write(Proposal { draw: self.draw, command }).await.map_err(Error::internal)
+        };
+        if let Err(error) = write.await {
             tracing::debug!("the catalog's upkeep must wait: {error}");
         }
     }

@@ -2,7 +2,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
-use model::{NodeId, Version};
+use model::{ClusterVersion, NodeId, Version};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
     storage::{EntryResponder, RaftStateMachine},
@@ -55,6 +55,7 @@ pub struct Applied {
     /// That of `version`.
     pub epoch: Epoch,
     pub gc_watermark: Version,
+    pub cluster_version: ClusterVersion,
     pub intents: Intents,
     /// The last id that has been given.
     pub last_node: NodeId,
@@ -251,6 +252,7 @@ impl Applied {
             version: state.records.version,
             epoch: Epoch::of(rows, state.records.version)?,
             gc_watermark: state.records.gc_watermark,
+            cluster_version: state.cluster_version(),
             intents: state.intents().clone(),
             last_node: state.last_node(),
             log_index: progress(rows)?.last_log_id.map_or(0, |entry| entry.index),

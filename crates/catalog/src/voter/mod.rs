@@ -245,7 +245,7 @@ impl Voter {
                 })
             }
             Request::Propose(command) => {
-                let returning = if let Command::Return { node, .. } = command { Some(node) } else { None };
+                let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
                 let outcome = self.raft.client_write(Proposal { draw: self.draw, command }).await.ok()?.data;
                 if let Some(node) = returning {
                     self.office.lock().judge.hear(node, Evidence::Starting);

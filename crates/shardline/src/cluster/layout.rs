@@ -19,7 +19,8 @@ use crate::{
     upkeep::Upkeep,
 };
 
-pub const FORMAT: Format = Format::new("launcher", include_str!("../../../../compatibility/launcher.versions"));
+pub const FORMAT: Format =
+    Format::new("launcher", include_str!("../../../../compatibility/launcher.versions")).read_from(1);
 
 /// The default budget stays between these. The lower one is what a node is designed to work well in.
 const DEFAULT_MEMORY_MIB: (usize, usize) = (128, 8192);
@@ -193,6 +194,7 @@ impl Directory {
         };
         FORMAT.check(json["format"].as_u64(), file.display()).map_err(explained)?;
         let mut layout: Layout = serde_json::from_value(json).with_context(damaged)?;
+        layout.format = FORMAT.version;
         // The directory may have been moved or copied, and a copy must not run on the original's data.
         for node in &mut layout.nodes {
             (node.data, node.log) = (self.path.join(&node.name), self.path.join(format!("{}.log", node.name)));

@@ -56,6 +56,8 @@ impl Facts<'_> {
             ("is_voter", Type::Boolean),
             ("replicas", Type::Integer),
             ("reason", Type::Text),
+            ("build_version", Type::Integer),
+            ("cluster_version", Type::Integer),
         ];
         let rows = snapshot.members().iter().map(|member| {
             // A replica has not left a lost or draining node until it has been dropped.
@@ -83,6 +85,8 @@ impl Facts<'_> {
                 Value::Boolean(snapshot.voters().contains(&member.id)),
                 Value::Int(replicas.filter(|replica| replica.node == member.id).count() as i64),
                 verdict.map_or(Value::Null, text),
+                Value::Int(snapshot.build_of(member.id).0.into()),
+                Value::Int(snapshot.cluster_version().0.into()),
             ]
         });
         table(columns, rows)

@@ -1,5 +1,6 @@
 //! The state machine alone, on a disk in memory.
 
+mod builds;
 mod copies;
 mod deletions;
 mod feed;

@@ -1,0 +1,81 @@
+//! What all nodes of a cluster are known to understand.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Distribution, Table, TableColumn, Type};
+
+/// The newest set of formats and meanings that every member's build has. The catalog keeps it, and it never falls.
+///
+/// A node may store or send something only once the cluster has reached the version that its `since` names. So no
+/// member meets what it cannot read. `compatibility/README.md` says when to add a version.
+///
+/// It is a number and not an enum, so that a build can read the version of a cluster that it is too old for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u16);
+
+impl ClusterVersion {
+    /// That of a cluster which has recorded none: catalog format 12 and segment format 3.
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    /// The last that this build has.
+    pub const NEWEST: Self = Self::V2;
+
+    /// The first version that has all of these.
+    pub fn of_all(versions: impl IntoIterator<Item = Self>) -> Self {
+        versions.into_iter().max().unwrap_or_default()
+    }
+}
+
+impl Default for ClusterVersion {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Type {
+    /// The first cluster version in which a table or a view may have a column of this type.
+    pub fn since(self) -> ClusterVersion {
+        match self {
+            Self::Boolean
+            | Self::SmallInt
+            | Self::Integer
+            | Self::BigInt
+            | Self::Numeric(_)
+            | Self::Real
+            | Self::Double
+            | Self::Text
+            | Self::Varchar(_)
+            | Self::Bytea
+            | Self::Date
+            | Self::Timestamp
+            | Self::TimestampTz
+            | Self::Interval
+            | Self::Uuid
+            | Self::Unknown
+            | Self::LongNumeric => ClusterVersion::V1,
+        }
+    }
+}
+
+impl TableColumn {
+    pub fn since(&self) -> ClusterVersion {
+        self.ty.since()
+    }
+}
+
+impl Table {
+    pub fn since(&self) -> ClusterVersion {
+        let distribution = match self.distribution {
+            Distribution::Hashed(_) | Distribution::Replicated => ClusterVersion::V1,
+        };
+        ClusterVersion::of_all(self.columns.iter().map(TableColumn::since)).max(distribution)
+    }
+}
