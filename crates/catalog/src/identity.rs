@@ -70,7 +70,7 @@ impl Identity {
     }
 
     /// Marks a directory of an earlier build as this build's, so that the earlier one refuses it from now on. Call it before
-    /// anything else there is written. Formats only grow, so this one atomic step is the whole upgrade.
+    /// anything new is stored. Formats only grow, so this one atomic step is the whole upgrade.
     pub fn upgrade(&self, dir: &Path) -> io::Result<()> {
         if !fs::read(dir.join(FILE))?.starts_with(headers().as_bytes()) {
             self.save(dir)?;

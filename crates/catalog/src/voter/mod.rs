@@ -14,6 +14,8 @@ mod network;
 mod queue;
 mod recovery;
 mod register;
+#[cfg(test)]
+mod replay_tests;
 mod trimming;
 mod verdicts;
 mod vote_fence;

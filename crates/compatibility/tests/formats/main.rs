@@ -1,5 +1,6 @@
 //! Fails when a format has changed and its version has not. `compatibility/README.md` says what to do then.
 
+mod growth;
 mod samples;
 mod source;
 

@@ -1,0 +1,182 @@
+//! Fails when a stored format has changed in a way that would misread what a release wrote.
+
+use std::{collections::BTreeMap, fs, path::PathBuf};
+
+use model::ClusterVersion;
+
+use crate::{digest, formats, root};
+
+/// How a format finds a struct's fields.
+#[derive(Clone, Copy)]
+enum Fields {
+    /// As in postcard.
+    ByPosition,
+    /// As in JSON.
+    ByName,
+}
+
+const STORED: [(&str, Fields); 4] = [
+    ("catalog", Fields::ByPosition),
+    ("segment", Fields::ByPosition),
+    ("launcher", Fields::ByName),
+    ("backup", Fields::ByName),
+];
+
+/// Of the lines that are not declarations, these must stay. The others show what writers choose, which may change.
+const LASTING_LINES: [&str; 2] = ["key hashes of ", "library "];
+
+/// A declaration, or one of the `LASTING_LINES`.
+#[derive(PartialEq)]
+struct Item<'a> {
+    /// Without its crate, since a type may move to another.
+    head: &'a str,
+    /// Its fields or variants.
+    members: Vec<&'a str>,
+}
+
+fn items(description: &str) -> Vec<Item<'_>> {
+    let mut items: Vec<Item> = Vec::new();
+    let is_skipped_field =
+        |line: &str| line.strip_prefix("    #[serde(skip)] ").is_some_and(|it| it.starts_with(char::is_lowercase));
+    for line in description.lines().filter(|line| !is_skipped_field(line)) {
+        if let Some(member) = line.strip_prefix("    ") {
+            items.last_mut().unwrap().members.push(member.trim_end_matches(','));
+        } else if LASTING_LINES.iter().any(|start| line.starts_with(start)) {
+            items.push(Item { head: line, members: Vec::new() });
+        } else if let Some((_, head)) = line.split_once(": ").filter(|(crate_name, _)| !crate_name.contains(' ')) {
+            items.push(Item { head: head.trim_end_matches(" {"), members: Vec::new() });
+        }
+    }
+    items
+}
+
+/// Why `new` cannot read what `old`, of the same name, wrote.
+fn complaint(old: &Item, new: &Item, fields: Fields) -> Option<String> {
+    let is_enum = old.head.split(' ').any(|word| word == "enum");
+    let is_numbered = old.head.contains("#[repr") && old.members.iter().all(|variant| variant.contains('='));
+    if let Some(lost) = old.members.iter().find(|member| !new.members.contains(member)) {
+        return Some(format!("no longer has `{lost}`"));
+    }
+    let mut added = new.members.iter().filter(|member| !old.members.contains(member));
+    match fields {
+        Fields::ByName if is_enum => None,
+        Fields::ByName => added
+            .find(|field| !field.contains(":Option<") && !field.contains("#[serde(default"))
+            .map(|field| format!("has gained `{field}`, which must be an Option or have a default")),
+        Fields::ByPosition if is_numbered => None,
+        Fields::ByPosition if !is_enum && old.members.len() < new.members.len() => {
+            Some(format!("has gained `{}`, but a stored struct is frozen", added.next()?))
+        }
+        Fields::ByPosition => {
+            let (old, new) = old.members.iter().zip(&new.members).find(|(old, new)| old != new)?;
+            Some(format!("has `{new}` in the place of `{old}`. Nothing may move, so a new variant goes at the end"))
+        }
+    }
+}
+
+fn complaints(released: &str, present: &str, fields: Fields) -> Vec<String> {
+    let present = items(present);
+    let check = |old: Item| {
+        // Several crates may have a type of one name, and one that fits is enough.
+        let namesakes = present.iter().filter(|new| new.head == old.head);
+        let reasons: Vec<_> = namesakes.map(|new| complaint(&old, new, fields)).collect::<Option<_>>()?;
+        Some(format!("`{}` {}", old.head, reasons.first().map_or("has changed or is gone", String::as_str)))
+    };
+    items(released).into_iter().filter_map(check).collect()
+}
+
+/// Applies each line `old => new` to the description, wherever `old` is not a part of a longer name.
+fn renamed(description: String, renames: &str) -> String {
+    let is_in_name = |letter: char| letter.is_alphanumeric() || letter == '_';
+    renames.lines().map(|line| line.split_once(" => ").expect(line)).fold(description, |text, (old, new)| {
+        let mut changed = text.clone();
+        for (at, _) in text.rmatch_indices(old) {
+            if !text[..at].ends_with(is_in_name) && !text[at + old.len()..].starts_with(is_in_name) {
+                changed.replace_range(at..at + old.len(), new);
+            }
+        }
+        changed
+    })
+}
+
+/// The folder of each release whose directories must open, with the versions that `shardline formats` printed then.
+fn releases() -> Vec<(PathBuf, BTreeMap<String, u16>)> {
+    let folders = fs::read_dir(root().join("compatibility/releases")).unwrap().map(|entry| entry.unwrap().path());
+    let with_versions = |folder: PathBuf| {
+        let version = |line: &str| line.split_once(' ').map(|(name, number)| (name.into(), number.parse().unwrap()));
+        let versions = fs::read_to_string(folder.join("formats")).ok()?.lines().filter_map(version).collect();
+        Some((folder, versions))
+    };
+    let releases: Vec<_> = folders.filter_map(with_versions).collect();
+    assert!(!releases.is_empty());
+    releases
+}
+
+#[test]
+fn stored_formats_have_only_grown_since_each_release() {
+    let (present, mut report) = (BTreeMap::from(formats()), String::new());
+    for (folder, _) in releases() {
+        let renames = fs::read_to_string(folder.join("renames")).unwrap_or_default();
+        for (name, fields) in STORED {
+            let released = renamed(fs::read_to_string(folder.join(format!("{name}.txt"))).unwrap(), &renames);
+            for complaint in complaints(&released, &present[name], fields) {
+                report += &format!("the {name} format of {}: {complaint}\n", folder.file_name().unwrap().display());
+            }
+        }
+    }
+    assert!(report.is_empty(), "{report}What a release stored must stay readable. See compatibility/README.md.");
+}
+
+#[test]
+fn no_released_version_is_used_again_for_another_format() {
+    let versions = |name| fs::read_to_string(root().join(format!("compatibility/{name}.versions"))).unwrap();
+    for (folder, released) in releases() {
+        let release = folder.file_name().unwrap().display();
+        for (name, _) in STORED {
+            let line = format!("{} {}", released[name], digest(&fs::read(folder.join(format!("{name}.txt"))).unwrap()));
+            assert!(
+                versions(name).lines().any(|listed| listed == line),
+                "{name}.versions has lost `{line}` of {release}. Run compatibility/update with the latest release."
+            );
+        }
+        let cluster_version = released.get("cluster").map_or(ClusterVersion::V1, |&number| ClusterVersion(number));
+        assert!(
+            versions("wire").lines().count() == usize::from(released["wire"])
+                || ClusterVersion::NEWEST > cluster_version,
+            "what nodes send each other has changed since {release}, so add a ClusterVersion after {cluster_version}"
+        );
+    }
+}
+
+#[test]
+fn growth_is_allowed_and_any_other_change_is_named() {
+    let released = "library redb 5\nsegments of Int8: digest 1\nkey hashes of Int8: digest 2\n\
+        catalog: struct Member {\n    id:u32,\n    age:u32\n}\n\
+        catalog: enum Step {\n    Begin { shard:u32 },\n    End\n}\n\
+        catalog: #[repr(u8)] enum Space {\n    Log=0,\n    Epoch=32\n}\nmodel: Id(u8)\n";
+    for (old, new, fields, expected) in [
+        ("End", "End,\n    Pause", Fields::ByPosition, ""),
+        ("Log=0", "Log=0,\n    Drain=24", Fields::ByPosition, ""),
+        ("id:u32", "id:u32,\n    #[serde(skip)] cache:u8", Fields::ByPosition, ""),
+        ("catalog:", "voter:", Fields::ByPosition, ""),
+        ("digest 1", "digest 9", Fields::ByPosition, ""),
+        ("model:", "model: struct New;\nmodel:", Fields::ByPosition, ""),
+        ("id:u32", "tag:Option<u8>,\n    #[serde(default)] on:bool,\n    id:u32", Fields::ByName, ""),
+        ("id:u32", "id:u32,\n    on:bool", Fields::ByName, "`struct Member` has gained `on:bool`, which must"),
+        ("age:u32", "age:u32,\n    tag:Option<u8>", Fields::ByPosition, "`struct Member` has gained `tag:Option<u8>`"),
+        ("id:u32,\n    age:u32", "age:u32,\n    id:u32", Fields::ByPosition, "`struct Member` has `age:u32` in the"),
+        ("End", "Pause,\n    End", Fields::ByPosition, "`enum Step` has `Pause` in the place of `End`"),
+        ("shard:u32", "shard:u32, to:u8", Fields::ByPosition, "`enum Step` no longer has `Begin { shard:u32 }`"),
+        ("Epoch=32", "Epoch=33", Fields::ByPosition, "`#[repr(u8)] enum Space` no longer has `Epoch=32`"),
+        ("Id(u8)", "Id(i8)", Fields::ByPosition, "`Id(u8)` has changed or is gone"),
+        ("digest 2", "digest 9", Fields::ByPosition, "`key hashes of Int8: digest 2` has changed"),
+        ("redb 5", "redb 6", Fields::ByPosition, "`library redb 5` has changed"),
+    ] {
+        let found = complaints(released, &released.replace(old, new), fields).concat();
+        assert!(found.starts_with(expected) && found.is_empty() == expected.is_empty(), "{new}: {found}");
+    }
+    assert_eq!(
+        renamed("Table(Arc<Table>), TableId".into(), "Arc<Table> => Arc<Old>\nId => Key"),
+        "Table(Arc<Old>), TableId"
+    );
+}
