@@ -52,6 +52,8 @@ mod stopping;
 mod transactions;
 mod types;
 mod unwell;
+#[cfg(target_os = "linux")]
+mod upgrades;
 mod users;
 mod versions;
 mod whole_loads;

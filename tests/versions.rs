@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::harness::{Cluster, patiently, shardline};
 
-fn files_in(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files_in(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flat_map(|entry| files_in(&entry.unwrap().path())).collect(),
         Err(_) => [(path.into(), fs::read(path).unwrap())].into(),

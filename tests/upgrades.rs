@@ -1,0 +1,214 @@
+//! This build opens what each release stored. `compatibility/save_release.py` made the archives, and says what is in them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::{Ipv4Addr, TcpListener},
+    path::{Path, PathBuf},
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use model::{ClusterVersion, format::CATALOG};
+
+use crate::{
+    files::tool,
+    harness::{Client, Cluster, eventually},
+    shop::balanced,
+    versions::files_in,
+};
+
+const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../compatibility/releases");
+
+/// The archive of this name of each release that has one.
+fn archives(name: &str) -> Vec<PathBuf> {
+    let releases = fs::read_dir(RELEASES).unwrap();
+    let archives = releases.map(|release| release.unwrap().path().join(format!("{name}.tar.xz")));
+    let archives: Vec<_> = archives.filter(|archive| archive.exists()).collect();
+    assert!(!archives.is_empty());
+    archives
+}
+
+fn unpack(archive: &Path, into: &Path) {
+    println!("opening {}", archive.display());
+    fs::create_dir_all(into).unwrap();
+    assert!(std::process::Command::new("tar").arg("-xf").arg(archive).current_dir(into).status().unwrap().success());
+}
+
+/// Gives a stopped cluster a loopback address of its own, since other copies of it run at the same time. Returns the old one.
+fn relocate(cluster: &Cluster) -> String {
+    let file = cluster.dir().join("cluster.json");
+    let (text, part) = (fs::read_to_string(&file).unwrap(), || rand::random_range(1..255));
+    let old = text.parse::<serde_json::Value>().unwrap()["host"].as_str().unwrap().to_owned();
+    let new = Ipv4Addr::new(127, part(), part(), part());
+    TcpListener::bind((new, 0)).expect("all of 127.0.0.0/8 is this machine's");
+    fs::write(file, text.replace(&old, &new.to_string())).unwrap();
+    old
+}
+
+fn saved_cluster(archive: &Path) -> Cluster {
+    let cluster = Cluster::unstarted();
+    unpack(archive, cluster.dir());
+    relocate(&cluster);
+    cluster
+}
+
+/// Compares every row of every table and view with what the release itself answered.
+async fn check_answers(client: &Client, dir: &Path) {
+    let answers: BTreeMap<String, Vec<String>> =
+        serde_json::from_slice(&fs::read(dir.join("answers.json")).unwrap()).unwrap();
+    assert!(answers.values().any(|rows| rows.len() > 500));
+    for (query, expected) in answers {
+        let mut found = client.rows(&query).await;
+        found.sort();
+        found.iter().zip(&expected).for_each(|(found, expected)| assert_eq!(found, expected, "{query}"));
+        assert_eq!(found.len(), expected.len(), "{query}");
+    }
+}
+
+async fn check_users(cluster: &Cluster) {
+    let log_in = async |user: &str| {
+        let address = cluster.node(1).sql;
+        Client::connect(&format!("postgresql://{user}:the%20password%20of%20{user}@{address}/shardline")).await
+    };
+    let (reader, writer) = (log_in("reader").await.unwrap(), log_in("writer").await.unwrap());
+    assert_eq!(reader.state("INSERT INTO emptied VALUES (1)").await, "42501");
+    writer.run("INSERT INTO emptied VALUES (2)").await;
+    assert_eq!(reader.row("SELECT * FROM emptied").await, "2");
+    writer.run("DELETE FROM emptied").await;
+    assert!(log_in("former").await.is_err());
+}
+
+/// Replaces old rows by equal new ones, so that the answers stay the same.
+async fn rewrite_rows(client: &Client) {
+    // A row that the key hash now sent to another shard than its twin would be a group of its own.
+    let old_rows = client.row("SELECT count(*) FROM keyed").await;
+    client.run("BEGIN; INSERT INTO keyed SELECT * FROM keyed").await;
+    assert_eq!(client.row("SELECT count(*) FROM (SELECT DISTINCT * FROM keyed) twins").await, old_rows);
+    client.run("ROLLBACK").await;
+    client.run("UPDATE every_type SET added = added WHERE id % 2 = 0").await;
+    client
+        .run("CREATE TABLE moved AS SELECT * FROM ledger WHERE entry > 60; DELETE FROM ledger WHERE entry > 60")
+        .await;
+    client.run("INSERT INTO ledger SELECT * FROM moved; DROP TABLE moved").await;
+    client.run("ANALYZE every_type").await;
+}
+
+/// Reads and writes while the cluster grows to five nodes, and again after all have been killed.
+async fn use_and_grow(cluster: &Cluster) {
+    cluster.launcher("up").await;
+    cluster.until_logged(1, &format!("the cluster is at version {}", ClusterVersion::NEWEST)).await;
+    let client = cluster.connect(1).await;
+    check_answers(&client, cluster.dir()).await;
+    check_users(cluster).await;
+    rewrite_rows(&client).await;
+    let staying = client.rows("SELECT node FROM shardline.nodes WHERE state NOT LIKE 'drain%'").await.len();
+    cluster.launcher(&format!("add --nodes {}", 5 - staying)).await;
+    balanced(&client, 5).await;
+    let draining = "SELECT node FROM shardline.nodes WHERE state = 'draining'";
+    eventually("no drain is under way", async || client.rows(draining).await.is_empty()).await;
+    check_answers(&client, cluster.dir()).await;
+    cluster.kill(1..=cluster.nodes().len()).await;
+    cluster.launcher("up").await;
+    check_answers(&cluster.connect(cluster.nodes().len()).await, cluster.dir()).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_killed_during_a_move_and_a_drain_has_every_row_and_finishes_both() {
+    for archive in archives("killed") {
+        use_and_grow(&saved_cluster(&archive)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_log_was_trimmed_has_every_row_and_sends_its_state_to_new_voters() {
+    for archive in archives("stopped") {
+        use_and_grow(&saved_cluster(&archive)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_for_that_node() {
+    let archive = Path::new(RELEASES).join("b0da9c4/killed.tar.xz");
+    let cluster = Cluster::unstarted();
+    unpack(&archive, cluster.dir());
+    let old_host = relocate(&cluster);
+    let restart = async |node| cluster.launcher(&format!("restart --node n{node}")).await;
+    join_all([1, 2, 4, 5].map(restart)).await;
+    // Voters that have all restarted wait for the last, upgrade or not.
+    let (missing, waiting) = (cluster.node(3).listen, cluster.node(1).listen);
+    for node in [1, 2, 5] {
+        cluster.until_logged(node, "this voter waits for the nodes at").await;
+    }
+    let port = missing.split_once(':').unwrap().1;
+    for address in [&missing, &format!("{old_host}:{port}")] {
+        tool(&cluster, &["gone", address, "--node", &waiting, "--secret-file", "secret"]).await.unwrap();
+    }
+    eventually("n1 serves", async || Client::connect(&cluster.node(1).dsn).await.is_ok()).await;
+    let client = cluster.connect(1).await;
+    rewrite_rows(&client).await;
+    check_answers(&client, cluster.dir()).await;
+    let versions = "SELECT DISTINCT node = 'n3', build_version, cluster_version FROM shardline.nodes ORDER BY 1";
+    let newest = ClusterVersion::NEWEST;
+    let all_but_one = [format!("f|{newest}|1"), "t|1|1".into()];
+    eventually("the others have started", async || client.rows(versions).await == all_but_one).await;
+    restart(3).await;
+    assert_eq!(client.rows(versions).await, ["f", "t"].map(|is_late| format!("{is_late}|{newest}|{newest}")));
+}
+
+#[tokio::test]
+async fn a_backup_of_each_release_is_restored_with_every_row() {
+    for archive in archives("backup") {
+        let cluster = Cluster::start(2).await;
+        let (client, folder) = (cluster.connect(2).await, cluster.dir().join("saved"));
+        unpack(&archive, &folder);
+        tool(&cluster, &["restore", "saved"]).await.unwrap();
+        check_answers(&client, &folder).await;
+        rewrite_rows(&client).await;
+        check_answers(&client, &folder).await;
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_survives_a_kill_or_a_loss_of_power_at_every_step() {
+    const AT_ONCE: usize = 4;
+    let archive = Path::new(RELEASES).join("b0da9c4/stopped.tar.xz");
+    let mut first = saved_cluster(&archive);
+    let images = first.dir().join("images");
+    fs::create_dir(&images).unwrap();
+    first.preload(include_str!("preload/crash_images.rs"));
+    first.launcher("up").await;
+    first.launcher("down").await;
+
+    let names =
+        ["cluster.json", "cluster.json.new", "n1/catalog/identity", "n1/catalog/identity.new", "n1/catalog/voter.redb"];
+    let mut distinct = BTreeMap::new();
+    for image in fs::read_dir(images).unwrap().map(|entry| entry.unwrap().path()) {
+        distinct.insert(names.map(|name| fs::read(image.join(name)).ok()), image);
+    }
+    println!("{} distinct images", distinct.len());
+    for (at, name) in names.iter().enumerate() {
+        let states: BTreeSet<_> = distinct.keys().map(|files| &files[at]).collect();
+        assert!(states.len() > 1, "no image shows a change of {name}");
+    }
+    let recover = async |image: PathBuf| {
+        let cluster = Cluster::unstarted();
+        // This gives the files their permissions.
+        unpack(&archive, cluster.dir());
+        for (file, bytes) in files_in(&image) {
+            let copy = cluster.dir().join(file.strip_prefix(&image).unwrap());
+            fs::create_dir_all(copy.parent().unwrap()).and_then(|()| fs::write(copy, bytes)).unwrap();
+        }
+        relocate(&cluster);
+        cluster.try_launcher("up").await.unwrap_or_else(|error| panic!("{}: {error}", image.display()));
+        let client = cluster.connect(1).await;
+        client.run("UPDATE ledger SET entry = entry WHERE entry = 1").await;
+        check_answers(&client, cluster.dir()).await;
+        assert_eq!(
+            client.row("SELECT DISTINCT cluster_version FROM shardline.nodes").await,
+            ClusterVersion::NEWEST.to_string()
+        );
+        let identity = fs::read(cluster.dir().join("n1/catalog/identity")).unwrap();
+        assert!(identity.starts_with(CATALOG.header().as_bytes()));
+    };
+    stream::iter(distinct.into_values()).for_each_concurrent(AT_ONCE, recover).await;
+}
