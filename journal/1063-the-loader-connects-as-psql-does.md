@@ -7,6 +7,4 @@ And `--ca` was looked at only if the DSN had no `sslmode`, so spelling out libpq
 when libpq is built: we could pick another service than the user's psql. So each variable that tokio-postgres has a key for goes through that library's own parser, and fills what the DSN left out.
 Each other one that redirects libpq or makes it check more is refused by name.
 
-**A difference from libpq.** The library does not tell `sslmode=prefer` from no mode, so there `PGSSLMODE=require` wins over the DSN. That errs towards TLS. The opposite, `PGSSLMODE=disable`, is kept from winning.
-
 **Test.** `files::libpqs_variables_are_heeded_or_refused_by_name`. Nothing was timed.

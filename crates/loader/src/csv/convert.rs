@@ -67,6 +67,9 @@ impl CsvConverter {
             }
             lines.push(row.line);
         }
+        if let Some(flaw) = &records.flaw {
+            bail!("{}, {flaw}", self.file.location);
+        }
         Ok((builders.iter_mut().map(ColumnBuilder::finish).collect(), lines))
     }
 

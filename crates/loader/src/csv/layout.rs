@@ -11,8 +11,8 @@ use crate::names;
 
 const DELIMITERS: [u8; 4] = *b",\t;|";
 
-/// How many rows are looked at. A title with notes is shorter.
-const SAMPLE_ROWS: usize = 32;
+/// How many lines are looked at. A title with notes is shorter.
+const SAMPLE_LINES: usize = 32;
 
 pub struct Layout {
     pub delimiter: u8,
@@ -40,10 +40,13 @@ impl Layout {
         }
         let given = reading.dialect.delimiter.or(declared);
         let (delimiter, doubt) = match given {
-            Some(delimiter) => (delimiter, title(&blocks.peek(delimiter, SAMPLE_ROWS)?)),
+            Some(delimiter) => (delimiter, title(&blocks.peek(delimiter, SAMPLE_LINES)?)),
             None => find_delimiter(blocks)?,
         };
         let first = blocks.peek(delimiter, 1)?;
+        if let Some(flaw) = &first.flaw {
+            bail!("{}, {flaw}", blocks.name);
+        }
         let Some(first) = first.rows().next() else { return Ok(None) };
         let later = || first.fields().skip(1).filter(|field| !field.is_blank());
         let is_padded = later().any(|it| it.is_padded) && later().all(|it| it.is_padded || it.is_quoted);
@@ -62,7 +65,7 @@ impl Layout {
             }
         }
         if has_header {
-            blocks.take_rows(1)?;
+            blocks.take_block(1)?;
         }
         let doubt =
             doubt.filter(|_| has_header && reading.skip.is_none()).map(|it| format!("in {}, {it}", blocks.name));
@@ -75,8 +78,7 @@ impl Layout {
 fn find_delimiter(blocks: &mut Blocks) -> Result<(u8, Option<String>)> {
     let usual = blocks.syntax().delimiter;
     let candidates = [usual].into_iter().chain(DELIMITERS.into_iter().filter(|&other| other != usual));
-    // Quotes make no sense with the wrong delimiter. An error that holds for the right one comes again later.
-    let samples: Vec<_> = candidates.filter_map(|it| Some((it, blocks.peek(it, SAMPLE_ROWS).ok()?))).collect();
+    let samples = candidates.map(|it| Ok((it, blocks.peek(it, SAMPLE_LINES)?))).collect::<Result<Vec<_>>>()?;
     let width = |sample: &Records| sample.rows().next().map_or(0, Row::width);
     let splitting = || samples.iter().filter(|(_, sample)| width(sample) > 1);
     let is_even = |sample: &Records| sample.rows().all(|row| row.width() == width(sample) || row.is_blank_line());

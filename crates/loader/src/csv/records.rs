@@ -1,14 +1,13 @@
-//! Splits text into rows and fields, with `csv_core`.
+//! Splits text into rows and fields. One thread cuts a file into blocks of whole rows, and any thread splits a block.
 //!
-//! The library takes any bytes for CSV, and does not say which fields had quotes. So each field is compared with what it
-//! was read from, which tells NULL from `""`, and shows quotes that the writer did not mean as CSV's.
+//! Unlike in COPY, a quote is special only at the start of a field. `csv_core` has that rule too, but it was slower, and
+//! it neither tells NULL from `""` nor reports a misplaced quote (journal 1061).
 
 use std::{io::BufRead, ops::Range};
 
-use anyhow::{Context, Result, bail, ensure};
-use bytes::{Buf, Bytes, BytesMut};
-use csv_core::{ReadFieldResult, ReaderBuilder};
-use memchr::{memchr, memchr_iter, memchr2_iter, memchr3};
+use anyhow::{Context, Result, ensure};
+use bytes::{Buf, BytesMut};
+use memchr::{memchr, memchr_iter, memchr2_iter, memchr3, memrchr2};
 use model::{BATCH_BYTES, BATCH_ROWS};
 
 use super::Reading;
@@ -29,12 +28,13 @@ pub struct Syntax {
     quoting: Option<Quoting>,
 }
 
-#[derive(Default)]
 pub struct Records {
-    text: Bytes,
+    text: BytesMut,
     fields: Vec<Span>,
     /// The line on which each begins, and its fields.
     rows: Vec<(u64, Range<usize>)>,
+    /// Why the row after the last cannot be split, with its line.
+    pub flaw: Option<String>,
 }
 
 struct Span {
@@ -103,22 +103,28 @@ impl<'a> Field<'a> {
 }
 
 /// The rows of about one batch.
-pub enum Block {
-    /// Without quotes every line is a row, so any thread can split them later.
-    Lines {
-        text: Bytes,
-        first_line: u64,
-        syntax: Syntax,
-    },
-    Split(Records),
+pub struct Block {
+    /// It ends with a line end.
+    text: BytesMut,
+    splitter: Splitter,
 }
 
 impl Block {
     pub fn records(self) -> Records {
-        match self {
-            Self::Lines { text, first_line, syntax } => Splitter::new(syntax, first_line).split(&text, usize::MAX).0,
-            Self::Split(records) => records,
+        let Self { mut text, mut splitter } = self;
+        let (mut fields, mut rows, mut at, mut flaw) = (Vec::with_capacity(text.len() / 8), Vec::new(), 0, None);
+        while at < text.len() && flaw.is_none() {
+            let (line, first) = (splitter.line, fields.len());
+            match splitter.split_row(&mut text, &mut at, &mut fields) {
+                Ok(()) => rows.push((line, first..fields.len())),
+                Err(why) => {
+                    flaw = Some(format!(
+                        "line {line}: {why}. If quotes are ordinary characters in this file, say --quoting none"
+                    ))
+                }
+            }
         }
+        Records { text, fields, rows, flaw }
     }
 }
 
@@ -134,7 +140,8 @@ pub struct Blocks {
 impl Blocks {
     pub fn new(name: String, text: Box<dyn BufRead>, reading: &Reading) -> Self {
         let delimiter = reading.dialect.options(&name).delimiter;
-        let splitter = Splitter::new(Syntax { delimiter, is_padded: false, quoting: reading.quoting }, 1);
+        let syntax = Syntax { delimiter, is_padded: false, quoting: reading.quoting };
+        let splitter = Splitter { syntax, line: 1, saw_enclosing_quotes: false, saw_literal_quotes: false };
         Self { name, text: Some(text), buffer: BytesMut::new(), splitter }
     }
 
@@ -144,47 +151,47 @@ impl Blocks {
 
     /// Passes over the next line, whatever quotes it has, if `accept` makes something of it.
     pub fn take_line<T>(&mut self, accept: impl FnOnce(&[u8]) -> Option<T>) -> Result<Option<T>> {
-        let Some((lines, end)) = self.whole_lines(1, 0)? else { return Ok(None) };
+        let Some(end) = self.whole_lines(1, 0)? else { return Ok(None) };
         let line = self.buffer[..end].split(|byte| b"\r\n".contains(byte)).next().unwrap_or_default();
         Ok(accept(line).inspect(|_| {
             self.buffer.advance(end);
-            self.splitter.line += lines;
+            self.splitter.line += 1;
         }))
     }
 
     /// The next rows as they would be with this delimiter, and with spaces after it passed over.
-    pub fn peek(&mut self, delimiter: u8, most_rows: usize) -> Result<Records> {
-        let syntax =
-            Syntax { delimiter, is_padded: true, quoting: self.splitter.syntax.quoting.or(Some(Quoting::Csv)) };
-        Ok(self.split(&mut Splitter::new(syntax, self.splitter.line), most_rows)?.0)
+    pub fn peek(&mut self, delimiter: u8, most_lines: usize) -> Result<Records> {
+        let quoting = self.splitter.syntax.quoting.or(Some(Quoting::Csv));
+        let mut splitter =
+            Splitter { syntax: Syntax { delimiter, is_padded: delimiter != b' ', quoting }, ..self.splitter };
+        let bytes = self.whole_rows(&mut splitter, most_lines)?;
+        Ok(Block { text: self.buffer[..bytes].into(), splitter }.records())
     }
 
-    pub fn take_rows(&mut self, most_rows: usize) -> Result<Records> {
-        let mut splitter = self.splitter;
-        let (records, bytes) = self.split(&mut splitter, most_rows)?;
-        self.buffer.advance(bytes);
-        self.splitter = splitter;
-        Ok(records)
+    pub fn take_block(&mut self, most_lines: usize) -> Result<Option<Block>> {
+        let mut after = self.splitter;
+        let bytes = self.whole_rows(&mut after, most_lines)?;
+        let text = self.buffer.split_to(bytes);
+        after.line += count_lines(&text);
+        Ok((bytes > 0).then_some(Block { text, splitter: std::mem::replace(&mut self.splitter, after) }))
     }
 
-    /// At least one row unless the file has ended, and the bytes that they took. A flaw is an error only once it is in
-    /// the first row, so that the file's first bad row is the one that is named.
-    fn split(&mut self, splitter: &mut Splitter, most_rows: usize) -> Result<(Records, usize)> {
-        let (mut most_lines, mut searched) = (most_rows, 0);
-        while let Some((_, end)) = self.whole_lines(most_lines, searched)? {
-            match splitter.split(&self.buffer[..end], most_rows) {
-                (_, 0, Some(flaw)) => bail!("{}, line {}: {flaw}", self.name, splitter.line),
-                (_, 0, None) => (most_lines, searched) = (usize::MAX, end),
-                (records, bytes, _) => return Ok((records, bytes)),
+    /// The bytes of the rows that end within so many lines, or else of the first row. Zero once the file has ended.
+    fn whole_rows(&mut self, splitter: &mut Splitter, most_lines: usize) -> Result<usize> {
+        let mut searched = 0;
+        while let Some(end) = self.whole_lines(if searched == 0 { most_lines } else { usize::MAX }, searched)? {
+            match splitter.find_row_end(&self.buffer[..end], searched > 0) {
+                0 => searched = end,
+                bytes => return Ok(bytes),
             }
         }
-        ensure!(searched == 0, "{}, line {}: unterminated CSV quoted field. {NO_QUOTING}", self.name, splitter.line);
-        Ok(Default::default())
+        // Any rest has a quote that is never closed, which splitting it will tell.
+        Ok(searched)
     }
 
-    /// Reads on until whole lines take more than `searched` bytes, which are all of one row. Gives their number and their
-    /// bytes, or None if the file ends first.
-    fn whole_lines(&mut self, most_lines: usize, searched: usize) -> Result<Option<(u64, usize)>> {
+    /// Reads on until whole lines take more than `searched` bytes, which are all of one row. Gives their bytes, or None
+    /// if the file ends first.
+    fn whole_lines(&mut self, most_lines: usize, searched: usize) -> Result<Option<usize>> {
         let (mut row_bytes, limit_bytes) = (searched, expression::value_limit_bytes());
         loop {
             ensure!(
@@ -197,7 +204,7 @@ impl Blocks {
             self.fill((2 * row_bytes).max(BATCH_BYTES)).with_context(|| format!("cannot read {}", self.name))?;
             let may_be_half_a_line_end = self.text.is_some() && self.buffer.ends_with(b"\r");
             let known = &self.buffer[..self.buffer.len() - usize::from(may_be_half_a_line_end)];
-            let found = (1..).zip(line_ends(known).take(most_lines)).last().filter(|&(_, end)| end > searched);
+            let found = line_ends(known).take(most_lines).last().filter(|&end| end > searched);
             if found.is_some() || self.text.is_none() {
                 return Ok(found);
             }
@@ -219,23 +226,13 @@ impl Blocks {
         }
         Ok(())
     }
-
-    fn next_block(&mut self) -> Result<Option<Block>> {
-        let Some((lines, end)) = self.whole_lines(BATCH_ROWS, 0)? else { return Ok(None) };
-        let Splitter { syntax, line: first_line, .. } = self.splitter;
-        if syntax.quoting != Some(Quoting::None) && memchr(b'"', &self.buffer[..end]).is_some() {
-            return Ok(Some(Block::Split(self.take_rows(BATCH_ROWS)?)));
-        }
-        self.splitter.line += lines;
-        Ok(Some(Block::Lines { text: self.buffer.split_to(end).freeze(), first_line, syntax }))
-    }
 }
 
 impl Iterator for Blocks {
     type Item = Result<Block>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.next_block().transpose()
+        self.take_block(BATCH_ROWS).transpose()
     }
 }
 
@@ -244,7 +241,10 @@ fn line_ends(text: &[u8]) -> impl Iterator<Item = usize> {
     memchr2_iter(b'\n', b'\r', text).filter(|&at| !text[at..].starts_with(b"\r\n")).map(|at| at + 1)
 }
 
-const NO_QUOTING: &str = "If quotes are ordinary characters in this file, say --quoting none";
+fn count_lines(text: &[u8]) -> u64 {
+    let lone_returns = memchr_iter(b'\r', text).filter(|&at| text.get(at + 1) != Some(&b'\n'));
+    (memchr_iter(b'\n', text).count() + lone_returns.count()) as u64
+}
 
 #[derive(Clone, Copy)]
 struct Splitter {
@@ -256,81 +256,131 @@ struct Splitter {
 }
 
 impl Splitter {
-    fn new(syntax: Syntax, line: u64) -> Self {
-        Self { syntax, line, saw_enclosing_quotes: false, saw_literal_quotes: false }
-    }
-
-    /// `lines` ends with a line end. Gives its whole rows up to any flaw, the bytes that they took, and that flaw.
-    fn split(&mut self, lines: &[u8], most_rows: usize) -> (Records, usize, Option<String>) {
+    /// Where the last whole row of `lines` ends, or the first, or zero if there is none. It goes from quote to quote,
+    /// since this is the part of a load that only one thread can do.
+    fn find_row_end(&mut self, lines: &[u8], wants_first: bool) -> usize {
         let Syntax { delimiter, is_padded, quoting } = self.syntax;
-        let has_quotes = quoting != Some(Quoting::None);
-        let mut reader = ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build();
-        let (mut text, mut fields, mut rows) = (vec![0; lines.len() + 1], Vec::new(), Vec::new());
-        // The library drops a byte order mark from the first bytes that it sees, and these may be in the middle of a file.
-        reader.read_field(b"\n", &mut text);
-        let (mut at, mut written, mut row_start, mut first_field, mut flaw) = (0, 0, 0, 0, None);
-        while at < lines.len() && rows.len() < most_rows {
-            let spaces = if is_padded { lines[at..].iter().take_while(|&&byte| byte == b' ').count() } else { 0 };
-            let spaces = if delimiter == b' ' { 0 } else { spaces };
-            at += spaces;
-            // The library passes over blank lines, but in a file of one column they are rows.
-            let (outcome, read, mut length) = match lines[at] {
-                b'\r' | b'\n' if fields.len() == first_field => (ReadFieldResult::Field { record_end: true }, 1, 0),
-                _ => reader.read_field(&lines[at..], &mut text[written..]),
+        let is_boundary = |byte: &u8| [delimiter, b'\r', b'\n'].contains(byte);
+        let (mut at, mut row_end) = (0, 0);
+        loop {
+            let rest = &lines[at..];
+            let unquoted = &rest[..find_quote(rest).filter(|_| quoting != Some(Quoting::None)).unwrap_or(rest.len())];
+            let end = match unquoted {
+                _ if *unquoted == [delimiter] => None,
+                _ if wants_first => line_ends(unquoted).next(),
+                _ => memrchr2(b'\r', b'\n', unquoted).map(|last| last + 1),
             };
-            let ReadFieldResult::Field { record_end } = outcome else { break };
-            let source = &lines[at..at + read - 1];
-            let mut is_quoted = has_quotes && source.first() == Some(&b'"');
-            if is_quoted && !encloses(source, &text[written..written + length]) {
-                // `"Big" Joe` can only be meant as it stands. `"a "b" c"` and `"a, b" c` can be read in two ways.
-                let is_odd = memchr_iter(b'"', source).count() % 2 == 1;
-                if is_odd || source.ends_with(b"\"") || memchr3(delimiter, b'\r', b'\n', source).is_some() {
-                    flaw =
-                        Some(format!("a field begins with a quote, and has another that is not doubled. {NO_QUOTING}"));
-                    break;
-                }
-                (is_quoted, length) = (false, source.len());
-                text[written..written + length].copy_from_slice(source);
+            row_end = end.map_or(row_end, |end| at + end);
+            at += unquoted.len();
+            if at == lines.len() || wants_first && row_end > 0 {
+                return row_end;
             }
-            fields.push(Span { text: written as u32..(written + length) as u32, is_quoted, is_padded: spaces > 0 });
-            (at, written) = (at + read, written + length);
-            if record_end {
-                at += usize::from(lines[at - 1..].starts_with(b"\r\n"));
-                let (source, row) =
-                    (&lines[row_start..at], Row { line: self.line, text: &text, fields: &fields[first_field..] });
-                if delimiter == b'\t' && quoting.is_none() && self.may_have_no_quoting(source, row) {
-                    flaw = Some(format!(
-                        "quotes may enclose fields here, or be a part of them. {NO_QUOTING}, or else --quoting csv"
-                    ));
-                    break;
-                }
-                rows.push((self.line, first_field..fields.len()));
-                self.line += line_ends(source).count() as u64;
-                (row_start, first_field) = (at, fields.len());
+            let opens = lines[..at].iter().rfind(|&&byte| !is_padded || byte != b' ').is_none_or(is_boundary);
+            if opens {
+                let Some((close, _)) = closing_quote(lines, at) else { return row_end };
+                at = close;
+            }
+            at += 1;
+            if opens && lines[at..].iter().find(|&&byte| byte != b' ').is_some_and(is_boundary) {
+                self.saw_enclosing_quotes = true;
+            } else {
+                self.saw_literal_quotes = true;
             }
         }
-        (Records { text: text.into(), fields, rows }, row_start, flaw)
+    }
+
+    /// Adds the fields of the row that begins at `at`, and moves that to the next row. Quotes are undoubled in place.
+    #[inline]
+    fn split_row(&mut self, text: &mut [u8], at: &mut usize, fields: &mut Vec<Span>) -> Result<(), &'static str> {
+        let Syntax { delimiter, is_padded, quoting } = self.syntax;
+        let (mut start, first_field, first_line) = (*at, fields.len(), self.line);
+        let field_end = |text: &[u8], from: usize| {
+            from + text[from..].iter().take_while(|&&byte| byte != delimiter && byte != b'\n' && byte != b'\r').count()
+        };
+        loop {
+            let spaces = if is_padded { text[start..].iter().take_while(|&&byte| byte == b' ').count() } else { 0 };
+            start += spaces;
+            let (end, value) = if text[start] == b'"' && quoting != Some(Quoting::None) {
+                let (close, has_doubled) = closing_quote(text, start).ok_or("unterminated CSV quoted field")?;
+                let end = field_end(text, close + 1);
+                if text[close + 1..end].trim_ascii().is_empty() {
+                    let inner = &mut text[start + 1..close];
+                    self.line += line_ends(inner).count() as u64;
+                    (end, start + 1..start + 1 + if has_doubled { undouble_quotes(inner) } else { inner.len() })
+                } else if is_literal(&text[start..end], delimiter) {
+                    (end, start..end)
+                } else {
+                    return Err("a field begins with a quote, and has another that is not doubled");
+                }
+            } else {
+                let end = field_end(text, start);
+                (end, start..end)
+            };
+            fields.push(Span {
+                text: value.start as u32..value.end as u32,
+                is_quoted: value.start > start,
+                is_padded: spaces > 0,
+            });
+            start = end + 1;
+            if text[end] != delimiter {
+                *at = start + usize::from(text[end..].starts_with(b"\r\n"));
+                break;
+            }
+        }
+        let row = Row { line: first_line, text, fields: &fields[first_field..] };
+        if delimiter == b'\t' && quoting.is_none() && self.may_have_no_quoting(row) {
+            return Err("quotes may enclose fields here, or be a part of them. If they enclose, say --quoting csv");
+        }
+        self.line += 1;
+        Ok(())
     }
 
     /// Some writers of tab-separated files quote as in CSV, and others never do. A sign of the latter is a quote that was
-    /// left bare, or lines that quotes would join although each has the fields of a whole row.
-    fn may_have_no_quoting(&mut self, source: &[u8], row: Row) -> bool {
+    /// left bare, or lines that quotes would join although they have the tabs of as many rows.
+    fn may_have_no_quoting(&mut self, row: Row) -> bool {
         for field in row.fields() {
             self.saw_enclosing_quotes |= field.is_quoted;
             self.saw_literal_quotes |= !field.is_quoted && field.text.contains(&b'"');
         }
-        let mut lines = source.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
-        let joins_rows = row.width() > 1
-            && line_ends(source).count() > 1
-            && lines.all(|line| memchr_iter(b'\t', line).count() + 1 == row.width());
-        joins_rows || self.saw_enclosing_quotes && self.saw_literal_quotes
+        let joined_tabs = (self.line - row.line) as usize * (row.width() - 1);
+        let quoted_tabs = || row.fields().map(|field| memchr_iter(b'\t', field.text).count()).sum::<usize>();
+        joined_tabs > 0 && joined_tabs == quoted_tabs() || self.saw_enclosing_quotes && self.saw_literal_quotes
     }
 }
 
-/// Whether `source` is `value` in quotes, with those within it doubled. Blanks may follow.
-fn encloses(source: &[u8], value: &[u8]) -> bool {
-    // The library copies what follows a closing quote, so a last quote that closed nothing is in the value too.
-    source.trim_ascii_end().ends_with(b"\"")
-        && (!value.trim_ascii_end().ends_with(b"\"")
-            || source.len() == value.len() + 2 + memchr_iter(b'"', value).count())
+/// Quotes are often a few bytes apart, and a plain loop starts faster than a vectorized search.
+#[inline]
+fn find_quote(text: &[u8]) -> Option<usize> {
+    text.iter().take(8).position(|&byte| byte == b'"').or_else(|| memchr(b'"', text))
+}
+
+/// The first quote after the one at `open` that is not doubled, and whether any before it is.
+#[inline]
+fn closing_quote(text: &[u8], open: usize) -> Option<(usize, bool)> {
+    let mut from = open + 1;
+    loop {
+        let quote = from + find_quote(&text[from..])?;
+        if text.get(quote + 1) != Some(&b'"') {
+            return Some((quote, from > open + 1));
+        }
+        from = quote + 2;
+    }
+}
+
+/// Gives the length of what is left.
+fn undouble_quotes(text: &mut [u8]) -> usize {
+    let (mut length, mut is_first_of_two) = (0, false);
+    for at in 0..text.len() {
+        text[length] = text[at];
+        is_first_of_two ^= text[at] == b'"';
+        length += usize::from(!is_first_of_two);
+    }
+    length
+}
+
+/// Of fields that go on after their closing quote, `"Big" Joe` can only be meant as it stands. `"a "b" c"` and
+/// `"a, b" c` can be read in two ways.
+fn is_literal(field: &[u8], delimiter: u8) -> bool {
+    let has_pairs = memchr_iter(b'"', field).count().is_multiple_of(2);
+    has_pairs && !field.ends_with(b"\"") && memchr3(delimiter, b'\r', b'\n', field).is_none()
 }

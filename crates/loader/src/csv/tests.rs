@@ -12,7 +12,9 @@ fn read(name: &str, text: &str) -> Result<Vec<String>> {
     ensure!(layout.doubt.is_none(), "{:?}", layout.doubt);
     let mut rows = vec![layout.names.join("/")];
     for block in blocks {
-        for row in block?.records().rows() {
+        let records = block?.records();
+        ensure!(records.flaw.is_none(), "{:?}", records.flaw);
+        for row in records.rows() {
             let shown = |field: records::Field| match String::from_utf8_lossy(field.text).replace('"', "~") {
                 text if field.is_quoted => format!("[{text}]"),
                 text => text,
@@ -77,5 +79,32 @@ fn no_row_or_line_is_lost_where_a_block_ends() {
             line += 1 + written.matches('\n').count();
         }
         assert!(read("a.csv", &text).unwrap() == expected, "{end:?}");
+    }
+}
+
+/// Blocks are cut by other code than splits them, so this tries both on every short text.
+#[test]
+fn a_text_has_the_same_rows_wherever_its_blocks_end() {
+    const LETTERS: &[u8] = b"a\", \r\n";
+    let rows = |text: &[u8], is_padded, most_lines| {
+        let mut blocks = Blocks::new(String::new(), Box::new(Cursor::new(text.to_vec())), &Reading::default());
+        blocks.syntax().is_padded = is_padded;
+        let mut rows = Vec::new();
+        while let Some(block) = blocks.take_block(most_lines).unwrap() {
+            let records = block.records();
+            let owned =
+                |row: records::Row| Vec::from_iter(row.fields().map(|it| (row.line, it.text.to_vec(), it.is_quoted)));
+            rows.extend(records.rows().map(owned));
+            if records.flaw.is_some() {
+                return (rows, records.flaw);
+            }
+        }
+        (rows, None)
+    };
+    for number in 0..LETTERS.len().pow(7) {
+        let text = Vec::from_iter((0..7).map(|place| LETTERS[number / LETTERS.len().pow(place) % LETTERS.len()]));
+        for is_padded in [false, true] {
+            assert_eq!(rows(&text, is_padded, 1), rows(&text, is_padded, BATCH_ROWS), "{}", text.escape_ascii());
+        }
     }
 }
