@@ -53,6 +53,13 @@ impl Conversion {
             Type::Numeric(Numeric { scale, .. }) => has_more_places(text, scale).then_some(ROUNDED),
             Type::Real => (!float_keeps::<f32>(text, f32::DIGITS)).then_some(ROUNDED),
             Type::Double => (!float_keeps::<f64>(text, f64::DIGITS)).then_some(ROUNDED),
+            // Nearly all values have one of these two forms.
+            Type::Date if matches!(text, [_, _, _, _, b'-', _, _, b'-', _, _]) => None,
+            Type::Timestamp | Type::TimestampTz
+                if matches!(text, [.., b'0'..=b'9', b' ' | b'T', _, _, b':', _, _, b':', b'0'..=b'5', _]) =>
+            {
+                None
+            }
             Type::Date | Type::Timestamp | Type::TimestampTz => self.loss_of_time(text, ty),
             _ => None,
         };

@@ -190,7 +190,8 @@ impl Judge {
             Some(date) => date.respell(date.possible_order(), &mut self.respelled),
             None => value,
         };
-        let is_kept = self.conversion.coerces || self.conversion.check(time, Type::TimestampTz).is_ok();
+        let is_kept =
+            time.is_empty() || self.conversion.coerces || self.conversion.check(value, Type::TimestampTz).is_ok();
         (is_kept && self.times.append_text(value).is_ok()).then_some(guess)
     }
 }

@@ -294,15 +294,12 @@ impl Splitter {
     fn split_row(&mut self, text: &mut [u8], at: &mut usize, fields: &mut Vec<Span>) -> Result<(), &'static str> {
         let Syntax { delimiter, is_padded, quoting } = self.syntax;
         let (mut start, first_field, first_line) = (*at, fields.len(), self.line);
-        let field_end = |text: &[u8], from: usize| {
-            from + text[from..].iter().take_while(|&&byte| byte != delimiter && byte != b'\n' && byte != b'\r').count()
-        };
         loop {
             let spaces = if is_padded { text[start..].iter().take_while(|&&byte| byte == b' ').count() } else { 0 };
             start += spaces;
             let (end, value) = if text[start] == b'"' && quoting != Some(Quoting::None) {
                 let (close, has_doubled) = closing_quote(text, start).ok_or("unterminated CSV quoted field")?;
-                let end = field_end(text, close + 1);
+                let end = field_end(text, close + 1, delimiter);
                 if text[close + 1..end].trim_ascii().is_empty() {
                     let inner = &mut text[start + 1..close];
                     self.line += line_ends(inner).count() as u64;
@@ -313,7 +310,7 @@ impl Splitter {
                     return Err("a field begins with a quote, and has another that is not doubled");
                 }
             } else {
-                let end = field_end(text, start);
+                let end = field_end(text, start, delimiter);
                 (end, start..end)
             };
             fields.push(Span {
@@ -346,6 +343,21 @@ impl Splitter {
         let quoted_tabs = || row.fields().map(|field| memchr_iter(b'\t', field.text).count()).sum::<usize>();
         joined_tabs > 0 && joined_tabs == quoted_tabs() || self.saw_enclosing_quotes && self.saw_literal_quotes
     }
+}
+
+/// The next delimiter or line end. Fields are too short for a vectorized search to pay, so this tests a word at a time.
+#[inline]
+fn field_end(text: &[u8], mut at: usize, delimiter: u8) -> usize {
+    let (ends, repeated) = ([delimiter, b'\r', b'\n'], |byte| u64::from_le_bytes([byte; 8]));
+    while let Some(word) = text[at..].first_chunk().copied().map(u64::from_le_bytes) {
+        // Subtracting one sets the top bit of a zero byte. Its borrow can only mark later bytes falsely.
+        let zero_bytes = |word: u64| word.wrapping_sub(repeated(1)) & !word & repeated(0x80);
+        match ends.iter().fold(0, |found, &end| found | zero_bytes(word ^ repeated(end))) {
+            0 => at += 8,
+            found => return at + found.trailing_zeros() as usize / 8,
+        }
+    }
+    at + text[at..].iter().take_while(|byte| !ends.contains(byte)).count()
 }
 
 /// Quotes are often a few bytes apart, and a plain loop starts faster than a vectorized search.
