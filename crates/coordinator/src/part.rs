@@ -5,7 +5,7 @@
 use model::{
     Comparison, Distribution, Error, Expr, Function, Result, ShardMap, Type, Value,
     hash::range_of,
-    logical::{Logical, Query},
+    logical::{Logical, Query, Source},
     plan::{Operator, Plan, Stage},
 };
 use sql::Part;
@@ -16,7 +16,7 @@ pub fn filter(query: &mut Query, part: Part) -> Result<()> {
     while let Logical::Map { input, .. } = logical {
         logical = input;
     }
-    let Logical::Scan { table, columns, .. } = logical else { return Err(refusal()) };
+    let Logical::Scan { source: Source::Table(table), columns, .. } = logical else { return Err(refusal()) };
     let Distribution::Hashed(positions) = &table.distribution else { return Err(refusal()) };
     let mut key = Vec::new();
     for &position in positions {
@@ -44,11 +44,11 @@ pub fn restrict(stage: &mut Stage, part: Part, map: &ShardMap) {
     let lasts = map.shards.iter().skip(1).map(|next| next.start - 1).chain([u64::MAX]);
     let touches = |first, last| (range_of(first, part.count)..=range_of(last, part.count)).contains(&(part.number - 1));
     let touched = map.shards.iter().zip(lasts).filter(|(shard, last)| touches(shard.start, *last));
-    let shards: Vec<_> = touched.map(|(shard, _)| shard.id).collect();
+    let shards: Vec<_> = touched.map(|(shard, _)| shard.id.into()).collect();
     let mut unvisited: Vec<&mut Plan> = stage.jobs.iter_mut().map(|job| &mut job.plan).collect();
     while let Some(plan) = unvisited.pop() {
         if let Operator::Scan(scan) = &mut plan.operator {
-            scan.shards = Some(shards.clone());
+            scan.splits = Some(shards.clone());
         }
         unvisited.extend(&mut plan.inputs);
     }

@@ -12,8 +12,8 @@ use health::Monitor;
 use memory::Account;
 use model::{
     Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, SqlState, Table, TableId,
-    logical::{Logical, Names, Query},
-    plan::{Job, Nodes, Operator, Plan, Scan, Sink, Stage},
+    logical::{self, Logical, Names, Query},
+    plan::{Job, Nodes, Operator, Plan, Scan, Sink, Source, Stage},
 };
 use planner::{Context, Goal, Planner};
 use scheduler::AdmissionTicket;
@@ -117,10 +117,10 @@ impl Run {
         let mut names = Names::default();
         let columns: Vec<_> = table.columns.iter().map(|column| names.column(&column.name, column.ty)).collect();
         let scan = Scan {
-            table: table.id,
+            source: Source::Table(table.id),
             columns: columns.iter().copied().enumerate().collect(),
             filter: Expr::TRUE,
-            shards: None,
+            splits: None,
         };
         let nodes = match table.distribution {
             Distribution::Hashed(_) => Nodes::Owners,
@@ -368,7 +368,9 @@ pub fn tables_read(query: &Query) -> Vec<TableId> {
     let mut unvisited: Vec<_> = query.shared.iter().chain([&query.root]).collect();
     while let Some(logical) = unvisited.pop() {
         match logical {
-            Logical::Scan { table, .. } if !tables.contains(&table.id) => tables.push(table.id),
+            Logical::Scan { source: logical::Source::Table(table), .. } if !tables.contains(&table.id) => {
+                tables.push(table.id)
+            }
             _ => unvisited.extend(logical.inputs()),
         }
     }

@@ -95,7 +95,7 @@ impl Attempt {
         self.past_stages.push(branch);
         if report.coverage != expected {
             let detail = format!("Expected {expected:?}, and got {:?}.", report.coverage);
-            return Err(Error::internal("a stage did not read every shard exactly once").with_detail(detail));
+            return Err(Error::internal("a stage did not read every split exactly once").with_detail(detail));
         }
 
         let Report {
@@ -153,7 +153,7 @@ impl Attempt {
             expected.fragments += nodes.len() as u64;
             plan.walk_fragment(&mut |plan| {
                 if let Operator::Scan(scan) = &plan.operator {
-                    expected.add_scan(&self.participant.shards_of(scan, nodes));
+                    expected.add_scan(&scan.splits_of(nodes, &self.participant.assignment));
                 }
             });
         }

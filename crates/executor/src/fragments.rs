@@ -2,24 +2,24 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream::BoxStream};
 use memory::{Caller, Tasks, Watch};
 use model::{
-    Batches, Column, Error, Result,
+    Error, Result,
     plan::{Nodes, Sink},
 };
-use statistics::Collector;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::{
     answer::{Answer, Arriving},
-    hold::hold,
+    hold::Holder,
     local_replicas,
     message::{Orders, Up},
     participant::Participant,
     pipeline::Pipelines,
     report::Report,
+    sink::{Analyze, Write, fill},
 };
 
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
@@ -40,14 +40,17 @@ fn start(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'s
     let mut pipelines = Pipelines::new(participant, orders);
     let mut tasks = Tasks::default();
     for job in orders.stage.jobs.iter().filter(|job| participant.is_among(&job.nodes)) {
-        if let Sink::Answer = job.sink {
-            let keep = keep_answer(participant.clone(), pipelines.answer(&job.plan)?);
-            tasks.spawn(Caller, keep.in_current_span());
-        } else {
-            let rows = operators::merge(pipelines.fragment(&job.plan)?);
-            let finish = finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows);
-            tasks.spawn(Caller, finish.in_current_span());
-        }
+        let (participant, plan) = (participant.clone(), &job.plan);
+        let work = match &job.sink {
+            Sink::Answer => keep_answer(participant, pipelines.answer(plan)?).boxed(),
+            Sink::Hold(hold) => fill(Holder::new(participant, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
+            Sink::Write => fill(Write(participant), pipelines.fragment(plan)?).boxed(),
+            Sink::Analyze => {
+                let types = plan.columns.iter().map(|column| column.ty).collect();
+                fill(Analyze { participant, types }, pipelines.fragment(plan)?).boxed()
+            }
+        };
+        tasks.spawn(Caller, work.map_ok(|report| Up::Done(Box::new(report))).in_current_span());
     }
     for (exchange, input) in orders.stage.exchanges() {
         if participant.is_among(&exchange.senders) {
@@ -84,42 +87,9 @@ fn start(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'s
     }))
 }
 
-async fn keep_answer(participant: Arc<Participant>, arriving: Arriving) -> Result<Up> {
+/// An answer is one stream, since it may have an order, and takes frames that are not yet decoded.
+async fn keep_answer(participant: Arc<Participant>, arriving: Arriving) -> Result<Report> {
     let answer = Answer::keep(arriving, &participant.account, &participant.node.whole_frames).await?;
     *participant.answer.lock() = Some(answer);
-    Ok(Up::Done(Box::default()))
-}
-
-async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Column>, mut rows: Batches) -> Result<Up> {
-    let account = &participant.account;
-    let mut report = Report::default();
-    match sink {
-        Sink::Hold(spec) => {
-            let (held, part) = hold(&spec, &columns, rows, account).await?;
-            // An incomplete result is never read, nor is a sample.
-            if part.is_complete() && !spec.is_sample {
-                participant.held.lock().insert(spec.id, held);
-            }
-            report.holds.insert(spec.id, part);
-        }
-        Sink::Answer => return Err(Error::internal("an answer was taken for another job")),
-        Sink::Write => {
-            let (table, intent) =
-                participant.terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
-            // A load over hundreds of nodes brings each a few rows at a time, and a write pays by the batch.
-            let rows = operators::even_out(rows, &operators::Context { account: account.clone(), workers: 1 });
-            report.written =
-                participant.node.shards.write(&participant.snapshot, table, *intent, rows, account).await?;
-        }
-        Sink::Analyze => {
-            let mut collector = Collector::new(columns.iter().map(|column| column.ty), participant.me().0.into());
-            let mut reservation = account.reservation();
-            while let Some(batch) = rows.try_next().await? {
-                collector.add(&batch)?;
-                reservation.resize(collector.memory_bytes());
-            }
-            report.statistics = Some(collector);
-        }
-    }
-    Ok(Up::Done(Box::new(report)))
+    Ok(Report::default())
 }

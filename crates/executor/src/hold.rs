@@ -1,15 +1,20 @@
 //! Measure, then move: a result is kept where it was computed, and only its measurement travels.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
-use futures::TryStreamExt;
-use memory::{Account, Spool, Spooled};
+use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt};
+use memory::{Spool, Spooled};
 use model::{
     Batches, Column, Error, Result, Value,
     plan::{Hold, Measurement},
 };
 use serde::{Deserialize, Serialize};
 use statistics::Sketch;
+use tokio::sync::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::{participant::Participant, report::Report, sink::Sink};
 
 /// Rows that come back with a measurement go out again inside plans, so they must stay small.
 const MAX_INLINE_BYTES: u64 = 32 << 10;
@@ -18,7 +23,7 @@ const MAX_INLINE_BYTES: u64 = 32 << 10;
 const ENCODED_ROWS: u64 = 4096;
 
 /// What some nodes hold of one result.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct HeldPart {
     complete: bool,
     rows: u64,
@@ -35,51 +40,93 @@ struct Inline {
     rows: Vec<Vec<Value>>,
 }
 
-pub async fn hold(
-    hold: &Hold,
-    columns: &[Column],
-    mut input: Batches,
-    account: &Account,
-) -> Result<(Arc<Spooled>, HeldPart)> {
-    let position = |wanted| columns.iter().position(|column| column == wanted);
-    let positions: Option<Vec<_>> = hold.sketched.iter().map(position).collect();
-    let positions = positions.ok_or_else(|| Error::internal("a sketched column is not held"))?;
-    let mut sketches = vec![Sketch::default(); hold.sketched.len()];
+/// The sink that keeps and measures this node's part of a result.
+///
+/// Each worker sketches its own rows, which is most of the work. They share one spool, so that the result takes no more
+/// memory and no more spill files for having many workers.
+pub struct Holder {
+    participant: Arc<Participant>,
+    hold: Hold,
+    /// The positions of the sketched columns.
+    sketched: Vec<usize>,
+    kept: Mutex<Kept>,
+    /// The cap was reached, so all workers stop.
+    is_full: CancellationToken,
+}
 
-    let (mut spool, mut complete) = (Spool::new(account), true);
-    let (mut encoded_rows, mut encoded_bytes) = (0, 0);
-    while let Some(batch) = input.try_next().await? {
-        sketches.iter_mut().zip(&positions).for_each(|(sketch, &at)| sketch.add(batch.column(at)));
-        if encoded_rows < ENCODED_ROWS {
-            encoded_rows += batch.num_rows() as u64;
-            encoded_bytes += exchange::estimate_bytes(&batch) as u64;
-        }
-        spool.push(batch)?;
-        if hold.cap_bytes.is_some_and(|cap| spool.bytes() > cap) {
-            complete = false;
-            break;
-        }
+struct Kept {
+    spool: Spool,
+    encoded_rows: u64,
+    encoded_bytes: u64,
+}
+
+impl Holder {
+    pub fn new(participant: Arc<Participant>, hold: &Hold, columns: &[Column]) -> Result<Self> {
+        let position = |wanted| columns.iter().position(|column| column == wanted);
+        let sketched: Option<Vec<_>> = hold.sketched.iter().map(position).collect();
+        Ok(Self {
+            hold: hold.clone(),
+            sketched: sketched.ok_or_else(|| Error::internal("a sketched column is not held"))?,
+            kept: Mutex::new(Kept { spool: Spool::new(&participant.account), encoded_rows: 0, encoded_bytes: 0 }),
+            is_full: CancellationToken::new(),
+            participant,
+        })
     }
 
-    let held = spool.finish();
-    let is_small = complete && fits_inline(held.rows(), held.bytes(), hold.inline_rows);
-    let part = HeldPart {
-        complete,
-        rows: held.rows(),
-        memory_bytes: held.bytes(),
-        wire_bytes: (encoded_bytes as f64 * held.rows() as f64 / encoded_rows.max(1) as f64) as u64,
-        busiest_node_rows: held.rows(),
-        sketches,
-        inline: is_small.then(|| values(&held)).transpose()?.map(|rows| Inline { max_rows: hold.inline_rows, rows }),
-    };
-    Ok((held, part))
+    async fn keep(&self, batch: RecordBatch) -> Result<()> {
+        let mut kept = self.kept.lock().await;
+        if kept.encoded_rows < ENCODED_ROWS {
+            kept.encoded_rows += batch.num_rows() as u64;
+            kept.encoded_bytes += exchange::estimate_bytes(&batch) as u64;
+        }
+        kept.spool.push(batch)?;
+        if self.hold.cap_bytes.is_some_and(|cap| kept.spool.bytes() > cap) {
+            self.is_full.cancel();
+        }
+        Ok(())
+    }
+}
+
+impl Sink for Holder {
+    fn most_workers(&self) -> usize {
+        usize::MAX
+    }
+
+    async fn drain(&self, _: usize, rows: Batches) -> Result<Report> {
+        let mut sketches = vec![Sketch::default(); self.sketched.len()];
+        let mut rows = pin!(rows.take_until(self.is_full.cancelled()));
+        while let Some(batch) = rows.try_next().await? {
+            sketches.iter_mut().zip(&self.sketched).for_each(|(sketch, &at)| sketch.add(batch.column(at)));
+            self.keep(batch).await?;
+        }
+        Ok(Report { holds: [(self.hold.id, HeldPart { sketches, ..HeldPart::default() })].into(), ..Report::default() })
+    }
+
+    fn finish(self, mut report: Report) -> Result<Report> {
+        let Hold { id, inline_rows, is_sample, .. } = self.hold;
+        let kept = self.kept.into_inner();
+        let held = kept.spool.finish();
+        let complete = !self.is_full.is_cancelled();
+        let is_small = complete && fits_inline(held.rows(), held.bytes(), inline_rows);
+        let part = HeldPart {
+            complete,
+            rows: held.rows(),
+            memory_bytes: held.bytes(),
+            wire_bytes: (kept.encoded_bytes as f64 * held.rows() as f64 / kept.encoded_rows.max(1) as f64) as u64,
+            busiest_node_rows: held.rows(),
+            sketches: report.holds.remove(&id).unwrap_or_default().sketches,
+            inline: is_small.then(|| values(&held)).transpose()?.map(|rows| Inline { max_rows: inline_rows, rows }),
+        };
+        report.holds.insert(id, part);
+        // An incomplete result is never read, nor is a sample.
+        if complete && !is_sample {
+            self.participant.held.lock().insert(id, held);
+        }
+        Ok(report)
+    }
 }
 
 impl HeldPart {
-    pub fn is_complete(&self) -> bool {
-        self.complete
-    }
-
     pub fn merge(&mut self, other: Self) {
         self.complete &= other.complete;
         self.rows += other.rows;

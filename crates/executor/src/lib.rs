@@ -15,6 +15,8 @@ mod participant;
 mod pipeline;
 mod progress;
 mod report;
+mod sink;
+mod source;
 mod tree;
 mod workers;
 

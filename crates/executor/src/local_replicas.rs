@@ -1,7 +1,7 @@
 //! An exchange whose receivers read for themselves the shards that they have a replica of, and are sent only the
 //! others.
 //!
-//! Its input is a scan with filters and maps, so it can be run on any shard by any holder. To the `exchange` crate it
+//! Its input is a scan of a table with filters and maps, so it can be run on any shard by any holder. To the `exchange` crate it
 //! is an ordinary one whose rows name their receivers.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use arrow::array::Int64Array;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{
-    Batches, Column, ColumnId, Error, NodeId, Result, ShardId, Type,
-    plan::{Exceptions, Exchange, Operator, Plan, Route},
+    Batches, Column, ColumnId, Error, NodeId, Result, SplitId, Type,
+    plan::{Exceptions, Exchange, Operator, Plan, Route, Scan, Source},
 };
 
 use crate::{
@@ -27,20 +27,24 @@ pub fn addressed(exchange: &Exchange, input: &Plan) -> (Exchange, Vec<Column>) {
 }
 
 /// The shards that `owners` answer for in the scan at the bottom of `input`.
-pub fn shards_below(participant: &Participant, input: &Plan, owners: &[NodeId]) -> Result<Vec<ShardId>> {
+pub fn shards_below(participant: &Participant, input: &Plan, owners: &[NodeId]) -> Result<Vec<SplitId>> {
     match (&input.operator, &input.inputs[..]) {
-        (Operator::Scan(scan), _) => Ok(participant.shards_of(scan, owners)),
+        (Operator::Scan(scan @ Scan { source: Source::Table(_), .. }), _) => {
+            Ok(scan.splits_of(owners, &participant.assignment))
+        }
         (Operator::Filter(_) | Operator::Map(_), [below]) => shards_below(participant, below, owners),
-        _ => Err(Error::internal("only a scan can be read from a replica")),
+        _ => Err(Error::internal("only a table can be read from a replica")),
     }
 }
 
 /// Each of `shards` with the nodes that may read it in this attempt.
-fn holders(participant: &Participant, mut shards: Vec<ShardId>) -> Vec<(ShardId, Vec<NodeId>)> {
+fn holders(participant: &Participant, mut shards: Vec<SplitId>) -> Vec<(SplitId, Vec<NodeId>)> {
     shards.sort_unstable();
-    let all = participant.snapshot.shard_map().shards.iter().filter(|shard| shards.binary_search(&shard.id).is_ok());
+    let all =
+        participant.snapshot.shard_map().shards.iter().filter(|shard| shards.binary_search(&shard.id.into()).is_ok());
     let is_usable = |node: &NodeId| !participant.terms.avoided.contains(node);
-    all.map(|shard| (shard.id, shard.replicas.iter().map(|replica| replica.node).filter(is_usable).collect())).collect()
+    all.map(|shard| (shard.id.into(), shard.replicas.iter().map(|replica| replica.node).filter(is_usable).collect()))
+        .collect()
 }
 
 impl Pipelines<'_> {
@@ -48,7 +52,7 @@ impl Pipelines<'_> {
     pub fn for_those_without_replicas(&mut self, exchange: &Exchange, input: &Plan) -> Result<Vec<Batches>> {
         let participant = self.participant;
         let receivers = exchange.receivers.resolve(&participant.assignment);
-        let mut groups = BTreeMap::<Vec<NodeId>, Vec<ShardId>>::new();
+        let mut groups = BTreeMap::<Vec<NodeId>, Vec<SplitId>>::new();
         for (shard, holders) in holders(participant, shards_below(participant, input, &[participant.me()])?) {
             let lacking = receivers.iter().copied().filter(|node| !holders.contains(node)).collect();
             groups.entry(lacking).or_default().push(shard);

@@ -2,10 +2,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Segment, Snapshot};
 use memory::{Account, Reservation, Spooled};
-use model::{
-    Assignment, Batches, Error, HeldId, NodeId, Result, ShardId, SqlState,
-    plan::{Nodes, Scan},
-};
+use model::{Assignment, Batches, Error, HeldId, NodeId, Result, SqlState, plan::Nodes};
 use parking_lot::Mutex;
 use timeouts::{Deadline, STAGE_CATCH_UP};
 
@@ -83,15 +80,6 @@ impl Participant {
 
     pub fn is_among(&self, nodes: &Nodes) -> bool {
         nodes.resolve(&self.assignment).binary_search(&self.me()).is_ok()
-    }
-
-    /// The shards that `nodes`, which are in order, read for a scan.
-    pub fn shards_of(&self, scan: &Scan, nodes: &[NodeId]) -> Vec<ShardId> {
-        let owned = self.assignment.shards().iter().filter(|(_, owner)| nodes.binary_search(owner).is_ok());
-        owned
-            .map(|&(shard, _)| shard)
-            .filter(|shard| scan.shards.as_ref().is_none_or(|only| only.contains(shard)))
-            .collect()
     }
 }
 

@@ -15,7 +15,7 @@ use arrow::{
 use exchange::Payload;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{
-    Batches, Column, Error, Expr, HeldId, NodeId, Result, ShardId, Value,
+    Batches, Column, Error, Expr, HeldId, NodeId, Result, SplitId, Value,
     logical::JoinKind,
     plan::{Operator, OperatorProfile, Plan, Scan, Side},
 };
@@ -27,8 +27,8 @@ use crate::{
     message::Orders,
     padding,
     participant::Participant,
-    progress::Started,
     report::Coverage,
+    source,
 };
 
 /// Turns fragments into streams. Nothing runs until a stream is polled.
@@ -38,7 +38,7 @@ pub struct Pipelines<'a> {
     context: operators::Context,
     pub coverage: Coverage,
     /// While `on_shards` runs: what its scan reads instead of this node's own shards.
-    instead: Option<Vec<ShardId>>,
+    instead: Option<Vec<SplitId>>,
     /// In the order of the profile, if there is to be one, and found by the operator's address.
     meters: Vec<Arc<Meter>>,
     numbers: HashMap<*const Plan, usize>,
@@ -88,7 +88,7 @@ impl<'a> Pipelines<'a> {
     }
 
     /// The rows of a plan with one scan, which reads these shards. The caller answers for their coverage.
-    pub fn on_shards(&mut self, plan: &Plan, shards: Vec<ShardId>) -> Result<Batches> {
+    pub fn on_shards(&mut self, plan: &Plan, shards: Vec<SplitId>) -> Result<Batches> {
         self.instead = Some(shards);
         Ok(operators::merge(self.streams(plan, &[])?))
     }
@@ -181,14 +181,12 @@ impl<'a> Pipelines<'a> {
 
     /// The scan starts when the first of its streams is polled, by when the joins above know their build sides' keys.
     fn scan(&mut self, scan: &Scan, delivered: &[Column], filters: &[ProbeFilter]) -> Vec<Batches> {
-        let shards = self.instead.take().unwrap_or_else(|| {
-            let own = self.participant.shards_of(scan, &[self.participant.me()]);
+        let splits = self.instead.take().unwrap_or_else(|| {
+            let own = scan.splits_of(&[self.participant.me()], &self.participant.assignment);
             self.coverage.add_scan(&own);
             own
         });
-        let progress = self.participant.progress.add_scan(self.participant.snapshot.rows(scan.table));
-        let started =
-            start_scan(self.participant.clone(), scan.clone(), delivered.to_vec(), shards, filters.to_vec(), progress);
+        let started = source::open(self.participant, scan, splits, delivered, filters);
         let started = started.map_ok(|streams| Arc::new(Mutex::new(streams))).boxed().shared();
         let worker = |_| {
             let claim =
@@ -222,27 +220,6 @@ pub fn with_column(batch: &RecordBatch, column: ArrayRef) -> Result<RecordBatch>
 
 pub fn without_last_columns(batch: &RecordBatch, count: usize) -> Result<RecordBatch> {
     Ok(batch.project(&(0..batch.num_columns() - count).collect::<Vec<_>>())?)
-}
-
-async fn start_scan(
-    participant: Arc<Participant>,
-    mut scan: Scan,
-    delivered: Vec<Column>,
-    shards: Vec<ShardId>,
-    filters: Vec<ProbeFilter>,
-    progress: Started,
-) -> Result<Vec<Batches>> {
-    let are_ours = |columns: &[Column]| columns.iter().all(|column| delivered.contains(column));
-    let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(|it| are_ours(&it.columns()));
-    let runtime_filters =
-        filters.iter().rev().filter_map(ProbeFilter::runtime_filter).filter(|(key, _)| are_ours(key)).collect();
-    scan.filter = Expr::all([scan.filter].into_iter().chain(conditions));
-    let Participant { node, snapshot, account, .. } = &*participant;
-    let request = shards::ScanRequest::new(&scan, &delivered, runtime_filters)?;
-    let (streams, groups) =
-        node.shards.scan(snapshot, &scan, request, shards, node.workers_per_operator, account).await?;
-    progress.get_or_init(|| groups);
-    Ok(streams)
 }
 
 /// Counts what one operator delivers on this node.

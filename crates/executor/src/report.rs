@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use model::{ExchangeId, HeldId, NodeId, ShardId, hash::remix, plan::OperatorProfile};
+use model::{ExchangeId, HeldId, NodeId, SplitId, hash::remix, plan::OperatorProfile};
 use serde::{Deserialize, Serialize};
 use shards::Written;
 use statistics::Collector;
@@ -24,25 +24,25 @@ pub struct Report {
     pub late: BTreeSet<NodeId>,
 }
 
-/// The fragments that ran to their end, and the shards that they answered for.
+/// The fragments that ran to their end, and the splits that they answered for.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
     pub fragments: u64,
-    shards: u64,
-    /// A sum of hashes, so that one shard read twice cannot make up for another that was missed.
+    splits: u64,
+    /// A sum of hashes, so that one split read twice cannot make up for another that was missed.
     checksum: u32,
 }
 
 impl Coverage {
-    pub fn add_scan(&mut self, shards: &[ShardId]) {
-        for shard in shards {
-            self.merge(&Self { fragments: 0, shards: 1, checksum: remix(shard.0.into(), 0) as u32 });
+    pub fn add_scan(&mut self, splits: &[SplitId]) {
+        for split in splits {
+            self.merge(&Self { fragments: 0, splits: 1, checksum: remix(split.0.into(), 0) as u32 });
         }
     }
 
     fn merge(&mut self, other: &Self) {
         self.fragments += other.fragments;
-        self.shards += other.shards;
+        self.splits += other.splits;
         self.checksum = self.checksum.wrapping_add(other.checksum);
     }
 }

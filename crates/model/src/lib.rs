@@ -23,7 +23,7 @@ mod value;
 
 pub use error::{Error, Result, SqlState};
 pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, SortKey};
-pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, ShardId, TableId, Version};
+pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId, ShardId, SplitId, TableId, Version};
 pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};

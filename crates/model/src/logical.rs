@@ -23,9 +23,9 @@ pub struct Query {
 
 #[derive(Debug, PartialEq)]
 pub enum Logical {
-    /// `columns` pairs a position in the table with the column that it becomes.
+    /// `columns` pairs a position in the source with the column that it becomes.
     Scan {
-        table: Arc<Table>,
+        source: Source,
         alias: String,
         columns: Vec<(usize, Column)>,
     },
@@ -81,6 +81,29 @@ pub enum Logical {
         inputs: Vec<(Logical, Vec<Column>)>,
         columns: Vec<Column>,
     },
+}
+
+/// What a scan reads, with all that binding and planning need to know of it. Nodes are sent a `plan::Source`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Source {
+    Table(Arc<Table>),
+}
+
+impl Source {
+    /// What EXPLAIN calls it.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.name,
+        }
+    }
+
+    /// Whether the column at this position is known to hold no NULL. "No" is always safe.
+    pub fn is_never_null(&self, position: usize) -> bool {
+        match self {
+            // A row's id comes after the table's own columns.
+            Self::Table(table) => table.columns.get(position).is_none_or(|column| column.not_null),
+        }
+    }
 }
 
 /// A right join is a left join with its sides exchanged.
@@ -190,8 +213,8 @@ impl Names {
 impl Clone for Logical {
     fn clone(&self) -> Self {
         let copy = match self {
-            Self::Scan { table, alias, columns } => {
-                Self::Scan { table: table.clone(), alias: alias.clone(), columns: columns.clone() }
+            Self::Scan { source, alias, columns } => {
+                Self::Scan { source: source.clone(), alias: alias.clone(), columns: columns.clone() }
             }
             Self::Shared { index, columns } => Self::Shared { index: *index, columns: columns.clone() },
             Self::Values { columns, rows } => {

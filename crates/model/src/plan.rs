@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, ShardId, SortKey, TableId, Value,
+    AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, SortKey, SplitId, TableId, Value,
     logical::{JoinKind, Series, Window},
 };
 
@@ -143,16 +143,51 @@ pub enum Operator {
     Union,
 }
 
-/// The rows of a table at the attempt's version: all of a replicated one, or else those in the node's own shards.
+/// The rows in this node's splits of a source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scan {
-    pub table: TableId,
-    /// The position in the table of each column that is delivered or that the filter reads.
+    pub source: Source,
+    /// The position in the source of each column that is delivered or that the filter reads.
     pub columns: Vec<(usize, Column)>,
     /// Only rows for which this is true are delivered.
     pub filter: Expr,
-    /// If given, no other shard can hold a row that matters.
-    pub shards: Option<Vec<ShardId>>,
+    /// If given, no other split can hold a row that matters.
+    pub splits: Option<Vec<SplitId>>,
+}
+
+/// What a scan reads. ARCHITECTURE.md says how to add a source.
+///
+/// A source is divided into *splits*. Each row is in exactly one, and each split has one node that answers for it. Both
+/// follow from this value and the attempt's `Assignment` alone. So all nodes agree on them without a message, and a
+/// stage is proved complete by counting the splits that were read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// A table at the attempt's version. Its splits are the shards. A replicated table is the exception to the rule
+    /// above: each node that scans it delivers all of its rows, and the planner knows that.
+    Table(TableId),
+}
+
+impl Source {
+    /// Every split, with the node that answers for it.
+    pub fn splits(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = (SplitId, NodeId)> {
+        match self {
+            Self::Table(_) => assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner)),
+        }
+    }
+}
+
+impl Scan {
+    /// The splits that `nodes`, which are in order, read between them.
+    pub fn splits_of(&self, nodes: &[NodeId], assignment: &Assignment) -> Vec<SplitId> {
+        let theirs = self.source.splits(assignment).filter(|(_, node)| nodes.binary_search(node).is_ok());
+        let is_read = |split: &SplitId| self.splits.as_ref().is_none_or(|only| only.contains(split));
+        theirs.map(|(split, _)| split).filter(is_read).collect()
+    }
+
+    /// The part of the source's splits that is read, from 0 to 1.
+    pub fn share_read(&self, assignment: &Assignment) -> f64 {
+        self.splits.as_ref().map_or(1.0, |only| only.len() as f64 / self.source.splits(assignment).len() as f64)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

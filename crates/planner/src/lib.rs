@@ -26,7 +26,7 @@ mod validate;
 
 use std::{collections::HashMap, sync::Arc};
 
-use model::{Assignment, NodeId, Table, TableId, TableStats};
+use model::{Assignment, NodeId, Table, TableId, TableStats, plan::Source};
 pub use report::{forecast::Forecast, outline::Outline};
 pub use stages::Planner;
 pub use technique::{Technique, Techniques};
@@ -52,6 +52,15 @@ pub struct Context {
     pub memory_bytes: u64,
     /// Chooses among nodes that would serve equally well, so that small jobs do not all land on one.
     pub seed: u64,
+}
+
+impl Context {
+    /// The rows in all of a source's splits, if that is known.
+    fn rows_in(&self, source: &Source) -> Option<f64> {
+        match source {
+            Source::Table(table) => self.stats.get(table).map(|stats| stats.rows as f64),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use model::{
     Assignment, Column, Distribution, Error, Expr, HeldId, NodeId, Result, Table, TableId,
     logical::JoinKind,
-    plan::{Exceptions, Exchange, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Stage},
+    plan::{Exceptions, Exchange, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
 };
 
 use crate::{
@@ -212,16 +212,20 @@ impl Validator {
     }
 
     fn scan(&self, scan: &Scan) -> Option<Rows> {
-        let Distribution::Hashed(positions) = &self.tables.get(&scan.table)?.distribution else {
+        let Source::Table(table) = &scan.source;
+        let Distribution::Hashed(positions) = &self.tables.get(table)?.distribution else {
             return (!is_volatile(&scan.filter)).then(Rows::default);
         };
         let column = |position: &usize| scan.columns.iter().find(|it| it.0 == *position).map(|it| it.1);
         let key = positions.iter().map(column).collect::<Option<Vec<_>>>().unwrap_or_default();
-        Some(match &scan.shards {
+        Some(match &scan.splits {
             None => Rows::on(self.assignment.owners().iter().copied(), &key),
             Some(read) => {
                 let needed = prune::shards(&self.assignment, &key, &scan.filter.clone().conjuncts())?;
-                needed.iter().all(|(shard, _)| read.contains(shard)).then(|| Rows::on(prune::owners(&needed), &key))?
+                needed
+                    .iter()
+                    .all(|&(shard, _)| read.contains(&shard.into()))
+                    .then(|| Rows::on(prune::owners(&needed), &key))?
             }
         })
     }
@@ -229,9 +233,9 @@ impl Validator {
     /// Whether each of a shard's holders would make the same rows of it.
     fn is_read_from_shards(&self, plan: &Plan) -> bool {
         match &plan.operator {
-            Operator::Scan(scan) => {
+            Operator::Scan(Scan { source: Source::Table(table), filter, .. }) => {
                 let is_hashed = |table: &Arc<Table>| matches!(table.distribution, Distribution::Hashed(_));
-                !is_volatile(&scan.filter) && self.tables.get(&scan.table).is_some_and(is_hashed)
+                !is_volatile(filter) && self.tables.get(table).is_some_and(is_hashed)
             }
             Operator::Filter(condition) => !is_volatile(condition) && self.is_read_from_shards(&plan.inputs[0]),
             Operator::Map(exprs) => {

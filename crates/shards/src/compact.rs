@@ -10,16 +10,16 @@ use catalog::{Change, IntentId, Segment, Snapshot};
 use futures::{StreamExt, TryStreamExt, future::ready};
 use memory::Account;
 use model::{
-    Batches, Column, Distribution, Error, Result, RowId, SegmentKind, Shard, ShardId, SqlState, Table, TableId,
-    Version, hash::remix,
+    Batches, Distribution, Error, Result, RowId, SegmentKind, Shard, ShardId, SqlState, Table, TableId, Version,
+    hash::remix,
 };
-use storage::{RowSet, ScanRequest, row_ids};
+use storage::{RowSet, row_ids};
 use tokio::time::sleep;
 
 use crate::{
     Shards, Written, gate,
     load::Load,
-    piece::scan_for,
+    piece::{request_for, stored_columns},
     place::FileId,
     repair::is_lost,
     runs::{JOB_SEGMENTS, first_run, mergeable},
@@ -361,11 +361,9 @@ impl Shards {
         listed: impl IntoIterator<Item = &'a Segment>,
         account: &Account,
     ) -> Result<Batches> {
-        let (mut scan, _) = scan_for(table, SegmentKind::Compacted);
-        scan.columns.drain(..table.columns.len());
-        let ids: Vec<Column> = scan.columns.iter().map(|&(_, column)| column).collect();
+        let ids = request_for(&stored_columns(table, SegmentKind::Compacted)[table.columns.len()..])?;
         let (files, repair) = self.files(self.placed(snapshot, listed), table.columns.len());
-        self.0.scanner.scan_deleted(files, ScanRequest::new(&scan, &ids, Vec::new())?, account, repair)
+        self.0.scanner.scan_deleted(files, ids, account, repair)
     }
 
     pub(crate) fn placed<'a>(

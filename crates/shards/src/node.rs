@@ -7,7 +7,7 @@ use catalog::{Catalog, Segment, Snapshot};
 use futures::{FutureExt, StreamExt};
 use health::Monitor;
 use memory::{Account, Governor};
-use model::{Batches, Distribution, Error, NodeId, Replica, Result, SegmentKind, ShardId, SqlState, Table, plan::Scan};
+use model::{Batches, Distribution, Error, NodeId, Replica, Result, SegmentKind, ShardId, SqlState, Table, TableId};
 use storage::{Disk, Groups, Repair, ScanRequest, Scanner, SegmentFile};
 use timeouts::{SUSPECT_WAIT, UNWELL_WAIT};
 use tokio::{
@@ -17,7 +17,7 @@ use tokio::{
 use transport::{Service, Transport};
 
 use crate::{
-    piece::{NO_HASHES, deletions_within, narrowed, scan_for, widen},
+    piece::{NO_HASHES, deletions_within, narrowed, request_for, stored_columns, widen},
     place::{FileId, fingerprint},
     room::Room,
     stand_in::{CutShort, Stalls},
@@ -111,18 +111,16 @@ impl Shards {
     pub async fn scan(
         &self,
         snapshot: &Arc<Snapshot>,
-        scan: &Scan,
+        table: TableId,
         request: ScanRequest,
         mut shards: Vec<ShardId>,
         workers: usize,
         account: &Account,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        let unknown = || Error::internal(format!("version {} has no table {}", snapshot.version(), scan.table));
-        let table = snapshot.table_by_id(scan.table).ok_or_else(unknown)?;
+        let unknown = || Error::internal(format!("version {} has no table {table}", snapshot.version()));
+        let table = snapshot.table_by_id(table).ok_or_else(unknown)?;
         if table.distribution == Distribution::Replicated {
-            shards = vec![snapshot.home_shard(scan.table).id];
-        } else if let Some(wanted) = &scan.shards {
-            shards.retain(|shard| wanted.contains(shard));
+            shards = vec![snapshot.home_shard(table.id).id];
         }
 
         self.scan_in_windows(snapshot.clone(), table, shards, request, workers, account).await
@@ -156,10 +154,9 @@ impl Shards {
     ) -> Result<(Table, Batches)> {
         let (files, repair) = self.files_of_rows(listed, table);
         let stored = narrowed(table, self.0.scanner.used_columns(files.clone(), repair.clone()).await?);
-        let (mut scan, mut columns) = scan_for(table, SegmentKind::Compacted);
-        scan.columns.drain(stored.columns.len()..table.columns.len());
+        let mut columns = stored_columns(table, SegmentKind::Compacted);
         columns.drain(stored.columns.len()..table.columns.len());
-        let request = ScanRequest::new(&scan, &columns, Vec::new())?;
+        let request = request_for(&columns)?;
         Ok((stored, self.0.scanner.scan(files, request, 1, account, repair)?.0.remove(0)))
     }
 
@@ -172,9 +169,9 @@ impl Shards {
     ) -> Result<Batches> {
         // The file of a part also names rows of other shards.
         let hashes = listed.iter().map(|(_, vector)| vector.hashes).fold(NO_HASHES, widen);
-        let ((files, repair), (scan, columns)) = (self.files(listed, 0), scan_for(table, SegmentKind::Deletions));
+        let ((files, repair), columns) = (self.files(listed, 0), stored_columns(table, SegmentKind::Deletions));
         let files = files.into_iter().map(SegmentFile::as_stored).collect();
-        let request = ScanRequest::new(&scan, &columns, Vec::new())?;
+        let request = request_for(&columns)?;
         let named = self.0.scanner.scan(files, request, 1, account, repair)?.0.remove(0);
         Ok(named.map(move |batch| deletions_within(&batch?, hashes)).boxed())
     }

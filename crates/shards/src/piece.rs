@@ -10,9 +10,9 @@ use arrow::{
 use catalog::{Segment, SegmentId, Snapshot};
 use model::{
     Column, ColumnId, Distribution, Expr, Result, RowIds, SegmentKind, ShardId, Table, TableColumn, Type,
-    hash::key_hashes, plan::Scan,
+    hash::key_hashes,
 };
-use storage::{Disk, Fingerprint, FinishedSegment, NewFile, SegmentWriter, row_ids};
+use storage::{Disk, Fingerprint, FinishedSegment, NewFile, ScanRequest, SegmentWriter, row_ids};
 
 /// What one write brought is usually close together in time, and far from what a write beside it brought. So a row
 /// group ends with a write of this many rows, or its bounds would rule nothing out. Fewer are not worth a group.
@@ -106,12 +106,16 @@ fn stored_as(table: &Table, kind: SegmentKind) -> Table {
     Table { columns, ..table.clone() }
 }
 
-/// A scan that delivers what a segment of this kind stores.
-pub(crate) fn scan_for(table: &Table, kind: SegmentKind) -> (Scan, Vec<Column>) {
+/// The columns that a segment of this kind stores, each with its position.
+pub(crate) fn stored_columns(table: &Table, kind: SegmentKind) -> Vec<(usize, Column)> {
     let stored = stored_as(table, kind).columns.into_iter().zip(0..);
-    let columns: Vec<_> = stored.map(|(column, id)| Column { id: ColumnId(id), ty: column.ty }).collect();
-    let all = columns.iter().copied().enumerate().collect();
-    (Scan { table: table.id, columns: all, filter: Expr::TRUE, shards: None }, columns)
+    stored.map(|(column, id)| Column { id: ColumnId(id), ty: column.ty }).enumerate().collect()
+}
+
+/// Asks for these columns of every row.
+pub(crate) fn request_for(columns: &[(usize, Column)]) -> Result<ScanRequest> {
+    let delivered: Vec<_> = columns.iter().map(|&(_, column)| column).collect();
+    ScanRequest::new(columns, &Expr::TRUE, &delivered, Vec::new())
 }
 
 /// The table with only its first `used_columns`, or as many as its key needs. A segment need not store the NULLs after

@@ -17,7 +17,7 @@ use arrow::{
 use catalog::{Catalog, Change, Config, Intent, Segment, Start, Step};
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::{Account, Governor};
-use model::{hash::key_hashes, plan::Scan, *};
+use model::{hash::key_hashes, *};
 use tempfile::TempDir;
 use transport::Transport;
 
@@ -115,10 +115,10 @@ impl Cluster {
     async fn ids_for(&self, node: usize, shards: Option<Vec<ShardId>>, account: &Account) -> Result<Vec<i64>> {
         let pin = self.nodes[node].0.catalog.pin().await?;
         let id = Column { id: ColumnId(0), ty: Type::BigInt };
-        let scan = Scan { table: self.table.id, columns: vec![(0, id)], filter: Expr::TRUE, shards };
         let all = pin.snapshot().shard_map().shards.iter().map(|shard| shard.id).collect();
-        let request = crate::ScanRequest::new(&scan, &[id], Vec::new())?;
-        let streams = self.nodes[node].scan(pin.snapshot(), &scan, request, all, 1, account).await?.0;
+        let request = crate::ScanRequest::new(&[(0, id)], &Expr::TRUE, &[id], Vec::new())?;
+        let streams =
+            self.nodes[node].scan(pin.snapshot(), self.table.id, request, shards.unwrap_or(all), 1, account).await?.0;
         let batches: Vec<_> = stream::iter(streams).flatten().try_collect().await?;
         Ok(batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec()).collect())
     }

@@ -26,7 +26,7 @@ fn shape(text: &str) -> String {
     fn show(plan: &Logical) -> String {
         let inputs = plan.inputs().into_iter().map(show).join(", ");
         match plan {
-            Logical::Scan { table, .. } => table.name.clone(),
+            Logical::Scan { source, .. } => source.name().into(),
             Logical::Shared { index, .. } => format!("#{index}"),
             Logical::Join { kind: JoinKind::Mark(_), .. } => format!("Mark({inputs})"),
             Logical::Join { kind, .. } => format!("{kind:?}({inputs})"),
@@ -60,7 +60,7 @@ fn a_subquery_of_two_enclosing_queries_is_computed_only_for_the_pairs_that_occur
     fn reads_and_ties(plan: &Logical) -> (usize, usize) {
         let (mut reads, mut ties) = (0, 0);
         lower::tree::walk(plan, &mut |operator| match operator {
-            Logical::Scan { table, .. } => reads += usize::from(table.name == "b"),
+            Logical::Scan { source, .. } => reads += usize::from(source.name() == "b"),
             Logical::Filter { condition, .. } => ties += usize::from(condition.columns().len() == 2),
             _ => {}
         });

@@ -12,10 +12,7 @@ use arrow::{
 };
 use futures::{StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
-use model::{
-    Batches, Column, ColumnId, Comparison, Expr, Function, Result, RowId, RowIds, SegmentKind, TableId, Type, Value,
-    plan::Scan,
-};
+use model::{Batches, Column, ColumnId, Comparison, Expr, Function, Result, RowId, RowIds, SegmentKind, Type, Value};
 
 use crate::{Repair, ScanRequest, Scanner, SegmentFile};
 
@@ -143,12 +140,11 @@ impl Scanner {
         repair: Repair,
     ) -> Result<Batches> {
         let delivered: Vec<_> = positions.clone().map(bigint).collect();
-        let scan =
-            Scan { table: TableId(0), columns: positions.zip(delivered.clone()).collect(), filter, shards: None };
+        let read: Vec<_> = positions.zip(delivered.clone()).collect();
         let whole = |(position, file)| (position, SegmentFile { part_key: Vec::new(), ..file });
         let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().map(whole).unzip();
         let repair = Arc::new(move |position: usize| repair(listed_at[position]));
-        Ok(self.scan(files, ScanRequest::new(&scan, &delivered, Vec::new())?, 1, account, repair)?.0.remove(0))
+        Ok(self.scan(files, ScanRequest::new(&read, &filter, &delivered, Vec::new())?, 1, account, repair)?.0.remove(0))
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::{
 
 use arrow::{array::ArrayRef, datatypes::SchemaRef};
 use expression::Compiled;
-use model::{Column, Error, Result, Type, plan::Scan, schema_of};
+use model::{Column, Error, Expr, Result, Type, schema_of};
 
 use crate::{
     index::Bounds,
@@ -52,9 +52,15 @@ pub(crate) enum Check {
 pub(crate) struct Backoff(AtomicUsize);
 
 impl ScanRequest {
+    /// `read` has the stored position of each column that is delivered or that the filter reads.
     /// The filter must not read the rows' ids. Each runtime filter comes with its key's columns.
-    pub fn new(scan: &Scan, delivered: &[Column], runtime_filters: Vec<(Vec<Column>, RuntimeFilter)>) -> Result<Self> {
-        let find = |column: Column| scan.columns.iter().position(|(_, listed)| listed.id == column.id);
+    pub fn new(
+        read: &[(usize, Column)],
+        filter: &Expr,
+        delivered: &[Column],
+        runtime_filters: Vec<(Vec<Column>, RuntimeFilter)>,
+    ) -> Result<Self> {
+        let find = |column: Column| read.iter().position(|(_, listed)| listed.id == column.id);
         let indexes = |columns: &[Column]| {
             let unlisted = || Error::internal("a scan uses a column that it does not list");
             columns.iter().map(|&column| find(column).ok_or_else(unlisted)).collect::<Result<Vec<_>>>()
@@ -72,8 +78,8 @@ impl ScanRequest {
             })
         };
         let mut conditions = Vec::new();
-        for expr in scan.filter.clone().conjuncts() {
-            let test = Test::new(&expr, &|column| find(column).map(|at| scan.columns[at].0));
+        for expr in filter.clone().conjuncts() {
+            let test = Test::new(&expr, &|column| find(column).map(|at| read[at].0));
             let (columns, guarded) = (expr.columns(), expression::can_fail(&expr) || expression::is_volatile(&expr));
             conditions.push(condition(Check::Expr(Compiled::new(&expr, &columns)?), test, &columns, guarded)?);
         }
@@ -88,7 +94,7 @@ impl ScanRequest {
         // Cheap conditions go first. Guarded ones keep their order, since each may be what makes the next one safe.
         conditions.sort_by_key(|condition| (condition.guarded, !condition.guarded && condition.reads_strings));
         Ok(Self {
-            columns: scan.columns.iter().map(|&(position, column)| (position, column.ty)).collect(),
+            columns: read.iter().map(|&(position, column)| (position, column.ty)).collect(),
             conditions,
             delivered: indexes(delivered)?,
             schema: schema_of(delivered.iter().map(|column| column.ty)),

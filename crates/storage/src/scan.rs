@@ -15,8 +15,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture};
 use memory::{Account, Cache};
 use model::{
-    BATCH_BYTES, BATCH_ROWS, Batches, Column, ColumnId, Expr, Result, RowIds, SegmentKind, SqlState, TableId, Type,
-    hash::key_hashes, plan::Scan,
+    BATCH_BYTES, BATCH_ROWS, Batches, Column, ColumnId, Expr, Result, RowIds, SegmentKind, SqlState, Type,
+    hash::key_hashes,
 };
 
 use crate::{
@@ -175,8 +175,8 @@ impl Scanner {
 
     /// How many of the table's first columns it takes to hold every value in these segments. The rest are all NULL.
     pub async fn used_columns(&self, files: Vec<SegmentFile>, repair: Repair) -> Result<usize> {
-        let nothing = Scan { table: TableId(0), columns: Vec::new(), filter: Expr::TRUE, shards: None };
-        let (work, mut used) = (self.work(files, ScanRequest::new(&nothing, &[], Vec::new())?.into(), repair)?, 0);
+        let (work, mut used) =
+            (self.work(files, ScanRequest::new(&[], &Expr::TRUE, &[], Vec::new())?.into(), repair)?, 0);
         for source in &work.sources {
             for Group { chunks, .. } in &work.open_or_repair(source).await?.1.groups {
                 let own = &chunks[..source.file.own_columns(chunks.len())];
@@ -252,9 +252,8 @@ impl Work {
         let column = |((position, ty), id)| (position, Column { id: ColumnId(id), ty });
         let columns: Vec<_> = std::mem::take(&mut file.part_key).into_iter().zip(0..).map(column).collect();
         let key: Vec<_> = columns.iter().map(|&(_, column)| column).collect();
-        let scan = Scan { table: TableId(0), columns, filter: Expr::TRUE, shards: None };
         let (request, repair, position) =
-            (ScanRequest::new(&scan, &key, Vec::new())?, self.repair.clone(), source.position);
+            (ScanRequest::new(&columns, &Expr::TRUE, &key, Vec::new())?, self.repair.clone(), source.position);
         let mut keys =
             self.scanner.scan(vec![file], request, 1, account, Arc::new(move |_| repair(position)))?.0.remove(0);
         while let Some(batch) = keys.try_next().await? {

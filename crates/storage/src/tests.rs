@@ -16,7 +16,7 @@ use bytes::Bytes;
 use expression::Compiled;
 use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use memory::Governor;
-use model::{Comparison::*, hash::remix, plan::Scan, *};
+use model::{Comparison::*, hash::remix, *};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tempfile::TempDir;
 
@@ -106,9 +106,8 @@ impl Stored {
     async fn scan(&self, filter: Expr, positions: &[usize], workers: usize) -> Result<Vec<RecordBatch>> {
         let delivered: Vec<_> = positions.iter().map(|&position| self.column(position)).collect();
         let read = positions.iter().copied().chain(filter.columns().into_iter().map(|column| column.id.0 as usize));
-        let columns = read.map(|position| (position, self.column(position))).collect();
-        let scan = Scan { table: TableId(1), columns, filter, shards: None };
-        let request = ScanRequest::new(&scan, &delivered, self.runtime_filters.clone())?;
+        let columns: Vec<_> = read.map(|position| (position, self.column(position))).collect();
+        let request = ScanRequest::new(&columns, &filter, &delivered, self.runtime_filters.clone())?;
         let fingerprint = Fingerprint { bytes: self.sound.len() as u64, checksum: 0 };
         let rows = self.rows.num_rows() as u64;
         let (kind, ids, hashes) = Default::default();

@@ -7,7 +7,7 @@ use model::{
     logical::{JoinKind, Logical, Names},
 };
 
-use crate::prepare::source::Source;
+use crate::prepare::stored::Stored;
 
 /// Beyond this many rows, finding them twice is unlikely to pay for planning the joins three times.
 const MAX_ROWS: u64 = 100_000;
@@ -29,7 +29,7 @@ pub fn keys_first(input: &Logical, order: &[SortKey], count: u64, names: &mut Na
             let found = keys.iter().map(|&key| names.column(format!("top {}", names.of(key)), key.ty)).collect_vec();
             // Only a plain equality lets the join tell the scan which rows it wants.
             let same = |(&key, &found): (&Column, &Column)| {
-                let is_plain = Source::of(input, key).is_some_and(|it| !it.may_be_null);
+                let is_plain = Stored::of(input, key).is_some_and(|it| !it.may_be_null);
                 Expr::from(key)
                     .compare(if is_plain { Comparison::Equal } else { Comparison::NotDistinct }, found.into())
             };

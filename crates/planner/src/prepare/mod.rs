@@ -4,5 +4,5 @@ pub mod conditions;
 pub mod graph;
 pub mod late;
 pub mod normalize;
-pub mod source;
+pub mod stored;
 pub mod tree;

@@ -5,8 +5,8 @@ use std::{collections::HashMap, sync::Arc};
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
-    AggregateCall, Column, Expr, SortKey, Table, TableId, TableStats, Value,
-    logical::{Bound, JoinKind, Logical, Names, Series, Window},
+    AggregateCall, Column, Expr, SortKey, TableId, TableStats, Value,
+    logical::{Bound, JoinKind, Logical, Names, Series, Source, Window},
 };
 
 use crate::{
@@ -80,7 +80,7 @@ pub struct Limit {
 }
 
 pub struct Scan {
-    pub table: Arc<Table>,
+    pub source: Source,
     pub alias: String,
     /// Those that are delivered or that the filter reads.
     pub columns: Vec<(usize, Column)>,
@@ -258,15 +258,17 @@ impl Lowering<'_> {
     }
 
     fn scan(&self, scan: Logical, mut filter: Vec<Expr>, delivered: &[Column]) -> Kind {
-        let Logical::Scan { table, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
-        let never_null = columns.iter().filter(|(at, _)| table.columns.get(*at).is_none_or(|it| it.not_null));
+        let Logical::Scan { source, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
+        let never_null = columns.iter().filter(|(at, _)| source.is_never_null(*at));
         let always_true = never_null.map(|&(_, column)| is_not_null(column)).collect_vec();
         filter.retain(|condition| !always_true.contains(condition));
         let read = filter.iter().flat_map(Expr::columns).collect_vec();
         columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
-        let stats = self.stats.get(&table.id).map(Arc::as_ref);
+        let stats = match &source {
+            Source::Table(table) => self.stats.get(&table.id).map(Arc::as_ref),
+        };
         let estimate = selectivity::scan(stats, &columns, &filter, self.settings.estimate_scale);
-        Kind::Scan(Scan { table, alias, columns, filter, estimate })
+        Kind::Scan(Scan { source, alias, columns, filter, estimate })
     }
 
     fn aggregate(&mut self, mut input: Logical, mut grouping: Grouping) -> Kind {

@@ -235,8 +235,8 @@ impl<'a> Explainer<'a> {
     fn source(&self, operator: &Operator, name: &str) -> String {
         match operator {
             Operator::Scan(scan) => {
-                let all = self.context.assignment.shards().len();
-                let shards = scan.shards.as_ref().map(|shards| format!(", {} of {all} shards", shards.len()));
+                let all = scan.source.splits(&self.context.assignment).len();
+                let shards = scan.splits.as_ref().map(|shards| format!(", {} of {all} shards", shards.len()));
                 let filter = (scan.filter != Expr::TRUE).then(|| format!(" where {}", self.expr(&scan.filter)));
                 format!("Scan {name}{}{}", filter.unwrap_or_default(), shards.unwrap_or_default())
             }

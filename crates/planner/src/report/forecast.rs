@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use itertools::Itertools;
 use model::{
     Column, TableId,
-    plan::{Operator, Route},
+    plan::{Operator, Route, Scan, Source},
 };
 
 use crate::{
@@ -31,7 +31,9 @@ impl Forecast {
             nodes = it.nodes().max(nodes);
             match &it.step {
                 Step::Source(operator, _) | Step::Local(operator) => match &**operator {
-                    Operator::Scan(scan) => stored.extend(scan.columns.iter().map(|it| (it.1, (scan.table, it.0)))),
+                    Operator::Scan(Scan { source: Source::Table(table), columns, .. }) => {
+                        stored.extend(columns.iter().map(|it| (it.1, (*table, it.0))))
+                    }
                     Operator::Map(exprs) => {
                         copies.extend(exprs.iter().filter_map(|it| Some((it.0, hashes_as(&it.1)?))))
                     }

@@ -16,8 +16,8 @@ use std::{cell::Cell, sync::Arc};
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
-    Column, Distribution, Expr, NodeId, SortKey, Table, Value,
-    logical::Window,
+    Column, Distribution, Expr, NodeId, SortKey, SplitId, Table, Value,
+    logical::{Source, Window},
     plan::{self, Operator},
 };
 
@@ -130,26 +130,16 @@ impl Search<'_> {
         if filter.contains(&Expr::FALSE) {
             return values(vec![], delivered, &scan.alias);
         }
-        let (mut shards, mut partitioning) = (None, Partitioning::REPLICATED);
-        if let Distribution::Hashed(positions) = &scan.table.distribution {
-            let column = |position: &usize| scan.columns.iter().find(|it| it.0 == *position).map(|it| it.1);
-            let key = positions.iter().map(column).collect::<Option<Vec<_>>>().unwrap_or_default();
-            shards = prune::shards(&self.context.assignment, &key, &filter).filter(|shards| !shards.is_empty());
-            let nodes = shards.as_ref().map_or(self.owners.clone(), |shards| prune::owners(shards).into());
-            partitioning = Partitioning::hashed(Place::Owners(nodes), &key);
-        }
-        let read = plan::Scan {
-            table: scan.table.id,
-            columns: scan.columns.clone(),
-            filter: Expr::all(filter),
-            shards: shards.map(|shards| shards.into_iter().map(|(shard, _)| shard).collect()),
+        let (source, (splits, partitioning)) = match &scan.source {
+            Source::Table(table) => (plan::Source::Table(table.id), self.shards_of(table, &scan.columns, &filter)),
         };
+        let read = plan::Scan { source, columns: scan.columns.clone(), filter: Expr::all(filter), splits };
         let mut estimate = selectivity::filter(&scan.estimate, learned).project(delivered, &[]);
         if let Some(rows) = self.knowledge.sampled_rows(&read) {
             estimate = estimate.resized(rows);
         }
-        let Table { name, .. } = &*scan.table;
-        let name = if scan.alias == *name { name.clone() } else { format!("{name} {}", scan.alias) };
+        let name = scan.source.name();
+        let name = if scan.alias == name { name.into() } else { format!("{name} {}", scan.alias) };
         let values = self.scanned_values(&read, &estimate);
         let plan =
             Candidate::source(Operator::Scan(read), &name, self.knowledge.with_sampled_keys(estimate), partitioning);
@@ -162,11 +152,26 @@ impl Search<'_> {
         Candidate { cost, ..plan }
     }
 
+    /// The shards that can hold rows which pass `filter`, unless all can, and how a scan of them is partitioned.
+    fn shards_of(
+        &self,
+        table: &Table,
+        columns: &[(usize, Column)],
+        filter: &[Expr],
+    ) -> (Option<Vec<SplitId>>, Partitioning) {
+        let Distribution::Hashed(positions) = &table.distribution else { return (None, Partitioning::REPLICATED) };
+        let column = |position: &usize| columns.iter().find(|it| it.0 == *position).map(|it| it.1);
+        let key = positions.iter().map(column).collect::<Option<Vec<_>>>().unwrap_or_default();
+        let shards = prune::shards(&self.context.assignment, &key, filter).filter(|shards| !shards.is_empty());
+        let nodes = shards.as_ref().map_or(self.owners.clone(), |shards| prune::owners(shards).into());
+        let splits = shards.map(|shards| shards.into_iter().map(|(shard, _)| shard.into()).collect());
+        (splits, Partitioning::hashed(Place::Owners(nodes), &key))
+    }
+
     /// The filter's columns are read for all rows, and the others only for those that pass.
     fn scanned_values(&self, scan: &plan::Scan, passed: &Estimate) -> f64 {
-        let shards = self.context.assignment.shards().len();
-        let share = scan.shards.as_ref().map_or(shards, Vec::len) as f64 / shards as f64;
-        let rows = self.context.stats.get(&scan.table).map_or(passed.rows, |it| it.rows as f64 * share);
+        let share = scan.share_read(&self.context.assignment);
+        let rows = self.context.rows_in(&scan.source).map_or(passed.rows, |rows| rows * share);
         rows * scan.filter.columns().len() as f64 + passed.rows * passed.columns.len() as f64
     }
 

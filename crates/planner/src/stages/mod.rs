@@ -9,7 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use model::{
     Assignment, Column, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Table, Type,
-    logical::{Logical, Names, Query},
+    logical::{Logical, Names, Query, Source},
     plan::{Exchange, Job, Join, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
 
@@ -113,8 +113,9 @@ impl Planner {
         let scans = shared.iter().flatten().chain([&root]).flat_map(LogicalNode::scans).collect_vec();
         let mut knowledge = Knowledge::new(CommonValues::new(scale));
         for scan in &scans {
+            let Source::Table(table) = &scan.source;
             for &(position, column) in &scan.columns {
-                if let Some(stats) = context.stats.get(&scan.table.id).and_then(|it| it.columns.get(position)) {
+                if let Some(stats) = context.stats.get(&table.id).and_then(|it| it.columns.get(position)) {
                     knowledge.common.note(column, stats);
                 }
             }
@@ -171,11 +172,9 @@ impl Planner {
             rows += candidate.rows() / candidate.nodes();
             if let Step::Source(operator, _) = &candidate.step
                 && let Operator::Scan(scan) = &**operator
-                && let Some(stats) = self.context.stats.get(&scan.table)
+                && let Some(all) = self.context.rows_in(&scan.source)
             {
-                let all = self.context.assignment.shards().len();
-                let read = scan.shards.as_ref().map_or(all, Vec::len) as f64 / all as f64;
-                rows += SCANNED_ROW * stats.rows as f64 * read / candidate.nodes();
+                rows += SCANNED_ROW * all * scan.share_read(&self.context.assignment) / candidate.nodes();
             }
         };
         if let Some(round) = self.rounds.last() {
@@ -284,7 +283,7 @@ impl Planner {
             lowest = &mut lowest.inputs[0];
         }
         if let Operator::Scan(scan) = &mut lowest.operator {
-            scan.shards = Some(sample.shards.iter().map(|it| it.0).collect());
+            scan.splits = Some(sample.shards.iter().map(|it| it.0.into()).collect());
         }
         Job { plan, nodes, sink: Sink::Hold(sample.hold.clone()) }
     }
@@ -318,7 +317,7 @@ impl Planner {
 
 fn tables(logical: &Logical) -> Vec<&Arc<Table>> {
     match logical {
-        Logical::Scan { table, .. } => vec![table],
+        Logical::Scan { source: Source::Table(table), .. } => vec![table],
         _ => logical.inputs().into_iter().flat_map(tables).collect(),
     }
 }

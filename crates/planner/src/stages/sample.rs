@@ -135,7 +135,7 @@ impl Knowledge {
 fn streamed_scans<'a>(plan: &'a Candidate, found: &mut Vec<(&'a Arc<Candidate>, &'a Scan)>) {
     for input in &plan.inputs {
         match scan_below(input) {
-            Some(scan) if scan.shards.is_none() && input.nodes() > 1.0 && input.rows() > MIN_ROWS => {
+            Some(scan) if scan.splits.is_none() && input.nodes() > 1.0 && input.rows() > MIN_ROWS => {
                 found.push((input, scan));
             }
             _ if matches!(input.step, Step::Checkpoint(_)) => {}

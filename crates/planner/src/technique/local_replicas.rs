@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use expression::is_volatile;
-use model::plan::{Exceptions, Operator};
+use model::plan::{Exceptions, Operator, Scan, Source};
 
 use crate::{
     JoinStrategy, Technique,
@@ -53,8 +53,10 @@ impl Search<'_> {
             Step::Join(..) | Step::Exchange(..) => return None,
         };
         let (again, table_rows) = match operator {
-            Operator::Scan(scan) if !is_volatile(&scan.filter) && !plan.partitioning.is_replicated() => {
-                let table_rows = self.context.stats.get(&scan.table).map_or(plan.rows(), |it| it.rows as f64);
+            Operator::Scan(scan @ Scan { source: Source::Table(_), .. })
+                if !is_volatile(&scan.filter) && !plan.partitioning.is_replicated() =>
+            {
+                let table_rows = self.context.rows_in(&scan.source).unwrap_or(plan.rows());
                 return Some((plan.clone(), table_rows));
             }
             &Operator::Held { id, .. } => {

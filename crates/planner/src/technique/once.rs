@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Expr, TableId, plan::Operator};
+use model::{
+    Expr, TableId, logical,
+    plan::{Operator, Source},
+};
 
 use crate::{
     Technique,
@@ -25,7 +28,10 @@ pub struct Twin {
 
 pub fn twins<'a>(scans: impl IntoIterator<Item = &'a Scan>) -> Vec<Twin> {
     let whole = scans.into_iter().filter(|scan| scan.filter.is_empty());
-    let all = whole.map(|scan| (scan.table.id, scan.columns.iter().map(|it| it.0).collect_vec())).sorted();
+    let read = |scan: &Scan| match &scan.source {
+        logical::Source::Table(table) => (table.id, scan.columns.iter().map(|it| it.0).collect_vec()),
+    };
+    let all = whole.map(read).sorted();
     let repeated = all.dedup_with_count().filter(|it| it.0 > 1);
     repeated.map(|(scans, (table, positions))| Twin { table, positions, scans }).collect()
 }
@@ -46,7 +52,9 @@ impl Search<'_> {
         let plain = self.broadcast(input, receivers);
         let Step::Source(operator, name) = &input.step else { return plain };
         let Operator::Scan(scan) = &**operator else { return plain };
-        let is_it = |twin: &Twin| twin.table == scan.table && scan.columns.iter().map(|it| &it.0).eq(&twin.positions);
+        let is_it = |twin: &Twin| {
+            scan.source == Source::Table(twin.table) && scan.columns.iter().map(|it| &it.0).eq(&twin.positions)
+        };
         let is_whole = scan.filter == Expr::TRUE && scan.columns.iter().map(|it| it.1).eq(input.estimate.delivered());
         let Some(at) = self.twins.iter().position(is_it).filter(|_| is_whole) else { return plain };
         if let Some(held) = self.knowledge.held(Origin::Twin(at)) {

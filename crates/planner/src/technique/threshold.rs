@@ -12,7 +12,7 @@ use crate::{
     costing::{cost::STAGE_BYTES, selectivity},
     prepare::{
         conditions::{any, is_movable},
-        source::Source,
+        stored::Stored,
         tree::{Kind, Limit, LogicalNode, Lowering},
     },
     search::{
@@ -38,7 +38,7 @@ const RISKED_SHARE: f64 = 0.5;
 impl Lowering<'_> {
     /// A condition that holds for the first rows of `input` by `key`, and probably for at least `count`.
     pub fn threshold(&self, input: &Logical, key: SortKey, count: u64) -> Option<Expr> {
-        let Source { table, columns, filter, may_be_null } = Source::of(input, key.column)?;
+        let Stored { table, columns, filter, may_be_null } = Stored::of(input, key.column)?;
         let stats = self.stats.get(&table.id)?;
         let filter = filter.into_iter().filter(is_movable).collect_vec();
         let read: Vec<Column> = filter.iter().flat_map(Expr::columns).chain([key.column]).collect();

@@ -7,7 +7,7 @@ use model::{
     logical::JoinKind,
     plan::{
         Aggregation, Exceptions, Exchange, Hot, Job, Join, JoinKey, Nodes, Operator, Plan, Route, Scan, Side, Sink,
-        Stage,
+        Source, Stage,
     },
 };
 
@@ -31,7 +31,12 @@ fn column(id: u32) -> Column {
 /// Its columns are `first` and the next.
 fn scan(table: TableId, first: u32) -> Plan {
     let columns = vec![column(first), column(first + 1)];
-    let scan = Scan { table, columns: columns.iter().copied().enumerate().collect(), filter: Expr::TRUE, shards: None };
+    let scan = Scan {
+        source: Source::Table(table),
+        columns: columns.iter().copied().enumerate().collect(),
+        filter: Expr::TRUE,
+        splits: None,
+    };
     Plan { operator: Operator::Scan(scan), inputs: vec![], columns }
 }
 
@@ -212,7 +217,7 @@ fn every_row_is_read_once() {
     assert_eq!([is_valid_on(first_node(), scan(REPLICATED, 0)), is_valid(scan(REPLICATED, 0))], [true, false]);
     let mut pruned = scan(BY_FIRST, 0);
     if let Operator::Scan(scan) = &mut pruned.operator {
-        scan.shards = Some(vec![ShardId(0)]);
+        scan.splits = Some(vec![ShardId(0).into()]);
     }
     assert!(!is_valid(pruned));
 }

@@ -7,7 +7,7 @@ use expression::Environment;
 use itertools::Itertools;
 use model::{
     ColumnStats, TableColumn, TableId, TableStats, Type, Value,
-    plan::{Hold, Measurement, Nodes, Operator, Profile, Route, Sink, Stage},
+    plan::{Hold, Measurement, Nodes, Operator, Profile, Route, Sink, Source, Stage},
     schema_of,
 };
 use sql::{MemorySchema, Parameters, Statement};
@@ -84,7 +84,12 @@ impl Warehouse {
                     let Operator::Exchange(exchange) = &input.operator else { continue };
                     input.walk(&mut |below| match &below.operator {
                         Operator::Scan(scan) => {
-                            let table = self.schema.tables.values().find(|table| table.id == scan.table).unwrap();
+                            let table = self
+                                .schema
+                                .tables
+                                .values()
+                                .find(|table| scan.source == Source::Table(table.id))
+                                .unwrap();
                             moved.push((table.name.clone(), exchange.route.clone()));
                         }
                         Operator::Held { .. } => moved.push(("held".into(), exchange.route.clone())),
@@ -304,7 +309,7 @@ fn a_condition_that_can_fail_stays_above_its_guard() {
     let text = "SELECT 1 FROM brands b JOIN stores s ON s.store_id = b.brand_id WHERE 100 / s.region_id > 1 AND s.region_id < 9";
     let (warehouse, stage) = Warehouse::real().static_stage(text);
     stage.jobs[0].plan.walk(&mut |plan| match &plan.operator {
-        Operator::Scan(scan) if scan.table == warehouse.table("stores") => {
+        Operator::Scan(scan) if scan.source == Source::Table(warehouse.table("stores")) => {
             assert!(!expression::can_fail(&scan.filter) && scan.filter != model::Expr::TRUE);
         }
         Operator::Filter(_) => assert!(matches!(plan.inputs[0].operator, Operator::Join(_))),

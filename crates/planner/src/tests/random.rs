@@ -12,7 +12,7 @@ use itertools::Itertools;
 use model::{
     Aggregate, AggregateCall, Column, ColumnStats, Comparison, Distribution, Expr, Function, NodeId, SortKey, Table,
     TableColumn, TableId, TableStats, Type, Value,
-    logical::{Bound, Frame, JoinKind, Logical, Names, Query, Window, WindowCall, WindowFunction},
+    logical::{Bound, Frame, JoinKind, Logical, Names, Query, Source, Window, WindowCall, WindowFunction},
     plan::{Hold, Measurement, Operator, Plan, Profile, Route, Sink},
     schema_of,
 };
@@ -132,7 +132,7 @@ fn note_features(plan: &Plan, seen: &mut BTreeMap<String, usize>) {
             Operator::Exchange(it) if it.route == Route::Broadcast => "broadcast",
             Operator::Exchange(it) if matches!(it.route, Route::ToShards(_)) => "to shards",
             Operator::Exchange(it) if matches!(it.route, Route::Spread(_)) => "spread",
-            Operator::Scan(scan) if scan.shards.is_some() => "pruned",
+            Operator::Scan(scan) if scan.splits.is_some() => "pruned",
             Operator::Join(join) if copied_side(plan, join.kind).is_some() => "padded copies",
             _ => return,
         };
@@ -313,7 +313,7 @@ impl Generator<'_> {
     fn scan(&mut self, table: TableId) -> Logical {
         let table = self.simulator.tables[&table].0.clone();
         let columns = table.columns.iter().enumerate().map(|(at, column)| (at, self.column(column.ty))).collect();
-        Logical::Scan { alias: table.name.clone(), table, columns }
+        Logical::Scan { alias: table.name.clone(), source: Source::Table(table), columns }
     }
 
     /// As a correlated subquery with an aggregate does.

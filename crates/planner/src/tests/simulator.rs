@@ -11,10 +11,10 @@ use expression::Compiled;
 use itertools::Itertools;
 use model::{
     Aggregate, AggregateCall, Assignment, Column, ColumnId, Comparison, Distribution, ExchangeId, Expr, HeldId, NodeId,
-    ShardId, SortKey, Table, TableId, Type, Value,
+    ShardId, SortKey, SplitId, Table, TableId, Type, Value,
     hash::{key_hashes, range_of},
     logical::{JoinKind, Logical, Window, WindowFunction},
-    plan::{Exchange, Hot, Operator, Plan, Route},
+    plan::{Exchange, Hot, Operator, Plan, Route, Source},
     schema_of,
 };
 
@@ -37,7 +37,9 @@ impl Simulator {
     pub fn logical(&self, node: &Logical, shared: &[Rows]) -> Rows {
         let of = |input| self.logical(input, shared);
         match node {
-            Logical::Scan { table, columns, .. } => pick(&self.tables[&table.id].1, columns),
+            Logical::Scan { source: model::logical::Source::Table(table), columns, .. } => {
+                pick(&self.tables[&table.id].1, columns)
+            }
             Logical::Shared { index, columns } => {
                 let (sources, columns): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
                 Rows { columns, rows: shared[*index].project(&sources).rows }
@@ -63,9 +65,11 @@ impl Simulator {
         let mut input = |at: usize| self.plan(&plan.inputs[at], node);
         let rows = match &plan.operator {
             Operator::Scan(scan) => {
-                let (table, rows) = &self.tables[&scan.table];
-                let is_read =
-                    |(shard, owner)| owner == node && scan.shards.as_ref().is_none_or(|it| it.contains(&shard));
+                let Source::Table(table) = &scan.source;
+                let (table, rows) = &self.tables[table];
+                let is_read = |(shard, owner)| {
+                    owner == node && scan.splits.as_ref().is_none_or(|it| it.contains(&SplitId::from(shard)))
+                };
                 let rows = rows.iter().filter(|row| self.home(table, row).is_none_or(is_read)).cloned().collect_vec();
                 pick(&rows, &scan.columns).filter(&scan.filter)
             }

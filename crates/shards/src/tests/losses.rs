@@ -45,10 +45,9 @@ impl Cluster {
     }
 
     async fn count_at(&self, snapshot: &Arc<catalog::Snapshot>) -> usize {
-        let scan = Scan { table: self.table.id, columns: Vec::new(), filter: Expr::TRUE, shards: None };
         let all = snapshot.shard_map().shards.iter().map(|shard| shard.id).collect();
-        let (request, account) = (crate::ScanRequest::new(&scan, &[], Vec::new()).unwrap(), self.governor.account());
-        let streams = self.nodes[0].scan(snapshot, &scan, request, all, 3, &account).await.unwrap().0;
+        let (request, account) = (crate::piece::request_for(&[]).unwrap(), self.governor.account());
+        let streams = self.nodes[0].scan(snapshot, self.table.id, request, all, 3, &account).await.unwrap().0;
         stream::select_all(streams).try_fold(0, async |rows, batch| Ok(rows + batch.num_rows())).await.unwrap()
     }
 

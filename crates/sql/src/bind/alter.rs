@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use model::{
     Error, Expr, FullName, Result, SqlState, Table, View,
-    logical::{Logical, Query},
+    logical::{Logical, Query, Source},
 };
 
 use super::{
@@ -93,6 +93,11 @@ impl Binder<'_> {
         let columns = kept.iter().map(|own| self.builder.names.column(&own.name, own.ty)).collect_vec();
         let values = columns.iter().copied().map(Expr::from).collect();
         let columns = columns.into_iter().enumerate().collect();
-        self.whole_rows(new, Logical::Scan { table: old.clone(), alias: old.name.clone(), columns }, &kept, values)
+        self.whole_rows(
+            new,
+            Logical::Scan { source: Source::Table(old.clone()), alias: old.name.clone(), columns },
+            &kept,
+            values,
+        )
     }
 }

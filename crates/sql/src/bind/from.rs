@@ -3,7 +3,7 @@
 use itertools::izip;
 use model::{
     Error, Expr, Result, SqlState,
-    logical::{JoinKind, Logical},
+    logical::{JoinKind, Logical, Source},
 };
 use sqlparser::ast;
 
@@ -119,7 +119,12 @@ impl Binder<'_> {
                 let fields = fields_for(&table.columns);
                 self.note_declared(fields.iter().map(|field| field.column));
                 let columns = fields.iter().map(|field| field.column).enumerate().collect();
-                self.labelled(Logical::Scan { table, alias: label.clone(), columns }, fields, label, alias)?
+                self.labelled(
+                    Logical::Scan { source: Source::Table(table), alias: label.clone(), columns },
+                    fields,
+                    label,
+                    alias,
+                )?
             }
             Named::System(mut table) => {
                 let fields = fields_for(&table.columns);

@@ -3,7 +3,7 @@
 use itertools::{Itertools, izip};
 use model::{
     Column, Distribution, Expr, Result, SqlState, Table, Type, Value,
-    logical::{JoinKind, Logical},
+    logical::{JoinKind, Logical, Source},
 };
 
 use super::{
@@ -36,7 +36,7 @@ impl Binder<'_> {
         let mut scope = Scope::of_table(alias.clone(), fields.collect());
         scope.tables[0].schema = modify.alias.is_none().then(|| table.schema.clone());
         let scanned = columns.iter().copied().chain(id).enumerate().collect();
-        let scan = Logical::Scan { table: table.clone(), alias, columns: scanned };
+        let scan = Logical::Scan { source: Source::Table(table.clone()), alias, columns: scanned };
 
         let others = self.tables(&modify.others)?;
         scope.append(others.scope)?;

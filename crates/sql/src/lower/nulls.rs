@@ -11,11 +11,9 @@ impl Builder {
     /// The columns of `plan` that are never NULL.
     pub fn never_null(&self, plan: &Logical) -> Columns {
         match plan {
-            Logical::Scan { table, columns, .. } => columns
-                .iter()
-                .filter(|(at, _)| table.columns.get(*at).is_none_or(|it| it.not_null))
-                .map(|&(_, column)| column)
-                .collect(),
+            Logical::Scan { source, columns, .. } => {
+                columns.iter().filter(|(at, _)| source.is_never_null(*at)).map(|&(_, column)| column).collect()
+            }
             Logical::Shared { index, columns } => {
                 let known = &self.shared[*index].never_null;
                 columns.iter().filter(|(source, _)| known.contains(source)).map(|&(_, column)| column).collect()

@@ -2,11 +2,11 @@
 
 use model::{
     Column, Expr, Table,
-    logical::{JoinKind, Logical},
+    logical::{JoinKind, Logical, Source},
 };
 
-/// The scan from which a column comes unchanged.
-pub struct Source<'a> {
+/// The scan of a table from which a column comes unchanged.
+pub struct Stored<'a> {
     pub table: &'a Table,
     pub columns: &'a [(usize, Column)],
     /// The conditions right above the scan.
@@ -15,11 +15,11 @@ pub struct Source<'a> {
     pub may_be_null: bool,
 }
 
-impl<'a> Source<'a> {
+impl<'a> Stored<'a> {
     pub fn of(node: &'a Logical, column: Column) -> Option<Self> {
         let padded = |source: Self, pads: bool| Self { may_be_null: source.may_be_null || pads, ..source };
         match node {
-            Logical::Scan { table, columns, .. } => {
+            Logical::Scan { source: Source::Table(table), columns, .. } => {
                 let &(position, _) = columns.iter().find(|it| it.1 == column)?;
                 let may_be_null = !table.columns.get(position)?.not_null;
                 Some(Self { table, columns, filter: vec![], may_be_null })

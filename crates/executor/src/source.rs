@@ -1,0 +1,57 @@
+//! Where a scan's rows come from. This is the only file of the executor that reads a `Source`.
+
+use std::sync::Arc;
+
+use model::{
+    Batches, Column, Expr, Result, ShardId, SplitId,
+    plan::{Scan, Source},
+};
+use operators::ProbeFilter;
+use shards::ScanRequest;
+
+use crate::participant::Participant;
+
+/// The rows of exactly these splits that pass the scan's filter, in at most one stream for each worker.
+///
+/// The splits count as covered once their fragment has ended. So a split that cannot be read whole must be an error, and
+/// never fewer rows. `filters` come from the joins above, and a source is free to ignore them. They are ready only when
+/// the future is first polled.
+pub fn open(
+    participant: &Arc<Participant>,
+    scan: &Scan,
+    splits: Vec<SplitId>,
+    delivered: &[Column],
+    filters: &[ProbeFilter],
+) -> impl Future<Output = Result<Vec<Batches>>> + use<> {
+    let progress = participant.progress.add_scan(match scan.source {
+        Source::Table(table) => participant.snapshot.rows(table),
+    });
+    let (participant, scan, delivered, filters) =
+        (participant.clone(), scan.clone(), delivered.to_vec(), filters.to_vec());
+    async move {
+        let Participant { node, snapshot, account, .. } = &*participant;
+        let request = request(&scan.columns, scan.filter, &delivered, &filters)?;
+        let (streams, groups) = match scan.source {
+            Source::Table(table) => {
+                let shards = splits.into_iter().map(ShardId::from).collect();
+                node.shards.scan(snapshot, table, request, shards, node.workers_per_operator, account).await?
+            }
+        };
+        progress.get_or_init(|| groups);
+        Ok(streams)
+    }
+}
+
+/// Adds what the joins above know of their build sides' keys to the scan's own filter.
+fn request(
+    read: &[(usize, Column)],
+    filter: Expr,
+    delivered: &[Column],
+    filters: &[ProbeFilter],
+) -> Result<ScanRequest> {
+    let are_ours = |columns: &[Column]| columns.iter().all(|column| delivered.contains(column));
+    let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(|it| are_ours(&it.columns()));
+    let runtime_filters =
+        filters.iter().rev().filter_map(ProbeFilter::runtime_filter).filter(|(key, _)| are_ours(key)).collect();
+    ScanRequest::new(read, &Expr::all([filter].into_iter().chain(conditions)), delivered, runtime_filters)
+}
