@@ -5,6 +5,7 @@
 //!
 //! It never knows who is asking, or through which protocol.
 
+mod attempts;
 mod canceller;
 mod copy;
 mod failover;
@@ -16,6 +17,7 @@ mod replay;
 mod retry;
 mod run;
 mod scope;
+mod stages;
 mod statement;
 mod tracker;
 mod transaction;

@@ -1,0 +1,196 @@
+//! The retry loop: a statement makes attempts on one snapshot until one succeeds, or no other can.
+//!
+//! This file reads the clocks and does the I/O. `failover` decides what follows a failure, and `retry` says when an
+//! attempt is not worth waiting for.
+
+use std::{pin::pin, time::Duration};
+
+use catalog::{Class, Ticket};
+use executor::Finished;
+use health::Monitor;
+use model::{Error, NodeId, Result, SqlState};
+use timeouts::{Deadline, LEAST_TIME_FOR_COMMIT, STARVED_GIVES_UP_AFTER};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Run, Tracker, Wait,
+    failover::{Failover, Failure},
+    retry::{Retries, Work, neighbours_of},
+    stages::Planned,
+};
+
+/// A statement that waits longer for its ticket lets go of its plan, since hundreds may be waiting.
+const PLAN_KEPT: Duration = Duration::from_millis(20);
+
+impl Run {
+    pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
+        let (node, snapshot) = (self.scope.node.clone(), self.view.snapshot.clone());
+        let mut retries = Retries::new(Failover::new(snapshot.shard_map(), self.doubted_nodes()), node.catalog.clone());
+        let mut clocks = Clocks::start(&self.scope.tracker);
+        loop {
+            let is_retried_write = work.writes() && retries.failover.has_failed();
+            retries.time_for_catalog = is_retried_write.then(|| clocks.time_for_catalog(&retries));
+            match node.unless_unfit(Box::pin(self.try_once(&work, &retries))).await {
+                Ok(Some(finished)) => {
+                    Deadline::current().set_left(clocks.time_for_catalog(&retries).max(LEAST_TIME_FOR_COMMIT));
+                    return Ok(finished);
+                }
+                // It was preempted. That is no failure, so the time that it ran counts against nobody.
+                Ok(None) => {
+                    self.ticket.give_way();
+                    clocks.attempt.restart();
+                }
+                Err(error) => {
+                    let culprit = self.culprit_of(&error, &work, &clocks).await?;
+                    self.fail_over(error, culprit, &mut retries.failover, &mut clocks).await?;
+                }
+            }
+        }
+    }
+
+    /// Those that even the first attempt avoids if it can. The last are the least likely to work.
+    fn doubted_nodes(&self) -> Vec<NodeId> {
+        let suspected = self.scope.node.catalog.suspected();
+        let neighbours: Vec<_> = suspected.iter().flat_map(|&node| neighbours_of(&self.view.snapshot, node)).collect();
+        [self.view.slow(), &neighbours, &suspected, self.view.down()].concat()
+    }
+
+    /// One attempt. None if the statement was asked to give up its ticket.
+    async fn try_once(&mut self, work: &Work, retries: &Retries<'_>) -> Result<Option<Finished>> {
+        let avoided = retries.avoided();
+        match work {
+            Work::Query(query, goal) => {
+                let (ticket, kept) = self.admit(self.plan(query, goal, avoided)?).await?;
+                let wanted_back = ticket.wanted_back();
+                let planned = kept.map_or_else(|| self.plan(query, goal, avoided), Ok)?;
+                tokio::select! {
+                    finished = self.run_stages(planned, None, avoided) => finished.map(Some),
+                    () = wanted_back => Ok(None),
+                    error = retries.bad_news(work) => Err(error),
+                }
+            }
+            Work::Load(query, goal, rows) => {
+                let planned = self.plan(query, goal, avoided)?;
+                tokio::select! {
+                    finished = self.run_stages(planned, Some(rows.read()), avoided) => finished.map(Some),
+                    error = retries.bad_news(work) => Err(error),
+                }
+            }
+            Work::Analyze(stage, table) => {
+                let mut attempt = self.start_attempt(Class::Heavy, avoided, None, &[*table])?;
+                tokio::select! {
+                    finished = attempt.run(stage) => finished.map(Some),
+                    error = retries.bad_news(work) => Err(error),
+                }
+            }
+        }
+    }
+
+    /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
+    async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
+        let mut admitted = pin!(self.wait_for_ticket(planned.planner.rows_per_node(), false));
+        if let Ok(ticket) = timeout(PLAN_KEPT, &mut admitted).await {
+            return Ok((ticket?, Some(planned)));
+        }
+        drop(planned);
+        Ok((admitted.await?, None))
+    }
+
+    /// The node that an attempt's failure is blamed on. If no other attempt could help, the error for the client.
+    async fn culprit_of(&mut self, error: &Error, work: &Work, clocks: &Clocks) -> Result<NodeId> {
+        let catalog = &self.scope.node.catalog;
+        // Files that are gone because the transaction's lease ran out are no lost data.
+        if error.state == SqlState::DATA_CORRUPTED
+            && let Err(lapsed) = catalog.check_leases(self.view.snapshot.version(), self.view.intent).await
+            && lapsed.state == SqlState::SNAPSHOT_TOO_OLD
+        {
+            return Err(lapsed);
+        }
+        let culprit = error.culprit.filter(|_| work.can_start_again()).ok_or_else(|| error.clone())?;
+        tracing::warn!(query = %self.id, %error, "an attempt failed");
+        // Such a node needs seconds for each step, so the deadline would pass unnoticed.
+        if clocks.statement.elapsed() >= STARVED_GIVES_UP_AFTER && catalog.health().read(Monitor::is_badly_starved) {
+            return Err(error.clone().with_hint("This node is starved of CPU. Connect to another."));
+        }
+        Ok(culprit)
+    }
+
+    /// Tells `failover` of a failure, and does what it decides. It returns when the next attempt may begin.
+    async fn fail_over(
+        &mut self,
+        error: Error,
+        culprit: NodeId,
+        failover: &mut Failover<'_>,
+        clocks: &mut Clocks,
+    ) -> Result<()> {
+        let (catalog, deadline) = (&self.scope.node.catalog, Deadline::current());
+        self.lacks_files |= error.is_bad_replica && culprit == catalog.me();
+        let neighbours = neighbours_of(&self.view.snapshot, culprit);
+        let accused = [&neighbours[..], &[culprit]].concat();
+        let failure = Failure {
+            error,
+            ran_for: clocks.attempt.outside_queue(),
+            since_last: clocks.failure.elapsed(),
+            neighbours,
+            suspected: catalog.suspected(),
+            has_hung_for_long: catalog.health().read(|monitor| monitor.has_hung_for_long(culprit)),
+            time_left: deadline.left(),
+        };
+        clocks.attempt.restart();
+        clocks.failure.restart();
+
+        let retry = failover.after(failure)?;
+        deadline.set_left(retry.time_left);
+        if retry.is_news {
+            catalog.suspect(accused);
+        }
+        if !retry.pause.is_zero() {
+            self.scope.tracker.waiting(Wait::Replicas, sleep(retry.pause)).await;
+        }
+        Ok(())
+    }
+}
+
+struct Clocks {
+    /// Since the first attempt began.
+    statement: Stopwatch,
+    /// Since the attempt before this one ended. So a pause counts as a part of the attempt that follows it.
+    attempt: Stopwatch,
+    /// Since the latest failure.
+    failure: Stopwatch,
+}
+
+impl Clocks {
+    fn start(tracker: &Tracker) -> Self {
+        let now = Stopwatch { tracker: tracker.clone(), started: Instant::now(), queued_before: tracker.queued() };
+        Self { statement: now.clone(), attempt: now.clone(), failure: now }
+    }
+
+    fn time_for_catalog(&self, retries: &Retries) -> Duration {
+        let age = self.statement.outside_queue();
+        let waited_for_a_disk = retries.catalog.health().read(|monitor| monitor.has_met_a_hang(age));
+        retries.failover.time_for_catalog(age, retries.catalog.leaderless_for(), waited_for_a_disk)
+    }
+}
+
+#[derive(Clone)]
+struct Stopwatch {
+    tracker: Tracker,
+    started: Instant,
+    queued_before: Duration,
+}
+
+impl Stopwatch {
+    fn restart(&mut self) {
+        (self.started, self.queued_before) = (Instant::now(), self.tracker.queued());
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// Without the wait for a ticket. The queue itself counts that against the deadline, and only during an outage.
+    fn outside_queue(&self) -> Duration {
+        self.elapsed().saturating_sub(self.tracker.queued().saturating_sub(self.queued_before))
+    }
+}

@@ -1,0 +1,120 @@
+//! One attempt at a query: plan a stage, run it, and plan the rest again.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use catalog::Class;
+use executor::{Attempt, Finished, Terms};
+use model::{Assignment, AttemptId, Batches, Error, NodeId, Result, Table, TableId, logical::Query, plan::Stage};
+use planner::{Context, Goal, Planner};
+use timeouts::Deadline;
+use tokio::time::Instant;
+
+use crate::{Run, part, tables_read};
+
+/// An attempt that is ready to run.
+pub struct Planned {
+    pub planner: Planner,
+    first_stage: Option<Stage>,
+    /// Those that the query reads.
+    tables: Vec<TableId>,
+    /// The one that it writes.
+    target: Option<Arc<Table>>,
+}
+
+impl Run {
+    pub(crate) fn plan(&self, query: &Query, goal: &Goal, avoided: &[NodeId]) -> Result<Planned> {
+        let assignment = Assignment::new(self.view.snapshot.shard_map(), avoided)?;
+        self.scope.watched(|| {
+            let mut planner = self.planner(query.clone(), goal.clone(), Arc::new(assignment))?;
+            let target = if let Goal::Write(table) = goal { Some(table.clone()) } else { None };
+            Ok(Planned { first_stage: planner.next_stage()?, planner, tables: tables_read(query), target })
+        })
+    }
+
+    /// Measure, then move: after every stage the planner hears what it found, and plans the rest again.
+    pub(crate) async fn run_stages(
+        &mut self,
+        planned: Planned,
+        input: Option<Batches>,
+        avoided: &[NodeId],
+    ) -> Result<Finished> {
+        let Planned { mut planner, first_stage: mut next, tables, target } = planned;
+        // A load's first ticket is a short one, however many rows may follow.
+        let class = if self.ticket.holds(Class::Short) && input.is_none() { Class::Short } else { Class::Heavy };
+        let mut attempt = self.start_attempt(class, avoided, target.as_deref(), &tables)?;
+        self.tables = tables;
+        attempt.set_input(input);
+        let (mut last, mut late, started) = (None, BTreeSet::new(), Instant::now());
+        while let Some(mut stage) = next {
+            if let Some(part) = self.part {
+                part::restrict(&mut stage, part, self.view.snapshot.shard_map());
+            }
+            self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
+            let mut finished = attempt.run(&stage).await?;
+            self.totals.nodes = self.totals.nodes.max(finished.nodes);
+            self.totals.wire_bytes += finished.wire_bytes;
+            self.totals.spilled_bytes += finished.profile.spilled_bytes;
+            self.scope.tracker.stage_ends(self.totals, &finished, self.explain);
+            late.append(&mut finished.late);
+            planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
+            attempt.free(planner.superseded());
+            (last, next) = (Some(finished), self.scope.watched(|| planner.next_stage())?);
+        }
+        // A write goes at the pace of its client and of other nodes' disks.
+        if !late.is_empty() && target.is_none() {
+            self.scope.node.catalog.complain_of(late.into_iter().collect(), started.elapsed());
+        }
+        if self.explain {
+            self.explanation = self.explained(&planner);
+        }
+        last.ok_or_else(|| Error::internal("a plan has no stage"))
+    }
+
+    pub(crate) fn explained(&self, planner: &Planner) -> Vec<String> {
+        planner.explain(&|node| self.view.snapshot.member(node).map_or(node.to_string(), |it| it.name.clone()))
+    }
+
+    pub(crate) fn start_attempt(
+        &mut self,
+        class: Class,
+        avoided: &[NodeId],
+        target: Option<&Table>,
+        read: &[TableId],
+    ) -> Result<Attempt> {
+        self.totals.attempts += 1;
+        let terms = Terms {
+            id: AttemptId { query: self.id, number: self.totals.attempts },
+            version: self.view.snapshot.version(),
+            history: self.scope.node.catalog.history(),
+            uncommitted: self.view.uncommitted_in(read),
+            avoided: avoided.to_vec(),
+            class,
+            write: target.cloned().zip(self.view.intent),
+            profile: self.explain,
+            memory_kib: self.scope.memory_kib,
+            seconds_left: Deadline::current().left().max(2 * timeouts::VOTER_CATCH_UP).as_secs() as u8,
+        };
+        let attempt = self.scope.node.executor.attempt(terms, self.view.snapshot.clone(), self.account.clone())?;
+        self.scope.tracker.attempt_starts(self.totals, attempt.progress());
+        Ok(attempt)
+    }
+
+    pub(crate) fn planner(&self, query: Query, goal: Goal, assignment: Arc<Assignment>) -> Result<Planner> {
+        let node = &self.scope.node;
+        let stats = |table| (table, node.shards.table_stats(&self.view.snapshot, table));
+        let me = node.catalog.me();
+        let context = Context {
+            replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && self.lacks_files),
+            assignment,
+            coordinator: me,
+            stats: tables_read(&query).into_iter().map(stats).collect::<HashMap<_, _>>(),
+            settings: self.scope.settings,
+            memory_bytes: self.account.share_bytes() as u64,
+            seed: self.id.0,
+        };
+        Planner::new(query, goal, context)
+    }
+}
