@@ -105,7 +105,9 @@ async fn an_ordinary_query_s_profile_accounts_for_its_bytes_and_tells_of_its_new
     let (plain, analyzed) = (profile_of(join).await, profile_of(&format!("EXPLAIN ANALYZE {join}")).await);
     assert!(counted(&plain, "exchange").contains(&Some(200_000)), "{plain}");
     assert_eq!(counted(&plain, "exchange"), counted(&analyzed, "exchange"));
-    assert_eq!([counted(&plain, "join"), counted(&analyzed, "join")], [[None], [Some(199_999)]]);
+    assert_eq!([counted(&plain, "join"), counted(&analyzed, "join")], [[Some(199_999)]; 2]);
+    let is_metered = |it: &&Value| it["kind"] == "join" && it["cpu_micros"].as_u64() > Some(0);
+    assert!(operators(&plain).iter().any(is_metered), "{plain}");
 
     // With three replicas on four nodes, the broadcast would be the best plan even at its true size.
     client.run("SET shardline.estimate_scale = 0.0001; SET shardline.without = local_copies").await;

@@ -6,7 +6,7 @@ use model::{
     Comparison, Distribution, Error, Expr, Function, Result, ShardMap, Type, Value,
     hash::range_of,
     logical::{Logical, Query, Source},
-    plan::{Operator, Plan, Stage},
+    plan::{Operator, Stage},
 };
 use sql::Part;
 
@@ -45,11 +45,9 @@ pub fn restrict(stage: &mut Stage, part: Part, map: &ShardMap) {
     let touches = |first, last| (range_of(first, part.count)..=range_of(last, part.count)).contains(&(part.number - 1));
     let touched = map.shards.iter().zip(lasts).filter(|(shard, last)| touches(shard.start, *last));
     let shards: Vec<_> = touched.map(|(shard, _)| shard.id.into()).collect();
-    let mut unvisited: Vec<&mut Plan> = stage.jobs.iter_mut().map(|job| &mut job.plan).collect();
-    while let Some(plan) = unvisited.pop() {
-        if let Operator::Scan(scan) = &mut plan.operator {
+    for operator in stage.operators_mut() {
+        if let Operator::Scan(scan) = operator {
             scan.splits = Some(shards.clone());
         }
-        unvisited.extend(&mut plan.inputs);
     }
 }

@@ -54,10 +54,10 @@ impl Run {
             }
             self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
             let mut finished = attempt.run(&stage).await?;
-            self.totals.nodes = self.totals.nodes.max(finished.nodes);
-            self.totals.wire_bytes += finished.wire_bytes;
+            self.totals.nodes = self.totals.nodes.max(finished.profile.nodes);
+            self.totals.wire_bytes += finished.profile.wire_bytes();
             self.totals.spilled_bytes += finished.profile.spilled_bytes;
-            self.scope.tracker.stage_ends(self.totals, &finished, self.explain);
+            self.scope.tracker.stage_ends(self.totals, &finished);
             late.append(&mut finished.late);
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
             attempt.free(planner.superseded());
@@ -93,7 +93,7 @@ impl Run {
             avoided: avoided.to_vec(),
             class,
             write: target.cloned().zip(self.view.intent),
-            profile: self.explain,
+            explain: self.explain,
             memory_kib: self.scope.memory_kib,
             seconds_left: Deadline::current().left().max(2 * timeouts::VOTER_CATCH_UP).as_secs() as u8,
         };

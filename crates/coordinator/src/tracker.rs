@@ -84,11 +84,11 @@ impl Tracker {
         tracked.stage += 1;
     }
 
-    pub fn stage_ends(&self, totals: Totals, finished: &Finished, is_profiled: bool) {
+    pub fn stage_ends(&self, totals: Totals, finished: &Finished) {
         let tracked = &mut *self.0.lock();
         tracked.totals = totals;
         if let Some(outline) = tracked.outlines.last_mut() {
-            outline.ran(&finished.measurements, &finished.profile, is_profiled);
+            outline.ran(&finished.measurements, &finished.profile);
         }
     }
 

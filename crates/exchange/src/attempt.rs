@@ -77,10 +77,10 @@ impl Attempt {
                 let relay = relay::run(tree, reader(ReaderKind::Relay), schema(columns), self.account.clone());
                 if merges {
                     // That is work on rows, and stays on the caller's threads. It may outlast this node's own stage.
-                    self.traffic.spawn(self.account.watch(), relay);
+                    self.traffic.spawn(exchange.id, self.account.watch(), relay);
                 } else {
                     let _entered = self.traffic.node.forwarding.enter();
-                    self.traffic.spawn(TheNode, relay);
+                    self.traffic.spawn(exchange.id, TheNode, relay);
                 }
             }
             None => self.traffic.depend_on(exchange.senders.resolve(&self.assignment).iter().copied()),
@@ -96,6 +96,15 @@ impl Attempt {
     pub fn expect(&self, exchange: ExchangeId, rows: u64) {
         for reader in [ReaderKind::Relay, ReaderKind::Consumer] {
             self.traffic.inbox(StreamId { exchange, reader }).expect(rows);
+        }
+    }
+
+    /// Ends one exchange on this node, and leaves the others as they are. Its queued rows are freed, those that arrive
+    /// later are discarded, and its id must not be used again. Its other nodes may now wait in vain until they do the same.
+    pub fn abandon(&self, exchange: ExchangeId) {
+        self.traffic.tasks_of(exchange).cancel();
+        for reader in [ReaderKind::Relay, ReaderKind::Consumer] {
+            self.traffic.close(StreamId { exchange, reader });
         }
     }
 
@@ -133,6 +142,8 @@ pub(crate) struct Traffic {
     peers: Mutex<HashSet<NodeId>>,
     failure: OnceLock<Error>,
     stopped: CancellationToken,
+    /// Children of `stopped`, each of which ends the tasks of one exchange.
+    tasks: Mutex<HashMap<ExchangeId, CancellationToken>>,
 }
 
 impl Traffic {
@@ -146,6 +157,7 @@ impl Traffic {
             peers: Mutex::default(),
             failure: OnceLock::new(),
             stopped: CancellationToken::new(),
+            tasks: Mutex::default(),
         })
     }
 
@@ -216,15 +228,21 @@ impl Traffic {
         }
     }
 
-    /// Runs `task` until the attempt stops. Its error or panic fails the attempt.
+    fn tasks_of(&self, exchange: ExchangeId) -> CancellationToken {
+        self.tasks.lock().entry(exchange).or_insert_with(|| self.stopped.child_token()).clone()
+    }
+
+    /// Runs `task` until the attempt stops or the exchange is abandoned. Its error or panic fails the attempt.
     pub fn spawn(
         self: &Arc<Self>,
+        exchange: ExchangeId,
         owner: impl Owner<Result<()>>,
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
         let (traffic, task) = (self.clone(), std::panic::AssertUnwindSafe(owner.own(task)).catch_unwind());
+        let stopped = self.tasks_of(exchange);
         memory::spawn(TheNode, async move {
-            match traffic.stopped.run_until_cancelled(task).await {
+            match stopped.run_until_cancelled(task).await {
                 Some(Ok(Err(error))) => traffic.fail(error),
                 Some(Err(_)) => traffic.fail(Error::internal("a task of an exchange panicked")),
                 Some(Ok(Ok(()))) | None => {}

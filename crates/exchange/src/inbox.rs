@@ -113,10 +113,7 @@ impl Reader {
             let (payload, expected_rows) = self.pull();
             if let Some(payload) = payload {
                 memory::transferred(payload.cost_bytes() as isize);
-                self.rows += match &payload {
-                    Payload::Frame(frame) => codec::rows(frame)?,
-                    Payload::Rows(batch) => batch.num_rows(),
-                } as u64;
+                self.rows += payload.rows()? as u64;
                 return Ok(Some(payload));
             }
             match expected_rows.map(|expected| self.rows.cmp(&expected)) {

@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use model::{AttemptId, ExchangeId};
+use model::{AttemptId, ExchangeId, Result};
 use serde::{Deserialize, Serialize};
 
 /// The start of every one-way message. A frame's encoded rows follow it.
@@ -60,6 +60,14 @@ pub enum Payload {
 const PAYLOAD_OVERHEAD_BYTES: usize = 64;
 
 impl Payload {
+    /// It does not decode a frame.
+    pub fn rows(&self) -> Result<usize> {
+        match self {
+            Self::Frame(frame) => crate::codec::rows(frame),
+            Self::Rows(batch) => Ok(batch.num_rows()),
+        }
+    }
+
     /// What it takes of an outbox, of credit and of an inbox.
     pub fn cost_bytes(&self) -> usize {
         PAYLOAD_OVERHEAD_BYTES

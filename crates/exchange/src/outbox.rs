@@ -135,7 +135,7 @@ impl Outbox {
                 queue.parcels.push_back(parcel.clone());
                 if !std::mem::replace(&mut queue.pumping, true) {
                     // It only passes on what is reserved, and may do so after the stage has ended.
-                    self.traffic.spawn(TheNode, self.clone().pump(receiver));
+                    self.traffic.spawn(self.pairs[receiver].stream.exchange, TheNode, self.clone().pump(receiver));
                 }
             }
         }

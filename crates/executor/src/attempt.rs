@@ -1,5 +1,8 @@
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
+    convert::Infallible,
+    future::pending,
+    pin::pin,
     sync::Arc,
     time::Instant,
 };
@@ -7,8 +10,8 @@ use std::{
 use catalog::Snapshot;
 use memory::Account;
 use model::{
-    Batches, Error, HeldId, NodeId, Result,
-    plan::{Measurement, Nodes, Operator, OperatorProfile, Profile, Sink, Stage},
+    Batches, Error, ExchangeId, HeldId, NodeId, Result, RunId, SqlState,
+    plan::{Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
 use shards::Written;
 use statistics::Collector;
@@ -16,8 +19,11 @@ use statistics::Collector;
 use crate::{
     Answer, Executor, Progress, Terms,
     branch::Branch,
+    hold::HeldPart,
     local_replicas,
+    local_run::LocalRun,
     message::{Orders, Up},
+    meter::Usage,
     participant::Participant,
     report::{Coverage, Report},
 };
@@ -28,17 +34,25 @@ pub struct Attempt {
     held: HashMap<HeldId, Nodes>,
     /// Held results that the next stage tells its nodes to drop.
     freed: Vec<HeldId>,
-    /// Their open channels keep the held results alive on the other nodes.
-    past_stages: Vec<Branch>,
+    input: Option<Batches>,
+    /// The highest id that an exchange has had.
+    last_exchange: ExchangeId,
+    /// Their open channels keep the attempt, and so its held results, alive on the other nodes.
+    past_runs: Vec<Branch>,
 }
 
-/// A stage that is proved complete.
+/// How a run of a stage ended, unless it failed. A failure is an error, and ends the attempt too.
+pub enum Ended<Reason> {
+    Finished(Box<Finished>),
+    /// Every node has discarded the run. Its held results do not exist, its rows in flight are dropped, and no commit will
+    /// list its segments. Those of earlier runs stay. Only the profile is left, and its figures are lower bounds.
+    Stopped(Reason, Profile),
+}
+
+/// A run that is proved complete.
 pub struct Finished {
     pub measurements: Vec<Measurement>,
     pub profile: Profile,
-    pub nodes: usize,
-    /// Rows, plans and reports.
-    pub wire_bytes: u64,
     /// The nodes that the others had to wait for.
     pub late: BTreeSet<NodeId>,
     pub answer: Option<Answer>,
@@ -50,14 +64,15 @@ impl Executor {
     /// `snapshot` is the one that `terms` describe.
     pub fn attempt(&self, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Attempt> {
         let participant = Participant::new(&self.0, terms, snapshot, account, None)?;
-        Ok(Attempt { participant, held: HashMap::new(), freed: Vec::new(), past_stages: Vec::new() })
+        let (held, freed, input, last_exchange, past_runs) = Default::default();
+        Ok(Attempt { participant, held, freed, input, last_exchange, past_runs })
     }
 }
 
 impl Attempt {
-    /// The rows for `Operator::Input`.
+    /// The rows for `Operator::Input`. A run that reads them uses them up, even if it is stopped.
     pub fn set_input(&mut self, input: Option<Batches>) {
-        *self.participant.input.lock() = input;
+        self.input = input;
     }
 
     /// No later stage may read these. A node that takes part in none keeps them until the attempt ends.
@@ -69,76 +84,100 @@ impl Attempt {
         self.participant.progress.clone()
     }
 
+    /// Runs a stage to its end.
     pub async fn run(&mut self, stage: &Stage) -> Result<Finished> {
+        let Ended::Finished(finished) = self.run_until(stage, pending::<Infallible>()).await?;
+        Ok(*finished)
+    }
+
+    /// Runs a stage, and stops it if `stop` is ready first. The attempt can then run any stage, this one too.
+    pub async fn run_until<Reason>(
+        &mut self,
+        stage: &Stage,
+        stop: impl Future<Output = Reason>,
+    ) -> Result<Ended<Reason>> {
         let started = Instant::now();
-        let mut held = self.held_read_by(stage)?;
-        held.extend(self.freed.drain(..).map(|id| (id, Nodes::Listed(Vec::new()))));
-        let orders =
-            Orders { terms: self.participant.terms.clone(), stage: memory::interruptible(|| stage.clone())?, held };
+        let orders = Arc::new(self.orders(stage)?);
         let (others, expected) = self.survey(stage)?;
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
+        let reads_input = |_: &mut Batches| stage.operators().iter().any(|plan| plan.operator == Operator::Input);
+        let run = LocalRun::new(self.participant.clone(), &orders, self.input.take_if(reads_input));
+        // The plan may be large, and is not kept while it runs.
+        let (id, exchanges) = (orders.run, exchange_ids(&orders.stage));
+        let profile = |usage: &Usage| usage.profile(id, &exchanges, others.len() + 1, started.elapsed());
 
         self.participant.progress.clear();
-        let mut sent_to = HashMap::new();
-        let mut branch = Branch::start(self.participant.clone(), Arc::new(orders), packed, &others).await?;
-        let report = loop {
-            match branch.next().await? {
+        let mut branch = Branch::start(run.clone(), orders, packed, &others).await?;
+        let (mut stop, mut reason) = (pin!(stop), None);
+        let ended = loop {
+            let up = tokio::select! {
+                biased;
+                given = &mut stop, if reason.is_none() => {
+                    reason = Some(given);
+                    branch.stop().await?;
+                    continue;
+                }
+                up = branch.next() => up?,
+            };
+            match up {
                 Up::Sent(exchange, sent) => {
                     let rows: Vec<_> = branch.nodes().iter().map(|&node| sent.of(node)).collect();
                     branch.expect(exchange, &rows).await?;
-                    sent_to.insert(exchange, sent);
                 }
-                Up::Done(report) => break *report,
+                Up::Done(report) if report.coverage != expected => {
+                    let detail = format!("Expected {expected:?}, and got {:?}.", report.coverage);
+                    return Err(Error::internal("a stage did not read every split exactly once").with_detail(detail));
+                }
+                Up::Done(report) => {
+                    let Report { holds, written, statistics, usage, late, .. } = *report;
+                    let (measurements, answer) = (self.note_holds(stage, holds)?, run.answer.lock().take());
+                    let profile = profile(&usage);
+                    break Ended::Finished(Box::new(Finished {
+                        measurements,
+                        profile,
+                        late,
+                        answer,
+                        written,
+                        statistics,
+                    }));
+                }
+                Up::Stopped(usage) => {
+                    let reason = reason.ok_or_else(|| Error::internal("a run stopped for no reason"))?;
+                    break Ended::Stopped(reason, profile(&usage));
+                }
                 Up::Failed(error) => return Err(error),
             }
         };
-        self.past_stages.push(branch);
-        if report.coverage != expected {
-            let detail = format!("Expected {expected:?}, and got {:?}.", report.coverage);
-            return Err(Error::internal("a stage did not read every split exactly once").with_detail(detail));
-        }
+        self.past_runs.push(branch);
+        Ok(ended)
+    }
 
-        let Report {
-            mut holds,
-            written,
-            statistics,
-            operators: metered,
-            exchange_bytes,
-            control_bytes,
-            spilled_bytes,
-            late,
-            ..
-        } = report;
-        let (mut measurements, mut operators) = (Vec::new(), Vec::<OperatorProfile>::new());
+    /// Rows of a stopped run may still be on their way. Every run has exchanges of its own, so none can take them for its.
+    fn orders(&mut self, stage: &Stage) -> Result<Orders> {
+        let mut held = self.held_read_by(stage)?;
+        held.extend(self.freed.drain(..).map(|id| (id, Nodes::Listed(Vec::new()))));
+        let mut stage = memory::interruptible(|| stage.clone())?;
+        for operator in stage.operators_mut() {
+            if let Operator::Exchange(exchange) = operator {
+                let too_many = || Error::new(SqlState::STATEMENT_TOO_COMPLEX, "the plan has too many exchanges");
+                self.last_exchange.0 = self.last_exchange.0.checked_add(1).ok_or_else(too_many)?;
+                exchange.id = self.last_exchange;
+            }
+        }
+        Ok(Orders { terms: self.participant.terms.clone(), run: RunId(self.past_runs.len() as u32 + 1), stage, held })
+    }
+
+    /// Remembers where a finished stage has held its results, and gives their measurements.
+    fn note_holds(&mut self, stage: &Stage, mut holds: BTreeMap<HeldId, HeldPart>) -> Result<Vec<Measurement>> {
+        let mut measurements = Vec::new();
         for job in &stage.jobs {
             if let Sink::Hold(hold) = &job.sink {
                 let part = holds.remove(&hold.id).ok_or_else(|| Error::internal("a held result was not measured"))?;
                 measurements.push(part.measurement(hold));
                 self.held.insert(hold.id, job.nodes.clone());
             }
-            job.plan.walk(&mut |plan| {
-                let mut profile = metered.get(operators.len()).copied().unwrap_or_default();
-                if let Operator::Exchange(exchange) = &plan.operator {
-                    profile.wire_bytes = exchange_bytes.get(&exchange.id).copied().unwrap_or(0);
-                    // The counts that end its streams tell its rows, with no meter.
-                    if let Some(sent) = sent_to.get(&exchange.id).filter(|_| metered.is_empty()) {
-                        let receivers = exchange.receivers.resolve(&self.participant.assignment);
-                        profile.rows = receivers.iter().map(|&node| sent.of(node)).sum();
-                    }
-                }
-                operators.push(profile);
-            });
         }
-        Ok(Finished {
-            measurements,
-            profile: Profile { operators, control_bytes, spilled_bytes, elapsed: started.elapsed() },
-            nodes: others.len() + 1,
-            wire_bytes: control_bytes + exchange_bytes.values().sum::<u64>(),
-            late,
-            answer: self.participant.answer.lock().take(),
-            written,
-            statistics,
-        })
+        Ok(measurements)
     }
 
     /// The other nodes that the stage needs, and what they and this one must cover between them.
@@ -170,14 +209,20 @@ impl Attempt {
 
     fn held_read_by(&self, stage: &Stage) -> Result<Vec<(HeldId, Nodes)>> {
         let mut read = Vec::new();
-        for job in &stage.jobs {
-            job.plan.walk(&mut |plan| match plan.operator {
+        for plan in stage.operators() {
+            match plan.operator {
                 Operator::Held { id, .. } if !read.contains(&id) => read.push(id),
                 _ => {}
-            });
+            }
         }
         let made_on =
             |id| self.held.get(&id).cloned().ok_or_else(|| Error::internal(format!("result {id} was never held")));
         read.into_iter().map(|id| Ok((id, made_on(id)?))).collect()
     }
+}
+
+/// For each operator: its id, if it is an exchange.
+fn exchange_ids(stage: &Stage) -> Vec<Option<ExchangeId>> {
+    let id = |plan: &Plan| if let Operator::Exchange(exchange) = &plan.operator { Some(exchange.id) } else { None };
+    stage.operators().into_iter().map(id).collect()
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use exchange::RowCounts;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
-    stream::{self, BoxStream, SelectAll},
+    stream::{self, AbortHandle, BoxStream, SelectAll},
 };
 use health::Arrivals;
 use memory::StopOnDrop;
@@ -16,7 +16,9 @@ use transport::{Receiver, Sender, Service};
 
 use crate::{
     fragments,
+    local_run::LocalRun,
     message::{Down, Orders, Up},
+    meter::Usage,
     participant::Participant,
     report::Report,
     tree,
@@ -35,14 +37,35 @@ pub struct Branch {
     exchanges: HashMap<ExchangeId, Tally>,
     /// Each with the child that it came from, or this node.
     events: SelectAll<BoxStream<'static, (NodeId, Result<Up>)>>,
-    /// Stops the fragments that are in the middle of a batch.
-    _stop: StopOnDrop,
-    /// Local fragments and children that are not yet done.
+    /// None once the run is stopped.
+    running: Option<Running>,
+    /// This node and its children, as far as they have not yet said that they are done or, after a stop, stopped.
     unfinished: usize,
     report: Report,
+    /// To the children.
+    sent_bytes: u64,
     started: Instant,
     /// When they were done, if the stage ends on all owners.
     arrivals: Option<Arrivals>,
+}
+
+/// This node's own part of a run that has not been stopped. It may have ended.
+struct Running {
+    run: Arc<LocalRun>,
+    /// Takes the fragments out of the branch's events, which drops them.
+    fragments: AbortHandle,
+    /// Stops those that are in the middle of a batch.
+    _stop: StopOnDrop,
+}
+
+impl Running {
+    fn discard(self) -> Usage {
+        // The meters are read first, so that nothing counts which an operator does once its inputs are cut off.
+        let usage = self.run.usage();
+        self.fragments.abort();
+        self.run.discard();
+        usage
+    }
 }
 
 struct Tally {
@@ -55,48 +78,58 @@ struct Tally {
 }
 
 impl Branch {
-    pub async fn start(
-        participant: Arc<Participant>,
-        orders: Arc<Orders>,
-        packed: Bytes,
-        below: &[NodeId],
-    ) -> Result<Self> {
-        let (watched, me, started) = (participant.clone(), participant.me(), Instant::now());
+    pub async fn start(run: Arc<LocalRun>, orders: Arc<Orders>, packed: Bytes, below: &[NodeId]) -> Result<Self> {
+        let (watched, me) = (run.participant.clone(), run.participant.me());
         let ends_everywhere = orders.stage.jobs.iter().all(|job| job.nodes == Nodes::Owners);
-        let watch = participant.account.watch();
-        let stopping = watch.clone();
-        let failure = async move {
-            tokio::select! {
-                error = watched.exchanges.failed() => (me, Err(own_up(me, error))),
-                error = stopping.stopped() => (me, Err(error)),
-            }
-        };
+        let failure = async move { (me, Err(own_up(me, watched.exchanges.failed().await))) };
         let mut branch = Self {
             nodes: [&[me], below].concat(),
-            participant,
+            participant: run.participant.clone(),
             children: Vec::new(),
             exchanges: HashMap::new(),
             events: stream::select_all([failure.into_stream().boxed()]),
-            _stop: watch.stop_on_drop(),
+            running: None,
             unfinished: 0,
             report: Report::default(),
-            started,
+            sent_bytes: 0,
+            started: Instant::now(),
             arrivals: ends_everywhere.then(Arrivals::default),
         };
         for (child, below) in tree::split(below) {
-            let (mut sender, receiver) = branch.participant.node.transport.open(child, Service::Query).split();
-            let start = model::encode(&Down::Start { orders: packed.clone(), below: below.to_vec() });
-            branch.report.control_bytes += start.len() as u64;
-            sender.send(start).await.map_err(|error| blame(child, error))?;
+            let (sender, receiver) = branch.participant.node.transport.open(child, Service::Query).split();
             let first = branch.children.last().map_or(1, |(_, nodes)| nodes.end);
             branch.children.push((sender, first..first + 1 + below.len()));
+            branch
+                .tell(branch.children.len() - 1, &Down::Start { orders: packed.clone(), below: below.to_vec() })
+                .await?;
             branch.events.push(hear(child, receiver).map(move |up| (child, up)).boxed());
         }
         orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange));
-        let ours = fragments::run(branch.participant.clone(), orders, watch).map_err(move |error| own_up(me, error));
-        branch.events.push(ours.map(move |up| (me, up)).boxed());
+        branch.start_fragments(run, orders);
         branch.unfinished = branch.children.len() + 1;
         Ok(branch)
+    }
+
+    fn start_fragments(&mut self, run: Arc<LocalRun>, orders: Arc<Orders>) {
+        let (me, watch) = (self.participant.me(), self.participant.account.watch());
+        let _stop = watch.stop_on_drop();
+        let fragments = fragments::run(run.clone(), orders, watch.clone()).map_err(move |error| own_up(me, error));
+        let interrupted = async move { Err(watch.stopped().await) };
+        let (events, fragments) = stream::abortable(stream::select(fragments, interrupted.into_stream()));
+        self.events.push(events.map(move |up| (me, up)).boxed());
+        self.running = Some(Running { run, fragments, _stop });
+    }
+
+    /// Discards the run here and on all nodes below. From now on `next` gives only `Stopped`, or an error.
+    pub async fn stop(&mut self) -> Result<()> {
+        let running = self.running.take().ok_or_else(|| Error::internal("a run was stopped twice"))?;
+        let stopped = Up::Stopped(Box::new(running.discard()));
+        self.events.push(stream::iter([(self.participant.me(), Ok(stopped))]).boxed());
+        (self.report, self.unfinished) = (Report::default(), self.children.len() + 1);
+        for child in 0..self.children.len() {
+            self.tell(child, &Down::Stop).await?;
+        }
+        Ok(())
     }
 
     pub fn nodes(&self) -> &[NodeId] {
@@ -111,6 +144,15 @@ impl Branch {
             let took = self.started.elapsed();
             match up? {
                 Up::Failed(error) => return Err(error),
+                // These crossed the order to stop.
+                Up::Sent(..) | Up::Done(_) if self.running.is_none() => {}
+                Up::Stopped(_) if self.running.is_some() => return Err(Error::internal("a node stopped unasked")),
+                Up::Stopped(usage) => {
+                    self.report.usage.merge(*usage);
+                    if count_down(&mut self.unfinished)? {
+                        return Ok(Up::Stopped(Box::new(self.take_report().usage)));
+                    }
+                }
                 Up::Sent(exchange, sent) => {
                     let tally = self.tally(exchange)?;
                     tally.sent.merge(&sent);
@@ -124,7 +166,7 @@ impl Branch {
                     self.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part, took));
                     if count_down(&mut self.unfinished)? {
                         self.name_the_late();
-                        return Ok(Up::Done(Box::new(std::mem::take(&mut self.report))));
+                        return Ok(Up::Done(Box::new(self.take_report())));
                     }
                 }
             }
@@ -140,15 +182,25 @@ impl Branch {
         if self.participant.is_among(&receivers) {
             self.participant.exchanges.expect(exchange, rows[0]);
         }
-        let receivers = receivers.resolve(&self.participant.assignment);
-        for (sender, part) in &mut self.children {
-            if overlap(&self.nodes[part.clone()], receivers) {
-                let message = model::encode(&Down::Expect { exchange, rows: rows[part.clone()].to_vec() });
-                self.report.control_bytes += message.len() as u64;
-                sender.send(message).await.map_err(|error| blame(self.nodes[part.start], error))?;
+        for child in 0..self.children.len() {
+            let part = self.children[child].1.clone();
+            if overlap(&self.nodes[part.clone()], receivers.resolve(&self.participant.assignment)) {
+                self.tell(child, &Down::Expect { exchange, rows: rows[part].to_vec() }).await?;
             }
         }
         Ok(())
+    }
+
+    /// Sends to the child at this position.
+    async fn tell(&mut self, child: usize, message: &Down) -> Result<()> {
+        let (message, (sender, part)) = (model::encode(message), &mut self.children[child]);
+        self.sent_bytes += message.len() as u64;
+        sender.send(message).await.map_err(|error| blame(self.nodes[part.start], error))
+    }
+
+    fn take_report(&mut self) -> Report {
+        self.report.usage.control_bytes += self.sent_bytes;
+        std::mem::take(&mut self.report)
     }
 
     /// A child that was late is excused if a node below it was, since it had to wait for that one.
@@ -181,18 +233,20 @@ impl Branch {
 /// A child's messages. Its channel stays open as long as the attempt does, so its end is a failure.
 fn hear(child: NodeId, mut receiver: Receiver) -> BoxStream<'static, Result<Up>> {
     Box::pin(async_stream::try_stream! {
-        let mut heard_bytes = 0;
-        loop {
-            let message = receiver.recv().await.map_err(|error| blame(child, error))?;
-            let message = message.ok_or_else(|| Error::unreachable(child, "it left the query"))?;
-            heard_bytes += message.len() as u64;
-            let mut up = model::decode(&message)?;
-            if let Up::Done(report) = &mut up {
-                report.control_bytes += heard_bytes;
+            let mut heard_bytes = 0;
+            loop {
+                let message = receiver.recv().await.map_err(|error| blame(child, error))?;
+                let message = message.ok_or_else(|| Error::unreachable(child, "it left the query"))?;
+                heard_bytes += message.len() as u64;
+                let mut up = model::decode(&message)?;
+    match &mut up {
+    Up::Done(report) => report.usage.control_bytes += heard_bytes,
+    Up::Stopped(usage) => usage.control_bytes += heard_bytes,
+    Up::Sent(..) | Up::Failed(_) => {}
+    }
+                yield up;
             }
-            yield up;
-        }
-    })
+        })
 }
 
 /// Another replica may have a sound disk, or one with room, or file descriptors to spare.

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::BoxStream};
 use memory::{Caller, Tasks, Watch};
 use model::{
     Error, Result,
-    plan::{Nodes, Sink},
+    plan::{Exchange, Job, Operator, Plan, Sink},
 };
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -15,8 +15,8 @@ use crate::{
     answer::{Answer, Arriving},
     hold::Holder,
     local_replicas,
+    local_run::LocalRun,
     message::{Orders, Up},
-    participant::Participant,
     pipeline::Pipelines,
     report::Report,
     sink::{Analyze, Write, fill},
@@ -25,71 +25,72 @@ use crate::{
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
 ///
 /// Making the pipelines compiles the user's expressions, so that is done on the workers' threads too.
-pub fn run(participant: Arc<Participant>, orders: Arc<Orders>, watch: Watch) -> BoxStream<'static, Result<Up>> {
-    let workers = participant.node.workers.of(participant.terms.class).clone();
-    let start = async move { memory::interruptible(|| start(&participant, &orders))? };
+pub fn run(run: Arc<LocalRun>, orders: Arc<Orders>, watch: Watch) -> BoxStream<'static, Result<Up>> {
+    let workers = run.participant.node.workers.of(run.participant.terms.class).clone();
+    let start = async move { memory::interruptible(|| start(run, &orders))? };
     let started = AbortOnDropHandle::new(memory::spawn_on(&workers, watch, start.in_current_span()));
     started.map(|started| started.map_err(Error::internal)?).try_flatten_stream().boxed()
 }
 
-fn start(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
-    for (id, _) in orders.held.iter().filter(|(_, nodes)| *nodes == Nodes::Listed(Vec::new())) {
-        participant.held.lock().remove(id);
+fn start(run: Arc<LocalRun>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
+    run.free_superseded();
+    let (mut pipelines, mut tasks) = (Pipelines::new(&run, orders), Tasks::default());
+    for job in orders.stage.jobs.iter().filter(|job| run.participant.is_among(&job.nodes)) {
+        let work = into_sink(&run, job, &mut pipelines)?.map_ok(|report| Up::Done(Box::new(report)));
+        tasks.spawn(Caller, run.sink_cpu.over(work).in_current_span());
     }
-    let spilled_before = participant.account.spilled_bytes();
-    let mut pipelines = Pipelines::new(participant, orders);
-    let mut tasks = Tasks::default();
-    for job in orders.stage.jobs.iter().filter(|job| participant.is_among(&job.nodes)) {
-        let (participant, plan) = (participant.clone(), &job.plan);
-        let work = match &job.sink {
-            Sink::Answer => keep_answer(participant, pipelines.answer(plan)?).boxed(),
-            Sink::Hold(hold) => fill(Holder::new(participant, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
-            Sink::Write => fill(Write(participant), pipelines.fragment(plan)?).boxed(),
-            Sink::Analyze => {
-                let types = plan.columns.iter().map(|column| column.ty).collect();
-                fill(Analyze { participant, types }, pipelines.fragment(plan)?).boxed()
-            }
-        };
-        tasks.spawn(Caller, work.map_ok(|report| Up::Done(Box::new(report))).in_current_span());
-    }
-    for (exchange, input) in orders.stage.exchanges() {
-        if participant.is_among(&exchange.senders) {
-            let ((exchange, columns), streams) = match exchange.exceptions.holders_read {
-                true => {
-                    (local_replicas::addressed(exchange, input), pipelines.for_those_without_replicas(exchange, input)?)
-                }
-                false => ((exchange.clone(), input.columns.clone()), pipelines.fragment(input)?),
-            };
-            let participant = participant.clone();
-            let send = async move {
-                Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, streams).await?))
-            };
-            tasks.spawn(Caller, send.in_current_span());
+    for plan in orders.stage.operators() {
+        if let Operator::Exchange(exchange) = &plan.operator
+            && run.participant.is_among(&exchange.senders)
+        {
+            let work = into_exchange(exchange, &plan.inputs[0], &mut pipelines)?;
+            tasks.spawn(Caller, pipelines.meter(plan)?.cpu.over(work).in_current_span());
         }
     }
 
-    let (coverage, meters) = pipelines.finish();
-    let exchanges: Vec<_> = orders.stage.exchanges().iter().map(|(exchange, _)| exchange.id).collect();
-    let participant = participant.clone();
+    let mut report = Report { coverage: pipelines.coverage, ..Report::default() };
     Ok(Box::pin(async_stream::try_stream! {
-        let mut report = Report { coverage, ..Report::default() };
         while let Some(ended) = tasks.join_next().await {
             match ended.map_err(Error::internal)?? {
                 Up::Done(part) => report.merge(*part),
                 sent => yield sent,
             }
         }
-        report.operators = meters.iter().map(|meter| meter.profile(participant.me())).collect();
-        let received = exchanges.into_iter().map(|id| (id, participant.exchanges.received_bytes(id)));
-        report.exchange_bytes = received.filter(|&(_, bytes)| bytes > 0).collect();
-        report.spilled_bytes = participant.account.spilled_bytes() - spilled_before;
+        run.publish();
+        report.usage = run.usage();
         yield Up::Done(Box::new(report));
     }))
 }
 
+fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Result<BoxFuture<'static, Result<Report>>> {
+    let (participant, run, plan) = (run.participant.clone(), run.clone(), &job.plan);
+    Ok(match &job.sink {
+        Sink::Answer => keep_answer(run, pipelines.answer(plan)?).boxed(),
+        Sink::Hold(hold) => fill(Holder::new(run, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
+        Sink::Write => fill(Write(participant), pipelines.fragment(plan)?).boxed(),
+        Sink::Analyze => {
+            let types = plan.columns.iter().map(|column| column.ty).collect();
+            fill(Analyze { participant, types }, pipelines.fragment(plan)?).boxed()
+        }
+    })
+}
+
+fn into_exchange(
+    exchange: &Exchange,
+    input: &Plan,
+    pipelines: &mut Pipelines,
+) -> Result<impl Future<Output = Result<Up>> + use<>> {
+    let ((exchange, columns), streams) = match exchange.exceptions.holders_read {
+        true => (local_replicas::addressed(exchange, input), pipelines.for_those_without_replicas(exchange, input)?),
+        false => ((exchange.clone(), input.columns.clone()), pipelines.fragment(input)?),
+    };
+    let participant = pipelines.participant.clone();
+    Ok(async move { Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, streams).await?)) })
+}
+
 /// An answer is one stream, since it may have an order, and takes frames that are not yet decoded.
-async fn keep_answer(participant: Arc<Participant>, arriving: Arriving) -> Result<Report> {
-    let answer = Answer::keep(arriving, &participant.account, &participant.node.whole_frames).await?;
-    *participant.answer.lock() = Some(answer);
+async fn keep_answer(run: Arc<LocalRun>, arriving: Arriving) -> Result<Report> {
+    let answer = Answer::keep(arriving, &run.participant.account, &run.participant.node.whole_frames).await?;
+    *run.answer.lock() = Some(answer);
     Ok(Report::default())
 }

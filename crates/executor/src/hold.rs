@@ -14,7 +14,7 @@ use statistics::Sketch;
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::{participant::Participant, report::Report, sink::Sink};
+use crate::{local_run::LocalRun, report::Report, sink::Sink};
 
 /// Rows that come back with a measurement go out again inside plans, so they must stay small.
 const MAX_INLINE_BYTES: u64 = 32 << 10;
@@ -45,7 +45,7 @@ struct Inline {
 /// Each worker sketches its own rows, which is most of the work. They share one spool, so that the result takes no more
 /// memory and no more spill files for having many workers.
 pub struct Holder {
-    participant: Arc<Participant>,
+    run: Arc<LocalRun>,
     hold: Hold,
     /// The positions of the sketched columns.
     sketched: Vec<usize>,
@@ -61,15 +61,15 @@ struct Kept {
 }
 
 impl Holder {
-    pub fn new(participant: Arc<Participant>, hold: &Hold, columns: &[Column]) -> Result<Self> {
+    pub fn new(run: Arc<LocalRun>, hold: &Hold, columns: &[Column]) -> Result<Self> {
         let position = |wanted| columns.iter().position(|column| column == wanted);
         let sketched: Option<Vec<_>> = hold.sketched.iter().map(position).collect();
         Ok(Self {
             hold: hold.clone(),
             sketched: sketched.ok_or_else(|| Error::internal("a sketched column is not held"))?,
-            kept: Mutex::new(Kept { spool: Spool::new(&participant.account), encoded_rows: 0, encoded_bytes: 0 }),
+            kept: Mutex::new(Kept { spool: Spool::new(&run.participant.account), encoded_rows: 0, encoded_bytes: 0 }),
             is_full: CancellationToken::new(),
-            participant,
+            run,
         })
     }
 
@@ -120,7 +120,7 @@ impl Sink for Holder {
         report.holds.insert(id, part);
         // An incomplete result is never read, nor is a sample.
         if complete && !is_sample {
-            self.participant.held.lock().insert(id, held);
+            self.run.held.lock().insert(id, held);
         }
         Ok(report)
     }

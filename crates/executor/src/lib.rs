@@ -9,7 +9,9 @@ mod child;
 mod fragments;
 mod hold;
 mod local_replicas;
+mod local_run;
 mod message;
+mod meter;
 mod padding;
 mod participant;
 mod pipeline;
@@ -17,6 +19,8 @@ mod progress;
 mod report;
 mod sink;
 mod source;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod workers;
 
@@ -26,7 +30,7 @@ use std::{
 };
 
 pub use answer::Answer;
-pub use attempt::{Attempt, Finished};
+pub use attempt::{Attempt, Ended, Finished};
 use catalog::Catalog;
 use exchange::Exchanges;
 use memory::{Account, Governor};

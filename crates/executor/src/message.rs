@@ -1,18 +1,18 @@
 //! What passes between a parent and a child in a stage's tree.
 //!
-//! Each stage opens one channel to each child, and the channels stay open until the attempt ends. A node forgets the
+//! Each run opens one channel to each child, and the channels stay open until the attempt ends. A node forgets the
 //! attempt when its last one closes, so success, failure, a cancel and a dead coordinator all clean up the same way.
 
 use bytes::Bytes;
 use catalog::{Change, Class, HistoryMark, IntentId};
 use exchange::RowCounts;
 use model::{
-    AttemptId, Error, ExchangeId, HeldId, NodeId, Result, Table, Version,
+    AttemptId, Error, ExchangeId, HeldId, NodeId, Result, RunId, Table, Version,
     plan::{Nodes, Stage},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::report::Report;
+use crate::{meter::Usage, report::Report};
 
 /// A stage with a huge list of values or keys fits, and garbage cannot make us allocate more.
 const MAX_ORDERS_BYTES: usize = 64 << 20;
@@ -23,6 +23,8 @@ pub enum Down {
     Start { orders: Bytes, below: Vec<NodeId> },
     /// All senders are done, and sent this many rows to the child and to each node below it, in the order of `below`.
     Expect { exchange: ExchangeId, rows: Vec<u64> },
+    /// The last message. The run is to be discarded, also by nodes that are done with it. The attempt goes on.
+    Stop,
 }
 
 /// Each speaks for the child and all nodes below it.
@@ -32,6 +34,8 @@ pub enum Up {
     Done(Box<Report>),
     /// It can follow `Done`, because rows that were sent can still be lost.
     Failed(Error),
+    /// The answer to `Stop`. It counts all that the run used, again if `Done` came before it.
+    Stopped(Box<Usage>),
 }
 
 /// What holds for all stages of an attempt.
@@ -48,8 +52,8 @@ pub struct Terms {
     pub class: Class,
     /// Where a `Sink::Write` puts its rows.
     pub write: Option<(Table, IntentId)>,
-    /// Whether to report on every operator.
-    pub profile: bool,
+    /// Whether reports also name each operator's busiest node and the time of its last row.
+    pub explain: bool,
     /// What the session allows it on each node, if that is less than its share.
     pub memory_kib: Option<u32>,
     /// What the statement's deadline has left, for a node that must first catch up with `version`.
@@ -59,6 +63,7 @@ pub struct Terms {
 #[derive(Serialize, Deserialize)]
 pub struct Orders {
     pub terms: Terms,
+    pub run: RunId,
     pub stage: Stage,
     /// Where each held result that the stage reads was made, so that a node that lost its part cannot take it for empty.
     /// One that is listed with no nodes is to be dropped.

@@ -2,11 +2,11 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Segment, Snapshot};
 use memory::{Account, Reservation, Spooled};
-use model::{Assignment, Batches, Error, HeldId, NodeId, Result, SqlState, plan::Nodes};
+use model::{Assignment, Error, HeldId, NodeId, Result, SqlState, plan::Nodes};
 use parking_lot::Mutex;
 use timeouts::{Deadline, STAGE_CATCH_UP};
 
-use crate::{Answer, ExecutorState, Progress, Terms};
+use crate::{ExecutorState, Progress, Terms};
 
 /// About two thousand segments, which fit in the slack of the smallest node.
 const SMALL_LISTINGS_BYTES: usize = 1 << 20;
@@ -21,9 +21,6 @@ pub struct Participant {
     pub exchanges: exchange::Attempt,
     pub progress: Progress,
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
-    /// Only on the coordinator: the rows from the client, and those for it.
-    pub input: Mutex<Option<Batches>>,
-    pub answer: Mutex<Option<Answer>>,
     /// For the uncommitted segments in `snapshot`. On the coordinator, their transaction pays for them.
     _listings: Option<Reservation>,
 }
@@ -66,8 +63,6 @@ impl Participant {
             account,
             progress: Progress::default(),
             held: Mutex::default(),
-            input: Mutex::default(),
-            answer: Mutex::default(),
             _listings: listings,
         });
         node.participants.lock().insert(participant.terms.id, Arc::downgrade(&participant));

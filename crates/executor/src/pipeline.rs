@@ -1,11 +1,6 @@
 use std::{
     collections::{HashMap, HashSet},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    task::Poll,
-    time::Instant,
+    sync::Arc,
 };
 
 use arrow::{
@@ -15,16 +10,18 @@ use arrow::{
 use exchange::Payload;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{
-    Batches, Column, Error, Expr, HeldId, NodeId, Result, SplitId, Value,
+    Batches, Column, Error, Expr, HeldId, Result, SplitId, Value,
     logical::JoinKind,
-    plan::{Operator, OperatorProfile, Plan, Scan, Side},
+    plan::{Operator, Plan, Scan, Side},
 };
 use operators::ProbeFilter;
 use parking_lot::Mutex;
 
 use crate::{
     answer::{Arriving, Layout},
+    local_run::LocalRun,
     message::Orders,
+    meter::Meter,
     padding,
     participant::Participant,
     report::Coverage,
@@ -33,29 +30,30 @@ use crate::{
 
 /// Turns fragments into streams. Nothing runs until a stream is polled.
 pub struct Pipelines<'a> {
+    run: &'a LocalRun,
     pub participant: &'a Arc<Participant>,
     orders: &'a Orders,
     context: operators::Context,
     pub coverage: Coverage,
     /// While `on_shards` runs: what its scan reads instead of this node's own shards.
     instead: Option<Vec<SplitId>>,
-    /// In the order of the profile, if there is to be one, and found by the operator's address.
-    meters: Vec<Arc<Meter>>,
-    numbers: HashMap<*const Plan, usize>,
+    /// By the operator's address.
+    meters: HashMap<*const Plan, &'a Arc<Meter>>,
 }
 
 impl<'a> Pipelines<'a> {
-    pub fn new(participant: &'a Arc<Participant>, orders: &'a Orders) -> Self {
-        let (mut meters, mut numbers, started) = (Vec::new(), HashMap::new(), Instant::now());
-        for job in orders.stage.jobs.iter().filter(|_| orders.terms.profile) {
-            job.plan.walk(&mut |plan| {
-                numbers.insert(std::ptr::from_ref(plan), meters.len());
-                meters.push(Arc::new(Meter { started, rows: 0.into(), micros: 0.into() }));
-            });
-        }
+    pub fn new(run: &'a LocalRun, orders: &'a Orders) -> Self {
+        let meters = orders.stage.operators().into_iter().map(std::ptr::from_ref).zip(&run.meters).collect();
+        let participant = &run.participant;
         let context =
             operators::Context { account: participant.account.clone(), workers: participant.node.workers_per_operator };
-        Self { participant, orders, context, coverage: Coverage::default(), instead: None, meters, numbers }
+        Self { run, participant, orders, context, coverage: Coverage::default(), instead: None, meters }
+    }
+
+    /// `plan` must be in the orders, and not a copy.
+    pub fn meter(&self, plan: &Plan) -> Result<Arc<Meter>> {
+        let meter = self.meters.get(&std::ptr::from_ref(plan)).copied().cloned();
+        meter.ok_or_else(|| Error::internal("an operator has no meter"))
     }
 
     /// The streams of the fragment whose top operator is `plan`.
@@ -67,9 +65,10 @@ impl<'a> Pipelines<'a> {
     /// The same for the fragment that gives the answer. If it only gathers rows and chooses columns, it decodes none.
     pub fn answer(&mut self, plan: &Plan) -> Result<Arriving> {
         let schema = |plan: &Plan| model::schema_of(plan.columns.iter().map(|column| column.ty));
-        let mut source = plan;
+        let (mut source, mut passed) = (plan, vec![plan]);
         while matches!(&source.operator, Operator::Map(computed) if computed.is_empty()) {
             source = &source.inputs[0];
+            passed.push(source);
         }
         let position = |column| source.columns.iter().position(|other| other == column);
         if let Operator::Exchange(exchange) = &source.operator
@@ -77,10 +76,12 @@ impl<'a> Pipelines<'a> {
             // Only a Map knows to take few rows at a time when it repeats a column.
             && HashSet::<_>::from_iter(&positions).len() == positions.len()
             && !exchange.exceptions.holders_read
-            && self.meters.is_empty()
         {
             self.coverage.fragments += 1;
-            let payloads = self.participant.exchanges.receive_payloads(exchange, &source.columns);
+            let mut payloads = self.participant.exchanges.receive_payloads(exchange, &source.columns);
+            for plan in passed.into_iter().rev() {
+                payloads = self.meter(plan)?.watch(payloads, Payload::rows).boxed();
+            }
             return Ok(Arriving { payloads, layout: Layout { schema: schema(source), positions } });
         }
         let payloads = operators::merge(self.fragment(plan)?).map_ok(Payload::Rows).boxed();
@@ -91,10 +92,6 @@ impl<'a> Pipelines<'a> {
     pub fn on_shards(&mut self, plan: &Plan, shards: Vec<SplitId>) -> Result<Batches> {
         self.instead = Some(shards);
         Ok(operators::merge(self.streams(plan, &[])?))
-    }
-
-    pub fn finish(self) -> (Coverage, Vec<Arc<Meter>>) {
-        (self.coverage, self.meters)
     }
 
     /// `filters` come from joins above, which have no use for rows that fail them.
@@ -111,13 +108,7 @@ impl<'a> Pipelines<'a> {
             }
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
             Operator::Input => {
-                vec![
-                    self.participant
-                        .input
-                        .lock()
-                        .take()
-                        .ok_or_else(|| Error::internal("the client's rows are not here"))?,
-                ]
+                vec![self.run.input.lock().take().ok_or_else(|| Error::internal("the client's rows are not here"))?]
             }
             &Operator::Stamp(stamp) => {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
@@ -157,13 +148,10 @@ impl<'a> Pipelines<'a> {
                 memory::check()?;
                 stream.poll_next_unpin(context).map(|next| next.map(|batch| check(batch?)))
             })
-            .boxed()
         };
-        let streams: Vec<_> = streams.into_iter().map(checked).collect();
-        Ok(match self.numbers.get(&std::ptr::from_ref(plan)) {
-            Some(&number) => streams.into_iter().map(|stream| self.meters[number].clone().watch(stream)).collect(),
-            None => streams,
-        })
+        let meter = self.meter(plan)?;
+        let metered = |stream| meter.clone().watch(checked(stream), |batch| Ok(batch.num_rows())).boxed();
+        Ok(streams.into_iter().map(metered).collect())
     }
 
     /// A scan filters a whole batch without a pause, while a filter above it takes few rows at a time and can be stopped.
@@ -220,30 +208,4 @@ pub fn with_column(batch: &RecordBatch, column: ArrayRef) -> Result<RecordBatch>
 
 pub fn without_last_columns(batch: &RecordBatch, count: usize) -> Result<RecordBatch> {
     Ok(batch.project(&(0..batch.num_columns() - count).collect::<Vec<_>>())?)
-}
-
-/// Counts what one operator delivers on this node.
-pub struct Meter {
-    started: Instant,
-    rows: AtomicU64,
-    micros: AtomicU64,
-}
-
-impl Meter {
-    fn watch(self: Arc<Self>, mut stream: Batches) -> Batches {
-        let watched = stream::poll_fn(move |context| {
-            let next = stream.poll_next_unpin(context);
-            if let Poll::Ready(batch) = &next {
-                self.rows.fetch_add(batch.iter().flatten().map(|batch| batch.num_rows() as u64).sum(), Relaxed);
-                self.micros.fetch_max(self.started.elapsed().as_micros() as u64, Relaxed);
-            }
-            next
-        });
-        watched.boxed()
-    }
-
-    pub fn profile(&self, me: NodeId) -> OperatorProfile {
-        let rows = self.rows.load(Relaxed);
-        OperatorProfile { rows, busiest: (me, rows), wire_bytes: 0, micros: self.micros.load(Relaxed) }
-    }
 }

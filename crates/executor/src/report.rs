@@ -1,25 +1,20 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use model::{ExchangeId, HeldId, NodeId, SplitId, hash::remix, plan::OperatorProfile};
+use model::{HeldId, NodeId, SplitId, hash::remix};
 use serde::{Deserialize, Serialize};
 use shards::Written;
 use statistics::Collector;
 
-use crate::hold::HeldPart;
+use crate::{hold::HeldPart, meter::Usage};
 
-/// What some nodes did in a stage. Reports merge on their way up the tree, so no node reads more than a few.
+/// What some nodes did in a run that they finished. Reports merge on their way up the tree, so no node reads more than a few.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report {
     pub coverage: Coverage,
     pub holds: BTreeMap<HeldId, HeldPart>,
     pub written: Written,
     pub statistics: Option<Collector>,
-    /// Empty unless the attempt is profiled.
-    pub operators: Vec<OperatorProfile>,
-    /// What each exchange's receivers got from other nodes.
-    pub exchange_bytes: BTreeMap<ExchangeId, u64>,
-    pub control_bytes: u64,
-    pub spilled_bytes: u64,
+    pub usage: Usage,
     /// The nodes that the others had to wait for.
     pub late: BTreeSet<NodeId>,
 }
@@ -61,15 +56,7 @@ impl Report {
             (Some(ours), Some(theirs)) => ours.merge(theirs),
             (ours, theirs) => *ours = ours.take().or(theirs),
         }
-        self.operators.resize(self.operators.len().max(other.operators.len()), OperatorProfile::default());
-        for (ours, theirs) in self.operators.iter_mut().zip(other.operators) {
-            ours.rows += theirs.rows;
-            ours.micros = ours.micros.max(theirs.micros);
-            ours.busiest = std::cmp::max_by_key(ours.busiest, theirs.busiest, |&(_, rows)| rows);
-        }
-        other.exchange_bytes.into_iter().for_each(|(id, bytes)| *self.exchange_bytes.entry(id).or_default() += bytes);
-        self.control_bytes += other.control_bytes;
-        self.spilled_bytes += other.spilled_bytes;
+        self.usage.merge(other.usage);
         self.late.extend(other.late);
     }
 }

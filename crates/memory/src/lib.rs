@@ -7,6 +7,7 @@
 mod backstop;
 mod cache;
 mod ceiling;
+mod cpu;
 mod descriptors;
 mod disk_space;
 mod file_calls;
@@ -23,6 +24,7 @@ mod watch;
 pub use backstop::Backstop;
 pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
+pub use cpu::{CpuMeter, thread_cpu_time};
 pub use descriptors::{FileDescriptor, HeldDescriptor};
 pub use disk_space::DiskSpace;
 pub use file_calls::{

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Watch,
+    Watch, cpu,
     watch::{current, poll_for},
 };
 
@@ -34,6 +34,7 @@ pub trait Owner<T>: 'static {
 pub struct TheNode;
 
 /// The statement that the spawning thread works for. If there is none, the work is the node's own, as its caller's is.
+/// Its CPU time goes to the caller's `CpuMeter`.
 pub struct Caller;
 
 impl<T> Owner<T> for TheNode {
@@ -67,14 +68,14 @@ impl<T: 'static> Owner<Result<T>> for Caller {
         self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> impl Future<Output = Result<T>> + Send + 'static {
-        poll_for(current(), work)
+        poll_for(current(), cpu::inherited(work))
     }
 
     fn own_blocking(
         self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> impl FnOnce() -> Result<T> + Send + 'static {
-        let watch = current();
+        let (watch, work) = (current(), cpu::inherited_blocking(work));
         move || match watch {
             Some(watch) => watch.run(work),
             None => work(),

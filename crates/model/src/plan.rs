@@ -8,7 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, SortKey, SplitId, TableId, Value,
+    AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
+    Value,
     logical::{JoinKind, Series, Window},
 };
 
@@ -288,17 +289,30 @@ impl Plan {
 }
 
 impl Stage {
+    /// Every operator, in the order in which a profile numbers them.
+    pub fn operators(&self) -> Vec<&Plan> {
+        let mut operators = Vec::new();
+        self.jobs.iter().for_each(|job| job.plan.walk(&mut |plan| operators.push(plan)));
+        operators
+    }
+
+    /// Every operator, in no promised order.
+    pub fn operators_mut(&mut self) -> impl Iterator<Item = &mut Operator> {
+        let mut unvisited: Vec<_> = self.jobs.iter_mut().map(|job| &mut job.plan).collect();
+        std::iter::from_fn(move || {
+            let plan = unvisited.pop()?;
+            unvisited.extend(&mut plan.inputs);
+            Some(&mut plan.operator)
+        })
+    }
+
     /// Each exchange, with the fragment that sends to it.
     pub fn exchanges(&self) -> Vec<(&Exchange, &Plan)> {
-        let mut exchanges = Vec::new();
-        for job in &self.jobs {
-            job.plan.walk(&mut |plan| {
-                if let Operator::Exchange(exchange) = &plan.operator {
-                    exchanges.push((exchange, &plan.inputs[0]));
-                }
-            });
-        }
-        exchanges
+        let exchanges = self.operators().into_iter().filter_map(|plan| match &plan.operator {
+            Operator::Exchange(exchange) => Some((exchange, &plan.inputs[0])),
+            _ => None,
+        });
+        exchanges.collect()
     }
 
     /// The top operator of each fragment, with the nodes that run it.
@@ -325,21 +339,41 @@ pub struct Measurement {
     pub inline: Option<Vec<Vec<Value>>>,
 }
 
-/// What a stage did, for EXPLAIN ANALYZE.
+/// What one run of a stage did. If the run was stopped, its figures are lower bounds.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Profile {
+    pub run: RunId,
+    /// How many took part.
+    pub nodes: usize,
     /// One for each operator, job after job, in the order of `Plan::walk`.
     pub operators: Vec<OperatorProfile>,
+    /// What the jobs' sinks used, on all nodes together.
+    pub sink_cpu: Duration,
     /// Plans and reports.
     pub control_bytes: u64,
     pub spilled_bytes: u64,
     pub elapsed: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+impl Profile {
+    /// Rows, plans and reports.
+    pub fn wire_bytes(&self) -> u64 {
+        self.control_bytes + self.operators.iter().map(|operator| operator.wire_bytes).sum::<u64>()
+    }
+
+    /// Of operators and sinks. Planning, and the sockets between nodes, are not in it.
+    pub fn cpu(&self) -> Duration {
+        self.sink_cpu + self.operators.iter().map(|operator| operator.cpu).sum()
+    }
+}
+
+/// `busiest` and `micros` are reported only under EXPLAIN ANALYZE.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct OperatorProfile {
     /// Delivered, on all nodes together.
     pub rows: u64,
+    /// Without that of its inputs, on all nodes together. For an exchange: at both ends.
+    pub cpu: Duration,
     /// The node that delivered the most rows, and how many.
     pub busiest: (NodeId, u64),
     /// For an exchange: bytes that crossed from one node to another.

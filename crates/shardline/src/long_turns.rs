@@ -70,18 +70,10 @@ fn follow_turn(mut when_long: impl FnMut()) -> impl FnMut() {
             return;
         }
         // Reading the CPU time is a system call, which ordinary turns are spared.
-        let cpu_time = thread_cpu_time();
+        let cpu_time = memory::thread_cpu_time();
         if cpu_time >= *first_cpu_time.get_or_insert(cpu_time) + LONG_TURN {
             when_long();
         }
         due = Instant::now() + LONG_TURN;
     }
-}
-
-#[expect(unsafe_code, reason = "the standard library has no such clock")]
-fn thread_cpu_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: it writes only to `time`, and leaves that as it is if it fails.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

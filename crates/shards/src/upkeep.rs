@@ -104,7 +104,7 @@ impl Shards {
     }
 
     /// Deletes the files of aborted writes, and those that no snapshot can see.
-    pub(crate) async fn sweep(&self) -> Result<()> {
+    pub async fn sweep(&self) -> Result<()> {
         let disk = self.0.disk.clone();
         let is_empty = move || Result::<_>::Ok(disk.files()?.next().is_none());
         if memory::spawn_blocking(TheNode, is_empty).await.map_err(Error::internal)?? {

@@ -20,6 +20,7 @@ const MAX_CHECKPOINTS: usize = 16;
 pub struct Outline {
     done: bool,
     millis: f64,
+    cpu_micros: u64,
     control_bytes: u64,
     spilled_bytes: u64,
     replan: Option<Replan>,
@@ -59,6 +60,7 @@ struct Part {
     nodes: u32,
     expected_rows: u64,
     rows: Option<u64>,
+    cpu_micros: Option<u64>,
     expected_bytes: Option<u64>,
     bytes: Option<u64>,
     held: Option<u16>,
@@ -110,18 +112,18 @@ impl Outline {
             let saved_bytes = hindsight::bytes_if_kept(before) - hindsight::expected_bytes(&round.plan);
             Some(Replan { change, saved_bytes: saved_bytes as u64 })
         });
-        Some(Self { done: false, millis: 0.0, control_bytes: 0, spilled_bytes: 0, replan, jobs })
+        Some(Self { done: false, millis: 0.0, cpu_micros: 0, control_bytes: 0, spilled_bytes: 0, replan, jobs })
     }
 
-    /// Unless the stage `is_profiled`, only its exchanges have counted their rows.
-    pub fn ran(&mut self, measurements: &[Measurement], profile: &Profile, is_profiled: bool) {
+    pub fn ran(&mut self, measurements: &[Measurement], profile: &Profile) {
         (self.done, self.millis) = (true, profile.elapsed.as_secs_f64() * 1e3);
         (self.control_bytes, self.spilled_bytes) = (profile.control_bytes, profile.spilled_bytes);
+        self.cpu_micros = profile.cpu().as_micros() as u64;
         let mut actual = profile.operators.iter();
         for job in &mut self.jobs {
             let measurement = measurements.iter().find(|it| Some(it.id.0) == job.held);
             job.measured_rows = measurement.map(|it| (it.rows as f64 * job.one_in) as u64);
-            job.root.ran(&mut actual, is_profiled);
+            job.root.ran(&mut actual);
         }
     }
 }
@@ -156,6 +158,7 @@ impl Part {
             nodes: nodes as u32,
             expected_rows: plan.rows() as u64,
             rows: None,
+            cpu_micros: None,
             expected_bytes,
             bytes: None,
             held,
@@ -163,11 +166,11 @@ impl Part {
         }
     }
 
-    fn ran(&mut self, actual: &mut std::slice::Iter<OperatorProfile>, is_profiled: bool) {
+    fn ran(&mut self, actual: &mut std::slice::Iter<OperatorProfile>) {
         if let Some(own) = actual.next() {
-            self.rows = (is_profiled || self.kind == Kind::Exchange).then_some(own.rows);
+            (self.rows, self.cpu_micros) = (Some(own.rows), Some(own.cpu.as_micros() as u64));
             self.bytes = (self.kind == Kind::Exchange).then_some(own.wire_bytes);
         }
-        self.inputs.iter_mut().for_each(|input| input.ran(actual, is_profiled));
+        self.inputs.iter_mut().for_each(|input| input.ran(actual));
     }
 }

@@ -1,0 +1,88 @@
+use std::{collections::HashMap, sync::Arc, time::Instant};
+
+use memory::{CpuMeter, Spooled};
+use model::{
+    Batches, ExchangeId, HeldId,
+    plan::{Nodes, Sink},
+};
+use parking_lot::Mutex;
+
+use crate::{
+    Answer,
+    message::Orders,
+    meter::{self, Meter, Usage},
+    participant::Participant,
+};
+
+/// What one node keeps for one run of a stage.
+///
+/// The tasks of a stopped run may go on for a moment, beside those of the next. So they put their results only here,
+/// where no later run looks, and a held result passes to the `Participant` once all of this node's fragments have ended.
+pub struct LocalRun {
+    pub participant: Arc<Participant>,
+    /// One for each of `Stage::operators`.
+    pub meters: Vec<Arc<Meter>>,
+    pub sink_cpu: CpuMeter,
+    pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
+    /// Only on the coordinator: the rows from the client, and those for it.
+    pub input: Mutex<Option<Batches>>,
+    pub answer: Mutex<Option<Answer>>,
+    exchanges: Vec<ExchangeId>,
+    /// The held results that the stage makes, and the earlier ones that its orders say to drop.
+    made: Vec<HeldId>,
+    superseded: Vec<HeldId>,
+    spilled_before: u64,
+}
+
+impl LocalRun {
+    pub fn new(participant: Arc<Participant>, orders: &Orders, input: Option<Batches>) -> Arc<Self> {
+        let (stage, started) = (&orders.stage, Instant::now());
+        let made =
+            stage.jobs.iter().filter_map(|job| if let Sink::Hold(hold) = &job.sink { Some(hold.id) } else { None });
+        let superseded = orders.held.iter().filter(|(_, nodes)| *nodes == Nodes::Listed(Vec::new()));
+        Arc::new(Self {
+            meters: stage.operators().iter().map(|_| Meter::new(started)).collect(),
+            sink_cpu: CpuMeter::default(),
+            held: Mutex::default(),
+            input: Mutex::new(input),
+            answer: Mutex::default(),
+            exchanges: stage.exchanges().iter().map(|(exchange, _)| exchange.id).collect(),
+            made: made.collect(),
+            superseded: superseded.map(|&(id, _)| id).collect(),
+            spilled_before: participant.account.spilled_bytes(),
+            participant,
+        })
+    }
+
+    pub fn free_superseded(&self) {
+        self.participant.held.lock().retain(|id, _| !self.superseded.contains(id));
+    }
+
+    /// Lets later stages read what this run has held.
+    pub fn publish(&self) {
+        self.participant.held.lock().extend(self.held.lock().drain());
+    }
+
+    /// Undoes the run on this node, even if its part has ended. Nothing may call `publish` afterwards.
+    pub fn discard(&self) {
+        self.exchanges.iter().for_each(|&exchange| self.participant.exchanges.abandon(exchange));
+        self.participant.held.lock().retain(|id, _| !self.made.contains(id));
+        // The fragments may never have started, and no later orders will name these again.
+        self.free_superseded();
+    }
+
+    /// So far, on this node.
+    pub fn usage(&self) -> Usage {
+        let Participant { exchanges, account, terms, .. } = &*self.participant;
+        let received = self.exchanges.iter().map(|&id| (id, exchanges.received_bytes(id)));
+        let explained = self.meters.iter().filter(|_| terms.explain);
+        Usage {
+            totals: self.meters.iter().map(|meter| meter.totals()).collect(),
+            extremes: explained.map(|meter| meter.extremes(self.participant.me())).collect(),
+            sink_cpu_ticks: meter::ticks(&self.sink_cpu),
+            exchange_bytes: received.filter(|&(_, bytes)| bytes > 0).collect(),
+            control_bytes: 0,
+            spilled_bytes: account.spilled_bytes() - self.spilled_before,
+        }
+    }
+}

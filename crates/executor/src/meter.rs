@@ -1,0 +1,135 @@
+//! Every operator's rows and CPU time are counted in every run, and summed on the way up the stage's tree.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    task::{Poll, ready},
+    time::{Duration, Instant},
+};
+
+use futures::{Stream, StreamExt, stream};
+use memory::CpuMeter;
+use model::{
+    ExchangeId, NodeId, Result, RunId,
+    plan::{OperatorProfile, Profile},
+};
+use serde::{Deserialize, Serialize};
+
+/// Reports give CPU time in this unit, so that it takes one byte for a quick operator and two for most others.
+const TICK_MICROS: u64 = 10;
+
+/// Counts what one operator does on this node.
+pub struct Meter {
+    pub cpu: CpuMeter,
+    rows: AtomicU64,
+    started: Instant,
+    last_row_micros: AtomicU64,
+}
+
+impl Meter {
+    pub fn new(started: Instant) -> Arc<Self> {
+        Arc::new(Self { cpu: CpuMeter::default(), rows: 0.into(), started, last_row_micros: 0.into() })
+    }
+
+    /// Meters one of the operator's streams.
+    pub fn watch<T>(
+        self: Arc<Self>,
+        mut stream: impl Stream<Item = Result<T>> + Unpin,
+        rows_in: fn(&T) -> Result<usize>,
+    ) -> impl Stream<Item = Result<T>> {
+        stream::poll_fn(move |context| {
+            let next = ready!(self.cpu.run(|| stream.poll_next_unpin(context)));
+            if let Some(Ok(item)) = &next {
+                self.rows.fetch_add(rows_in(item)? as u64, Relaxed);
+            }
+            self.last_row_micros.fetch_max(self.started.elapsed().as_micros() as u64, Relaxed);
+            Poll::Ready(next)
+        })
+    }
+
+    pub fn totals(&self) -> Totals {
+        Totals { rows: self.rows.load(Relaxed), cpu_ticks: ticks(&self.cpu) }
+    }
+
+    pub fn extremes(&self, me: NodeId) -> Extremes {
+        Extremes { busiest: (me, self.rows.load(Relaxed)), micros: self.last_row_micros.load(Relaxed) }
+    }
+}
+
+/// What some nodes have used in a run, whether it finished or was stopped.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// One for each of `Stage::operators`.
+    pub totals: Vec<Totals>,
+    /// The same, but empty unless `Terms::explain` is set.
+    pub extremes: Vec<Extremes>,
+    pub sink_cpu_ticks: u64,
+    /// What each exchange's receivers got from other nodes.
+    pub exchange_bytes: BTreeMap<ExchangeId, u64>,
+    pub control_bytes: u64,
+    pub spilled_bytes: u64,
+}
+
+/// An operator's figures that are summed over nodes.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Totals {
+    rows: u64,
+    cpu_ticks: u64,
+}
+
+/// Those of which the largest node's count.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Extremes {
+    busiest: (NodeId, u64),
+    micros: u64,
+}
+
+impl Usage {
+    pub fn merge(&mut self, other: Self) {
+        for (ours, theirs) in paired(&mut self.totals, other.totals) {
+            ours.rows += theirs.rows;
+            ours.cpu_ticks += theirs.cpu_ticks;
+        }
+        for (ours, theirs) in paired(&mut self.extremes, other.extremes) {
+            ours.busiest = std::cmp::max_by_key(ours.busiest, theirs.busiest, |&(_, rows)| rows);
+            ours.micros = ours.micros.max(theirs.micros);
+        }
+        self.sink_cpu_ticks += other.sink_cpu_ticks;
+        other.exchange_bytes.into_iter().for_each(|(id, bytes)| *self.exchange_bytes.entry(id).or_default() += bytes);
+        self.control_bytes += other.control_bytes;
+        self.spilled_bytes += other.spilled_bytes;
+    }
+
+    /// `exchanges` has an entry for each operator, with its id if it is an exchange.
+    pub fn profile(&self, run: RunId, exchanges: &[Option<ExchangeId>], nodes: usize, elapsed: Duration) -> Profile {
+        let cpu = |ticks| Duration::from_micros(ticks * TICK_MICROS);
+        let operator = |(at, exchange): (usize, &Option<ExchangeId>)| {
+            let Totals { rows, cpu_ticks } = self.totals.get(at).copied().unwrap_or_default();
+            let Extremes { busiest, micros } = self.extremes.get(at).copied().unwrap_or_default();
+            let wire_bytes = exchange.and_then(|id| self.exchange_bytes.get(&id)).copied().unwrap_or(0);
+            OperatorProfile { rows, cpu: cpu(cpu_ticks), busiest, wire_bytes, micros }
+        };
+        Profile {
+            run,
+            nodes,
+            operators: exchanges.iter().enumerate().map(operator).collect(),
+            sink_cpu: cpu(self.sink_cpu_ticks),
+            control_bytes: self.control_bytes,
+            spilled_bytes: self.spilled_bytes,
+            elapsed,
+        }
+    }
+}
+
+/// To the nearest, so that the sum over hundreds of nodes has no bias.
+pub fn ticks(meter: &CpuMeter) -> u64 {
+    (meter.used().as_micros() as u64 + TICK_MICROS / 2) / TICK_MICROS
+}
+
+fn paired<T: Clone + Default>(ours: &mut Vec<T>, theirs: Vec<T>) -> impl Iterator<Item = (&mut T, T)> {
+    ours.resize(ours.len().max(theirs.len()), T::default());
+    ours.iter_mut().zip(theirs)
+}
