@@ -16,10 +16,10 @@ use model::{
     ExchangeId, NodeId, Result, RunId,
     plan::{OperatorProfile, Profile},
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
 /// Reports give CPU time in this unit, so that it takes one byte for a quick operator and two for most others.
-const TICK_MICROS: u64 = 10;
+const TICK_MICROS: u64 = 100;
 
 /// Counts what one operator does on this node.
 pub struct Meter {
@@ -63,6 +63,7 @@ impl Meter {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Usage {
     /// One for each of `Stage::operators`.
+    #[serde(serialize_with = "pack", deserialize_with = "unpack")]
     pub totals: Vec<Totals>,
     /// The same, but empty unless `Terms::explain` is set.
     pub extremes: Vec<Extremes>,
@@ -74,7 +75,7 @@ pub struct Usage {
 }
 
 /// An operator's figures that are summed over nodes.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Totals {
     rows: u64,
     cpu_ticks: u64,
@@ -124,7 +125,7 @@ impl Usage {
     }
 }
 
-/// To the nearest, so that the sum over hundreds of nodes has no bias.
+/// To the nearest, since hundreds of nodes' figures are summed.
 pub fn ticks(meter: &CpuMeter) -> u64 {
     (meter.used().as_micros() as u64 + TICK_MICROS / 2) / TICK_MICROS
 }
@@ -132,4 +133,43 @@ pub fn ticks(meter: &CpuMeter) -> u64 {
 fn paired<T: Clone + Default>(ours: &mut Vec<T>, theirs: Vec<T>) -> impl Iterator<Item = (&mut T, T)> {
     ours.resize(ours.len().max(theirs.len()), T::default());
     ours.iter_mut().zip(theirs)
+}
+
+/// Reports are most of what a small query moves, so these are packed (journal 1121). The first operators run only on the
+/// coordinator, and are just counted. Each other gives its ticks and one bit, which is set if its rows follow. If not,
+/// they are those of the operator before it, as below every map.
+fn pack<S: Serializer>(totals: &[Totals], serializer: S) -> Result<S::Ok, S::Error> {
+    let idle = totals.iter().take(u16::MAX.into()).take_while(|it| **it == Totals::default()).count();
+    let (mut words, mut last_rows) = (Vec::new(), 0);
+    for &Totals { rows, cpu_ticks } in &totals[idle..] {
+        let differs = std::mem::replace(&mut last_rows, rows) != rows;
+        words.push(cpu_ticks << 1 | u64::from(differs));
+        words.extend(differs.then_some(rows));
+    }
+    (idle as u16, words).serialize(serializer)
+}
+
+fn unpack<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Totals>, D::Error> {
+    let (idle, words) = <(u16, Vec<u64>)>::deserialize(deserializer)?;
+    let (mut totals, mut words, mut rows) = (vec![Totals::default(); idle.into()], words.into_iter(), 0);
+    while let Some(word) = words.next() {
+        if word & 1 == 1 {
+            rows = words.next().ok_or_else(|| D::Error::missing_field("rows"))?;
+        }
+        totals.push(Totals { rows, cpu_ticks: word >> 1 });
+    }
+    Ok(totals)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packed_totals_come_back_exactly() {
+        let figures = [(0, 0), (0, 0), (0, 3), (70_000, 0), (70_000, 900), (0, 0), (0, 0), (u64::MAX, 1)];
+        let totals = figures.map(|(rows, cpu_ticks)| Totals { rows, cpu_ticks });
+        let sent = model::encode(&Usage { totals: totals.into(), ..Usage::default() });
+        assert_eq!(model::decode::<Usage>(&sent).unwrap().totals, totals);
+    }
 }

@@ -95,10 +95,11 @@ async fn every_run_counts_the_rows_of_each_operator_and_its_own_cpu() {
     let costly = Plan { operator: Operator::Join(loops), ..join(series(A, 4500), series(B, 2000)) };
     let passed_on = Plan { operator: Operator::Map(Vec::new()), inputs: vec![costly], columns: vec![A] };
     let job = hold(1, exchange(passed_on, Route::Spread(vec![A]), &all, &all), &all);
-    let profile = cluster.attempt(None).await.run(&Stage { jobs: vec![job] }).await.unwrap().profile;
+    let large = hold(2, exchange(series(A, 200_000), Route::Spread(vec![A]), &all, &all), &all);
+    let profile = cluster.attempt(None).await.run(&Stage { jobs: vec![job, large] }).await.unwrap().profile;
 
-    assert_eq!(counted(&profile), [6000, 6000, 6000, 13_500, 6000]);
-    let [shuffle, map, join, ..] = profile.operators[..] else { panic!() };
+    assert_eq!(counted(&profile), [6000, 6000, 6000, 13_500, 6000, 600_000, 600_000]);
+    let [_, map, join, .., shuffle, _] = profile.operators[..] else { panic!() };
     assert!(join.cpu > 5 * map.cpu && !shuffle.cpu.is_zero() && !profile.sink_cpu.is_zero(), "{profile:?}");
 }
 
