@@ -7,6 +7,7 @@ mod admission;
 mod advice;
 mod alter;
 mod backup;
+mod benchmarks;
 mod browsing;
 mod bytes;
 mod catalog_answers;

@@ -7,18 +7,22 @@ mod client;
 mod larkspur;
 mod load;
 mod oracle;
+mod tpcds;
 mod tpch;
+mod write;
 
 pub use client::{Rows, connect, rows};
-pub use larkspur::Larkspur;
-pub use load::{Part, check_loaded, create_tables, load};
+pub use larkspur::{Harder, Larkspur};
+pub use load::{Part, check_loaded, claim, create_tables, load};
 pub use oracle::{Answer, Oracle};
+pub use tpcds::Tpcds;
 pub use tpch::Tpch;
+pub use write::Write;
 
 /// A schema, its data and its queries. The same arguments always give the same data.
 pub trait Workload: Send + Sync {
     /// CREATE TABLE statements, each with its DISTRIBUTED clause.
-    fn schema(&self) -> &'static str;
+    fn schema(&self) -> &str;
 
     /// Each table, and how many chunks its rows come in. A chunk is at most a few megabytes.
     fn tables(&self) -> Vec<(&'static str, u64)>;
@@ -26,8 +30,8 @@ pub trait Workload: Send + Sync {
     /// The rows of one chunk, as CSV.
     fn chunk(&self, table: &str, chunk: u64) -> Vec<u8>;
 
-    /// The rows that arrive in minute `number` after the data was made, for each table that grows, as CSV.
-    fn addition(&self, _number: u64) -> Vec<(&'static str, Vec<u8>)> {
+    /// The load of minute `number` after the data was made.
+    fn addition(&self, _number: u64) -> Vec<Write> {
         Vec::new()
     }
 
@@ -38,7 +42,15 @@ pub trait Workload: Send + Sync {
 
     /// Variant 0 is the queries as published. Others have other literals.
     fn queries(&self, variant: u64) -> Vec<Query>;
+
+    /// Where its mix comes from, if not from a few variants of `queries`.
+    fn draw(&self, _seed: u64) -> Option<Draw> {
+        None
+    }
 }
+
+/// Makes the next query of a mix, given whether that is due in the first half.
+pub type Draw = Box<dyn FnMut(bool) -> Query>;
 
 #[derive(Clone, Debug)]
 pub struct Query {

@@ -56,6 +56,23 @@ pub async fn check_loaded(workload: &dyn Workload, dsn: &str) -> Result<()> {
     Ok(())
 }
 
+/// Each workload can retrace only its own changes. So the first to change the tables leaves its name, and others are refused.
+pub async fn claim(dsn: &str, name: &'static str, will_write: bool) -> Result<()> {
+    let client = connect(dsn).await?;
+    match client.query_one("SELECT workload FROM bench_changed_by", &[]).await {
+        Ok(row) => {
+            let owner: &str = row.try_get(0)?;
+            ensure!(owner == name, "the workload {owner} has changed these tables, so {name} needs another cluster");
+        }
+        Err(error) if error.code() != Some(&SqlState::UNDEFINED_TABLE) => return Err(error.into()),
+        Err(_) if will_write => {
+            client.batch_execute(&format!("CREATE VIEW bench_changed_by AS SELECT '{name}'::text AS workload")).await?;
+        }
+        Err(_) => {}
+    }
+    Ok(())
+}
+
 /// Loads through several of the nodes at once, with a progress bar on a terminal. Gives the bytes of CSV sent.
 pub async fn load(workload: &Arc<dyn Workload>, part: Part, dsns: &[String]) -> Result<u64> {
     let streams = dsns.len().min(std::thread::available_parallelism()?.get().div_ceil(2));

@@ -3,37 +3,50 @@
 import json
 import sys
 import time
+from importlib import resources
 
 import duckdb
 
 
 def run(sql):
-    database.execute(sql)
+    database.execute(sql).fetchall()
     return "null"
 
 
 def seconds(sql):
     """The whole result is made, but stays in DuckDB's own format. Parsing and planning count."""
-    start = time.monotonic()
+    start, cpu = time.monotonic(), time.process_time()
     relation = database.sql(sql)
     (relation.materialize if hasattr(relation, "materialize") else relation.execute)()
-    return str(time.monotonic() - start)
+    return json.dumps([time.monotonic() - start, time.process_time() - cpu])
 
 
 def rows(sql):
     """Floats stay numbers, to be compared loosely. All else becomes the text that PostgreSQL would print."""
     shapes = {"DOUBLE": "#{}", "FLOAT": "#{}", "BOOLEAN": "left(#{}::varchar, 1)"}
-    relation = database.sql(sql)
+    relation = database.sql(sql.replace("round(", "round_exactly("))
     cells = [shapes.get(str(kind), "#{}::varchar").format(at + 1) for at, kind in enumerate(relation.types)]
     return "[" + ",".join(row for (row,) in relation.project(f"json_array({', '.join(cells)})").fetchall()) + "]"
 
 
-database = duckdb.connect(sys.argv[1])
-database.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'; SET enable_progress_bar = false")
+def tpcds(_: str) -> str:
+    """The tables, and each query with the number of its columns. DuckDB checks its own signature on the extension."""
+    folder = resources.files("duckdb_extension_tpcds") / "extensions" / f"v{duckdb.__version__}"
+    database.load_extension(str(folder / "tpcds.duckdb_extension"))
+    run("CALL dsdgen(sf = 0)")
+    tables = dict(database.sql("SELECT table_name, sql FROM duckdb_tables()").fetchall())
+    queries = database.sql("SELECT query FROM tpcds_queries() ORDER BY query_nr").fetchall()
+    return json.dumps([tables, [(sql, len(database.sql(sql).columns)) for (sql,) in queries]])
+
+
+database = duckdb.connect(sys.argv[1], config={"autoinstall_known_extensions": False})
+run("SET default_null_order = 'nulls_last_on_asc_first_on_desc'; SET enable_progress_bar = false")
+# DuckDB divides in floats, so it rounds 23 / 40 to 0.57 where PostgreSQL gives 0.58. It is timed without this.
+run("CREATE TEMP MACRO round_exactly(x, digits) AS round(x::decimal(38, 12), digits)")
 for line in sys.stdin:
     verb, sql = json.loads(line)
     try:
-        reply = '{"Ok":' + {"run": run, "seconds": seconds, "rows": rows}[verb](sql) + "}"
-    except duckdb.Error as error:
+        reply = '{"Ok":' + {"run": run, "seconds": seconds, "rows": rows, "tpcds": tpcds}[verb](sql) + "}"
+    except (duckdb.Error, ImportError) as error:
         reply = json.dumps({"Err": str(error)})
     print(reply, flush=True)

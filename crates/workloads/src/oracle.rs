@@ -1,6 +1,7 @@
 use std::{
+    collections::HashMap,
     fs,
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Write as _},
     path::Path,
     process::{Child, ChildStdout, Command, Stdio},
     thread,
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, de::DeserializeOwned};
 use tempfile::TempDir;
 
-use crate::{Rows, Workload, load::progress_bar};
+use crate::{Rows, Workload, Write, load::progress_bar};
 
 /// Chunks that are written out and read in at a time: enough to keep all cores busy, and about four gigabytes at most.
 const CHUNKS_PER_ROUND: usize = 1024;
@@ -24,6 +25,9 @@ pub struct Oracle {
     dir: TempDir,
     additions: u64,
 }
+
+/// Each table's CREATE statement by its name, and each query with the number of its columns.
+type TpcdsTexts = (HashMap<String, String>, Vec<(String, usize)>);
 
 pub struct Answer {
     rows: Vec<Vec<Option<Cell>>>,
@@ -55,25 +59,35 @@ impl Oracle {
     }
 
     pub fn answer(&mut self, sql: &str) -> Result<Answer> {
-        // An ORDER BY that closes the query is taken to be total.
-        let ordered = sql.to_lowercase().rsplit_once("order by").is_some_and(|(_, rest)| !rest.contains(')'));
-        Ok(Answer { rows: self.request("rows", sql)?, ordered })
+        Ok(Answer { rows: self.request("rows", sql)?, ordered: is_ordered(sql) })
     }
 
-    /// How long DuckDB takes over a query that it has just run.
-    pub fn seconds(&mut self, sql: &str) -> Result<f64> {
-        self.request::<f64>("seconds", sql)?;
+    /// DuckDB's wait and CPU time for a query that it has just run.
+    pub fn seconds(&mut self, sql: &str) -> Result<[f64; 2]> {
+        self.request::<[f64; 2]>("seconds", sql)?;
         self.request("seconds", sql)
+    }
+
+    pub(crate) fn tpcds() -> Result<TpcdsTexts> {
+        let texts = Self::open(Path::new(":memory:"), TempDir::new()?)?.request("tpcds", "");
+        texts.context("TPC-DS's queries need `pip install duckdb-extension-tpcds`, in the same version as duckdb")
+    }
+
+    pub fn apply(&mut self, writes: Vec<Write>) -> Result<()> {
+        let file = self.dir.path().join("addition.csv");
+        writes.into_iter().try_for_each(|write| match write {
+            Write::Insert { table, csv } => {
+                fs::write(&file, csv)?;
+                self.copy(table, &file)
+            }
+            Write::Sql(sql) => self.run(&sql),
+        })
     }
 
     /// Takes in the workload's additions until it has the first `count` of them.
     pub fn advance_to(&mut self, workload: &dyn Workload, count: u64) -> Result<()> {
         ensure!(count >= self.additions, "the oracle cannot go back to {count} additions");
-        let file = self.dir.path().join("addition.csv");
-        for (table, csv) in (self.additions..count).flat_map(|number| workload.addition(number)) {
-            fs::write(&file, csv)?;
-            self.copy(table, &file)?;
-        }
+        (self.additions..count).try_for_each(|number| self.apply(workload.addition(number)))?;
         self.additions = count;
         Ok(())
     }
@@ -172,10 +186,17 @@ impl Cell {
     }
 }
 
+/// Whether an ORDER BY closes the query. It is then taken to be total.
+pub fn is_ordered(sql: &str) -> bool {
+    let is_outermost = |(_, rest): (_, &str)| rest.matches('(').count() == rest.matches(')').count();
+    sql.to_lowercase().rsplit_once("order by").is_some_and(is_outermost)
+}
+
 fn same((got, expected): (&Option<String>, &Option<Cell>)) -> bool {
     match (got, expected) {
         (None, None) => true,
-        (Some(got), Some(Cell::Text(expected))) => got == expected,
+        // DuckDB has one scale for a whole column. In PostgreSQL the 0 of `coalesce(price, 0)` keeps its own.
+        (Some(got), Some(Cell::Text(expected))) => got == expected || (got == "0" && expected == "0.00"),
         (Some(got), Some(Cell::Float(expected))) => {
             got.parse::<f64>().is_ok_and(|got| (got - expected).abs() <= 1e-9 * expected.abs().max(1.0))
         }

@@ -48,7 +48,7 @@ const QUERIES: [(&str, &str); 22] = [
 ];
 
 impl Workload for Tpch {
-    fn schema(&self) -> &'static str {
+    fn schema(&self) -> &str {
         include_str!("../tpch/schema.sql")
     }
 

@@ -111,18 +111,27 @@ fn print_summary(layout: &Layout) {
 
 /// Runs `work` on a cluster that is stopped afterwards, whatever happens. Gives nothing if the user interrupts it.
 pub async fn while_up<T>(arguments: Up, work: impl AsyncFnOnce(&Layout) -> Result<T>) -> Result<Option<T>> {
+    let dir = arguments.dir.clone();
+    between(up(arguments), work, down(&dir)).await
+}
+
+/// The same, for a cluster that `up` starts and `down` stops.
+pub async fn between<C, T, D>(
+    up: impl Future<Output = Result<C>>,
+    work: impl AsyncFnOnce(&C) -> Result<T>,
+    down: impl Future<Output = Result<D>>,
+) -> Result<Option<T>> {
     let [interrupt, terminate, hangup] =
         [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
     let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
-    let dir = arguments.dir.clone();
-    let layout = up(arguments).await?;
+    let cluster = up.await?;
     let outcome = tokio::select! {
-        outcome = AssertUnwindSafe(work(&layout)).catch_unwind() => Some(outcome),
+        outcome = AssertUnwindSafe(work(&cluster)).catch_unwind() => Some(outcome),
         _ = interrupt.recv() => None,
         _ = terminate.recv() => None,
         _ = hangup.recv() => None,
     };
-    down(&dir).await?;
+    down.await?;
     outcome.map(|outcome| outcome.unwrap_or_else(|panic| resume_unwind(panic))).transpose()
 }
 

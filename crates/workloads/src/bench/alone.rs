@@ -1,6 +1,10 @@
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
+use itertools::Itertools;
 
 use super::{
     Bench,
@@ -18,7 +22,7 @@ const MOVED_BYTES: &str =
 ///
 /// Waits and CPU times are medians, and bytes are those of the first run. "moved" is the cluster's own count of rows,
 /// plans and reports. "loopback" is the kernel's count, with headers, our own connection and whatever else the machine
-/// sends.
+/// sends. The means are of the queries that were right, and the others are named after them.
 pub async fn alone(bench: &Bench) -> Result<bool> {
     let (client, additions, variants) = (bench.connect(0).await?, bench.additions().await?, bench.variants as usize);
     let mut queries = bench.queries()?;
@@ -30,33 +34,54 @@ pub async fn alone(bench: &Bench) -> Result<bool> {
         let (wait, loopback) = (started.elapsed().as_secs_f64(), loopback_bytes() - loopback_before);
         let cpu = bench.processes.cpu_seconds() - cpu_before;
         let moved = if at % variants == 0 { number(&client, MOVED_BYTES).await? } else { 0 };
-        figures.push([wait, 0.0, cpu, moved as f64 / 1e6, loopback as f64 / 1e6]);
+        figures.push([wait, 0.0, cpu, moved as f64 / 1e6, loopback as f64 / 1e6, 0.0]);
         replies.push(Reply { query: query.clone(), additions: additions..=additions, messages });
     }
     let judged = bench.with_oracle(move |oracle, workload| {
         oracle.advance_to(workload, additions)?;
-        let waits: Result<Vec<_>> = replies.iter().map(|reply| oracle.seconds(&reply.query.sql)).collect();
-        Ok((waits?, judge(oracle, workload, &replies)?))
+        let texts = replies.iter().map(|reply| &reply.query.sql);
+        let seconds: HashMap<_, _> =
+            texts.clone().unique().map(|sql| Ok((sql, oracle.seconds(sql)?))).collect::<Result<_>>()?;
+        Ok((texts.map(|sql| seconds[sql]).collect_vec(), judge(oracle, workload, &replies)?))
     });
-    let (oracle_waits, verdicts) = judged.await?;
-    figures.iter_mut().zip(oracle_waits).for_each(|(figures, wait)| figures[1] = wait);
+    let (oracle_seconds, verdicts) = judged.await?;
+    figures.iter_mut().zip(oracle_seconds).for_each(|(figures, seconds)| [figures[1], figures[5]] = seconds);
 
-    println!("{:26} {:>8} {:>9} {:>8} {:>10} {:>12}", "", "wait s", "DuckDB s", "CPU s", "moved MB", "loopback MB");
-    let (mut lines, mut right) = (Vec::new(), 0);
+    println!("{:26}   wait s  DuckDB s    CPU s   moved MB  loopback MB DuckDB CPU s", "");
+    let (mut lines, mut others) = (Vec::new(), Vec::new());
     for ((queries, runs), verdicts) in
         queries.chunks(variants).zip(figures.chunks(variants)).zip(verdicts.chunks(variants))
     {
         let median = |at: usize| percentile(&mut runs.iter().map(|run| run[at]).collect::<Vec<_>>(), 0.5);
-        let line = [median(0), median(1), median(2), runs[0][3], runs[0][4]];
+        let line = [median(0), median(1), median(2), runs[0][3], runs[0][4], median(5)];
         let verdict = verdicts.iter().find(|&verdict| *verdict != Verdict::Right).unwrap_or(&Verdict::Right);
         print_line(&queries[0].name, line, &verdict.to_string());
-        right += usize::from(*verdict == Verdict::Right);
-        lines.push(line);
+        match verdict {
+            Verdict::Right => lines.push((&queries[0].name, line)),
+            Verdict::Wrong(_) => others.push(("WRONG", &queries[0].name)),
+            Verdict::Refused(_) => others.push(("refused", &queries[0].name)),
+            Verdict::Failed(_) => others.push(("failed", &queries[0].name)),
+        }
     }
-    let mean = |at: usize| (lines.iter().map(|line| line[at].max(1e-6).ln()).sum::<f64>() / lines.len() as f64).exp();
-    let summary = format!("{right} of {} right, {:.2} times DuckDB's wait", lines.len(), mean(0) / mean(1));
-    print_line("geometric mean", [0, 1, 2, 3, 4].map(mean), &summary);
-    Ok(right == lines.len())
+    print_summary(&lines, lines.len() + others.len());
+    for (verdict, names) in others.iter().copied().into_group_map().into_iter().sorted() {
+        println!("{verdict}, and in no mean: {}", names.iter().join(" "));
+    }
+    Ok(others.is_empty())
+}
+
+fn print_summary(right: &[(&String, [f64; 6])], asked: usize) {
+    let column = |at: usize| right.iter().map(move |(_, line)| line[at].max(1e-6));
+    let mean = |at| (column(at).map(f64::ln).sum::<f64>() / right.len() as f64).exp();
+    let summary = format!("{} of {asked} right, {:.2} times DuckDB's wait", right.len(), mean(0) / mean(1));
+    print_line("geometric mean", [0, 1, 2, 3, 4, 5].map(mean), &summary);
+    print_line("sum", [0, 1, 2, 3, 4, 5].map(|at| column(at).sum()), "");
+    // The CPU time of a cluster that somebody else started is not known.
+    if right.iter().any(|(_, line)| line[2] > 0.0) {
+        let ratios = right.iter().map(|(name, line)| (name, line[2] / line[5])).sorted_by(|a, b| b.1.total_cmp(&a.1));
+        let worst = ratios.take(5).map(|(name, ratio)| format!("{name} {ratio:.1}")).join(", ");
+        println!("{:.2} times DuckDB's CPU as a geometric mean; at worst {worst}", mean(2) / mean(5));
+    }
 }
 
 /// Asks nothing for a while, and prints what the nodes cost meanwhile.
@@ -72,6 +97,8 @@ pub async fn idle(bench: &Bench, duration: Duration) {
     );
 }
 
-fn print_line(name: &str, [wait, oracle_wait, cpu, moved, loopback]: [f64; 5], verdict: &str) {
-    println!("{name:26} {wait:8.3} {oracle_wait:9.3} {cpu:8.3} {moved:10.3} {loopback:12.3}  {verdict}");
+fn print_line(name: &str, [wait, oracle_wait, cpu, moved, loopback, oracle_cpu]: [f64; 6], verdict: &str) {
+    println!(
+        "{name:26} {wait:8.3} {oracle_wait:9.3} {cpu:8.3} {moved:10.3} {loopback:12.3} {oracle_cpu:12.3}  {verdict}"
+    );
 }

@@ -2,21 +2,22 @@
 
 use std::{
     collections::HashSet,
+    path::PathBuf,
     str::FromStr,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{future::BoxFuture, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_postgres::Client;
 
 use super::Bench;
-use crate::{client::number, load::copy, rows};
+use crate::{Write, client::number, load::copy, rows};
 
-const ADDITION_EVERY: Duration = Duration::from_secs(60);
+pub const ADDITION_EVERY: Duration = Duration::from_secs(60);
 
 /// A COPY fails if a node does, and its client must send the rows again.
 const LOAD_TRIES: u32 = 5;
@@ -29,7 +30,7 @@ const STILL_LOOKS: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Event {
-    /// From now on, a transaction a minute adds rows.
+    /// From now on, a transaction a minute adds rows, and in the harder mix corrects others.
     Loads,
     /// Nodes join, enough to take a tenth of the shards.
     Rebalance,
@@ -44,6 +45,8 @@ pub trait Launcher: Send + Sync {
     fn add(&self, nodes: usize) -> BoxFuture<'_, Result<()>>;
     fn kill(&self, node: usize) -> Result<()>;
     fn set_paused(&self, node: usize, paused: bool) -> Result<()>;
+    /// Where the nodes keep their data.
+    fn directories(&self) -> Result<Vec<PathBuf>>;
 }
 
 /// Makes events happen, and keeps what the judge and the picture must know of them.
@@ -145,14 +148,24 @@ impl Timeline {
     }
 }
 
+/// How many of the first nodes clients may use. One whose own node is lost must connect again, which is not what is measured.
+pub fn spared_nodes(bench: &Bench, events: &[(Duration, Event)]) -> Result<usize> {
+    let has_faults = events.iter().any(|(_, event)| matches!(event, Event::Kill | Event::Pause));
+    ensure!(!has_faults || bench.dsns.len() >= 5, "faults need five nodes");
+    Ok(bench.dsns.len() - if has_faults { 2 } else { 0 })
+}
+
 /// Gives a connection whose transaction is ready to commit, and the bytes sent.
 async fn send_addition(bench: &Bench, number: u64) -> Result<(Client, u64)> {
     let workload = bench.workload.clone();
-    let tables = tokio::task::spawn_blocking(move || workload.addition(number)).await?;
+    let writes = tokio::task::spawn_blocking(move || workload.addition(number)).await?;
     let (client, mut bytes) = (bench.connect(0).await?, 0);
     client.batch_execute("BEGIN").await?;
-    for (table, csv) in tables {
-        bytes += copy(&client, table, stream::iter([Ok(csv.into())])).await?;
+    for write in writes {
+        match write {
+            Write::Insert { table, csv } => bytes += copy(&client, table, stream::iter([Ok(csv.into())])).await?,
+            Write::Sql(sql) => client.batch_execute(&sql).await?,
+        }
     }
     Ok((client, bytes))
 }

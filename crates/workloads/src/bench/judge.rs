@@ -1,6 +1,6 @@
 //! Decides whether answers were right, given that loads were going on.
 
-use std::{collections::BTreeMap, fmt, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, fmt, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use tokio_postgres::SimpleQueryMessage;
@@ -20,14 +20,31 @@ pub struct Reply {
 pub enum Verdict {
     Right,
     Wrong(String),
+    /// The cluster does not take this SQL.
+    Refused(String),
     Failed(String),
+}
+
+impl Verdict {
+    pub fn of_error(error: &anyhow::Error) -> Self {
+        // These classes are "feature not supported" and "syntax error or access rule violation".
+        match error.downcast_ref().and_then(tokio_postgres::Error::code).and_then(|state| state.code().get(..2)) {
+            Some("0A" | "42") => Self::Refused(format!("{error:#}")),
+            _ => Self::Failed(format!("{error:#}")),
+        }
+    }
+
+    /// Whoever did not get the right answer waits for ever.
+    pub fn seconds(&self, wait: Duration) -> f64 {
+        if *self == Self::Right { wait.as_secs_f64() } else { f64::INFINITY }
+    }
 }
 
 /// An answer is right if it is the oracle's for one of the snapshots that it may have seen.
 pub fn judge(oracle: &mut Oracle, workload: &dyn Workload, replies: &[Reply]) -> Result<Vec<Verdict>> {
     let kept = replies.iter().map(|reply| {
         let rows = reply.messages.as_ref().map(|messages| move || rows_of(messages));
-        (&*reply.query.sql, reply.additions.clone(), rows.map_err(|error| format!("{error:#}")))
+        (&*reply.query.sql, reply.additions.clone(), rows.map_err(Verdict::of_error))
     });
     verdicts(kept.collect(), |additions, sql| {
         oracle.advance_to(workload, additions)?;
@@ -37,7 +54,7 @@ pub fn judge(oracle: &mut Oracle, workload: &dyn Workload, replies: &[Reply]) ->
 
 /// `answer` is asked about snapshots in their order, and once at most about each query in each.
 fn verdicts(
-    replies: Vec<(&str, RangeInclusive<u64>, Result<impl Fn() -> Rows, String>)>,
+    replies: Vec<(&str, RangeInclusive<u64>, Result<impl Fn() -> Rows, Verdict>)>,
     mut answer: impl FnMut(u64, &str) -> Result<Answer>,
 ) -> Result<Vec<Verdict>> {
     let (mut verdicts, mut questions) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
@@ -47,7 +64,7 @@ fn verdicts(
                 verdicts.push(Verdict::Wrong("no snapshot could be seen".into()));
                 additions.clone().for_each(|seen| questions.entry((seen, *sql)).or_default().push((at, rows)));
             }
-            Err(error) => verdicts.push(Verdict::Failed(error.clone())),
+            Err(verdict) => verdicts.push(verdict.clone()),
         }
     }
     for ((additions, sql), mut open) in questions {
@@ -69,6 +86,7 @@ impl fmt::Display for Verdict {
         match self {
             Self::Right => f.write_str("right"),
             Self::Wrong(difference) => write!(f, "WRONG: {difference}"),
+            Self::Refused(error) => write!(f, "refused: {error}"),
             Self::Failed(error) => write!(f, "failed: {error}"),
         }
     }

@@ -5,7 +5,10 @@
 mod alone;
 mod events;
 mod judge;
+mod live;
 mod mix;
+mod moved;
+mod open_loop;
 mod outside;
 mod picture;
 mod report;
@@ -15,7 +18,8 @@ use std::{path::PathBuf, sync::Arc};
 pub use alone::{alone, idle};
 use anyhow::{Result, ensure};
 pub use events::{Event, Launcher};
-pub use mix::{Phase, Traffic, mix};
+pub use live::{LiveTraffic, live};
+pub use mix::{Phase, Traffic, climb, mix};
 pub use outside::Processes;
 use tokio_postgres::Client;
 

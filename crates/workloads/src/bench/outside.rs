@@ -3,6 +3,8 @@
 use std::{
     collections::HashMap,
     fs,
+    ops::Sub,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -54,8 +56,16 @@ impl Processes {
 
     /// The most that any one has now.
     pub fn most_bytes(&self) -> u64 {
+        self.bytes().max().unwrap_or(0)
+    }
+
+    pub fn all_bytes(&self) -> u64 {
+        self.bytes().sum()
+    }
+
+    fn bytes(&self) -> impl Iterator<Item = u64> {
         let pids: Vec<_> = self.0.nanos.lock().keys().copied().collect();
-        pids.iter().map(|pid| number_after("RssAnon:", &format!("/proc/{pid}/status")) << 10).max().unwrap_or(0)
+        pids.into_iter().map(|pid| number_after("RssAnon:", &format!("/proc/{pid}/status")) << 10)
     }
 
     /// Of all of them together, the kernel's work for them included.
@@ -63,6 +73,63 @@ impl Processes {
         let mut nanos = self.0.nanos.lock();
         nanos.iter_mut().for_each(|(&pid, nanos)| *nanos = cpu_nanos(pid).unwrap_or(*nanos));
         nanos.values().sum::<u64>() as f64 / 1e9
+    }
+}
+
+/// Counters that only grow. The difference of two is what was used between them.
+#[derive(Clone, Copy)]
+pub struct Usage {
+    pub cpu_seconds: f64,
+    pub driver_cpu_seconds: f64,
+    pub loopback_bytes: f64,
+}
+
+impl Usage {
+    pub fn so_far(processes: &Processes) -> Self {
+        let driver_cpu_seconds = cpu_nanos(std::process::id()).unwrap_or(0) as f64 / 1e9;
+        Self { cpu_seconds: processes.cpu_seconds(), driver_cpu_seconds, loopback_bytes: loopback_bytes() as f64 }
+    }
+}
+
+impl Sub for Usage {
+    type Output = Self;
+
+    fn sub(self, before: Self) -> Self {
+        Self {
+            cpu_seconds: self.cpu_seconds - before.cpu_seconds,
+            driver_cpu_seconds: self.driver_cpu_seconds - before.driver_cpu_seconds,
+            loopback_bytes: self.loopback_bytes - before.loopback_bytes,
+        }
+    }
+}
+
+/// What the nodes keep on disk. The catalog's bytes are among `bytes`.
+#[derive(Default)]
+pub struct Files {
+    pub count: u64,
+    pub bytes: u64,
+    pub catalog_bytes: u64,
+}
+
+impl Files {
+    pub fn under(directories: &[PathBuf]) -> Self {
+        let mut files = Self::default();
+        directories.iter().for_each(|directory| files.add(directory, false));
+        files
+    }
+
+    /// Files come and go meanwhile, and those that have gone do not count.
+    fn add(&mut self, directory: &Path, is_catalog: bool) {
+        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+            let Ok(metadata) = entry.metadata() else { continue };
+            if metadata.is_dir() {
+                self.add(&entry.path(), is_catalog || entry.file_name() == "catalog");
+            } else {
+                self.count += 1;
+                self.bytes += metadata.len();
+                self.catalog_bytes += if is_catalog { metadata.len() } else { 0 };
+            }
+        }
     }
 }
 

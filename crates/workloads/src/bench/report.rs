@@ -18,7 +18,7 @@ pub struct Outcome {
 
 impl Outcome {
     pub fn seconds(&self) -> f64 {
-        if self.verdict == Verdict::Right { self.wait.as_secs_f64() } else { f64::INFINITY }
+        self.verdict.seconds(self.wait)
     }
 }
 

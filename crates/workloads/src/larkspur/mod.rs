@@ -2,13 +2,21 @@
 //!
 //! One reseller places 8% of the orders, 4% have no customer, and products follow a Zipf law.
 
+mod ad_hoc;
 mod dice;
+mod harder;
+mod literals;
+mod live;
 mod queries;
 mod tables;
 
 use std::ops::RangeInclusive;
 
-use crate::{Query, Workload};
+pub use ad_hoc::AD_HOC;
+pub use harder::{Fresh, Harder};
+pub use live::{ORDER_HEADER, Transaction, dashboards};
+
+use crate::{Query, Workload, Write};
 
 /// An order is a kilobyte, and all other rows are far narrower.
 const TICKS_PER_CHUNK: u64 = 4096;
@@ -57,6 +65,15 @@ impl Larkspur {
         self.orders.div_ceil(ADDITION_ONE_IN)
     }
 
+    fn orders_added(&self, number: u64) -> RangeInclusive<u64> {
+        let before = self.orders + number * self.orders_per_addition();
+        before + 1..=before + self.orders_per_addition()
+    }
+
+    fn returns(&self) -> u64 {
+        self.orders / 6
+    }
+
     fn csv(&self, table: &str, ticks: impl FnOnce(u64) -> RangeInclusive<u64>) -> Vec<u8> {
         let (_, all, write) = self.recipes().into_iter().find(|recipe| recipe.0 == table).expect("a table of Larkspur");
         let mut csv = String::new();
@@ -66,7 +83,7 @@ impl Larkspur {
 }
 
 impl Workload for Larkspur {
-    fn schema(&self) -> &'static str {
+    fn schema(&self) -> &str {
         include_str!("../../larkspur/schema.sql")
     }
 
@@ -78,9 +95,8 @@ impl Workload for Larkspur {
         self.csv(table, |all| chunk * TICKS_PER_CHUNK + 1..=all.min((chunk + 1) * TICKS_PER_CHUNK))
     }
 
-    fn addition(&self, number: u64) -> Vec<(&'static str, Vec<u8>)> {
-        let before = self.orders + number * self.orders_per_addition();
-        let new = |table| (table, self.csv(table, |_| before + 1..=before + self.orders_per_addition()));
+    fn addition(&self, number: u64) -> Vec<Write> {
+        let new = |table| Write::Insert { table, csv: self.csv(table, |_| self.orders_added(number)) };
         vec![new("orders"), new("line_items")]
     }
 

@@ -40,12 +40,17 @@ const MOST_DAYS_BACK: u64 = 21;
 
 pub fn all(larkspur: &Larkspur, variant: u64) -> Vec<Query> {
     let query = |(name, text): (&str, &'static str)| {
-        let (class, rest) = text.trim_start_matches("-- ").split_once(", weight ").expect("a class");
-        let weight = rest.split('.').next().and_then(|weight| weight.parse().ok()).expect("a weight");
+        let (class, weight) = heading(text);
         let sql = if variant == 0 { text.into() } else { vary(text, larkspur.dice(variant), larkspur.orders) };
         Query { name: name.into(), sql, class, weight }
     };
     FILES.map(query).into()
+}
+
+/// The word and the weight in the comment that opens a query.
+pub fn heading(text: &str) -> (&str, u32) {
+    let (word, rest) = text.trim_start_matches("-- ").split_once(", weight ").expect("a heading");
+    (word, rest.split('.').next().and_then(|weight| weight.parse().ok()).expect("a weight"))
 }
 
 fn vary(text: &str, dice: Dice, orders: u64) -> String {

@@ -9,7 +9,7 @@ use super::{
     dice::{DAYS, Dice, day, hundredths, nullable},
 };
 
-const RESELLER: u64 = 42;
+pub const RESELLER: u64 = 42;
 const LATE_DAYS: u64 = 60;
 const WAREHOUSES: u64 = 200;
 const CAMPAIGNS: u64 = 500;
@@ -38,7 +38,7 @@ impl Larkspur {
             ("line_items", self.orders, Self::line_items),
             ("web_sessions", self.orders, Self::web_session),
             ("reviews", self.orders / 5, Self::review),
-            ("returns", self.orders / 6, Self::order_return),
+            ("returns", self.returns(), Self::order_return),
             ("customers", self.customers, Self::customer),
             ("loyalty_accounts", self.customers, Self::loyalty_account),
             ("addresses", self.addresses, Self::address),
@@ -75,7 +75,7 @@ impl Larkspur {
         if order > self.orders { DAYS - 1 - order % LATE_DAYS } else { (order - 1) * DAYS / self.orders }
     }
 
-    fn buyer(&self, order: u64) -> Option<u64> {
+    pub(super) fn buyer(&self, order: u64) -> Option<u64> {
         match self.dice(order).unit(1) {
             ..0.04 => None,
             ..0.12 => Some(RESELLER),
@@ -96,10 +96,16 @@ impl Larkspur {
     }
 
     fn order(&self, i: u64, csv: &mut String) -> Result {
-        let (d, date) = (self.dice(i), day(self.order_day(i)));
-        let second = d.uniform(21, 86_399);
+        let d = self.dice(i);
         let event =
             format!(r#"{{""step"":""{}"",""page"":""/shop/{}/{}"",""ok"":true}},"#, d.word(33), d.word(34), d.word(35));
+        self.order_with(i, &format!(r#"""events"":[{}{{""step"":""paid""}}]"#, event.repeat(12)), csv)
+    }
+
+    /// `attribute` is a member of a JSON object, with its quotes doubled for CSV.
+    pub(super) fn order_with(&self, i: u64, attribute: &str, csv: &mut String) -> Result {
+        let (d, date) = (self.dice(i), day(self.order_day(i)));
+        let second = d.uniform(21, 86_399);
         let (system, version, build, app) = (d.word(28), d.uniform(29, 18), d.uniform(30, 140), d.uniform(31, 9));
         row!(
             csv,
@@ -120,11 +126,7 @@ impl Larkspur {
             d.money(23, 900),
             d.sometimes(24, 0.1, d.phrase(25)),
             format_args!("Mozilla/5.0 ({system} OS {version}; rv:{build}.0) LarkspurShop/7.{app} Mobile"),
-            format_args!(
-                r#""{{""cart"":""{:016X}"",""events"":[{}{{""step"":""paid""}}]}}""#,
-                d.bits(32),
-                event.repeat(12)
-            ),
+            format_args!(r#""{{""cart"":""{:016X}"",{attribute}}}""#, d.bits(32)),
         )
     }
 
@@ -147,8 +149,11 @@ impl Larkspur {
     }
 
     fn order_return(&self, i: u64, csv: &mut String) -> Result {
+        self.return_of(i, (i - 1) * 6 + self.dice(i).uniform(50, 6), csv)
+    }
+
+    pub(super) fn return_of(&self, i: u64, order: u64, csv: &mut String) -> Result {
         let d = self.dice(i);
-        let order = (i - 1) * 6 + d.uniform(50, 6);
         let date = day(self.order_day(order) + 9 + d.uniform(54, 30));
         row!(csv, i, order, d.uniform(51, self.lines(order)), d.zipf(52, LABELS), d.money(53, 300), date)
     }
