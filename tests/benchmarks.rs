@@ -92,7 +92,7 @@ async fn tpcds_agrees_with_duckdb_and_a_refused_query_is_listed() {
     let report = bench(&format!("{tpcds} --dsn {}", cluster.node(1).dsn)).await.unwrap();
     assert!(report.contains("99 of 99 right"), "{report}");
 
-    let dsn = proxy(&cluster, |sql| sql.replace("FROM reason", "FROM reason NOT SQL")).await;
+    let dsn = proxy(&cluster, |sql| sql.replace("r_reason_sk = 1", "unheard_of(1)")).await;
     let report = bench(&format!("{tpcds} --only q09 --dsn {dsn}")).await.unwrap_err();
     assert!(report.contains("refused, and in no mean: q09"), "{report}");
 }

@@ -42,7 +42,7 @@ def tpcds(_: str) -> str:
 database = duckdb.connect(sys.argv[1], config={"autoinstall_known_extensions": False})
 run("SET default_null_order = 'nulls_last_on_asc_first_on_desc'; SET enable_progress_bar = false")
 # DuckDB divides in floats, so it rounds 23 / 40 to 0.57 where PostgreSQL gives 0.58. It is timed without this.
-run("CREATE TEMP MACRO round_exactly(x, digits) AS round(x::decimal(38, 12), digits)")
+run("CREATE TEMP MACRO round_exactly(x, digits := 0) AS round(x::decimal(38, 12), digits)")
 for line in sys.stdin:
     verb, sql = json.loads(line)
     try:
