@@ -1,48 +1,43 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use model::{ExchangeId, HeldId, NodeId, ShardId, hash::remix, plan::OperatorProfile};
+use model::{HeldId, NodeId, SplitId, hash::remix};
 use serde::{Deserialize, Serialize};
 use shards::Written;
 use statistics::Collector;
 
-use crate::hold::HeldPart;
+use crate::{hold::HeldPart, meter::Usage};
 
-/// What some nodes did in a stage. Reports merge on their way up the tree, so no node reads more than a few.
+/// What some nodes did in a run that they finished. Reports merge on their way up the tree, so no node reads more than a few.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report {
     pub coverage: Coverage,
     pub holds: BTreeMap<HeldId, HeldPart>,
     pub written: Written,
     pub statistics: Option<Collector>,
-    /// Empty unless the attempt is profiled.
-    pub operators: Vec<OperatorProfile>,
-    /// What each exchange's receivers got from other nodes.
-    pub exchange_bytes: BTreeMap<ExchangeId, u64>,
-    pub control_bytes: u64,
-    pub spilled_bytes: u64,
+    pub usage: Usage,
     /// The nodes that the others had to wait for.
     pub late: BTreeSet<NodeId>,
 }
 
-/// The fragments that ran to their end, and the shards that they answered for.
+/// The fragments that ran to their end, and the splits that they answered for.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
     pub fragments: u64,
-    shards: u64,
-    /// A sum of hashes, so that one shard read twice cannot make up for another that was missed.
+    splits: u64,
+    /// A sum of hashes, so that one split read twice cannot make up for another that was missed.
     checksum: u32,
 }
 
 impl Coverage {
-    pub fn add_scan(&mut self, shards: &[ShardId]) {
-        for shard in shards {
-            self.merge(&Self { fragments: 0, shards: 1, checksum: remix(shard.0.into(), 0) as u32 });
+    pub fn add_scan(&mut self, splits: &[SplitId]) {
+        for split in splits {
+            self.merge(&Self { fragments: 0, splits: 1, checksum: remix(split.0.into(), 0) as u32 });
         }
     }
 
     fn merge(&mut self, other: &Self) {
         self.fragments += other.fragments;
-        self.shards += other.shards;
+        self.splits += other.splits;
         self.checksum = self.checksum.wrapping_add(other.checksum);
     }
 }
@@ -61,15 +56,7 @@ impl Report {
             (Some(ours), Some(theirs)) => ours.merge(theirs),
             (ours, theirs) => *ours = ours.take().or(theirs),
         }
-        self.operators.resize(self.operators.len().max(other.operators.len()), OperatorProfile::default());
-        for (ours, theirs) in self.operators.iter_mut().zip(other.operators) {
-            ours.rows += theirs.rows;
-            ours.micros = ours.micros.max(theirs.micros);
-            ours.busiest = std::cmp::max_by_key(ours.busiest, theirs.busiest, |&(_, rows)| rows);
-        }
-        other.exchange_bytes.into_iter().for_each(|(id, bytes)| *self.exchange_bytes.entry(id).or_default() += bytes);
-        self.control_bytes += other.control_bytes;
-        self.spilled_bytes += other.spilled_bytes;
+        self.usage.merge(other.usage);
         self.late.extend(other.late);
     }
 }
