@@ -19,6 +19,7 @@ import psycopg
 
 HERE = Path(__file__).resolve().parent
 STORED_FORMATS = ("catalog", "segment", "launcher", "backup")
+SYSTEM_VIEWS = "advice definitions memory moves nodes queries replication shards tables transactions users".split()
 
 # A voter cuts its log once it has 2,048 entries, and each commit makes two.
 COMMITS_TO_TRIM_LOG = 1100
@@ -109,6 +110,13 @@ def save_backup(cluster: Cluster, client: psycopg.Connection, release: Path) -> 
     pack(folder, answers(client), release / "backup.tar.xz")
 
 
+def save_system_columns(client: psycopg.Connection, release: Path) -> None:
+    """A stored view finds the columns of a system view by position, so their order is a part of the format."""
+    described = {view: client.execute(f"SELECT * FROM shardline.{view}").description or [] for view in SYSTEM_VIEWS}
+    lines = (f"{view}: {' '.join(column.name for column in columns)}\n" for view, columns in described.items())
+    (release / "system_columns").write_text("".join(lines))
+
+
 def save_killed(cluster: Cluster, client: psycopg.Connection, release: Path) -> None:
     """Several nodes, killed during a move, a drain and a transaction. The Raft log reaches back to its first entry."""
     shards = "SELECT DISTINCT shard FROM shardline.shards"
@@ -167,6 +175,7 @@ def main() -> None:
                 for name in STORED_FORMATS:
                     show = ["git", "-C", str(HERE), "show", f"{arguments.commit}:./{name}.txt"]
                     (release / f"{name}.txt").write_bytes(subprocess.check_output(show))
+                save_system_columns(client, release)
                 save_killed(cluster, client, release)
                 save_stopped(cluster, release)
         finally:

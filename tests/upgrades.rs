@@ -19,13 +19,13 @@ use crate::{
 
 const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../compatibility/releases");
 
-/// The archive of this name of each release that has one.
-fn archives(name: &str) -> Vec<PathBuf> {
+/// The file of this name of each release that has one.
+fn saved_files(name: &str) -> Vec<PathBuf> {
     let releases = fs::read_dir(RELEASES).unwrap();
-    let archives = releases.map(|release| release.unwrap().path().join(format!("{name}.tar.xz")));
-    let archives: Vec<_> = archives.filter(|archive| archive.exists()).collect();
-    assert!(!archives.is_empty());
-    archives
+    let files: Vec<_> =
+        releases.map(|release| release.unwrap().path().join(name)).filter(|file| file.exists()).collect();
+    assert!(!files.is_empty());
+    files
 }
 
 fn unpack(archive: &Path, into: &Path) {
@@ -114,14 +114,14 @@ async fn use_and_grow(cluster: &Cluster) {
 
 #[tokio::test]
 async fn a_cluster_that_was_killed_during_a_move_and_a_drain_has_every_row_and_finishes_both() {
-    for archive in archives("killed") {
+    for archive in saved_files("killed.tar.xz") {
         use_and_grow(&saved_cluster(&archive)).await;
     }
 }
 
 #[tokio::test]
 async fn a_node_whose_log_was_trimmed_has_every_row_and_sends_its_state_to_new_voters() {
-    for archive in archives("stopped") {
+    for archive in saved_files("stopped.tar.xz") {
         use_and_grow(&saved_cluster(&archive)).await;
     }
 }
@@ -157,7 +157,7 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
 
 #[tokio::test]
 async fn a_backup_of_each_release_is_restored_with_every_row() {
-    for archive in archives("backup") {
+    for archive in saved_files("backup.tar.xz") {
         let cluster = Cluster::start(2).await;
         let (client, folder) = (cluster.connect(2).await, cluster.dir().join("saved"));
         unpack(&archive, &folder);
@@ -165,6 +165,25 @@ async fn a_backup_of_each_release_is_restored_with_every_row() {
         check_answers(&client, &folder).await;
         rewrite_rows(&client).await;
         check_answers(&client, &folder).await;
+    }
+}
+
+/// A stored view finds them by position, so it would give one column under the name of another.
+#[tokio::test]
+async fn system_views_have_gained_columns_only_at_their_ends() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    for file in saved_files("system_columns") {
+        let released = fs::read_to_string(file).unwrap();
+        assert!(released.contains("nodes: node id"));
+        for (view, columns) in released.lines().map(|line| line.split_once(": ").unwrap()) {
+            let statement = client.prepare(&format!("SELECT * FROM shardline.{view}")).await.unwrap();
+            let present: Vec<_> = statement.columns().iter().map(|column| column.name()).collect();
+            assert!(
+                present.starts_with(&Vec::from_iter(columns.split(' '))),
+                "{view} had {columns}, and has {present:?}"
+            );
+        }
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
-use model::ClusterVersion;
+use model::{ClusterVersion, TableColumn, Type};
+use serde::Serialize;
 
 use crate::{digest, formats, root};
 
@@ -179,4 +180,29 @@ fn growth_is_allowed_and_any_other_change_is_named() {
         renamed("Table(Arc<Table>), TableId".into(), "Arc<Table> => Arc<Old>\nId => Key"),
         "Table(Arc<Old>), TableId"
     );
+}
+
+/// The recipe of `compatibility/README.md`.
+#[test]
+fn a_frozen_struct_grows_through_a_twin() {
+    #[derive(Serialize)]
+    struct StoredColumn {
+        name: String,
+        ty: Type,
+        rest: ColumnRest,
+    }
+    #[derive(Serialize)]
+    enum ColumnRest {
+        Nullable,
+        NotNull,
+    }
+    for (not_null, rest) in [(false, ColumnRest::Nullable), (true, ColumnRest::NotNull)] {
+        let bytes = model::encode(&StoredColumn { name: "a".into(), ty: Type::Text, rest });
+        let column: TableColumn = model::decode(&bytes).unwrap();
+        assert_eq!((column.not_null, model::encode(&column)), (not_null, bytes));
+    }
+    let released = "model: struct TableColumn {\n    ty:Type,\n    not_null:bool\n}\n".into();
+    let released = renamed(released, "struct TableColumn => struct StoredColumn\nnot_null:bool => rest:ColumnRest");
+    let present = "model: struct StoredColumn {\n    ty:Type,\n    rest:ColumnRest\n}\n";
+    assert_eq!(complaints(&released, present, Fields::ByPosition), [""; 0]);
 }
