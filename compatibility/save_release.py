@@ -19,7 +19,10 @@ import psycopg
 
 HERE = Path(__file__).resolve().parent
 STORED_FORMATS = ("catalog", "segment", "launcher", "backup")
-SYSTEM_VIEWS = "advice definitions memory moves nodes queries replication shards tables transactions users".split()
+SYSTEM_VIEWS = (
+    "advice", "definitions", "memory", "moves", "nodes", "queries", "replication", "shards", "tables", "transactions",
+    "users",
+)
 
 # A voter cuts its log once it has 2,048 entries, and each commit makes two.
 COMMITS_TO_TRIM_LOG = 1100

@@ -4,10 +4,10 @@ pub mod cluster;
 mod damage;
 mod faults;
 
-use model::{SqlState, Version};
+use model::{ClusterVersion, SqlState, Version};
 
 use self::cluster::{Cluster, add, eventually, segment, table};
-use crate::{Change, MemberState, Start, Step, state::Command};
+use crate::{Change, MemberState, Start, Step, member::Profile, state::Command};
 
 #[tokio::test]
 async fn a_write_is_seen_from_every_node() {
@@ -32,6 +32,23 @@ async fn a_founder_that_starts_again_reopens_its_cluster() {
     cluster.restart(&[0]).await;
     assert_eq!(cluster.count(0, &table).await.unwrap(), 4);
     assert_eq!(cluster.node(0).latest().members().len(), 1);
+}
+
+#[tokio::test]
+async fn a_new_cluster_has_the_newest_version_and_a_node_stops_once_that_passes_its_build() {
+    let mut cluster = Cluster::start(1).await;
+    let snapshot = cluster.node(0).latest();
+    assert_eq!(snapshot.cluster_version(), ClusterVersion::NEWEST);
+    let crate::Member { id: node, name, address, sql_address, domain, .. } = snapshot.members()[0].clone();
+    let (build, profile) =
+        (ClusterVersion(ClusterVersion::NEWEST.0 + 1), Profile { name, address, sql_address, domain });
+    let incarnation = snapshot.started(node).incarnation;
+    // The node may stop before it has heard the answer.
+    let _ = cluster.node(0).propose(Command::ReturnWith { build, node, token: 1, incarnation, profile }).await;
+    let complaint = format!("the cluster is at version {build}");
+    assert!(cluster::patiently(cluster.node(0).fenced()).await.message.contains(&complaint));
+    cluster.stop(0).await;
+    assert!(cluster.open(0, Start::Init).await.err().unwrap().message.contains(&complaint));
 }
 
 #[tokio::test]
