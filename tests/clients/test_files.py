@@ -423,7 +423,8 @@ def test_sparks_legacy_calendar_is_undone(cluster, tmp_path, int96):
         days = [day_number(date) for date in dates]
         noons = pa.array([(24 * day + 12) * 3600 * 10**6 for day in days], pa.timestamp("us", "UTC"))
         footer = {f"org.apache.spark.{key}": value for key, value in footer.items()}
-        write_foreign(path, {"d": pa.array(days, pa.date32()), "t": noons}, footer, use_deprecated_int96_timestamps=int96)
+        columns = {"d": pa.array(days, pa.date32()), "t": noons}
+        write_foreign(path, columns, footer, use_deprecated_int96_timestamps=int96)
 
     for day_number, marks in [
         (hybrid_day, {"legacyDateTime": "", "legacyINT96": ""}),
