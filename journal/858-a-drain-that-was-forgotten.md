@@ -1,4 +1,6 @@
-# A drain is forgotten after a start without the disk (open)
+# A drain is forgotten after a start without the disk
+
+This has been mended since: see [1021](1021-a-drain-is-recorded-for-good.md).
 
 **How it showed.** A draining node and the leader were killed. The node ran for a second on an empty directory, and then on its own. It came back `up`, and got a vote and 16 replicas. No row was lost, and no write failed.
 

@@ -233,3 +233,27 @@ async fn a_replicated_table_is_repaired_from_a_cache_and_shown_as_lost_without_o
     assert_eq!(reader.state(COUNT).await, "XX001");
     eventually("it is listed", async || states().await == ["lost"]).await;
 }
+
+#[tokio::test]
+async fn a_drain_waits_for_a_last_copy_that_is_absent_and_hands_it_on_once_it_is_back() {
+    let cluster = Cluster::start(3).await;
+    let client = with_table(&cluster).await;
+    let files = copies(&cluster, 1..=3).pop_first().unwrap().1;
+    let sound = fs::read(&files[2]).unwrap();
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert_eq!(client.state(COUNT).await, "XX001");
+    let short = "SELECT state FROM shardline.replication";
+    eventually("it is listed", async || client.rows(short).await == ["lost"]).await;
+
+    client.run("DRAIN NODE n3").await;
+    let left = async || client.row("SELECT replicas FROM shardline.nodes WHERE node = 'n3'").await;
+    eventually("all other shards have left", async || left().await == "1").await;
+    // The rebalancer tries again within five seconds.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert_eq!(left().await, "1");
+
+    fs::write(&files[2], &sound).unwrap();
+    eventually("the last has left", async || left().await == "0").await;
+    assert!(files[..2].iter().all(|file| fs::read(file).unwrap() == sound));
+    assert_eq!(client.row(COUNT).await, "2000");
+}

@@ -1,4 +1,6 @@
-# A drain deleted a last copy that seemed absent (open)
+# A drain deleted a last copy that seemed absent
+
+This has been mended since: see [1020](../1020-no-copy-goes-while-a-file-is-unaccounted-for.md).
 
 **How it showed.** Two holders' disks were emptied. The third's sound file gave ENOENT for 95 seconds, by an injected fault, and its node was drained meanwhile. The file was deleted, and the table gave XX001 for good.
 `shardline.replication` had said `lost` before. With EIO in place of ENOENT, the drain waited and the rows came back.

@@ -6,7 +6,7 @@ use futures::{
 };
 use health::{Evidence, Monitor, Resource};
 use memory::TheNode;
-use model::{Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
+use model::{ClusterVersion, Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -338,6 +338,16 @@ impl Catalog {
         self.at(Version(self.propose(Command::Move(steps)).await?)).await
     }
 
+    /// Has the member give away its replicas and its vote. It may be repeated, and cannot be undone.
+    pub async fn drain(&self, node: NodeId) -> Result<()> {
+        // The cluster version may be waiting for this very node, so a drain cannot wait for the version.
+        let command = match self.latest().cluster_version() >= ClusterVersion::V2 {
+            true => Command::Drain(node),
+            false => Command::Move(vec![Step::Drain(node)]),
+        };
+        self.node.reach(Version(self.propose(command).await?)).await
+    }
+
     /// The latest segments of a shard that has a replica on this node, of all tables. They are read as they are taken.
     pub fn kept_segments(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
         self.node.follower.mirror.lock().present(shard)
@@ -374,11 +384,10 @@ impl Catalog {
         self.node.client.ask(Request::Replication { version: self.node.follower.version(), down: down.into() }).await
     }
 
-    /// Fails if the snapshot's lease has run out, or the intent's. Their files may then have been collected.
+    /// Succeeds only if the snapshot's lease and the intent's are sure to have held until now. After any error, a file that
+    /// is nowhere to be found may have been collected, and so is no sign of lost data.
     pub async fn check_leases(&self, version: Version, intent: Option<IntentId>) -> Result<()> {
-        let Writes { gc_watermark, intents, .. } = self.node.client.ask(Request::Writes).await?;
-        let has_lapsed = version < gc_watermark || intent.is_some_and(|intent| intents.is_over(intent));
-        if has_lapsed { Err(crate::state::feed::too_old(version)) } else { Ok(()) }
+        self.node.client.ask(Request::CheckLeases { version, intent }).await
     }
 
     /// Which of this node's files must stay.
@@ -387,7 +396,14 @@ impl Catalog {
         self.node.reach(version).await?;
         let mut mirror = self.node.follower.mirror.lock();
         mirror.forget_below(gc_watermark);
+        mirror.last_intents = intents.clone();
         Ok(mirror.needed(intents))
+    }
+
+    /// As `needed`, without a call to the leader. It leaves out at least the files that the last `needed` did.
+    pub fn needed_as_far_as_known(&self) -> Needed {
+        let mirror = self.node.follower.mirror.lock();
+        mirror.needed(mirror.last_intents.clone())
     }
 
     /// What this node knows of its own health and its peers', which may be later than a pin's verdicts.

@@ -97,7 +97,7 @@ pub enum Premise {
 /// One step in moving or repairing replicas.
 ///
 /// A move is `Begin`, then `Hold` for the files copied, `Complete`, perhaps `MakeFirst`, `Retire` of the old replica,
-/// and its `Drop` once the copies that stay have been read.
+/// and its `Release` once the copies that stay have been read.
 /// Every step may be repeated, and one that would endanger data is refused, so a rebalancer needs no memory of its own:
 /// it may die anywhere, and two may run at once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,10 +115,8 @@ pub enum Step {
     Complete { shard: ShardId, replica: Replica },
     /// Makes a complete replica the one that queries read.
     MakeFirst { shard: ShardId, replica: Replica },
-    /// Fails with `STALE_HOLDERS` unless every segment has three other holders (or one on every active member). For a
-    /// replica that is not complete, that goes for the segments that `Segment::needs` it for.
-    /// Older snapshots still read the replica: its files are needed until the GC watermark has
-    /// passed.
+    /// `Release` in cluster version 1. It passes over the segments for which the replica is not listed, unless none is and
+    /// its node is not draining.
     Drop { shard: ShardId, replica: Replica },
     /// Announces where the shard will be split. From then on, a commit of a segment that straddles a cut fails with
     /// `STALE_HOLDERS`. A shard that has cuts keeps them.
@@ -130,7 +128,7 @@ pub enum Step {
     GiveUp(NodeId),
     /// A lost member has answered, and is active again.
     TakeBack(NodeId),
-    /// Marks a member, living or dead, as one that should lose its replicas and its vote.
+    /// `Command::Drain` in cluster version 1. It is forgotten if the member is superseded.
     Drain(NodeId),
     /// Forgets a member that is not active and has neither a replica nor a vote. Its directory is refused from then on.
     Remove(NodeId),
@@ -143,6 +141,10 @@ pub enum Step {
     Uncut(ShardId),
     /// A member says whether it has room for more segments.
     SetFull(NodeId, bool),
+    /// Gives up a replica's files. Fails with `STALE_HOLDERS` unless every segment has three other holders (or one on every
+    /// active member), or for a replica that is not complete, while any segment `needs` it. Older snapshots still read the
+    /// replica, so its files stay until the GC watermark has passed.
+    Release { shard: ShardId, replica: Replica },
 }
 
 pub fn name_taken(name: &FullName) -> Error {

@@ -19,10 +19,6 @@ mod history;
 mod holdings;
 mod identity;
 mod incarnation;
-#[cfg(test)]
-#[allow(dead_code)]
-#[path = "../../../tests/known_bug.rs"]
-mod known_bug;
 mod member;
 mod memo;
 mod mirror;

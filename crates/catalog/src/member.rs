@@ -28,7 +28,8 @@ pub enum MemberState {
     Drained,
     /// It has been down for too long, so its replicas are made again elsewhere. It is active again if it returns.
     Lost,
-    /// Another node has taken its address, so its disk is taken for lost. It is active again if it ever returns.
+    /// Another node has taken its address, so its disk is taken for lost. If it ever returns it is active again, or
+    /// draining if it was told to drain.
     Superseded,
 }
 

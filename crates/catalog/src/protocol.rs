@@ -56,6 +56,8 @@ pub enum Request {
     Contains(HistoryMark),
     /// Any request to a voter, from a node that has seen this version. A voter with another history does not answer it.
     After(HistoryMark, Box<Request>),
+    /// To the leader, which refuses it if the snapshot or the intent has been given up.
+    CheckLeases { version: Version, intent: Option<IntentId> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,7 +104,14 @@ impl Request {
     pub fn needs_majority(&self) -> bool {
         match self {
             Self::After(_, request) => request.needs_majority(),
-            _ => matches!(self, Self::Pin { .. } | Self::Propose(_) | Self::Renew { .. } | Self::LatestIncarnation),
+            _ => matches!(
+                self,
+                Self::Pin { .. }
+                    | Self::Propose(_)
+                    | Self::Renew { .. }
+                    | Self::LatestIncarnation
+                    | Self::CheckLeases { .. }
+            ),
         }
     }
 
@@ -120,6 +129,7 @@ impl Request {
             Self::After(_, request) => request.service(),
             Self::Pin { .. }
             | Self::Contains(_)
+            | Self::CheckLeases { .. }
             | Self::Renew { .. }
             | Self::LatestIncarnation
             | Self::Evidence(_)

@@ -35,11 +35,14 @@ pub fn wanted_copies<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize
 impl Segment {
     /// Whether `leaving`, a stand-in or an incoming replica, must be kept for this segment's sake.
     ///
-    /// If no node is known to have a sound file, any may have what is left of one, or get it back. Only a drain gives that up.
-    pub fn needs(&self, leaving: Replica, is_draining: bool, staying: &[Replica], wanted: usize) -> bool {
-        if self.holders.is_empty() {
-            return !is_draining;
-        }
-        self.holders.contains(&leaving) && staying.iter().filter(|other| self.holders.contains(other)).count() < wanted
+    /// While none of those that stay has the file, every replica must, even one that is not listed for it. It may have what
+    /// is left of the file, and a disk that says that a file does not exist can be wrong for a while.
+    pub fn needs(&self, leaving: Replica, staying: &[Replica], wanted: usize) -> bool {
+        let copies = self.copies_on(staying);
+        copies == 0 || self.holders.contains(&leaving) && copies < wanted
+    }
+
+    pub fn copies_on(&self, replicas: &[Replica]) -> usize {
+        replicas.iter().filter(|replica| self.holders.contains(replica)).count()
     }
 }

@@ -9,6 +9,7 @@ use model::{ClusterVersion, Error, Result, Right, SqlState, TableColumn};
 use crate::{Change, Premise, Step, UserChange, state::Command};
 
 const V1: ClusterVersion = ClusterVersion::V1;
+const V2: ClusterVersion = ClusterVersion::V2;
 
 impl Command {
     /// Refuses the command unless a cluster of this version may be sent it.
@@ -38,6 +39,7 @@ impl Command {
             | Self::Collect(_) => V1,
             // These raise the version, so they cannot wait for it. The builds that lack them speak another wire format.
             Self::JoinWith { .. } | Self::ReturnWith { .. } => V1,
+            Self::Drain(_) => V2,
         }
     }
 }
@@ -91,6 +93,7 @@ impl Step {
             | Self::Retire { .. }
             | Self::Uncut(_)
             | Self::SetFull(..) => V1,
+            Self::Release { .. } => V2,
         }
     }
 }

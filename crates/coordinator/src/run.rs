@@ -169,7 +169,6 @@ impl Run {
             // Files that are gone because the transaction's lease ran out are no lost data.
             if error.state == SqlState::DATA_CORRUPTED
                 && let Err(lapsed) = retries.catalog.check_leases(snapshot.version(), self.view.intent).await
-                && lapsed.state == SqlState::SNAPSHOT_TOO_OLD
             {
                 return Err(lapsed);
             }

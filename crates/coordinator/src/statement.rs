@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use catalog::{Change, Member, MemberState, Step};
+use catalog::{Change, Member, MemberState};
 use futures::StreamExt;
 use model::{
     Column, Distribution, Error, FullName, NodeId, Result, SqlState, Table, TableColumn, Type, logical::Query,
@@ -121,7 +121,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         }
         Statement::DrainNode { name, id } => {
             let node = node_named(run.view.snapshot.members(), &name, id)?;
-            let drained = run.scope.node.catalog.take_steps(vec![Step::Drain(node)]).await;
+            let drained = run.scope.node.catalog.drain(node).await;
             drained.map_err(|error| match error.state {
                 SqlState::NODE_UNAVAILABLE => {
                     Error::new(SqlState::COMPLETION_UNKNOWN, "the drain may or may not have begun")

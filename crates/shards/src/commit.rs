@@ -177,8 +177,7 @@ impl Shards {
     ) -> Result<T> {
         match work.await {
             Err(error) if error.state == SqlState::DATA_CORRUPTED => {
-                let lapsed = self.0.catalog.check_leases(read, Some(intent.id())).await.err();
-                Err(lapsed.filter(|lapsed| lapsed.state == SqlState::SNAPSHOT_TOO_OLD).unwrap_or(error))
+                self.0.catalog.check_leases(read, Some(intent.id())).await.and(Err(error))
             }
             outcome => outcome,
         }

@@ -8,13 +8,15 @@
 //!
 //! The `rebalancer`, on the catalog's leader, says where replicas should be. On each node, `repair` fetches
 //! what its replicas lack, `cut` divides the segments of shards that are to be split, and `scrub` finds what the disk
-//! has lost. A `stand_in` keeps what a replica cannot take, and `release` gives up copies once the others have been read.
+//! has lost, which `damage` reports. A `stand_in` keeps what a replica cannot take, and `release` gives up copies once the
+//! others have been read.
 //!
 //! It must never know what a query does with the rows, or how a segment is laid out.
 
 mod commit;
 mod compact;
 mod cut;
+mod damage;
 mod gate;
 #[cfg(test)]
 #[allow(dead_code)]

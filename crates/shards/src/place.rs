@@ -1,20 +1,22 @@
 use std::path::PathBuf;
 
-use catalog::{IntentId, Segment, SegmentId, Snapshot};
+use catalog::{IntentId, Needed, Segment, SegmentId, Snapshot};
 use model::{NodeId, Replica};
 use serde::{Deserialize, Serialize};
 use storage::{Disk, Fingerprint};
 
 const CACHE_FOLDER: &str = "cache";
 
+const DAMAGE_NOTE_SUFFIX: &str = ".damaged";
+
 /// Names a segment's file on some node's disk, such as `903/52-4-9f3c.parquet`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct FileId {
     pub place: Place,
     pub segment: SegmentId,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Place {
     /// Each generation has its own folder, so a late delete cannot hit a shard that came back. The shard is not in
     /// the name, so a split touches no file.
@@ -38,13 +40,36 @@ impl FileId {
         }
     }
 
+    pub fn is_among(self, needed: &Needed) -> bool {
+        match self.place {
+            Place::Replica { generation } => needed.segment(generation, self.segment),
+            Place::Cache => needed.replicated_segment(self.segment),
+        }
+    }
+
     pub fn path(self, disk: &Disk) -> PathBuf {
+        let (folder, name) = self.folder_and_name();
+        disk.path(&folder, &name)
+    }
+
+    fn folder_and_name(self) -> (String, String) {
         let SegmentId { intent, writer, number } = self.segment;
         let name = format!("{intent}-{writer}-{number:x}.parquet");
         match self.place {
-            Place::Replica { generation } => disk.path(&generation.to_string(), &name),
-            Place::Cache => disk.path(CACHE_FOLDER, &name),
+            Place::Replica { generation } => (generation.to_string(), name),
+            Place::Cache => (CACHE_FOLDER.into(), name),
         }
+    }
+
+    /// Such as `903-52-4-9f3c.parquet.damaged`. It is in no folder, since making one would take a block of a disk that may be full.
+    pub fn damage_note(self, disk: &Disk) -> PathBuf {
+        let (folder, name) = self.folder_and_name();
+        disk.note_path(&format!("{folder}-{name}{DAMAGE_NOTE_SUFFIX}"))
+    }
+
+    pub fn parse_damage_note(note: &str) -> Option<Self> {
+        let (folder, name) = note.strip_suffix(DAMAGE_NOTE_SUFFIX)?.split_once('-')?;
+        Self::parse(folder, name)
     }
 
     /// None for a file that is not ours.

@@ -2,12 +2,13 @@
 //!
 //! What the catalog knows of a file may be as old as the last scrub. So a replica that is no longer wanted first becomes a
 //! stand-in, which keeps its files. It is dropped once the nodes that stay have read their copies of those from disk.
-//! Before and after that, it looks for files of its own of which the catalog does not know.
+//! Before and after that, it looks for files of its own of which the catalog does not know. None is dropped while the
+//! nodes that stay lack any file of the shard.
 
 use catalog::{Member, MemberState, Segment, Snapshot, Step, wanted_copies};
 use futures::future::{join_all, try_join_all};
 use memory::TheNode;
-use model::{Error, NodeId, Replica, Result, Shard, ShardId, SqlState, Version};
+use model::{ClusterVersion, Error, NodeId, Replica, Result, Shard, ShardId, SqlState, Version};
 use placement::REPLICAS;
 use serde::{Deserialize, Serialize};
 use storage::Fingerprint;
@@ -77,7 +78,12 @@ impl Shards {
         }
         // One of its files may have been written off meanwhile, and so have been passed over by those that stay.
         let spare = consenting(spare).await;
-        Ok(spare.into_iter().map(|replica| Step::Drop { shard: release.shard, replica }).collect())
+        let (shard, version) = (release.shard, self.0.catalog.latest().cluster_version());
+        let step = |replica| match version >= ClusterVersion::V2 {
+            true => Step::Release { shard, replica },
+            false => Step::Drop { shard, replica },
+        };
+        Ok(spare.into_iter().map(step).collect())
     }
 
     /// The side of a node that leaves: whether it has a file that may be sound, and for which it is not listed, as after a
@@ -126,7 +132,8 @@ impl Shards {
             catalog.pin().await?;
         }
         if release.leaving.contains(&replica) {
-            return Ok(Vec::from_iter((!self.has_unlisted_files(release, replica).await?).then_some(replica)));
+            let leaving = Vec::from_iter((!self.has_unlisted_files(release, replica).await?).then_some(replica));
+            return Ok(self.spare(release, replica, leaving).await);
         }
         let _turn = self.0.verifying.lock().await;
         // Files are not read in vain while the catalog would refuse anyway.
@@ -135,12 +142,14 @@ impl Shards {
             return Ok(spare);
         }
         let mut are_sound = true;
-        // A node that could not be asked may have any file, listed or not.
-        let is_shared = |segment: &Segment| {
+        // Whoever leaves may have any file, listed or not. But one that stood in for a few writes must not cost a read of
+        // the whole shard. So its word that it lacks a file is taken if that has all of its copies elsewhere.
+        let must_be_read = |segment: &Segment| {
             let may_have = |leaving| segment.holders.contains(leaving) || release.silent.contains(leaving);
-            segment.holders.contains(&replica) && spare.iter().any(may_have)
+            let is_short = segment.copies_on(&release.staying) < REPLICAS;
+            segment.holders.contains(&replica) && (is_short || spare.iter().any(may_have))
         };
-        for segment in catalog.kept_segments(release.shard).filter(is_shared) {
+        for segment in catalog.kept_segments(release.shard).filter(must_be_read) {
             self.0.throttle.pass(segment.bytes, release.pace).await;
             are_sound &= self.check(FileId::in_replica(&segment, replica), &segment).await?;
         }
@@ -155,13 +164,9 @@ impl Shards {
         if latest.shard(release.shard).is_none_or(|shard| latest.all_replicas(shard).all(|&other| other != replica)) {
             return Vec::new();
         }
-        let is_draining = |node| latest.member(node).is_some_and(|member| member.state == MemberState::Draining);
         let wanted = wanted_copies(latest.members());
         for segment in self.0.catalog.kept_segments(release.shard) {
-            // Only a node that has looked at its own files may leave while none that stays has the segment.
-            let is_kept = segment.holders.iter().any(|holder| release.staying.contains(holder));
-            leaving.retain(|it| is_kept || !release.silent.contains(it));
-            leaving.retain(|&it| !segment.needs(it, is_draining(it.node), &release.staying, wanted));
+            leaving.retain(|&it| !segment.needs(it, &release.staying, wanted));
             if leaving.is_empty() {
                 break;
             }

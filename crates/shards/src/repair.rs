@@ -13,7 +13,7 @@ use crate::{Shards, gate, place::FileId, stand_in, throttle::Pace};
 /// A look goes through the whole shard map, so a stream of commits must not cause one each.
 const REST: Duration = Duration::from_millis(200);
 
-const RETRY_AFTER: Duration = Duration::from_secs(2);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// Enough to hide round trips and fsyncs when segments are small.
 const FETCHES_AT_ONCE: usize = 4;

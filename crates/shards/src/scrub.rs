@@ -4,18 +4,20 @@ use std::{
     convert::Infallible,
     fs::{self, File},
     io::Write,
-    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use catalog::{Segment, Step};
 use memory::TheNode;
-use model::{Error, Replica, Result, SqlState};
+use model::Result;
 use tokio::time::sleep;
 
-use crate::{Shards, place::FileId, repair::batches, throttle::Pace};
-
-const RETRY_AFTER: Duration = Duration::from_secs(2);
+use crate::{
+    Shards, damage,
+    place::FileId,
+    repair::{RETRY_AFTER, batches},
+    throttle::Pace,
+};
 
 /// Says how far the scrub has come, so that a restart does not set it back. If it cannot be read, a pass begins.
 const BOOKMARK_FILE: &str = "scrub";
@@ -110,24 +112,6 @@ impl Shards {
         let _ = memory::spawn_blocking(TheNode, write).await;
     }
 
-    /// Reads the file, and tells the catalog if it is bad, so that nobody counts on it while repair fetches it again.
-    pub(crate) async fn check(&self, file: FileId, segment: &Segment) -> Result<bool> {
-        let is_sound = self.is_sound(file, segment).await?;
-        if let Some(lose) = self.loss(file, segment).filter(|_| !is_sound) {
-            tracing::warn!(path = %file.path(&self.0.disk).display(), "a segment is missing or damaged");
-            self.0.catalog.take_steps(vec![lose]).await?;
-        }
-        Ok(is_sound)
-    }
-
-    /// None unless the catalog counts on this file of ours.
-    fn loss(&self, file: FileId, segment: &Segment) -> Option<Step> {
-        let is_ours = |replica: &&Replica| replica.node == self.0.me && FileId::in_replica(segment, **replica) == file;
-        let (replica, shard) =
-            (*segment.holders.iter().find(is_ours)?, self.0.catalog.latest().shard_at(segment.hashes.0).id);
-        Some(Step::Lose { shard, replica, segments: vec![(segment.table, segment.id)] })
-    }
-
     pub(crate) async fn keep_checking_names(&self, every: Duration) -> Infallible {
         loop {
             sleep(staggered(every)).await;
@@ -135,7 +119,8 @@ impl Shards {
         }
     }
 
-    /// Whether each file is there. It takes a moment, and finds what an old copy of the disk lacks.
+    /// Whether each file is there, and is sound if it was once found damaged. It takes a moment, and finds what an old copy
+    /// of the disk lacks, and what an earlier process could not report.
     pub(crate) async fn check_names(&self) {
         while let Err(error) = self.report_missing_files().await {
             tracing::debug!(%error, "the scrub starts over");
@@ -145,13 +130,20 @@ impl Shards {
 
     async fn report_missing_files(&self) -> Result<()> {
         let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
+        let noted = damage::noted(&self.0.disk);
         for (shard, replica) in self.own_replicas(&latest) {
             let is_missing = |segment: &&Segment| {
                 let found = FileId::in_replica(segment, replica).path(&self.0.disk).metadata();
                 !found.is_ok_and(|found| found.len() == segment.bytes)
             };
             for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.holders.contains(&replica))) {
-                let segments: Vec<_> = batch.iter().filter(is_missing).map(|it| (it.table, it.id)).collect();
+                let (missing, present): (Vec<_>, Vec<_>) = batch.iter().partition(is_missing);
+                for (file, segment) in present.into_iter().map(|it| (FileId::in_replica(it, replica), it)) {
+                    if noted.contains(&file) {
+                        self.check(file, segment).await?;
+                    }
+                }
+                let segments: Vec<_> = missing.iter().map(|it| (it.table, it.id)).collect();
                 if !segments.is_empty() {
                     tracing::warn!(shard = %shard.id, segments = segments.len(), "the scrub found files missing or damaged");
                     catalog.take_steps(vec![Step::Lose { shard: shard.id, replica, segments }]).await?;
@@ -181,55 +173,13 @@ impl Shards {
             } else if memory::spawn_blocking(TheNode, is_there).await.unwrap_or(false) {
                 continue;
             }
-            if let Err(error) = self.repair(file, &segment, pace).await {
+            // The sweep may have overtaken this pass.
+            if self.is_needed(file)
+                && let Err(error) = self.repair(file, &segment, pace).await
+            {
                 tracing::debug!(%error, "a file of an older snapshot is still missing or damaged");
             }
         }
-    }
-
-    /// Does `check` in the background until it succeeds. What put the other holders out of reach may hide the catalog too.
-    pub(crate) fn check_soon(&self, file: FileId, segment: &Segment) {
-        let mut in_doubt = self.0.in_doubt.lock();
-        if self.loss(file, segment).is_none() || in_doubt.contains(&file) {
-            return;
-        }
-        in_doubt.push(file);
-        let (node, segment) = (Arc::downgrade(&self.0), segment.clone());
-        memory::spawn(TheNode, async move {
-            while let Some(shards) = node.upgrade().map(Self) {
-                let is_kept = || {
-                    let latest = shards.0.catalog.latest();
-                    let mut replicas = latest.all_replicas(latest.shard_at(segment.hashes.0));
-                    replicas.any(|replica| replica.node == shards.0.me && segment.holders.contains(replica))
-                };
-                if shards.check(file, &segment).await.is_ok() || !is_kept() {
-                    return shards.0.in_doubt.lock().retain(|&other| other != file);
-                }
-                drop(shards);
-                sleep(RETRY_AFTER).await;
-            }
-        });
-    }
-
-    /// For a scan that could neither read a file nor fetch it. The catalog hears now what the scrub might find only
-    /// tomorrow. If the data is lost, the client hears of which table.
-    pub(crate) fn unreadable(&self, file: FileId, segment: &Segment, error: Error) -> Error {
-        self.check_soon(file, segment);
-        if error.state != SqlState::DATA_CORRUPTED {
-            return error;
-        }
-        let latest = self.0.catalog.latest();
-        let name = latest.table_by_id(segment.table).map(|table| format!("\"{}.{}\"", table.schema, table.name));
-        let (name, shard) = (name.unwrap_or_else(|| segment.table.to_string()), segment.shard);
-        Error::new(
-            error.state,
-            format!("table {name} has lost data: no node has a sound file for a part of shard {shard}"),
-        )
-        .with_detail(error.detail.clone().unwrap_or_else(|| error.message.clone()))
-        .with_hint(
-            "If a new transaction can read the table, only an older snapshot has lost files. Otherwise see \
-             shardline.replication, and put the files back or restore the table from a backup.",
-        )
     }
 }
 

@@ -28,6 +28,8 @@ use crate::{
 
 mod commits;
 mod copies;
+mod damage;
+mod drains;
 mod losses;
 mod no_majority;
 mod replaced;

@@ -11,7 +11,6 @@ use std::{
 
 use catalog::{MemberState, Segment};
 use health::{Mark, Monitor};
-use memory::TheNode;
 use model::{Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::range_of};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
@@ -23,6 +22,7 @@ use transport::{Channel, Service};
 use crate::{
     Shards,
     cut::Cut,
+    damage,
     place::{FileId, Place, fingerprint, may_be_replicated},
     release::Release,
     throttle::Pace,
@@ -174,27 +174,7 @@ impl Shards {
             // Whoever gave it its name may have failed to make that durable.
             return if file.place == Place::Cache { Ok(()) } else { storage::sync_name(file.path(&self.0.disk)).await };
         }
-        if segment
-            .holders
-            .iter()
-            .any(|&replica| replica.node == self.0.me && FileId::in_replica(segment, replica) == file)
-        {
-            tracing::warn!(path = %file.path(&self.0.disk).display(), "a segment is missing or damaged: fetching it");
-        }
-        self.fetch(file, segment, pace, asked).await
-    }
-
-    /// Reads the whole file. It fails only for a reason that says nothing about the file.
-    pub(crate) async fn is_sound(&self, file: FileId, segment: &Segment) -> Result<bool> {
-        let disk = self.0.disk.clone();
-        let read = move || {
-            let found = Fingerprint::of(&file.path(&disk));
-            disk.check_in_place().map(|()| found)
-        };
-        match memory::spawn_blocking(TheNode, read).await.map_err(Error::internal)?? {
-            Err(error) if error.state == SqlState::INSUFFICIENT_RESOURCES => Err(error),
-            found => Ok(found == Ok(fingerprint(segment))),
-        }
+        self.fetch(file, segment, pace, asked).await.inspect(|()| damage::forget(&self.0.disk, file))
     }
 
     async fn fetch(&self, file: FileId, segment: &Segment, pace: Pace, asked: Mark) -> Result<()> {

@@ -12,12 +12,7 @@ use memory::TheNode;
 use model::{Error, Result, TableId, Version};
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
-use crate::{
-    Shards,
-    node::StorageNode,
-    place::{FileId, Place},
-    throttle::Pace,
-};
+use crate::{Shards, damage, node::StorageNode, place::FileId, throttle::Pace};
 
 /// A sweep costs a call to the catalog's leader, which 1,000 nodes then make 33 times a second.
 const SWEEP_EVERY: Duration = Duration::from_secs(30);
@@ -106,23 +101,22 @@ impl Shards {
     /// Deletes the files of aborted writes, and those that no snapshot can see.
     pub(crate) async fn sweep(&self) -> Result<()> {
         let disk = self.0.disk.clone();
-        let is_empty = move || Result::<_>::Ok(disk.files()?.next().is_none());
+        let is_empty = move || Result::<_>::Ok(disk.files()?.next().is_none() && damage::noted(&disk).is_empty());
         if memory::spawn_blocking(TheNode, is_empty).await.map_err(Error::internal)?? {
             return Ok(());
         }
         // A file that is written after this has an intent or a generation that the answer does not know, and so stays.
         let (needed, disk) = (self.0.catalog.needed().await?, self.0.disk.clone());
-        let is_needless = move |file: &FileId| match file.place {
-            Place::Replica { generation } => !needed.segment(generation, file.segment),
-            Place::Cache => !needed.replicated_segment(file.segment),
-        };
+        let is_needless = move |file: &FileId| !file.is_among(&needed);
         let delete = move || {
+            let files = disk.files()?;
+            damage::noted(&disk).into_iter().filter(&is_needless).for_each(|file| damage::forget(&disk, file));
             let delete_one = |(folder, name): (String, String)| {
                 let needless = FileId::parse(&folder, &name).filter(&is_needless);
                 needless.map_or(Ok(()), |_| disk.remove(&folder, &name))
             };
             // One file that will not go must not keep all the others.
-            Ok(disk.files()?.map(|found| found.and_then(delete_one)).fold(Ok(()), std::io::Result::and)?)
+            Ok(files.map(|found| found.and_then(delete_one)).fold(Ok(()), std::io::Result::and)?)
         };
         memory::spawn_blocking(TheNode, delete).await.map_err(Error::internal)?
     }

@@ -1,6 +1,6 @@
-//! All nodes of one shard come back with empty disks.
+//! Disks and files that are lost or damaged, and files that only seem so because they have been collected.
 
-use std::time::Duration;
+use std::{fs, io::Write, time::Duration};
 
 use model::{SqlState, Value};
 use timeouts::{LEASE, PROMISED_DELAY};
@@ -102,5 +102,61 @@ fn a_transaction_whose_files_were_collected_while_its_node_was_paused_reports_no
         steps.send_replace(1);
         cluster.run_for(PROMISED_DELAY);
         assert_eq!(Vec::from_iter(heard.try_iter()), [None, None, Some(SqlState::SNAPSHOT_TOO_OLD)]);
+    });
+}
+
+#[test]
+fn damage_that_a_node_finds_while_it_is_cut_off_is_repaired_although_it_loses_power() {
+    Runner::new(0..3).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        cluster
+            .execute(2, "CREATE TABLE t AS SELECT n FROM generate_series(1, 2000) n DISTRIBUTED REPLICATED")
+            .unwrap();
+        let file = |cluster: &Cluster| {
+            let list = |dir| fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());
+            let mut files = list(cluster.voter_file(2).ancestors().nth(2).unwrap().join("shards")).flat_map(list);
+            files.find(|file| file.extension().is_some_and(|it| it == "parquet")).unwrap()
+        };
+        let sound = fs::read(file(&cluster)).unwrap();
+        let mut damaged = fs::File::create(file(&cluster)).unwrap();
+        damaged.write_all(&vec![0; sound.len()]).and_then(|()| damaged.sync_all()).unwrap();
+        // The disk holds the query up between its admission, which needs the catalog, and its look at the file.
+        cluster.set_disk_hung(2, true);
+        let reply = cluster.submit(2, "SELECT sum(n) FROM t");
+        cluster.run_for(Duration::from_millis(500));
+        cluster.isolate(&[2]);
+        cluster.set_disk_hung(2, false);
+        cluster.run_for(Duration::from_secs(1 + seed % 3 * 5));
+        assert!(reply.get().is_none_or(|(_, outcome)| outcome.is_err()));
+
+        cluster.cut_power(2);
+        cluster.heal();
+        cluster.start(2);
+        cluster.await_all_up();
+        cluster.run_for(PROMISED_DELAY);
+        assert!(fs::read(file(&cluster)).unwrap() == sound);
+    });
+}
+
+#[test]
+fn a_draining_node_that_starts_once_without_its_disk_goes_on_draining() {
+    Runner::new(0..3).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        cluster.execute(1, "CREATE TABLE t AS SELECT n FROM generate_series(1, 2000) n; DRAIN NODE 'n5'").unwrap();
+        cluster.kill(5);
+        let disk = cluster.copy_disk(5);
+        cluster.wipe(5);
+        cluster.start(5);
+        cluster.await_all_up();
+        let state =
+            "SELECT state || ' ' || (replicas > 0)::text FROM shardline.nodes WHERE node = 'n5' ORDER BY id LIMIT 1";
+        assert_eq!(cluster.execute(1, state).unwrap(), [[Value::Text("replaced true".into())]]);
+
+        cluster.kill(5);
+        cluster.restore_disk(5, &disk);
+        cluster.start(5);
+        cluster.run_for(4 * LEASE);
+        assert_eq!(cluster.execute(1, state).unwrap(), [[Value::Text("drained false".into())]]);
+        assert_eq!(cluster.execute(1, "SELECT sum(n)::bigint FROM t").unwrap(), [[Value::Int(2_001_000)]]);
     });
 }

@@ -18,6 +18,7 @@ use crate::{
     records::{Entry, Key, Records},
     segment::ManifestId,
     state::{
+        Intents,
         ended::{self, Ended},
         feed::{Cursor, Position, Update, too_old},
         manifests, objects,
@@ -46,6 +47,8 @@ pub struct Mirror {
     /// watermark.
     unfollowed: Vec<ManifestId>,
     collected: Version,
+    /// As the leader last gave them. The feed does not carry them.
+    pub last_intents: Intents,
 }
 
 /// An update that has not come whole. Its ended records, objects and listings are in the store already, where they
@@ -77,6 +80,7 @@ impl Mirror {
             arriving,
             unfollowed,
             collected,
+            last_intents: Intents::default(),
         }
     }
 

@@ -1,6 +1,6 @@
 use std::{cmp::Ordering, io};
 
-use model::{Error, Incarnation, NodeId, Result, ShardId, SqlState, hash::remix};
+use model::{ClusterVersion, Error, Incarnation, NodeId, Result, ShardId, SqlState, hash::remix};
 
 use super::{
     Fault, State,
@@ -38,6 +38,11 @@ impl State {
         let replaced: Vec<_> =
             draft.members(&self.records).filter(|old| old.address == profile.address).cloned().collect();
         for old in replaced {
+            // A drain that began in cluster version 1 has no row yet.
+            let is_leaving = matches!(old.state, MemberState::Draining | MemberState::Drained);
+            if is_leaving && self.cluster_version() >= ClusterVersion::V2 {
+                rows.write(&drain_key(old.id), &())?;
+            }
             self.put_member(&mut draft, Member { state: MemberState::Superseded, ..old });
         }
         self.put_member(&mut draft, Member::new(node, profile, MemberState::Active));
@@ -60,6 +65,7 @@ impl State {
         };
         let state = match old.state {
             state @ (MemberState::Draining | MemberState::Drained) => state,
+            MemberState::Superseded if rows.contains(&drain_key(node))? => MemberState::Draining,
             MemberState::Active | MemberState::Lost | MemberState::Superseded => MemberState::Active,
         };
         match incarnation.cmp(&self.incarnation(node)) {
@@ -96,6 +102,14 @@ impl State {
 
     pub fn incarnation(&self, node: NodeId) -> Incarnation {
         Draft::default().started(&self.records, node).map(|started| started.incarnation).unwrap_or_default()
+    }
+
+    /// The member's state alone would not do, since a join at its address overwrites that with `Superseded`.
+    pub(super) fn drain_for_good(&mut self, rows: &mut Rows, node: NodeId) -> Result<(), Fault> {
+        let mut draft = Draft::default();
+        self.drain(&mut draft, node)?;
+        rows.write(&drain_key(node), &())?;
+        Ok(self.publish(rows, draft)?)
     }
 
     pub(super) fn drain(&self, draft: &mut Draft, node: NodeId) -> Result<()> {
@@ -191,6 +205,10 @@ impl State {
         }
         self.publish(rows, draft)
     }
+}
+
+fn drain_key(node: NodeId) -> Vec<u8> {
+    Space::Drain.key([node.0.into()])
 }
 
 fn token_key(token: u128) -> Vec<u8> {

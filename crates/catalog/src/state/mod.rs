@@ -117,6 +117,8 @@ pub enum Command {
         incarnation: Incarnation,
         profile: Profile,
     },
+    /// Marks a member, living or dead, as one that should lose its replicas and its vote. It is never active again.
+    Drain(NodeId),
 }
 
 /// An id or a version, or why the command was refused.
@@ -174,6 +176,7 @@ impl State {
                 self.publish(rows, draft)?;
             }
             Command::Appoint(user) => self.appoint(rows, user)?,
+            Command::Drain(node) => self.drain_for_good(rows, node)?,
             Command::Abort(intents) => self.abort(rows, intents)?,
             Command::Move(steps) => self.take_steps(rows, steps)?,
             Command::Collect(gc_watermark) => self.collect(rows, gc_watermark)?,

@@ -83,7 +83,12 @@ impl Moving<'_, '_> {
                 self.put(placed);
             }
             Step::Retire { shard, replica } => self.retire(shard, replica)?,
-            Step::Drop { shard, replica } => self.drop_replica(shard, replica)?,
+            Step::Drop { shard, replica } => {
+                let is_draining = self.state_of(replica.node) == Some(MemberState::Draining);
+                let counts = |it: &Segment| it.holders.contains(&replica) || it.holders.is_empty() && !is_draining;
+                self.drop_replica(shard, replica, counts)?
+            }
+            Step::Release { shard, replica } => self.drop_replica(shard, replica, |_| true)?,
             Step::Cut { shard, at } => self.cut(shard, at)?,
             Step::Uncut(shard) => self.put(Placed { cuts: Vec::new(), ..self.shard(shard)? }),
             Step::SetFull(node, is_full) => self.state.set_full(&mut self.draft, node, is_full),
@@ -166,7 +171,13 @@ impl Moving<'_, '_> {
         Ok(())
     }
 
-    fn drop_replica(&mut self, shard: ShardId, replica: Replica) -> Result<(), Fault> {
+    /// A replica that is not complete is kept only for the sake of a segment that `counts`.
+    fn drop_replica(
+        &mut self,
+        shard: ShardId,
+        replica: Replica,
+        counts: impl Fn(&Segment) -> bool,
+    ) -> Result<(), Fault> {
         let mut placed = self.shard(shard)?;
         if placed.all_replicas().all(|&other| other != replica) {
             return Ok(());
@@ -177,13 +188,10 @@ impl Moving<'_, '_> {
         }
         let (complete, wanted) = (self.on_active_nodes(&placed.shard.replicas), self.wanted_copies());
         let is_needed = if was_complete {
-            let is_short =
-                |segment: &Segment| complete.iter().filter(|other| segment.holders.contains(other)).count() < wanted;
-            complete.len() < wanted || self.any_segment(shard, is_short)?
+            complete.len() < wanted || self.any_segment(shard, |segment| segment.copies_on(&complete) < wanted)?
         } else {
             let staying = [complete, self.on_active_nodes(&placed.stand_ins)].concat();
-            let is_draining = self.state_of(replica.node) == Some(MemberState::Draining);
-            self.any_segment(shard, |segment| segment.needs(replica, is_draining, &staying, wanted))?
+            self.any_segment(shard, |segment| counts(segment) && segment.needs(replica, &staying, wanted))?
         };
         if is_needed {
             return Err(cannot_spare(shard, replica).into());

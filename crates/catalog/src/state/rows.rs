@@ -54,6 +54,8 @@ pub enum Space {
     Ended = 16,
     /// Node, shard: an ended record gives the node a replica. Only voters have it.
     FormerReplica = 17,
+    /// Node: it has been told to drain. Only voters have it.
+    Drain = 24,
     /// Its first version, with the bits inverted.
     Epoch = 32,
 }

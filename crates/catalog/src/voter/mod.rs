@@ -38,7 +38,11 @@ use self::{
 use crate::{
     HistoryMark,
     protocol::{Answer, Pinned, Request, Writes},
-    state::{Command, Outcome, feed::PIECE_BYTES, objects},
+    state::{
+        Command, Outcome,
+        feed::{PIECE_BYTES, too_old},
+        objects,
+    },
 };
 
 openraft::declare_raft_types!(pub Types: D = Proposal, R = Outcome, NodeId = NodeId, Node = EmptyNode);
@@ -237,6 +241,13 @@ impl Voter {
                 Answer::done(&self.machine.read(move |state, _| Ok(state.incarnation(from))).await.ok()?)
             }
             Request::Contains(mark) => Answer::done(&self.leads_history_with(mark).await?),
+            Request::CheckLeases { version, intent } => {
+                // A deposed leader does not know which leases its successor has ended.
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                let applied = self.machine.applied().borrow().clone();
+                let has_lapsed = version < applied.gc_watermark || intent.is_some_and(|it| applied.intents.is_over(it));
+                if has_lapsed { Answer::Refused(too_old(version)) } else { Answer::done(&()) }
+            }
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.
                 let applied = self.machine.applied().borrow().clone();

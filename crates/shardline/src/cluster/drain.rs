@@ -11,7 +11,7 @@ use super::{Layout, layout::Directory, process};
 
 const POLL: Duration = Duration::from_millis(500);
 
-const LIST_HOLDERS_EVERY: Duration = Duration::from_secs(30);
+const LIST_CAUSES_EVERY: Duration = Duration::from_secs(30);
 
 /// A node that has run on several disks is several members. Its directory may be that of any of them, so all must go.
 const MEMBERS_LEFT: &str = "SELECT id, state, replicas FROM shardline.nodes
@@ -22,6 +22,10 @@ const HOLDERS: &str = "SELECT 'a transaction of ' || username || ' in session ' 
         || ', open for ' || seconds::bigint::text || ' s'
     FROM shardline.transactions WHERE strpos(',' || holds_drain_of || ',', ',' || $1 || ',') > 0
     ORDER BY seconds DESC LIMIT 5";
+
+/// The tables with a file that no running node has. The shard of such a file gives up no replica.
+const LOSSES: &str = "SELECT schema || '.' || name || ', which has files that are ' || state FROM shardline.replication
+    WHERE state IN ('lost', 'unavailable') AND name IS NOT NULL ORDER BY 1 LIMIT 5";
 
 /// If it is interrupted, the drain goes on, and running it again waits for the rest.
 pub async fn drain(dir: &Path, name: &str) -> Result<()> {
@@ -34,7 +38,7 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
     let (client, connection) = tokio_postgres::connect(&other.dsn, NoTls).await?;
     memory::spawn(TheNode, connection);
 
-    let (mut draining, mut reported, mut holders_listed) = (HashSet::new(), None, None);
+    let (mut draining, mut reported, mut losses_listed, mut holders_listed) = (HashSet::new(), None, None, None);
     while let members = client.query(MEMBERS_LEFT, &[&name]).await?
         && !members.is_empty()
     {
@@ -52,8 +56,12 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
             0 => println!("{name} has no replicas left, and waits for the snapshots that may still read them."),
             replicas => println!("{name} has {replicas} replicas left."),
         }
-        if reported == Some(0) && holders_listed.is_none_or(|at: Instant| at.elapsed() >= LIST_HOLDERS_EVERY) {
-            holders_listed = Some(Instant::now());
+        if reported != Some(0) && is_due(&mut losses_listed) {
+            for loss in client.query(LOSSES, &[]).await? {
+                println!("It may wait for {}. Bring them back, or drop the table.", loss.get::<_, &str>(0));
+            }
+        }
+        if reported == Some(0) && is_due(&mut holders_listed) {
             for holder in client.query(HOLDERS, &[&name]).await? {
                 println!("It waits for {}.", holder.get::<_, &str>(0));
             }
@@ -63,6 +71,14 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
 
     let (directory, mut layout) = Directory::open(dir)?;
     forget(&directory, &mut layout, name).await
+}
+
+fn is_due(listed: &mut Option<Instant>) -> bool {
+    let is_due = listed.is_none_or(|at| at.elapsed() >= LIST_CAUSES_EVERY);
+    if is_due {
+        *listed = Some(Instant::now());
+    }
+    is_due
 }
 
 async fn begin(client: &Client, name: &str, id: i32) -> Result<()> {

@@ -73,7 +73,7 @@ impl Cluster {
         (segment, leaving)
     }
 
-    async fn drops(&self, shard: ShardId) -> Vec<Step> {
+    pub(super) async fn drops(&self, shard: ShardId) -> Vec<Step> {
         self.drops_beside(shard, &[]).await
     }
 
@@ -134,7 +134,7 @@ async fn a_drain_keeps_the_last_copy_while_it_cannot_be_read_and_lists_it_once_i
     assert_eq!(cluster.drops(segment.shard).await, []);
 
     fs::remove_dir(&path).unwrap();
-    assert_eq!(cluster.drops(segment.shard).await, [Step::Drop { shard: segment.shard, replica: leaving }]);
+    assert_eq!(cluster.drops(segment.shard).await, []);
 
     fs::write(&path, sound).unwrap();
     assert_eq!(cluster.drops(segment.shard).await, []);
@@ -336,7 +336,7 @@ async fn a_write_whose_majority_finishes_no_copy_goes_to_stand_ins_or_fails() {
 }
 
 /// The others are listed for the segment, but what they have is damaged. The file of the one that leaves is sound.
-async fn drain_beside_damaged_copy(cluster: &Cluster) -> (Segment, Replica) {
+pub(super) async fn drain_beside_damaged_copy(cluster: &Cluster) -> (Segment, Replica) {
     let (segment, leaving) = cluster.drain_unlisted_copy().await;
     let (catalog, replica) = (&cluster.nodes[0].0.catalog, segment.holders[1]);
     fs::write(cluster.path(&segment, replica), vec![0; segment.bytes as usize]).unwrap();
@@ -366,8 +366,7 @@ async fn a_drain_keeps_a_last_copy_that_is_absent_for_a_while() {
     let cluster = Cluster::start(3, hashed()).await;
     let (segment, leaving) = cluster.drain_unlisted_copy().await;
     fs::remove_file(cluster.path(&segment, leaving)).unwrap();
-    let is_kept = cluster.drops(segment.shard).await.is_empty();
-    crate::known_bug::shows("a drain keeps a replica whose last copy of a file may come back", is_kept);
+    assert_eq!(cluster.drops(segment.shard).await, []);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -431,7 +430,7 @@ async fn a_drain_ends_although_the_third_copy_is_on_a_stand_in_that_is_full() {
     }
     steps.push(Step::Lose { shard, replica: lacking, segments });
     catalog.take_steps(steps).await.unwrap();
-    assert_eq!(cluster.drops(shard).await, [Step::Drop { shard, replica: draining }]);
+    assert_eq!(cluster.drops(shard).await, [Step::Release { shard, replica: draining }]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -5,7 +5,7 @@ use crate::{known_bug, throttle::Pace};
 
 impl Cluster {
     /// Gives a snapshot and one of its segments, which the table no longer has.
-    async fn load_and_truncate(&self) -> (catalog::Pin, Segment) {
+    pub(super) async fn load_and_truncate(&self) -> (catalog::Pin, Segment) {
         let (segment, catalog) = (self.load(0, 0..1000).await.remove(0), &self.nodes[0].0.catalog);
         let (pin, intent) = (catalog.pin().await.unwrap(), catalog.begin_write().await.unwrap());
         catalog.commit(&intent, vec![Change::Truncate(self.table.id)]).await.unwrap();

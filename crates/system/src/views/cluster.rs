@@ -60,8 +60,8 @@ impl Facts<'_> {
             ("cluster_version", Type::Integer),
         ];
         let rows = snapshot.members().iter().map(|member| {
-            // A replica has not left a lost or draining node until it has been dropped.
-            let is_leaving = matches!(member.state, MemberState::Lost | MemberState::Draining);
+            // A replica has not left a lost, replaced or draining node until it has been dropped.
+            let is_leaving = member.state != MemberState::Active;
             let stand_ins = |shard| snapshot.stand_ins(shard).iter().filter(|_| is_leaving);
             let shards = snapshot.shard_map().shards.iter();
             let replicas = shards.flat_map(|shard| shard.replicas.iter().chain(stand_ins(shard.id)));

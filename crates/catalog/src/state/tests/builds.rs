@@ -85,3 +85,15 @@ fn a_command_is_refused_below_its_version() {
         command.check_allowed_in(ClusterVersion::V1).unwrap();
     }
 }
+
+#[test]
+fn a_drain_from_before_the_upgrade_outlasts_a_start_without_the_disk_and_an_old_log_replays_as_it_did() {
+    for (build, expected) in [(1, MemberState::Active), (2, MemberState::Draining)] {
+        let mut bench = Bench::new(3);
+        bench.step(Step::Drain(NodeId(2))).unwrap();
+        (1..=3).for_each(|node| _ = bench.start_with(build, node).unwrap());
+        bench.apply(Command::JoinWith { build: ClusterVersion(build), token: 99, profile: profile(2) }).unwrap();
+        bench.start_with(build, 2).unwrap();
+        assert_eq!(bench.snapshot().member(NodeId(2)).unwrap().state, expected);
+    }
+}

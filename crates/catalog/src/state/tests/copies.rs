@@ -85,7 +85,7 @@ fn stand_ins_make_up_for_replicas_until_those_have_caught_up() {
 }
 
 #[test]
-fn what_is_left_of_a_file_that_no_node_has_sound_is_given_up_only_by_a_drain() {
+fn what_is_left_of_a_file_that_no_node_has_sound_is_given_up_only_by_a_drain_of_cluster_version_1() {
     let mut bench = Bench::new(4);
     let (loaded, shard) = (bench.load(ORDERS), bench.shard());
     shard.replicas.iter().for_each(|&replica| bench.lose(replica, &loaded));
@@ -94,6 +94,7 @@ fn what_is_left_of_a_file_that_no_node_has_sound_is_given_up_only_by_a_drain() {
     bench.step(Step::Retire { shard: shard.id, replica: old }).unwrap();
     assert_eq!(refusal(bench.step(Step::Drop { shard: shard.id, replica: old })), SqlState::STALE_HOLDERS);
     bench.step(Step::Drain(old.node)).unwrap();
+    assert_eq!(refusal(bench.step(Step::Release { shard: shard.id, replica: old })), SqlState::STALE_HOLDERS);
     bench.step(Step::Drop { shard: shard.id, replica: old }).unwrap();
 }
 
@@ -107,4 +108,16 @@ fn a_commit_is_refused_if_the_stand_in_with_its_third_copy_has_been_dropped() {
     assert_eq!(refusal(bench.commit(intent, add(&staged))), SqlState::STALE_HOLDERS);
     staged.holders.push(bench.stand_in());
     bench.commit(intent, add(&staged)).unwrap();
+}
+
+#[test]
+fn no_stand_in_is_released_while_only_a_lost_node_is_listed_for_a_file() {
+    let mut bench = Bench::new(4);
+    let (loaded, shard, stand_in) = (bench.load(ORDERS), bench.shard(), bench.stand_in());
+    shard.replicas[1..].iter().for_each(|&replica| bench.lose(replica, &loaded));
+    bench.step(Step::GiveUp(shard.replicas[0].node)).unwrap();
+    let release = Step::Release { shard: shard.id, replica: stand_in };
+    assert_eq!(refusal(bench.step(release.clone())), SqlState::STALE_HOLDERS);
+    bench.hold(shard.replicas[1], &loaded);
+    bench.step(release).unwrap();
 }

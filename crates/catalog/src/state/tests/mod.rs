@@ -236,13 +236,22 @@ fn a_token_joins_once_and_a_new_one_supersedes_the_node_at_its_address() {
 
 #[test]
 fn a_drain_outlasts_a_start_without_the_disk() {
-    let mut bench = Bench::new(4);
-    bench.step(Step::Drain(NodeId(2))).unwrap();
-    bench.join(99, 2).unwrap();
-    let back = Command::Return { node: NodeId(2), token: 2, incarnation: Default::default(), profile: profile(2) };
-    bench.apply(back).unwrap();
-    let state = bench.snapshot().member(NodeId(2)).unwrap().state;
-    crate::known_bug::shows("a draining node that was superseded goes on draining", state == MemberState::Draining);
+    for is_superseded_first in [false, true] {
+        let mut bench = Bench::new(4);
+        let mut commands = [Command::Drain(NodeId(2)), Command::Join { token: 99, profile: profile(2) }];
+        commands.rotate_left(is_superseded_first.into());
+        let back = Command::Return { node: NodeId(2), token: 2, incarnation: Default::default(), profile: profile(2) };
+        let state = |bench: &Bench| bench.snapshot().member(NodeId(2)).unwrap().state;
+        commands.into_iter().chain([back.clone()]).for_each(|command| _ = bench.apply(command).unwrap());
+        assert_eq!(state(&bench), MemberState::Draining);
+
+        bench.collect();
+        assert_eq!(state(&bench), MemberState::Drained);
+        bench.join(100, 2).unwrap();
+        bench.apply(back).unwrap();
+        bench.collect();
+        assert_eq!(state(&bench), MemberState::Drained);
+    }
 }
 
 #[test]
