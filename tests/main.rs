@@ -7,6 +7,7 @@ mod admission;
 mod advice;
 mod alter;
 mod backup;
+mod benchmarks;
 mod browsing;
 mod bytes;
 mod catalog_answers;
@@ -52,6 +53,8 @@ mod stopping;
 mod transactions;
 mod types;
 mod unwell;
+#[cfg(target_os = "linux")]
+mod upgrades;
 mod users;
 mod versions;
 mod whole_loads;

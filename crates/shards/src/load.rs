@@ -5,7 +5,6 @@ use arrow::{
     compute::{filter_record_batch, is_not_null},
 };
 use catalog::{IntentId, Segment, SegmentId, Snapshot};
-use futures::FutureExt;
 use memory::{Account, Caller, Reservation, Tasks};
 use model::{Error, Result, SegmentKind, SqlState, Table, Type, schema_of};
 use statistics::Collector;
@@ -13,6 +12,7 @@ use storage::slices;
 
 use crate::{
     Shards, Written,
+    pacing::Pacer,
     piece::{Piece, divide, row_hashes, starts},
 };
 
@@ -28,10 +28,6 @@ const OPEN_FILES: usize = 64;
 /// Finished segments on their way to their replicas. With more, the write waits.
 const SEGMENTS_IN_FLIGHT: usize = 8;
 
-/// The same for all of a node's writes together. Beyond it, a write sends a segment only once its last one is confirmed. So
-/// the queues for the disks stay short, and yet no write waits for another, whose replicas may hang.
-const NODE_SEGMENTS_IN_FLIGHT: usize = 16;
-
 /// One node's part of one write: the segments that it is filling, and those on their way to their replicas.
 pub(crate) struct Load<'a> {
     shards: &'a Shards,
@@ -42,6 +38,7 @@ pub(crate) struct Load<'a> {
     starts: Vec<u64>,
     pieces: BTreeMap<Slot, Piece>,
     copying: Tasks<Result<Segment>>,
+    pacer: Pacer,
     segments: Vec<Segment>,
     statistics: Collector,
     reservation: Reservation,
@@ -68,6 +65,7 @@ impl<'a> Load<'a> {
             starts: starts(snapshot),
             pieces: BTreeMap::new(),
             copying: Tasks::default(),
+            pacer: Pacer::default(),
             segments: Vec::new(),
             statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
             reservation: account.reservation(),
@@ -168,15 +166,12 @@ impl<'a> Load<'a> {
     async fn end_segment(&mut self, slot: Slot) -> Result<()> {
         let Some(piece) = self.pieces.remove(&slot) else { return Ok(()) };
         self.wait_for_replicas(SEGMENTS_IN_FLIGHT - 1).await?;
-        while !self.copying.is_empty() && Arc::strong_count(&self.shards.0.unconfirmed) > NODE_SEGMENTS_IN_FLIGHT {
-            self.wait_for_replicas(self.copying.len() - 1).await?;
-        }
+        let unconfirmed = self.pacer.admit(&self.shards.0.backlog).await;
         // A counter would start again after a restart, which an intent can outlive.
         let id = SegmentId { intent: self.intent, writer: self.shards.0.me, number: rand::random() };
         let (segment, file) = piece.finish(id, |hash| self.snapshot.shard_at(hash).id)?;
-        let unconfirmed = self.shards.0.unconfirmed.clone();
-        let replicate = self.shards.clone().replicate(self.snapshot.clone(), segment, file);
-        self.copying.spawn(Caller, replicate.inspect(move |_| drop(unconfirmed)));
+        let replicate = self.shards.clone().replicate(self.snapshot.clone(), segment, file, unconfirmed);
+        self.copying.spawn(Caller, replicate);
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use storage::NewFile;
 use timeouts::{STALL_LIMIT, STRAGGLER_WAIT};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Shards, gate, load::Load, place::FileId, stand_in::time_after_majority_failed};
+use crate::{Shards, gate, load::Load, pacing::Unconfirmed, place::FileId, stand_in::time_after_majority_failed};
 
 /// What a write has made durable. It travels up the query's tree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -70,6 +70,7 @@ impl Shards {
         snapshot: Arc<Snapshot>,
         mut segment: Segment,
         file: NewFile,
+        unconfirmed: Unconfirmed,
     ) -> Result<Segment> {
         let unknown = || Error::internal(format!("version {} has no shard {}", snapshot.version(), segment.shard));
         let replicas = &snapshot.shard(segment.shard).ok_or_else(unknown)?.replicas;
@@ -96,8 +97,11 @@ impl Shards {
         stores.extend(waiting.iter().copied().filter(|&replica| Some(replica) != ours).map(store));
 
         let (mut holders, mut passed_over, mut failure) = (Vec::new(), Vec::new(), None::<Error>);
+        let mut unconfirmed = Some(unconfirmed);
         loop {
             if holders.iter().chain(&waiting).filter(|replica| replicas.contains(replica)).count() < majority {
+                // Or a write's segments would each wait for these in vain, one after the other.
+                drop(unconfirmed.take());
                 stores.extend(reserves.iter().copied().map(store));
                 waiting.append(&mut reserves);
             }

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use model::NodeId;
-use timeouts::{BULLETIN_EVERY, BULLETIN_LASTS, STARVED_LOSS, VITALS_EVERY};
+use timeouts::{BULLETIN_EVERY, BULLETIN_LASTS, DISK_HANGS_AFTER, STARVED_LOSS, VITALS_EVERY};
 
 use super::Member;
 use crate::{Ailment, Reading, Resource, vitals::longest_stall};
@@ -25,6 +25,7 @@ pub struct Progress {
     /// The nodes of the survey that is under way.
     asked: Option<Vec<NodeId>>,
     next_survey: Duration,
+    is_urgent: bool,
 }
 
 struct Unwell {
@@ -70,7 +71,11 @@ impl Progress {
                 tracing::info!(%node, "a node is well again");
                 self.unwell.remove(&node);
             }
-            Some(unwell) => unwell.hear(&readings, now),
+            Some(unwell) => {
+                let was_long = unwell.stalled_for + 2 * BULLETIN_EVERY >= DISK_HANGS_AFTER;
+                unwell.hear(&readings, now);
+                self.is_urgent |= was_long && unwell.is_advancing;
+            }
             None if symptom.is_some() => drop(self.pending.insert(node, readings)),
             None => drop(self.pending.remove(&node)),
         }
@@ -118,13 +123,16 @@ impl Progress {
         self.unwell.iter().map(|(node, unwell)| (*node, &unwell.ailment))
     }
 
-    /// Those that are unwell, and have made progress since the last call of `published`.
-    pub fn advancing(&self) -> impl Iterator<Item = NodeId> {
-        self.unwell.iter().filter(|(_, it)| it.is_advancing || it.has_advanced).map(|(node, _)| *node)
+    /// Those that are unwell, and have made progress since the last call.
+    pub fn take_advancing(&mut self) -> Vec<NodeId> {
+        self.is_urgent = false;
+        let advances = |unwell: &mut Unwell| take(&mut unwell.has_advanced) || unwell.is_advancing;
+        self.unwell.iter_mut().filter_map(|(node, unwell)| advances(unwell).then_some(*node)).collect()
     }
 
-    pub fn published(&mut self) {
-        self.unwell.values_mut().for_each(|unwell| unwell.has_advanced = false);
+    /// Whether one of those had stalled for so long that statements are about to give up on it.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     /// Those that are unwell, and whose reports have stopped. A node may be too slow to send them.

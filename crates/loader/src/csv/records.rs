@@ -1,0 +1,398 @@
+//! Splits text into rows and fields. One thread cuts a file into blocks of whole rows, and any thread splits a block.
+//!
+//! Unlike in COPY, a quote is special only at the start of a field. `csv_core` has that rule too, but it was slower, and
+//! it neither tells NULL from `""` nor reports a misplaced quote (journal 1061).
+
+use std::{io::BufRead, ops::Range};
+
+use anyhow::{Context, Result, ensure};
+use bytes::{Buf, BytesMut};
+use memchr::{memchr, memchr_iter, memchr2_iter, memchr3, memrchr2};
+use model::{BATCH_BYTES, BATCH_ROWS};
+
+use super::Reading;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Quoting {
+    /// It encloses the field, in which quotes are doubled
+    Csv,
+    /// It is a character like any other
+    None,
+}
+
+#[derive(Clone, Copy)]
+pub struct Syntax {
+    pub delimiter: u8,
+    /// Spaces at the start of a field are no part of it.
+    pub is_padded: bool,
+    quoting: Option<Quoting>,
+}
+
+pub struct Records {
+    text: BytesMut,
+    fields: Vec<Span>,
+    /// The line on which each begins, and its fields.
+    rows: Vec<(u64, Range<usize>)>,
+    /// Why the row after the last cannot be split, with its line.
+    pub flaw: Option<String>,
+}
+
+struct Span {
+    text: Range<u32>,
+    is_quoted: bool,
+    is_padded: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    pub line: u64,
+    text: &'a [u8],
+    fields: &'a [Span],
+}
+
+#[derive(Clone, Copy)]
+pub struct Field<'a> {
+    pub text: &'a [u8],
+    pub is_quoted: bool,
+    /// Spaces before it were passed over.
+    pub is_padded: bool,
+}
+
+impl Records {
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.rows.iter().map(|(line, fields)| Row {
+            line: *line,
+            text: &self.text,
+            fields: &self.fields[fields.clone()],
+        })
+    }
+}
+
+impl<'a> Row<'a> {
+    pub fn fields(self) -> impl ExactSizeIterator<Item = Field<'a>> + DoubleEndedIterator {
+        self.fields.iter().map(move |&Span { ref text, is_quoted, is_padded }| Field {
+            text: &self.text[text.start as usize..text.end as usize],
+            is_quoted,
+            is_padded,
+        })
+    }
+
+    pub fn width(self) -> usize {
+        self.fields.len()
+    }
+
+    /// Whether it has nothing but delimiters and blanks.
+    pub fn is_empty(self) -> bool {
+        self.fields().all(|field| !field.is_quoted && field.is_blank())
+    }
+
+    pub fn is_blank_line(self) -> bool {
+        self.width() == 1 && self.is_empty()
+    }
+}
+
+impl<'a> Field<'a> {
+    pub fn is_blank(self) -> bool {
+        self.text.trim_ascii_start().is_empty()
+    }
+
+    #[inline]
+    pub fn value(self, reading: &Reading) -> Option<&'a [u8]> {
+        (self.is_quoted || self.text != reading.dialect.null.as_bytes()).then_some(self.text)
+    }
+}
+
+/// The rows of about one batch.
+pub struct Block {
+    /// It ends with a line end.
+    text: BytesMut,
+    splitter: Splitter,
+}
+
+impl Block {
+    pub fn records(self) -> Records {
+        let Self { mut text, mut splitter } = self;
+        let (mut fields, mut rows, mut at, mut flaw) = (Vec::with_capacity(text.len() / 8), Vec::new(), 0, None);
+        while at < text.len() && flaw.is_none() {
+            let (line, first) = (splitter.line, fields.len());
+            match splitter.split_row(&mut text, &mut at, &mut fields) {
+                Ok(()) => rows.push((line, first..fields.len())),
+                Err(why) => {
+                    flaw = Some(format!(
+                        "line {line}: {why}. If quotes are ordinary characters in this file, say --quoting none"
+                    ))
+                }
+            }
+        }
+        Records { text, fields, rows, flaw }
+    }
+}
+
+/// What is left of a file.
+pub struct Blocks {
+    pub name: String,
+    /// None once all is in `buffer`, which then ends with a line end.
+    text: Option<Box<dyn BufRead>>,
+    buffer: BytesMut,
+    splitter: Splitter,
+}
+
+impl Blocks {
+    pub fn new(name: String, text: Box<dyn BufRead>, reading: &Reading) -> Self {
+        let delimiter = reading.dialect.options(&name).delimiter;
+        let syntax = Syntax { delimiter, is_padded: false, quoting: reading.quoting };
+        let splitter = Splitter { syntax, line: 1, saw_enclosing_quotes: false, saw_literal_quotes: false };
+        Self { name, text: Some(text), buffer: BytesMut::new(), splitter }
+    }
+
+    pub fn syntax(&mut self) -> &mut Syntax {
+        &mut self.splitter.syntax
+    }
+
+    /// Passes over the next line, whatever quotes it has, if `accept` makes something of it.
+    pub fn take_line<T>(&mut self, accept: impl FnOnce(&[u8]) -> Option<T>) -> Result<Option<T>> {
+        let Some(end) = self.whole_lines(1, 0)? else { return Ok(None) };
+        let line = self.buffer[..end].split(|byte| b"\r\n".contains(byte)).next().unwrap_or_default();
+        Ok(accept(line).inspect(|_| {
+            self.buffer.advance(end);
+            self.splitter.line += 1;
+        }))
+    }
+
+    /// The next rows as they would be with this delimiter, and with spaces after it passed over.
+    pub fn peek(&mut self, delimiter: u8, most_lines: usize) -> Result<Records> {
+        let quoting = self.splitter.syntax.quoting.or(Some(Quoting::Csv));
+        let mut splitter =
+            Splitter { syntax: Syntax { delimiter, is_padded: delimiter != b' ', quoting }, ..self.splitter };
+        let bytes = self.whole_rows(&mut splitter, most_lines)?;
+        Ok(Block { text: self.buffer[..bytes].into(), splitter }.records())
+    }
+
+    pub fn take_block(&mut self, most_lines: usize) -> Result<Option<Block>> {
+        let mut after = self.splitter;
+        let bytes = self.whole_rows(&mut after, most_lines)?;
+        let text = self.buffer.split_to(bytes);
+        after.line += count_lines(&text);
+        Ok((bytes > 0).then_some(Block { text, splitter: std::mem::replace(&mut self.splitter, after) }))
+    }
+
+    /// The bytes of the rows that end within so many lines, or else of the first row. Zero once the file has ended.
+    fn whole_rows(&mut self, splitter: &mut Splitter, most_lines: usize) -> Result<usize> {
+        let mut searched = 0;
+        while let Some(end) = self.whole_lines(if searched == 0 { most_lines } else { usize::MAX }, searched)? {
+            match splitter.find_row_end(&self.buffer[..end], searched > 0) {
+                0 => searched = end,
+                bytes => return Ok(bytes),
+            }
+        }
+        // Any rest has a quote that is never closed, which splitting it will tell.
+        Ok(searched)
+    }
+
+    /// Reads on until whole lines take more than `searched` bytes, which are all of one row. Gives their bytes, or None
+    /// if the file ends first.
+    fn whole_lines(&mut self, most_lines: usize, searched: usize) -> Result<Option<usize>> {
+        let (mut row_bytes, limit_bytes) = (searched, expression::value_limit_bytes());
+        loop {
+            ensure!(
+                row_bytes <= limit_bytes,
+                "{}, line {} is longer than {limit_bytes} bytes. Look for an unclosed quote",
+                self.name,
+                self.splitter.line
+            );
+            // Doubling keeps the time for a long row linear, although it is searched again each time.
+            self.fill((2 * row_bytes).max(BATCH_BYTES)).with_context(|| format!("cannot read {}", self.name))?;
+            let may_be_half_a_line_end = self.text.is_some() && self.buffer.ends_with(b"\r");
+            let known = &self.buffer[..self.buffer.len() - usize::from(may_be_half_a_line_end)];
+            let found = line_ends(known).take(most_lines).last().filter(|&end| end > searched);
+            if found.is_some() || self.text.is_none() {
+                return Ok(found);
+            }
+            row_bytes = self.buffer.len();
+        }
+    }
+
+    fn fill(&mut self, bytes: usize) -> std::io::Result<()> {
+        while let Some(text) = self.text.as_mut().filter(|_| self.buffer.len() < bytes) {
+            let more = text.fill_buf()?;
+            self.buffer.extend_from_slice(more);
+            match more.len() {
+                0 => self.text = None,
+                taken => text.consume(taken),
+            }
+        }
+        if self.text.is_none() && self.buffer.last().is_some_and(|last| !b"\r\n".contains(last)) {
+            self.buffer.extend_from_slice(b"\n");
+        }
+        Ok(())
+    }
+}
+
+impl Iterator for Blocks {
+    type Item = Result<Block>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.take_block(BATCH_ROWS).transpose()
+    }
+}
+
+/// The position after each LF, CRLF or lone CR.
+fn line_ends(text: &[u8]) -> impl Iterator<Item = usize> {
+    memchr2_iter(b'\n', b'\r', text).filter(|&at| !text[at..].starts_with(b"\r\n")).map(|at| at + 1)
+}
+
+fn count_lines(text: &[u8]) -> u64 {
+    let lone_returns = memchr_iter(b'\r', text).filter(|&at| text.get(at + 1) != Some(&b'\n'));
+    (memchr_iter(b'\n', text).count() + lone_returns.count()) as u64
+}
+
+#[derive(Clone, Copy)]
+struct Splitter {
+    syntax: Syntax,
+    /// The one on which the next row begins.
+    line: u64,
+    saw_enclosing_quotes: bool,
+    saw_literal_quotes: bool,
+}
+
+impl Splitter {
+    /// Where the last whole row of `lines` ends, or the first, or zero if there is none. It goes from quote to quote,
+    /// since this is the part of a load that only one thread can do.
+    fn find_row_end(&mut self, lines: &[u8], wants_first: bool) -> usize {
+        let Syntax { delimiter, is_padded, quoting } = self.syntax;
+        let is_boundary = |byte: &u8| [delimiter, b'\r', b'\n'].contains(byte);
+        let (mut at, mut row_end) = (0, 0);
+        loop {
+            let rest = &lines[at..];
+            let unquoted = &rest[..find_quote(rest).filter(|_| quoting != Some(Quoting::None)).unwrap_or(rest.len())];
+            let end = match unquoted {
+                _ if *unquoted == [delimiter] => None,
+                _ if wants_first => line_ends(unquoted).next(),
+                _ => memrchr2(b'\r', b'\n', unquoted).map(|last| last + 1),
+            };
+            row_end = end.map_or(row_end, |end| at + end);
+            at += unquoted.len();
+            if at == lines.len() || wants_first && row_end > 0 {
+                return row_end;
+            }
+            let opens = lines[..at].iter().rfind(|&&byte| !is_padded || byte != b' ').is_none_or(is_boundary);
+            if opens {
+                let Some((close, _)) = closing_quote(lines, at) else { return row_end };
+                at = close;
+            }
+            at += 1;
+            if opens && lines[at..].iter().find(|&&byte| byte != b' ').is_some_and(is_boundary) {
+                self.saw_enclosing_quotes = true;
+            } else {
+                self.saw_literal_quotes = true;
+            }
+        }
+    }
+
+    /// Adds the fields of the row that begins at `at`, and moves that to the next row. Quotes are undoubled in place.
+    #[inline]
+    fn split_row(&mut self, text: &mut [u8], at: &mut usize, fields: &mut Vec<Span>) -> Result<(), &'static str> {
+        let Syntax { delimiter, is_padded, quoting } = self.syntax;
+        let (mut start, first_field, first_line) = (*at, fields.len(), self.line);
+        loop {
+            let spaces = if is_padded { text[start..].iter().take_while(|&&byte| byte == b' ').count() } else { 0 };
+            start += spaces;
+            let (end, value) = if text[start] == b'"' && quoting != Some(Quoting::None) {
+                let (close, has_doubled) = closing_quote(text, start).ok_or("unterminated CSV quoted field")?;
+                let end = field_end(text, close + 1, delimiter);
+                if text[close + 1..end].trim_ascii().is_empty() {
+                    let inner = &mut text[start + 1..close];
+                    self.line += line_ends(inner).count() as u64;
+                    (end, start + 1..start + 1 + if has_doubled { undouble_quotes(inner) } else { inner.len() })
+                } else if is_literal(&text[start..end], delimiter) {
+                    (end, start..end)
+                } else {
+                    return Err("a field begins with a quote, and has another that is not doubled");
+                }
+            } else {
+                let end = field_end(text, start, delimiter);
+                (end, start..end)
+            };
+            fields.push(Span {
+                text: value.start as u32..value.end as u32,
+                is_quoted: value.start > start,
+                is_padded: spaces > 0,
+            });
+            start = end + 1;
+            if text[end] != delimiter {
+                *at = start + usize::from(text[end..].starts_with(b"\r\n"));
+                break;
+            }
+        }
+        let row = Row { line: first_line, text, fields: &fields[first_field..] };
+        if delimiter == b'\t' && quoting.is_none() && self.may_have_no_quoting(row) {
+            return Err("quotes may enclose fields here, or be a part of them. If they enclose, say --quoting csv");
+        }
+        self.line += 1;
+        Ok(())
+    }
+
+    /// Some writers of tab-separated files quote as in CSV, and others never do. A sign of the latter is a quote that was
+    /// left bare, or lines that quotes would join although they have the tabs of as many rows.
+    fn may_have_no_quoting(&mut self, row: Row) -> bool {
+        for field in row.fields() {
+            self.saw_enclosing_quotes |= field.is_quoted;
+            self.saw_literal_quotes |= !field.is_quoted && field.text.contains(&b'"');
+        }
+        let joined_tabs = (self.line - row.line) as usize * (row.width() - 1);
+        let quoted_tabs = || row.fields().map(|field| memchr_iter(b'\t', field.text).count()).sum::<usize>();
+        joined_tabs > 0 && joined_tabs == quoted_tabs() || self.saw_enclosing_quotes && self.saw_literal_quotes
+    }
+}
+
+/// The next delimiter or line end. Fields are too short for a vectorized search to pay, so this tests a word at a time.
+#[inline]
+fn field_end(text: &[u8], mut at: usize, delimiter: u8) -> usize {
+    let (ends, repeated) = ([delimiter, b'\r', b'\n'], |byte| u64::from_le_bytes([byte; 8]));
+    while let Some(word) = text[at..].first_chunk().copied().map(u64::from_le_bytes) {
+        // Subtracting one sets the top bit of a zero byte. Its borrow can only mark later bytes falsely.
+        let zero_bytes = |word: u64| word.wrapping_sub(repeated(1)) & !word & repeated(0x80);
+        match ends.iter().fold(0, |found, &end| found | zero_bytes(word ^ repeated(end))) {
+            0 => at += 8,
+            found => return at + found.trailing_zeros() as usize / 8,
+        }
+    }
+    at + text[at..].iter().take_while(|byte| !ends.contains(byte)).count()
+}
+
+/// Quotes are often a few bytes apart, and a plain loop starts faster than a vectorized search.
+#[inline]
+fn find_quote(text: &[u8]) -> Option<usize> {
+    text.iter().take(8).position(|&byte| byte == b'"').or_else(|| memchr(b'"', text))
+}
+
+/// The first quote after the one at `open` that is not doubled, and whether any before it is.
+#[inline]
+fn closing_quote(text: &[u8], open: usize) -> Option<(usize, bool)> {
+    let mut from = open + 1;
+    loop {
+        let quote = from + find_quote(&text[from..])?;
+        if text.get(quote + 1) != Some(&b'"') {
+            return Some((quote, from > open + 1));
+        }
+        from = quote + 2;
+    }
+}
+
+/// Gives the length of what is left.
+fn undouble_quotes(text: &mut [u8]) -> usize {
+    let (mut length, mut is_first_of_two) = (0, false);
+    for at in 0..text.len() {
+        text[length] = text[at];
+        is_first_of_two ^= text[at] == b'"';
+        length += usize::from(!is_first_of_two);
+    }
+    length
+}
+
+/// Of fields that go on after their closing quote, `"Big" Joe` can only be meant as it stands. `"a "b" c"` and
+/// `"a, b" c` can be read in two ways.
+fn is_literal(field: &[u8], delimiter: u8) -> bool {
+    let has_pairs = memchr_iter(b'"', field).count().is_multiple_of(2);
+    has_pairs && !field.ends_with(b"\"") && memchr3(delimiter, b'\r', b'\n', field).is_none()
+}
