@@ -160,8 +160,9 @@ impl<'a> Failover<'a> {
         self.outage.clone().filter(|_| suspected.iter().any(is_awaited))
     }
 
+    /// Whether some attempt was lost to a node, be it only by a move.
     pub fn has_failed(&self) -> bool {
-        !self.culprits.is_empty()
+        !self.culprits.is_empty() || self.dropped_work.is_some()
     }
 
     /// How long a write may wait for the catalog, in its commit or before. `age` leaves out the time in the queue.
@@ -170,7 +171,7 @@ impl<'a> Failover<'a> {
     /// has spent its time on failures, or `waited_for_a_disk` that hung.
     pub fn time_for_catalog(&self, age: Duration, leaderless_for: Duration, waited_for_a_disk: bool) -> Duration {
         let mut left = STALL_LIMIT.saturating_sub(leaderless_for);
-        if (waited_for_a_disk || self.has_failed() || self.dropped_work.is_some()) && age < PROMISED_ERROR {
+        if (waited_for_a_disk || self.has_failed()) && age < PROMISED_ERROR {
             left = left.min(ERROR_DUE.saturating_sub(age));
         }
         left.max(least_time(waited_for_a_disk || self.has_met_a_hang))

@@ -29,15 +29,12 @@ impl Scope {
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let mut client = self.canceller.watch(self.deadline);
         let watch = self.node.governor.account().watch_with(move |_| client());
-        // A node that hardly runs may have left the statement unread for long, and cannot tell for how long.
-        let is_read_late = self.node.catalog.health().read(|monitor| monitor.hardly_runs());
-        let patience = if is_read_late { UNWELL_WAIT } else { STARVED_GIVES_UP_AFTER };
         let watched = async {
             tokio::select! {
                 biased;
                 outcome = watch.over(work) => outcome,
                 reason = watch.stopped() => Err(reason),
-                reason = self.until_starved_after(patience) => Err(reason),
+                reason = self.until_starved() => Err(reason),
                 reason = self.node.until_unfit() => Err(reason),
             }
         };
@@ -47,11 +44,10 @@ impl Scope {
     /// Ends once the statement is old, on a node that hardly runs. There each step of giving up would take seconds, and
     /// the leader's verdict may never arrive. So this takes one step, and goes by the clock.
     pub(crate) async fn until_starved(&self) -> Error {
-        self.until_starved_after(STARVED_GIVES_UP_AFTER).await
-    }
-
-    async fn until_starved_after(&self, age: Duration) -> Error {
-        sleep_until(self.began + age).await;
+        let is_old = self.began + STARVED_GIVES_UP_AFTER;
+        // A node that hardly runs may have left the statement unread for long, and cannot tell for how long.
+        let is_read_late = self.node.catalog.health().read(|monitor| monitor.hardly_runs());
+        sleep_until(if is_read_late { is_old.min(Instant::now() + UNWELL_WAIT) } else { is_old }).await;
         self.node.catalog.health().until(|monitor| monitor.hardly_runs().then_some(())).await;
         let message = format!("this node is unwell: {}", Ailment::Stalled(Resource::Cpu));
         Error::new(SqlState::NODE_UNAVAILABLE, message).with_hint("Connect to another node.")

@@ -213,6 +213,7 @@ impl Shards {
         tables: &HashMap<TableId, Arc<Table>>,
         intent: &Intent,
     ) -> Result<()> {
+        Deadline::current().advance();
         let (cuts, mut pieces) = (starts(latest), Vec::new());
         for segment in std::mem::take(segments) {
             match segment.straddles(&cuts) {
@@ -301,6 +302,9 @@ impl Shards {
                     None
                 }
             };
+            if !lacking.is_empty() && !matches!(next, Some((_, Ok(())))) {
+                waited_in_vain(began);
+            }
             let Some((replica, answer)) = next else { break };
             lacking.retain(|&other| other != replica);
             match answer {
@@ -324,6 +328,14 @@ impl Shards {
         let waited = self.wait_for_unwell(&passed_over, &mut segment.holders, are_enough, call);
         let _ = timeout_at(began + STRAGGLER_WAIT, waited).await;
         Ok(segment)
+    }
+}
+
+/// A commit that follows moves has waited for a node `since` then, and got nothing. If that was long, its round so far counts
+/// as lost, as a failed attempt does. Otherwise a whole wait for the catalog could follow, and its error would be late.
+pub(crate) fn waited_in_vain(since: Instant) {
+    if since.elapsed() >= timeouts::UNWELL_WAIT {
+        Deadline::current().lose_since_advance(timeouts::LEAST_TIME_FOR_COMMIT);
     }
 }
 

@@ -12,7 +12,7 @@ use model::{Error, Replica, Result, SegmentKind, Shard, SqlState, Table};
 use serde::{Deserialize, Serialize};
 use storage::slices;
 use timeouts::STRAGGLER_WAIT;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use transport::Service;
 
@@ -141,14 +141,18 @@ impl Shards {
             let call = self.0.transport.call(holder.node, Service::Shards, &request);
             tokio::select! {
                 biased;
-                answer = self.0.request(holder.node, call) => answer.inspect(|_| one_is_done.cancel()),
+                answer = self.0.insist(holder.node, one_is_done.cancelled(), call) => answer.inspect(|_| one_is_done.cancel()),
                 () = one_is_done.cancelled().then(|()| sleep(STRAGGLER_WAIT)) => {
                     self.0.note_stall(holder.node);
                     Err(Error::unreachable(holder.node, "it has not cut a segment in time"))
                 }
             }
         };
+        let asked = Instant::now();
         let answers: Vec<Result<Vec<Segment>>> = join_all(holders.iter().map(ask)).await;
+        if answers.iter().any(Result::is_err) {
+            crate::commit::waited_in_vain(asked);
+        }
         let Some(mut pieces) = answers.iter().flatten().next().cloned() else {
             let lost = || Err(Error::new(SqlState::DATA_CORRUPTED, "no node holds a segment that must be cut"));
             return answers.into_iter().next().unwrap_or_else(lost);

@@ -21,7 +21,7 @@ use timeouts::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Shards, node::StorageNode, transfer::Request};
+use crate::{Shards, commit::waited_in_vain, node::StorageNode, transfer::Request};
 
 const PROBES_AT_ONCE: usize = 8;
 
@@ -102,7 +102,9 @@ impl Shards {
                     return Ok(());
                 }
                 // A node is shunned for being slow, or beside one that is down. That must not cost a segment its third copy.
+                let asked = Instant::now();
                 let more = self.nodes_in_reach(&latest, |node| lacks(node) && !answering.contains(&node)).await;
+                waited_in_vain(asked);
                 if more.is_empty() {
                     return Ok(());
                 }
@@ -134,7 +136,11 @@ impl Shards {
             let Some(stand_in) = find(&latest) else { continue };
             tried.insert(node);
             let limit = if self.0.has_stalled(node) { SHORT_TRY } else { STRAGGLER_WAIT };
-            match timeout(limit, copy(stand_in)).await {
+            let (asked, copied) = (Instant::now(), timeout(limit, copy(stand_in)).await);
+            if copied != Ok(Ok(())) {
+                waited_in_vain(asked);
+            }
+            match copied {
                 Ok(Ok(())) => {
                     self.0.note_copy(node);
                     holders.push(stand_in);

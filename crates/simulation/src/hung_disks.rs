@@ -260,6 +260,31 @@ fn when_most_disks_hang_under_a_lone_write_its_error_comes_with_time_to_spare() 
     });
 }
 
+/// Its shards have moved to a new node, so it must copy its files there. That node's disk hangs, and so do those of most
+/// voters, whom it then asks for a stand-in. The seeds go through the nodes that may commit.
+#[test]
+fn when_most_disks_hang_under_a_commit_that_follows_moves_its_error_comes_with_time_to_spare() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut cluster, _) = start(seed, root, 5);
+        cluster.holds_commits.send_replace(true);
+        let text = "BEGIN; INSERT INTO a SELECT -1, i FROM generate_series(1, 1000) i; COMMIT";
+        let commit = cluster.submit(1 + seed as usize, text);
+        cluster.run_for(PROMPT);
+        let new = cluster.add_machine();
+        cluster.join(new, [1]);
+        cluster.run_for(2 * PROMISED_AVOIDANCE);
+
+        let sent = cluster.now();
+        (3..=new).for_each(|machine| cluster.set_disk_hung(machine, true));
+        cluster.holds_commits.send_replace(false);
+        cluster.run_for(2 * timeouts::PROMISED_ERROR);
+        let (ended, outcome) = commit.get().expect("it still waits");
+        let took = *ended - sent;
+        cluster.note(format_args!("it took {took:.2?} for {outcome:?}"));
+        assert!(outcome.is_err() && took + SPARE <= timeouts::PROMISED_ERROR, "it took {took:?} for {outcome:?}");
+    });
+}
+
 /// Another transaction has deleted rows near its own, so it must read both deletion vectors. The seeds go through the
 /// nodes that do not lead. One at least has no replica of the rows, and must fetch the files to its disk.
 #[test]

@@ -87,6 +87,12 @@ impl Deadline {
         self.0.lock().advanced = Some(Instant::now());
     }
 
+    /// Counts all the time since the statement last advanced as lost, but leaves it `least` of what it has.
+    pub fn lose_since_advance(&self, least: Duration) {
+        let Some(advanced) = self.0.lock().advanced else { return };
+        self.lose(advanced.elapsed().min(self.left().saturating_sub(least)));
+    }
+
     /// For how long work that `began` then has not advanced.
     pub fn idle_since(&self, began: Instant) -> Duration {
         self.0.lock().advanced.map_or(began, |advanced| advanced.max(began)).elapsed()
