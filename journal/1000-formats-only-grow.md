@@ -31,7 +31,7 @@ The first plan was to rely on a killed cluster for the replay. That shows little
 The whole log is replayed only by a new voter, and nothing compares its state with the others'. So the replay is a test of its own, byte for byte. It covers only the commands and refusals that are in that one log.
 
 For crashes, killing a node at its n-th call would need one run for each call, and would show nothing about a loss of power. Instead one run saves two images of the directory
-at each sync and rename: as it is, and with only the contents that were synced. A node is then started on each distinct image. Two runs had 26 and 28 of them.
+at each sync and rename: as it is, and with only the contents that were synced. A node is then started on each distinct image. One run had 26 of them.
 It does not tear a single write, or lose a rename that it has seen; the latter gives the image before.
 
 Two guesses were wrong.
