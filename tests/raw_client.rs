@@ -294,8 +294,41 @@ async fn a_refused_text_with_a_begin_leaves_a_failed_transaction() {
     assert_eq!(client.ask(&[b"QSELECT '; BEGIN' AS start; LOCK TABLE t\0"]).await, "E:0A000 Z:I");
 
     let answer = client.ask(&[format!("QBEGIN; SELECT '{}'\0", "x".repeat(64 << 20)).as_bytes()]).await;
-    assert!(answer.starts_with("E:54000 "), "{answer}");
-    crate::known_bug::shows("a BEGIN in a message too long to read leaves a failed block", answer.ends_with("Z:E"));
+    assert_eq!(answer, "E:54000 Z:E");
+}
+
+#[tokio::test]
+async fn nothing_commits_by_itself_after_a_begin_that_the_node_could_not_read() {
+    let cluster = Cluster::start_with(1, crate::memory::REFERENCE).await;
+    let mut client = RawClient::connect(&cluster).await;
+    client.ask(&[b"QCREATE TABLE t AS SELECT 1 AS a\0"]).await;
+    client.ask(&[b"Pbegin\0BEGIN\0\0\0", SYNC]).await;
+    let (begin, bind_begin): (&[u8], &[u8]) = (b"P\0BEGIN\0\0\0", b"B\0begin\0\0\0\0\0\0\0");
+    for (filler, state) in [(vec![b'x'; 4 << 20], "54000"), (vec![0xe9], "22021")] {
+        let around = |before: &str, after: &str| [before.as_bytes(), &filler, after.as_bytes()].concat();
+        let select = around("P\0SELECT '", "'\0\0\0");
+        let conversations: [&[&[u8]]; 7] = [
+            &[&around("Qbegin; SELECT '", "'\0")],
+            &[&around("QSELECT '", "'; -- now\n START TRANSACTION\0")],
+            &[&around("Q/* ", " */BEGIN\0")],
+            &[&around("P\0BEGIN -- ", "\0\0\0"), BIND, EXECUTE, SYNC],
+            &[&select, BIND, EXECUTE, begin, BIND, EXECUTE, SYNC],
+            &[&select, BIND, EXECUTE, bind_begin, EXECUTE, SYNC],
+            &[&select, &around("Pnamed\0/* ", " */ BEGIN\0\0\0"), SYNC],
+        ];
+        for (at, messages) in conversations.into_iter().enumerate() {
+            assert_eq!(client.ask(messages).await, format!("E:{state} Z:E"), "{at}");
+            assert_eq!(client.ask(&[b"QDELETE FROM t\0"]).await, "E:25P02 Z:E");
+            assert_eq!(client.ask(&[b"QROLLBACK\0"]).await, "C:ROLLBACK Z:I");
+        }
+        // A client in autocommit needs no ROLLBACK.
+        assert_eq!(client.ask(&[&around("QSELECT 'begin ", "'\0")]).await, format!("E:{state} Z:I"));
+        assert_eq!(client.ask(&[&select, BIND, EXECUTE, SYNC]).await, format!("E:{state} Z:I"));
+    }
+    // This one is received, and then refused by the parser.
+    let modes = format!("P\0BEGIN READ WRITE{}\0\0\0", ", READ WRITE".repeat(100_000));
+    let replies = client.ask(&[modes.as_bytes(), BIND, EXECUTE, SYNC]).await;
+    assert!(replies.starts_with("E:5") && replies.ends_with("Z:E"), "{replies}");
 }
 
 #[tokio::test]

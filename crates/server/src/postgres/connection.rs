@@ -47,7 +47,7 @@ pub struct Connection {
     /// What the client was last told of each of `REPORTED`.
     reported: [Option<String>; REPORTED.len()],
     /// After an error in the extended protocol, all that the client has sent ahead is void up to its next Sync.
-    skipping: bool,
+    skipping: Option<SqlState>,
     /// Between transactions, where a node that is stopping ends the conversation.
     idle: bool,
     /// The last statement's CommandComplete. Clients take it to mean "saved", so it waits for the next message to
@@ -69,7 +69,7 @@ impl Connection {
             prepared: Prepared::default(),
             admission,
             reported: Default::default(),
-            skipping: false,
+            skipping: None,
             idle: false,
             completed: None,
         }
@@ -116,8 +116,10 @@ impl Connection {
             let outcome = match request {
                 Ok(Request::Terminate(_)) => return Ok(()),
                 Ok(Request::Sync(_)) => self.commit_and_ready().await,
-                Ok(_) if self.skipping => continue,
-                Err(_) if self.skipping && !self.wire.is_broken() => continue,
+                request if let Some(cause) = self.skipping.filter(|_| !self.wire.is_broken()) => {
+                    self.skip(request.ok(), cause);
+                    continue;
+                }
                 Ok(Request::Query(query)) => {
                     if let Err(error) = self.simple_query(query.query).await {
                         self.report(error)?;
@@ -125,7 +127,10 @@ impl Connection {
                     self.commit_and_ready().await
                 }
                 // Boxed, so that an idle connection does not hold room for a running statement.
-                Ok(request) => Box::pin(self.extended(request)).await,
+                Ok(request) => {
+                    let begins = self.prepared.leads_to_begin(&request);
+                    Box::pin(self.extended(request)).await.inspect_err(|error| self.refuse_begin(begins, error))
+                }
                 Err(error) if self.wire.last_was_simple_query() => {
                     self.report(error)?;
                     self.ready().await
@@ -133,8 +138,8 @@ impl Connection {
                 Err(error) => Err(error),
             };
             if let Err(error) = outcome {
+                self.skipping = Some(error.state);
                 self.report(error)?;
-                self.skipping = true;
                 self.wire.flush().await?;
             } else if self.wire.is_full() {
                 self.flush_early().await?;
@@ -144,6 +149,25 @@ impl Connection {
             if ends_statement {
                 arrived = now;
             }
+        }
+    }
+
+    /// A BEGIN that is refused leaves a failed transaction, so that what the client sends next does not commit by itself.
+    /// Only after a syntax error do clients know that nothing has run, as in PostgreSQL.
+    fn refuse_begin(&mut self, begins: bool, error: &Error) {
+        if begins && error.state != SqlState::SYNTAX_ERROR {
+            self.session.open_block();
+        }
+    }
+
+    /// Behind a message that the node could not read, a skipped BEGIN counts as refused, as it would in one text with it.
+    fn skip(&mut self, request: Option<Request>, cause: SqlState) {
+        let begins = self.wire.take_unread_begin() || request.is_some_and(|it| self.prepared.leads_to_begin(&it));
+        // Not supported, short of resources, or beyond a limit.
+        let is_refusal = ["0A", "53", "54"].iter().any(|class| cause.as_str().starts_with(class));
+        if begins && (is_refusal || cause == SqlState::INVALID_ENCODING) {
+            self.session.open_block();
+            self.session.fail();
         }
     }
 
@@ -160,6 +184,8 @@ impl Connection {
         if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(%error, detail = error.detail, "an internal error");
         }
+        let begins = self.wire.take_unread_begin();
+        self.refuse_begin(begins, &error);
         self.session.fail();
         self.send_completed()?;
         self.wire.send_error(&self.admission.frontend.engine.with_node_names(&error))
@@ -184,7 +210,7 @@ impl Connection {
     }
 
     async fn ready(&mut self) -> Result<()> {
-        self.skipping = false;
+        self.skipping = None;
         // No cancel request stops these, and one that has come is meant for the statement that a driver sent behind them.
         let is_prelude = matches!(self.completed.as_deref(), Some("BEGIN" | "SAVEPOINT" | "RELEASE"));
         if !(is_prelude && (self.wire.has_input() || self.admission.interrupts.has_unread_bytes())) {
@@ -215,12 +241,8 @@ impl Connection {
     /// The statements are one transaction, unless they say otherwise.
     async fn simple_query(&mut self, text: String) -> Result<()> {
         self.send_completed()?;
-        let (statements, memory) = self.read(&text).await.inspect_err(|error| {
-            // PostgreSQL would have run the BEGIN, so what the client sends next must not commit by itself.
-            if error.state != SqlState::SYNTAX_ERROR && sql::has_begin(&text) {
-                self.session.open_block();
-            }
-        })?;
+        let read = self.read(&text).await;
+        let (statements, memory) = read.inspect_err(|error| self.refuse_begin(sql::has_begin(&text), error))?;
         drop(text);
         let (mut statements, mut memory) = (VecDeque::from(statements), Some(memory));
         if statements.is_empty() {

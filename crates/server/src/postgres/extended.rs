@@ -12,6 +12,7 @@ use pgwire::messages::{
         Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
     },
     response::EmptyQueryResponse,
+    simplequery::Query,
 };
 use session::{Held, Session};
 use sql::{Parsed, SessionCommand};
@@ -51,6 +52,7 @@ struct Statement {
     is_query: bool,
     /// See `changes_answers`.
     changes_answers: bool,
+    is_begin: bool,
     _memory: Held,
 }
 
@@ -87,6 +89,18 @@ impl Prepared {
             None => self.statements.retain(|name, _| name.is_empty()),
         }
         Ok(())
+    }
+
+    /// Whether `request` is a step on the way to running a BEGIN.
+    pub fn leads_to_begin(&self, request: &Request) -> bool {
+        let statement = |name: &Option<String>| self.statements.get(name.as_deref().unwrap_or(""));
+        let portal = |name: &Option<String>| self.portals.get(name.as_deref().unwrap_or(""));
+        match request {
+            Request::Query(Query { query, .. }) | Request::Parse(Parse { query, .. }) => sql::has_begin(query),
+            Request::Bind(bind) => statement(&bind.statement_name).is_some_and(|it| it.is_begin),
+            Request::Execute(execute) => portal(&execute.name).is_some_and(|it| it.statement.is_begin),
+            _ => false,
+        }
     }
 
     fn statement(&self, name: &str) -> Result<&Arc<Statement>> {
@@ -151,7 +165,9 @@ impl Connection {
         let _memory = self.hold(&text, bytes, "another prepared statement")?;
         let is_query = columns.is_some() && statements.iter().all(|it| it.session_command().is_none() && !it.writes());
         let changes_answers = statements.iter().any(changes_answers);
-        let statement = Statement { text, parameters, is_declared, columns, is_query, changes_answers, _memory };
+        let is_begin = sql::has_begin(&text);
+        let statement =
+            Statement { text, parameters, is_declared, columns, is_query, changes_answers, is_begin, _memory };
         self.prepared.statements.insert(name, Arc::new(statement));
         self.wire.send(ParseComplete::new())
     }

@@ -13,6 +13,7 @@ mod silence;
 mod socket;
 mod startup;
 mod types;
+mod unread;
 mod wire;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};

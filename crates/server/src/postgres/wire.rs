@@ -17,6 +17,7 @@ use super::{
     output::Output,
     shape,
     socket::{Socket, Stream},
+    unread::BeginScanner,
 };
 
 /// The type byte and the length.
@@ -60,6 +61,8 @@ pub struct Wire {
     copy_bytes_left: usize,
     /// The type of the last message, even if it was refused.
     last_type: u8,
+    /// Has seen the texts that were refused unread since the last `take_unread_begin`.
+    unread: BeginScanner,
     /// The connection has ended, or its bytes can no longer be told apart into messages.
     broken: bool,
     message_limit_bytes: usize,
@@ -77,6 +80,7 @@ impl Wire {
             more_follows: false,
             copy_bytes_left: 0,
             last_type: 0,
+            unread: BeginScanner::default(),
             broken: false,
             message_limit_bytes: (pool_bytes / MESSAGE_POOL_DIVISOR).min(MOST_MESSAGE_BYTES),
             message_room: None,
@@ -179,7 +183,8 @@ impl Wire {
             return self.copy_piece(read_bytes).await;
         }
         if let Err(refusal) = self.make_room(body_bytes).await {
-            self.skip(HEADER_BYTES + body_bytes).await?;
+            self.input.advance(HEADER_BYTES);
+            self.skip(body_bytes).await?;
             return Err(refusal);
         }
         self.fill(HEADER_BYTES + body_bytes).await?;
@@ -190,12 +195,14 @@ impl Wire {
         if !shape::is_whole(self.last_type, &frame[HEADER_BYTES..]) {
             return Err(self.violation("invalid message format"));
         }
-        if matches!(self.last_type, MESSAGE_TYPE_BYTE_QUERY | MESSAGE_TYPE_BYTE_PARSE) {
+        if self.last_had_text() {
             // pgwire would silently replace bytes that are not UTF-8, and we would store the replacement.
             let body = &frame[HEADER_BYTES..];
             let texts = &body[..memchr::memchr_iter(0, body).nth(1).unwrap_or(body.len())];
-            let invalid = || Error::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"");
-            str::from_utf8(texts).map_err(|_| invalid())?;
+            if str::from_utf8(texts).is_err() {
+                self.unread.scan(body);
+                return Err(Error::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\""));
+            }
         }
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
@@ -240,13 +247,24 @@ impl Wire {
     }
 
     async fn skip(&mut self, mut bytes: usize) -> Result<()> {
-        while bytes > self.input.len() {
-            bytes -= self.input.len();
-            self.input.clear();
-            self.read(READ_BYTES).await?;
+        while bytes > 0 {
+            self.fill(1).await?;
+            let piece = self.input.split_to(bytes.min(self.input.len()));
+            if self.last_had_text() {
+                self.unread.scan(&piece);
+            }
+            bytes -= piece.len();
         }
-        self.input.advance(bytes);
         Ok(())
+    }
+
+    fn last_had_text(&self) -> bool {
+        matches!(self.last_type, MESSAGE_TYPE_BYTE_QUERY | MESSAGE_TYPE_BYTE_PARSE)
+    }
+
+    /// Whether a text that `receive` has refused may have opened a transaction.
+    pub fn take_unread_begin(&mut self) -> bool {
+        std::mem::take(&mut self.unread).has_found()
     }
 
     async fn fill(&mut self, bytes: usize) -> Result<()> {
