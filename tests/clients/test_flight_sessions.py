@@ -68,16 +68,23 @@ def state(call, *arguments):
 
 
 class Client:
-    """On a connection that others may share. Unless it logs in, it sends its password with each call."""
+    """On a connection that others may share. Unless it logs in, it sends its password with each call.
+    One that `renews` takes the tokens in trailers, as the ADBC driver does."""
 
-    def __init__(self, cluster, channel, logs_in=True):
-        self.channel, self.headers = channel, [("authorization", basic(cluster))]
+    def __init__(self, cluster, channel, logs_in=True, renews=False):
+        self.channel, self.headers, self.renews = channel, [("authorization", basic(cluster))], renews
         if logs_in:
             self.take_token(channel.stream_stream(SERVICE + "Handshake")(iter([b""]), metadata=self.headers))
 
     def take_token(self, call):
         list(call)
         self.headers = [("authorization", dict(call.initial_metadata())["authorization"])]
+
+    def read(self, call):
+        replies = list(call)
+        if self.renews and (token := dict(call.trailing_metadata()).get("authorization")):
+            self.headers = [("authorization", token)]
+        return replies
 
     def update(self, text, transaction=None):
         body = field(1, text.encode()) + (field(2, transaction) if transaction else b"")
@@ -88,7 +95,7 @@ class Client:
     def act(self, name, body=b"", timeout=None):
         request = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.Action" + name + b"Request") + field(2, body)
         action = self.channel.unary_stream(SERVICE + "DoAction")
-        return list(action(field(1, name) + field(2, request), metadata=self.headers, timeout=timeout))
+        return self.read(action(field(1, name) + field(2, request), metadata=self.headers, timeout=timeout))
 
     def begin(self):
         return self.act(b"BeginTransaction")[0][-8:]
@@ -102,7 +109,7 @@ class Client:
         return pa.flight.FlightInfo.deserialize(info).endpoints[0].ticket.serialize()
 
     def fetch(self, ticket):
-        return list(self.channel.unary_stream(SERVICE + "DoGet")(ticket, metadata=self.headers))
+        return self.read(self.channel.unary_stream(SERVICE + "DoGet")(ticket, metadata=self.headers))
 
 
 def test_logins_on_one_connection_have_their_own_sessions_and_handles(cluster, ids):
@@ -357,7 +364,7 @@ class Proxy:
     or at `mend`. `slow` is `mute` with a call that takes 8 seconds to arrive. `hide` is `mute` without the client's
     reset, as behind a proxy that ends HTTP/2 itself and has had the whole reply.
 
-    One that is `like_nginx` turns pushes off, and closes a connection on which the node sends a ping."""
+    One that is `like_nginx` sends its own settings, and closes a connection on which the node sends a ping."""
 
     def __init__(self, cluster, like_nginx=False):
         host, port = cluster.nodes[0]["flight"].split(":")
@@ -370,6 +377,10 @@ class Proxy:
         options = {f"adbc.flight.sql.rpc.timeout_seconds.{kind}": str(seconds) for kind, seconds in timeouts.items()}
         url = f"grpc://127.0.0.1:{self.listener.getsockname()[1]}"
         return flightsql.connect(url, db_kwargs=self.login | options, autocommit=autocommit)
+
+    def channel(self, *options):
+        options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0), *options]
+        return grpc.insecure_channel(f"127.0.0.1:{self.listener.getsockname()[1]}", options)
 
     def mend(self):
         self.mended.set()
@@ -404,8 +415,9 @@ class Proxy:
             is_mute, kind = False, None
             if self.like_nginx:
                 preface, head = client.recv(24, socket.MSG_WAITALL), client.recv(9, socket.MSG_WAITALL)
-                length = int.from_bytes(head[:3], "big") + len(NO_PUSHES)
-                node.sendall(preface + length.to_bytes(3, "big") + head[3:] + NO_PUSHES)
+                if length := int.from_bytes(head[:3], "big"):
+                    client.recv(length, socket.MSG_WAITALL)
+                node.sendall(preface + len(NO_PUSHES).to_bytes(3, "big") + head[3:] + NO_PUSHES)
             while True:
                 heard = [client] if is_mute and not self.mended.is_set() else [client, node]
                 for sender in select.select(heard, [], [], 0.05)[0]:
@@ -481,18 +493,10 @@ def count_acknowledged_writes(connection):
 
 
 @pytest.mark.parametrize(
-    "fault",
-    [
-        "mute",
-        "slow",
-        "half",
-        pytest.param(
-            "hide", marks=pytest.mark.xfail(raises=AssertionError, reason="a known bug: no sign of it reaches the node")
-        ),
-    ],
+    "fault, like_nginx", [("mute", False), ("slow", False), ("half", False), ("hide", False), ("half", True)]
 )
-def test_no_write_joins_a_transaction_whose_beginning_was_not_heard(cluster, ids, fault):
-    proxy = Proxy(cluster)
+def test_no_write_joins_a_transaction_whose_beginning_was_not_heard(cluster, ids, fault, like_nginx):
+    proxy = Proxy(cluster, like_nginx)
     connection = proxy.connect() if fault == "half" else proxy.connect(update=10)
     proxy.fault = (fault, b"BeginTransaction")
     with pytest.raises(Error):
@@ -502,10 +506,7 @@ def test_no_write_joins_a_transaction_whose_beginning_was_not_heard(cluster, ids
     assert count_acknowledged_writes(connection) == len(ids())
 
 
-BEHIND_A_PROXY = pytest.mark.xfail(raises=AssertionError, reason="a known bug: a proxy hides the client's connections")
-
-
-@pytest.mark.parametrize("like_nginx", [False, pytest.param(True, marks=BEHIND_A_PROXY)])
+@pytest.mark.parametrize("like_nginx", [False, True])
 @pytest.mark.parametrize("command", WRITES)
 def test_a_write_that_was_held_up_does_not_join_the_next_transaction(cluster, ids, command, like_nginx):
     proxy = Proxy(cluster, like_nginx)
@@ -522,6 +523,32 @@ def test_a_write_that_was_held_up_does_not_join_the_next_transaction(cluster, id
     assert ids() == [1]
 
 
+@pytest.mark.parametrize("end", [COMMIT, ROLLBACK])
+def test_no_write_commits_by_itself_when_a_proxy_may_have_lost_the_next_beginning(cluster, ids, end):
+    client = Client(cluster, Proxy(cluster, like_nginx=True).channel(), renews=True)
+    client.end(client.begin(), end)
+    client.update("SELECT 1")
+    assert state(client.update, "INSERT INTO t VALUES (1)") == "55000"
+    assert ids() == []
+
+
+@pytest.mark.parametrize("like_nginx", [False, True])
+def test_a_client_that_keeps_its_first_token_must_name_its_transaction_on_other_connections(cluster, ids, like_nginx):
+    proxy = Proxy(cluster, like_nginx)
+    client = Client(cluster, earlier := proxy.channel())
+    # A proxy may send a write that was held up on the very connection of the calls that overtook it.
+    client.channel = later = earlier if like_nginx else proxy.channel()
+    client.end(client.begin(), ROLLBACK)
+    client.channel = earlier
+    assert state(client.update, "INSERT INTO t VALUES (1)") == "55000"
+    client.channel = later
+    client.update("INSERT INTO t VALUES (2)", transaction := client.begin())
+    client.channel = earlier
+    assert state(client.update, "INSERT INTO t VALUES (3)") == "55000"
+    client.end(transaction, COMMIT)
+    assert ids() == [2]
+
+
 @pytest.mark.parametrize("autocommit", [True, False])
 def test_a_driver_may_write_behind_a_proxy_that_takes_no_pings(cluster, ids, autocommit):
     with Proxy(cluster, like_nginx=True).connect(autocommit) as connection, connection.cursor() as cursor:
@@ -533,11 +560,9 @@ def test_a_driver_may_write_behind_a_proxy_that_takes_no_pings(cluster, ids, aut
 
 
 def test_a_proxy_may_spread_the_calls_of_a_driver_over_its_connections(cluster, ids):
-    # This library turns pushes off, as a proxy does.
-    options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
-    options.append(("grpc.primary_user_agent", "ADBC Flight SQL Driver"))
-    earlier, later = (grpc.insecure_channel(cluster.nodes[0]["flight"], options) for _ in range(2))
-    client = Client(cluster, earlier)
+    proxy = Proxy(cluster, like_nginx=True)
+    earlier, later = (proxy.channel(("grpc.primary_user_agent", "ADBC Flight SQL Driver")) for _ in range(2))
+    client = Client(cluster, earlier, renews=True)
     # As it connects, the driver asks whether there are transactions.
     question = descriptor(b"CommandGetSqlInfo", field(1, bytes([8])))
     info = earlier.unary_unary(SERVICE + "GetFlightInfo")(question, metadata=client.headers)
@@ -640,7 +665,6 @@ def test_a_write_that_times_out_in_its_client_is_not_saved(cluster, ids):
     assert ids() == []
 
 
-@BEHIND_A_PROXY
 @pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
 def test_no_write_commits_by_itself_after_a_proxy_has_lost_the_first_answer(cluster, ids):
     proxy = Proxy(cluster, like_nginx=True)

@@ -27,7 +27,12 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{FlightFrontend, answer::Ticketed, resets::Reset, statements::Prepared};
+use crate::{
+    FlightFrontend,
+    answer::Ticketed,
+    epochs::{Epochs, Origin},
+    statements::Prepared,
+};
 
 /// One more leaves a session without its connection: the oldest that holds nothing, or else the oldest.
 const SESSIONS_PER_CONNECTION: usize = 8;
@@ -71,13 +76,10 @@ pub struct State {
     /// The last transaction that was asked to commit, and what came of it.
     pub last_commit: Option<(u64, Result<()>)>,
     pub ending: Ending,
-    /// Of the call that began the transaction, until the client has named that, or acknowledged the reply.
-    pub unheard_beginning: Option<Reset>,
-    /// The connection on which a transaction last began or ended.
-    pub connection: u64,
-    pub abilities: Abilities,
-    /// Of the call that fetched them.
-    pub abilities_reset: Reset,
+    pub epochs: Epochs,
+    /// Of the answer which says that there are transactions. The ADBC driver asks once, as it connects. It takes any
+    /// failure for a no, and then leaves autocommit on while its commit and rollback seem to work.
+    pub abilities_ticket: Option<bytes::Bytes>,
     /// It starts at random, so that a handle of another session, or of the node's last process, names nothing.
     last_handle: u64,
     /// What `last_handle` started at.
@@ -113,19 +115,6 @@ impl Ending {
     }
 }
 
-/// Whether the client knows that this server has transactions. The ADBC driver asks once, as it connects. It takes any
-/// failure for a no, and then leaves autocommit on while its commit and rollback seem to work.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Abilities {
-    #[default]
-    Unknown,
-    /// The answer has yet to be fetched.
-    Asked,
-    /// The answer counts as lost if the connection is replaced before the client acknowledges it or runs a statement.
-    Sent,
-    Known,
-}
-
 /// A call's session.
 pub struct Caller {
     pub client: Arc<Client>,
@@ -145,21 +134,6 @@ impl State {
         }
     }
 
-    pub fn is_unheard(&self, transaction: u64) -> bool {
-        self.transaction == Some(transaction) && self.unheard_beginning.is_some()
-    }
-
-    pub fn note_heard(&mut self, transaction: u64) {
-        if self.transaction == Some(transaction) {
-            self.unheard_beginning = None;
-        }
-    }
-
-    /// Whether a client that calls on `connection` knows of its open transaction. If not, the ADBC driver is in autocommit.
-    pub fn has_heard_beginning(&self, connection: u64) -> bool {
-        self.unheard_beginning.as_ref().is_none_or(|reset| self.connection == connection && !reset.has_come())
-    }
-
     /// Whether this session gave the handle out, and has asked for no commit since.
     pub fn is_known_uncommitted(&self, name: u64) -> bool {
         self.last_commit.as_ref().map_or(self.origin, |(last, _)| *last) < name && name <= self.last_handle
@@ -173,8 +147,8 @@ impl State {
 
 /// The sessions that one connection uses, each with the header that led to it.
 pub struct Attached {
-    /// A later connection has a higher one.
-    pub number: u64,
+    number: u64,
+    opened: Instant,
     from: IpAddr,
     sessions: Mutex<VecDeque<(Option<HeaderValue>, Arc<Attachment>)>>,
     /// The connection's place on the node, which it takes with its first session, and its part of that user's quota.
@@ -186,7 +160,18 @@ impl Attached {
     pub fn new(from: IpAddr) -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let number = NEXT.fetch_add(1, Ordering::Relaxed);
-        Self { number, from, sessions: Mutex::default(), place: OnceLock::new(), logged_in: Notify::new() }
+        Self {
+            number,
+            opened: Instant::now(),
+            from,
+            sessions: Mutex::default(),
+            place: OnceLock::new(),
+            logged_in: Notify::new(),
+        }
+    }
+
+    pub fn origin(&self, is_direct: bool) -> Origin {
+        Origin { connection: self.number, opened: self.opened, is_direct }
     }
 
     /// Of the session that was attached last.
@@ -362,7 +347,8 @@ impl Client {
     /// Waits for the calls before this one. `transaction` is the one that the call names, which must be the open one.
     /// A call that names none joins it too, if it `may_join`.
     pub async fn turn(&self, transaction: Option<&[u8]>, may_join: bool) -> Result<Turn<'_>> {
-        let turn = self.wait_for_turn().await;
+        let mut turn = self.wait_for_turn().await;
+        turn.is_named = transaction.is_some();
         let is_open = turn.transaction_status() != TransactionStatus::Idle;
         let refusal = match transaction {
             Some(named) if !is_open || self.state.lock().transaction != Some(handle(named)) => ended(),
@@ -377,7 +363,7 @@ impl Client {
         let _waiting = self.waiting.subscribe();
         let mut session = self.session.lock().await;
         session.close_interrupted_cursors();
-        Turn { session, succeeded: false }
+        Turn { session, succeeded: false, is_named: false }
     }
 
     /// For a call that has the turn and waits for its client's rows. A driver whose source of rows has failed may leave
@@ -404,9 +390,6 @@ impl Client {
         let mut state = self.state.lock();
         state.detached = None;
         state.doubt_ending();
-        if state.abilities == Abilities::Sent {
-            state.abilities = Abilities::Unknown;
-        }
         attachment
     }
 }
@@ -415,11 +398,18 @@ impl Client {
 pub struct Turn<'a> {
     session: tokio::sync::MutexGuard<'a, Session>,
     succeeded: bool,
+    /// The call has named the open transaction, or a statement that was prepared in it.
+    pub is_named: bool,
 }
 
 impl Turn<'_> {
     /// Leaves the transaction as it is.
     pub fn pass(mut self) {
+        self.keep_transaction();
+    }
+
+    /// For a call that is about to fail, and has changed nothing.
+    pub fn keep_transaction(&mut self) {
         self.succeeded = true;
     }
 

@@ -3,11 +3,8 @@
 use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use h2::{Ping, PingPong, server::SendResponse};
-use http::{
-    Request,
-    header::{AUTHORIZATION, USER_AGENT},
-};
+use h2::server::SendResponse;
+use http::{HeaderValue, Request, header::USER_AGENT};
 use memory::{Tasks, TheNode};
 use model::{Result, Right};
 use socket2::{SockRef, TcpKeepalive};
@@ -20,7 +17,8 @@ use transport::Place;
 
 use crate::{
     FlightFrontend, answer,
-    clients::{self, Abilities, Attached, Caller},
+    clients::{self, Attached, Caller},
+    epochs::{self, Origin},
     grpc::{Incoming, Outgoing, lost, timeout_of},
     intake::{Intake, WINDOW_BYTES},
     resets::{Reset, Resets},
@@ -44,10 +42,6 @@ const PROBE_AFTER: Duration = Duration::from_secs(60);
 
 /// The start of the ADBC driver's `user-agent`.
 const ADBC: &[u8] = b"ADBC Flight SQL Driver";
-
-/// Marks a call that came through a proxy which ends HTTP/2 itself.
-#[derive(Clone)]
-struct Proxied;
 
 /// The first byte of a TLS connection.
 const TLS_HANDSHAKE: u8 = 22;
@@ -103,20 +97,15 @@ async fn converse(
         .handshake(tokio::io::join(reader, writer));
     let mut connection = handshake.await.map_err(lost)?;
     let (mut calls, places) = (Tasks::default(), Arc::new(Semaphore::new(CALLS_PER_CONNECTION)));
-    let pings = Arc::new(tokio::sync::Mutex::new(connection.ping_pong()));
     loop {
         tokio::select! {
             accepted = poll_fn(|context| intake.poll(attached.memory(), || connection.poll_accept(context))) => {
                 let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
                 if calls.len() < TASKS_PER_CONNECTION {
-                    let mut request = request.map(|stream| Incoming::new(intake.add(stream)));
-                    // A proxy passes the driver's name on, but picks any of its connections, and may close one that is pinged.
-                    if resets.lock().mentions_pushes() {
-                        request.extensions_mut().insert(Proxied);
-                    }
-                    let (places, pings) = (places.clone(), pings.clone());
+                    let request = request.map(|stream| Incoming::new(intake.add(stream)));
+                    let (places, origin) = (places.clone(), attached.origin(resets.lock().is_direct()));
                     let reset = resets.lock().watch(response.stream_id().as_u32());
-                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places, pings, request, response, reset));
+                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places, origin, request, response, reset));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
                 }
@@ -131,7 +120,7 @@ async fn call(
     frontend: Arc<FlightFrontend>,
     attached: Arc<Attached>,
     places: Arc<Semaphore>,
-    pings: Arc<tokio::sync::Mutex<Option<PingPong>>>,
+    origin: Origin,
     request: Request<Incoming>,
     mut response: SendResponse<Bytes>,
     reset: Reset,
@@ -139,16 +128,16 @@ async fn call(
     let ((head, mut incoming), arrived) = (request.into_parts(), tokio::time::Instant::now());
     let (mut token, mut login, mut follows_commit) = (None, None, false);
     let method = service::method(head.uri.path());
-    let names_adbc = head.headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(ADBC));
-    let is_adbc = names_adbc && head.extensions.get::<Proxied>().is_none();
+    let is_adbc = head.headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(ADBC));
+    let (credentials, epoch) = epochs::credentials(&head.headers);
     // An action that is not served may have been the one that begins a transaction.
     let note_unserved = || {
-        if let Some(client) = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| method == "DoAction") {
+        if let Some(client) = attached.client_of(credentials.as_ref()).filter(|_| method == "DoAction") {
             client.state.lock().doubt_ending();
         }
     };
     let work = async {
-        let found = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION), method == "Handshake");
+        let found = frontend.clients.find(&frontend, &attached, credentials.as_ref(), method == "Handshake");
         let found = found.await;
         follows_commit = method == "DoGet" && answer::follows_commit(&mut incoming).await;
         let is_gone = found.as_ref().is_err_and(|error| *error == clients::gone());
@@ -156,8 +145,8 @@ async fn call(
             return Err(status::commit_forgotten(&clients::gone()));
         }
         let Caller { client, token: offered } = found?;
-        token.clone_from(&offered);
-        let (timeout, connection) = (timeout_of(&head.headers), attached.number);
+        token = offered.as_ref().and_then(|token| HeaderValue::try_from(format!("Bearer {token}")).ok());
+        let timeout = timeout_of(&head.headers);
         // A driver's commit is two actions: it ends one transaction, and begins the next.
         let place = frontend.limits.for_call(&client.user, places).await.inspect_err(|_| {
             follows_commit |= method == "DoAction" && client.state.lock().has_just_committed();
@@ -174,8 +163,8 @@ async fn call(
                 arrived,
                 timeout,
                 is_adbc,
-                names_adbc,
-                connection,
+                epoch,
+                origin,
                 reset: &reset,
                 offered_token: offered.as_deref(),
             };
@@ -190,30 +179,23 @@ async fn call(
         outcome = work => outcome,
     };
     let (outcome, place) = outcome.map_or_else(|error| (Err(error), None), |(reply, place)| (Ok(reply), Some(place)));
-    let token = token.as_deref().filter(|_| outcome.is_ok());
-    let Ok(mut outgoing) = Outgoing::start(response, token, place, frontend.limits.account.clone()) else { return };
+    let token = token.filter(|_| outcome.is_ok());
+    let Ok(mut outgoing) = Outgoing::start(response, token.as_ref(), place, frontend.limits.account.clone()) else {
+        return;
+    };
     let has_rows = outcome.as_ref().is_ok_and(service::Reply::has_rows);
     let (threads, engine) = (frontend.session_threads.clone(), frontend.engine.clone());
     let user = login.as_ref().map(|login| login.name().to_owned()).unwrap_or_default();
-    let fetcher = attached.client_of(head.headers.get(AUTHORIZATION)).filter(|_| has_rows);
-    let asker = fetcher.clone().filter(|client| is_adbc && client.state.lock().abilities == Abilities::Asked);
-    let begun = outcome.as_ref().ok().and_then(|reply| reply.begun).filter(|_| is_adbc);
-    let abilities_reset = reset.clone();
+    let new_epoch = outcome.as_ref().ok().and_then(|reply| reply.epoch);
+    let renewed = new_epoch.and_then(|epoch| epochs::with_epoch(&token.or(credentials)?, epoch));
     let send = async move {
         let sent = match outcome {
             Ok(reply) => reply.send(&mut outgoing, &frontend, &user).await,
             Err(error) => Err(error),
         };
-        if let Some(mut state) = fetcher.as_ref().map(|client| client.state.lock())
-            && state.abilities == Abilities::Asked
-        {
-            // Behind a proxy, no more can be learned than that the answer was sent.
-            let told = if names_adbc && !is_adbc { Abilities::Known } else { Abilities::Sent };
-            state.abilities = if sent.is_ok() { told } else { Abilities::Unknown };
-            state.abilities_reset = abilities_reset;
-        }
         let sent = sent.map_err(|error| frontend.engine.with_node_names(&error));
-        outgoing.finish(sent.map_err(|error| if follows_commit { status::after_commit(&error) } else { error }));
+        outgoing
+            .finish(sent.map_err(|error| if follows_commit { status::after_commit(&error) } else { error }), renewed);
         Ok(())
     };
     // After a panic the call has no trailers, which the client takes for an error.
@@ -221,30 +203,4 @@ async fn call(
         Some(login) => threads.run(&engine, login, |_| send).await.ok(),
         None => send.await.ok(),
     };
-    // An answer that has arrived in good time is not lost with its connection, as when a proxy closes an idle one.
-    let is_in_time =
-        || !reset.has_come() && timeout_of(&head.headers).is_none_or(|timeout| arrived.elapsed() < timeout / 2);
-    if let Some((name, client)) = begun.zip(attached.client_of(head.headers.get(AUTHORIZATION))) {
-        let mut pings = pings.lock().await;
-        // Quick commits must not pile up here.
-        let is_unheard = client.state.lock().is_unheard(name);
-        if is_unheard && has_read_all(&mut pings).await && is_in_time() {
-            client.state.lock().note_heard(name);
-        }
-    } else if let Some(client) = asker
-        && has_read_all(&mut *pings.lock().await).await
-        && is_in_time()
-    {
-        let abilities = &mut client.state.lock().abilities;
-        if *abilities == Abilities::Sent {
-            *abilities = Abilities::Known;
-        }
-    }
-}
-
-/// Waits until the client has read the short replies that were sent so far. A ping may overtake what is still queued, so
-/// it takes two.
-async fn has_read_all(pings: &mut Option<PingPong>) -> bool {
-    let Some(pings) = pings else { return false };
-    pings.ping(Ping::opaque()).await.is_ok() && pings.ping(Ping::opaque()).await.is_ok()
 }

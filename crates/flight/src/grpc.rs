@@ -131,13 +131,13 @@ impl AsRef<[u8]> for Unwritten {
 impl Outgoing {
     pub fn start(
         mut response: SendResponse<Bytes>,
-        token: Option<&str>,
+        token: Option<&HeaderValue>,
         place: Option<CallPlace>,
         account: Account,
     ) -> Result<Self> {
         let mut head = Response::builder().header(CONTENT_TYPE, "application/grpc");
         if let Some(token) = token {
-            head = head.header(AUTHORIZATION, format!("Bearer {token}"));
+            head = head.header(AUTHORIZATION, token);
         }
         let stream = response.send_response(head.body(()).map_err(Error::internal)?, false).map_err(lost)?;
         Ok(Self { stream, place: place.map(Arc::new), account })
@@ -159,9 +159,13 @@ impl Outgoing {
         Ok(())
     }
 
-    pub fn finish(mut self, outcome: Result<()>) {
+    /// A client that has `token` has had the whole reply.
+    pub fn finish(mut self, outcome: Result<()>, token: Option<HeaderValue>) {
+        let token = token.filter(|_| outcome.is_ok());
+        let mut trailers = status::trailers(outcome);
+        trailers.extend(token.map(|token| (AUTHORIZATION, token)));
         // It fails only if the client has gone.
-        self.stream.send_trailers(status::trailers(outcome)).ok();
+        self.stream.send_trailers(trailers).ok();
     }
 }
 

@@ -26,7 +26,7 @@ impl Call<'_> {
                 .with_detail("The reply to its commit or rollback may have been lost.")
                 .with_hint("Begin a transaction, or connect again."));
         }
-        self.check_autocommit(&turn, true)?;
+        self.check_transaction(&mut turn, true)?;
         let deadline = turn.times_out_at();
         let (statements, memory) = self.read(&mut turn, &script(command, &upload.columns)?).await?;
         let mut last = None;

@@ -7,6 +7,7 @@
 mod answer;
 mod clients;
 mod connection;
+mod epochs;
 mod grpc;
 mod ingest;
 mod intake;

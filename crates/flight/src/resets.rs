@@ -2,7 +2,7 @@
 //!
 //! `h2` says nothing of a reset once its stream has ended, so the heads of the frames are read here too. A client resets a
 //! call before it makes the next, so a later call on the same connection finds the mark set. The first frame also shows
-//! whether a proxy has opened the connection, whose resets and pings say nothing of its clients.
+//! whether a proxy has opened the connection, whose resets say nothing of its clients.
 
 use std::sync::{
     Arc, Weak,
@@ -19,7 +19,9 @@ const RST_STREAM: u8 = 3;
 /// The first frame holds settings, each with two bytes of name and four of value. Few are defined.
 const SETTING_BYTES: usize = 6;
 const OPENING_BYTES: usize = PREFACE_BYTES + HEAD_BYTES + 16 * SETTING_BYTES;
-const ENABLE_PUSH: [u8; 2] = [0, 2];
+
+/// A setting of gRPC's own, which only its library for C++ and Python sends.
+const GRPC_BINARY_METADATA: [u8; 2] = [0xfe, 0x03];
 
 /// Of one call.
 #[derive(Clone, Default)]
@@ -44,11 +46,12 @@ impl Resets {
         Self { watched: Vec::new(), bytes_to_skip: PREFACE_BYTES, head: Vec::new(), opening: Vec::new() }
     }
 
-    /// Proxies that end HTTP/2 themselves turn pushes off. The ADBC driver does not mention them.
-    pub fn mentions_pushes(&self) -> bool {
+    /// Whether the first settings are those of a gRPC client. Go's, which the ADBC driver uses, sends none, while proxies
+    /// at least turn pushes off. Any other client is taken for a proxy, which is always safe.
+    pub fn is_direct(&self) -> bool {
         let Some([l0, l1, l2, _, _, _, _, _, _, rest @ ..]) = self.opening.get(PREFACE_BYTES..) else { return false };
         let count = u32::from_be_bytes([0, *l0, *l1, *l2]) as usize / SETTING_BYTES;
-        rest.chunks(SETTING_BYTES).take(count).any(|setting| setting.starts_with(&ENABLE_PUSH))
+        count == 0 || rest.chunks(SETTING_BYTES).take(count).any(|setting| setting.starts_with(&GRPC_BINARY_METADATA))
     }
 
     pub fn watch(&mut self, stream: u32) -> Reset {

@@ -19,7 +19,8 @@ use tokio::time::Instant;
 use crate::{
     FlightFrontend,
     answer::{Answer, schema_bytes},
-    clients::{Abilities, Client, Turn, handle},
+    clients::{Client, Turn, handle},
+    epochs::Origin,
     grpc::{Incoming, Outgoing, PREFIX_BYTES, frame, violation},
     resets::Reset,
     statements::Ran,
@@ -52,12 +53,11 @@ pub struct Call<'a> {
     pub arrived: Instant,
     /// For how long the client waits for its reply.
     pub timeout: Option<Duration>,
-    /// It comes from the ADBC driver itself, and not by way of a proxy that ends HTTP/2.
+    /// Its `user-agent` is the ADBC driver's.
     pub is_adbc: bool,
-    /// Also if it came through a proxy.
-    pub names_adbc: bool,
-    /// The number of its connection.
-    pub connection: u64,
+    /// What came with its token.
+    pub epoch: Option<u64>,
+    pub origin: Origin,
     pub reset: &'a Reset,
     /// What its reply will offer, if it has brought no token. Other clients may then be using the same session.
     pub offered_token: Option<&'a str>,
@@ -67,35 +67,17 @@ impl<'a> Call<'a> {
     /// A node that is stopping only lets open transactions go on.
     pub async fn turn(self, transaction: Option<&[u8]>) -> Result<Turn<'a>> {
         let mut turn = self.client.turn(transaction, self.offered_token.is_none()).await?;
-        if let Some(named) = transaction {
-            self.client.state.lock().note_heard(handle(named));
-        } else if let Err(error) = self.check_connection() {
+        if transaction.is_some() {
+            self.client.state.lock().epochs.note_named();
+        } else if let Err(error) = self.check_joining(turn.transaction_status()) {
             turn.pass();
             return Err(error);
-        } else if self.is_adbc
-            && turn.transaction_status() == TransactionStatus::Open
-            && !self.client.state.lock().has_heard_beginning(self.connection)
-        {
-            let message = "this call would join a transaction that its client may not know of";
-            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
-                .with_detail("The reply to the call that began it may have been lost.")
-                .with_hint("Roll back, or connect again."));
         }
         turn.set_canceller(self.canceller.clone());
         turn.set_arrival(Some(self.arrived));
         let is_new =
             turn.transaction_status() == TransactionStatus::Idle || self.client.state.lock().is_transaction_late;
         if self.frontend.stopping.is_cancelled() && is_new { Err(stopping()) } else { Ok(turn) }
-    }
-
-    /// For a call that names no transaction. The ADBC driver uses one connection at a time, so what still arrives on an
-    /// earlier one was held up, and meant for a transaction that has ended.
-    pub fn check_connection(self) -> Result<()> {
-        if self.is_adbc && self.connection < self.client.state.lock().connection {
-            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the session has left this connection")
-                .with_detail("A transaction has since begun or ended on a later one."));
-        }
-        Ok(())
     }
 }
 
@@ -108,8 +90,8 @@ pub fn stopping() -> Error {
 pub struct Reply {
     message: Option<Bytes>,
     answer: Option<Answer>,
-    /// The transaction whose name it tells.
-    pub begun: Option<u64>,
+    /// What a client that has had all of it is to present with its token.
+    pub epoch: Option<u64>,
 }
 
 impl Reply {
@@ -162,7 +144,10 @@ pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Resul
         "DoGet" => {
             let Ticket { ticket } = decode(&request(call, incoming).await?)?;
             call.client.login.require(call.frontend.engine.authenticator(), session::Right::Read)?;
-            Ok(Reply { answer: Some(Answer::claim(call.client, &ticket)?), ..Reply::default() })
+            let answer = Some(Answer::claim(call.client, &ticket)?);
+            let state = call.client.state.lock();
+            let is_first = state.abilities_ticket == Some(ticket) && state.epochs.current() == 0;
+            Ok(Reply { answer, epoch: is_first.then_some(0), ..Reply::default() })
         }
         "DoPut" => Ok(Reply::of(&PutResult { app_metadata: put(call, incoming).await?.into() })),
         "DoAction" => act(call, decode(&request(call, incoming).await?)?).await,
@@ -172,21 +157,22 @@ pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Resul
 
 /// The statement runs here, and not when its rows are fetched: drivers take this call's success to mean "done".
 async fn flight_info(call: Call<'_>, command: Command) -> Result<FlightInfo> {
-    {
-        let transactions = SqlInfo::FlightSqlServerTransaction as u32;
-        let asks = matches!(&command, Command::CommandGetSqlInfo(request) if request.info.contains(&transactions));
-        let abilities = &mut call.client.state.lock().abilities;
-        if matches!(abilities, Abilities::Unknown | Abilities::Asked) {
-            *abilities = if asks { Abilities::Asked } else { Abilities::Unknown };
-        }
-    }
+    let transactions = SqlInfo::FlightSqlServerTransaction as u32;
+    let asks_abilities =
+        matches!(&command, Command::CommandGetSqlInfo(request) if request.info.contains(&transactions));
     let ran = match command {
         Command::CommandStatementQuery(query) => call.run(&query.query, query.transaction_id.as_deref()).await?,
         Command::CommandPreparedStatementQuery(query) => call.run_prepared(&query.prepared_statement_handle).await?,
         other => Ran::Rows(Answer::of_batch(call.metadata(other).await?).make_room(call.client)?),
     };
     match ran {
-        Ran::Rows(offer) => Ok(offer.keep(call.client)),
+        Ran::Rows(offer) => {
+            let info = offer.keep(call.client);
+            if asks_abilities {
+                call.client.state.lock().abilities_ticket = info.endpoint[0].ticket.clone().map(|it| it.ticket);
+            }
+            Ok(info)
+        }
         Ran::Changed(rows) => Ok(FlightInfo::new().try_with_schema(&Schema::empty())?.with_total_records(rows)),
     }
 }
@@ -214,7 +200,7 @@ async fn put(call: Call<'_>, incoming: &mut Incoming) -> Result<Vec<u8>> {
 
 async fn act(call: Call<'_>, action: Action) -> Result<Reply> {
     let reply = |body: Vec<u8>| Reply::of(&arrow_flight::Result::new(body));
-    let mut begun = None;
+    let mut epoch = None;
     let body = || decode::<Any>(&action.body).map(|any| any.value);
     let result = match action.r#type.as_str() {
         "CreatePreparedStatement" => call.prepare(decode(&body()?)?).await?.as_any(),
@@ -224,8 +210,8 @@ async fn act(call: Call<'_>, action: Action) -> Result<Reply> {
             return Ok(Reply::default());
         }
         "BeginTransaction" => {
-            let transaction_id = call.begin().await?;
-            begun = Some(handle(&transaction_id));
+            let (transaction_id, begun) = call.begin().await?;
+            epoch = Some(begun);
             ActionBeginTransactionResult { transaction_id }.as_any()
         }
         "EndTransaction" => {
@@ -233,7 +219,8 @@ async fn act(call: Call<'_>, action: Action) -> Result<Reply> {
             return match request.action() {
                 EndTransaction::Unspecified => Err(violation("a transaction ends with a commit or a rollback")),
                 end => {
-                    call.end(&request.transaction_id, end == EndTransaction::Commit).await.map(|()| Reply::default())
+                    let epoch = call.end(&request.transaction_id, end == EndTransaction::Commit).await?;
+                    Ok(Reply { epoch, ..Reply::default() })
                 }
             };
         }
@@ -245,7 +232,7 @@ async fn act(call: Call<'_>, action: Action) -> Result<Reply> {
         }
         other => return Err(Error::unsupported(format!("the action {other}"))),
     };
-    Ok(Reply { begun, ..reply(result.encode_to_vec()) })
+    Ok(Reply { epoch, ..reply(result.encode_to_vec()) })
 }
 
 /// Whether an action may be a commit that is sent again, or the second half of a driver's commit. It stays unread.

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     answer::{Answer, Offer, schema_bytes},
-    clients::{Abilities, Ending, Turn, ended, handle, handle_bytes, needs_token},
+    clients::{Ending, Turn, ended, handle, handle_bytes, needs_token},
     grpc::violation,
     service::{Call, stopping},
     upload::Upload,
@@ -31,8 +31,8 @@ type Row = Vec<(Value, Type)>;
 /// It is kept as text, which is far smaller than its syntax tree, and bound anew at each execution's snapshot.
 pub struct Prepared {
     pub text: String,
-    /// Drivers go on using it in the transactions that follow, but it must never commit by itself.
-    needs_transaction: bool,
+    /// The one that it was prepared in. Drivers go on using it in those that follow, but it must never commit by itself.
+    transaction: Option<u64>,
     parameters: Mutex<Option<(Row, Held)>>,
     _memory: Held,
 }
@@ -69,7 +69,7 @@ impl<'a> Call<'a> {
     }
 
     pub async fn run_prepared(self, name: &[u8]) -> Result<Ran> {
-        self.check_connection()?;
+        self.check_not_overtaken()?;
         // ADBC sends no parameters at all for an empty batch, and the last ones would be used again.
         let parameters = self.prepared(name)?.parameters.lock().take();
         let (prepared, mut turn) = self.turn_of(name).await?;
@@ -99,7 +99,7 @@ impl<'a> Call<'a> {
 
     /// Keeps the parameters for the next execution.
     pub async fn bind(self, name: &[u8], upload: &mut Upload<'_>) -> Result<()> {
-        self.check_connection()?;
+        self.check_not_overtaken()?;
         let (prepared, mut bound) = (self.prepared(name)?, None);
         *prepared.parameters.lock() = None;
         while let Some(batch) = upload.next().await? {
@@ -111,7 +111,7 @@ impl<'a> Call<'a> {
                 self.client.memory.hold(size_of_val(&row[..]) + memory::batch_bytes(&batch), "these parameters")?;
             bound = Some((row, memory));
         }
-        self.check_connection()?;
+        self.check_not_overtaken()?;
         *prepared.parameters.lock() = bound;
         Ok(())
     }
@@ -140,8 +140,8 @@ impl<'a> Call<'a> {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many prepared statements")
                 .with_hint("Close those that are no longer needed."));
         }
-        let (name, needs_transaction) = (state.new_handle(), request.transaction_id.is_some());
-        let prepared = Prepared { text: request.query, needs_transaction, parameters: Mutex::default(), _memory };
+        let (name, transaction) = (state.new_handle(), request.transaction_id.as_deref().map(handle));
+        let prepared = Prepared { text: request.query, transaction, parameters: Mutex::default(), _memory };
         state.prepared.insert(name, Arc::new(prepared));
         Ok(ActionCreatePreparedStatementResult { prepared_statement_handle: handle_bytes(name), ..result })
     }
@@ -162,8 +162,8 @@ impl<'a> Call<'a> {
     }
 
     /// A driver's commit ends with this call, and reports its error as the commit's. So a node that is stopping lets such
-    /// a transaction begin, and refuses its statements.
-    pub async fn begin(self) -> Result<Bytes> {
+    /// a transaction begin, and refuses its statements. Gives its name, and the new epoch.
+    pub async fn begin(self) -> Result<(Bytes, u64)> {
         let mut turn = self.client.wait_for_turn().await;
         let is_late = self.frontend.stopping.is_cancelled();
         if turn.transaction_status() != TransactionStatus::Idle {
@@ -178,7 +178,6 @@ impl<'a> Call<'a> {
                 return Err(needs_token("a transaction"));
             }
             state.token_of_transaction = self.offered_token.map(Into::into);
-            state.abilities = Abilities::Known;
             // This stays if it fails.
             state.doubt_ending();
         }
@@ -186,14 +185,16 @@ impl<'a> Call<'a> {
         let mut state = self.client.state.lock();
         let name = state.new_handle();
         (state.transaction, state.is_transaction_late, state.ending) = (Some(name), is_late, Ending::No);
-        (state.unheard_beginning, state.connection) = (Some(self.reset.clone()), self.connection);
+        state.epochs.advance(self);
         turn.pass();
-        Ok(handle_bytes(name))
+        Ok((handle_bytes(name), state.epochs.current()))
     }
 
     /// A transaction that cannot commit is undone, but stays until it is rolled back. The client still
     /// has autocommit off, so what it sends next must not commit by itself. A commit that is repeated gets its first outcome.
-    pub async fn end(self, name: &[u8], commit: bool) -> Result<()> {
+    ///
+    /// Gives the epoch that follows the transaction, unless that is over too.
+    pub async fn end(self, name: &[u8], commit: bool) -> Result<Option<u64>> {
         let (mut turn, name) = (self.client.wait_for_turn().await, handle(name));
         // The session still has that of the call before, which was canceled when that call ended.
         turn.set_canceller(self.canceller.clone());
@@ -201,7 +202,6 @@ impl<'a> Call<'a> {
         let status = turn.transaction_status();
         {
             let mut state = self.client.state.lock();
-            state.note_heard(name);
             let is_open = status != TransactionStatus::Idle && state.transaction == Some(name);
             let settled = match state.last_commit.clone().filter(|(last, _)| *last == name) {
                 Some((_, outcome)) if commit => Some(outcome),
@@ -215,7 +215,7 @@ impl<'a> Call<'a> {
             };
             if let Some(outcome) = settled {
                 turn.pass();
-                return outcome;
+                return outcome.map(|()| (state.transaction == Some(name)).then(|| state.epochs.current()));
             } else if commit && status == TransactionStatus::Failed {
                 let message = "the transaction has failed, and was not committed";
                 return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
@@ -224,31 +224,32 @@ impl<'a> Call<'a> {
                 let cut_off = Error::new(SqlState::COMPLETION_UNKNOWN, "the commit may or may not have taken effect");
                 state.last_commit = Some((name, Err(cut_off.with_detail("Its call was canceled."))));
             }
-            (state.ending, state.connection) = (Ending::PerhapsUnheard, self.connection);
+            state.ending = Ending::PerhapsUnheard;
+            state.epochs.advance(self);
         }
         let outcome = own_statement(&mut turn, if commit { "COMMIT" } else { "ROLLBACK" }).await;
         if commit {
             self.client.state.lock().last_commit = Some((name, outcome.clone()));
         }
-        if outcome.is_err() {
+        if let Err(error) = outcome {
             own_statement(&mut turn, "BEGIN").await?;
-            return outcome;
+            return Err(error);
         }
         // The client's clock started before the call arrived.
         let doubtful_from = self.timeout.and_then(|timeout| self.arrived.checked_add(timeout / 2));
         let mut state = self.client.state.lock();
         (state.ending, state.token_of_transaction) = (Ending::Answered { at: Instant::now(), doubtful_from }, None);
         turn.pass();
-        Ok(())
+        Ok(Some(state.epochs.current()))
     }
 
     async fn turn_of(self, name: &[u8]) -> Result<(Arc<Prepared>, Turn<'a>)> {
         let prepared = self.prepared(name)?;
         // The handle of a statement that was prepared in a transaction is as good as that transaction's.
-        let turn = Self { offered_token: self.offered_token.filter(|_| !prepared.needs_transaction), ..self }
-            .turn(None)
-            .await?;
-        if prepared.needs_transaction && turn.transaction_status() == TransactionStatus::Idle {
+        let offered_token = self.offered_token.filter(|_| prepared.transaction.is_none());
+        let mut turn = Self { offered_token, ..self }.turn(None).await?;
+        turn.is_named = prepared.transaction.is_some() && prepared.transaction == self.client.state.lock().transaction;
+        if prepared.transaction.is_some() && turn.transaction_status() == TransactionStatus::Idle {
             return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the statement's transaction has ended"));
         }
         Ok((prepared, turn))
@@ -262,10 +263,10 @@ impl<'a> Call<'a> {
         }
     }
 
-    async fn execute(self, session: &mut Session, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
+    async fn execute(self, session: &mut Turn<'_>, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
         let (statements, _memory) = self.read(session, text).await?;
         let mut ran = Ran::Changed(-1);
-        self.check_autocommit(session, statements.iter().any(Parsed::writes))?;
+        self.check_transaction(session, statements.iter().any(Parsed::writes))?;
         for statement in statements {
             session.start_batch();
             ran = match session.execute(&statement, parameters).await? {
@@ -278,28 +279,6 @@ impl<'a> Call<'a> {
             };
         }
         Ok(ran)
-    }
-
-    /// Comes before each text. A write must not commit by itself if a fault may have left its client without a
-    /// transaction while it has autocommit off. A read does no harm, and settles nothing.
-    pub fn check_autocommit(self, session: &Session, writes: bool) -> Result<()> {
-        let mut state = self.client.state.lock();
-        if state.abilities == Abilities::Sent {
-            state.abilities = if state.abilities_reset.has_come() { Abilities::Unknown } else { Abilities::Known };
-        }
-        let doubt = if state.ending == Ending::PerhapsUnheard {
-            "After the last commit or rollback, the call that begins the next transaction may have failed."
-        } else if self.names_adbc && state.abilities != Abilities::Known {
-            "A call may have failed as the driver connected, and the driver then cannot turn autocommit off."
-        } else {
-            state.ending = Ending::No;
-            return Ok(());
-        };
-        if writes && session.transaction_status() == TransactionStatus::Idle {
-            let error = Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "this write would commit by itself");
-            return Err(error.with_detail(doubt).with_hint("Connect again."));
-        }
-        Ok(())
     }
 
     /// The reservation is for as long as the statements are kept.

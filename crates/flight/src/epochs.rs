@@ -1,0 +1,156 @@
+//! Which transaction a call belongs to, if it names none. The ADBC driver's ingests and reused cursors never name one.
+//!
+//! Such a call may have been held up on its way, or its client may have missed the reply that began or ended a
+//! transaction. So a session counts those beginnings and ends, and the count is its *epoch*. The trailers of each such
+//! reply give the session's token anew, with the epoch behind it, and the driver presents the last token that it was
+//! given. So each call says what its client had heard when it sent it, whatever proxies stand between.
+//!
+//! A client that keeps its first token has only its connection to show, and only if no proxy has opened that.
+
+use http::{HeaderMap, HeaderValue, header::AUTHORIZATION};
+use model::{Error, Result, SqlState};
+use session::TransactionStatus;
+use tokio::time::Instant;
+
+use crate::{
+    clients::{Ending, Turn},
+    resets::Reset,
+    service::Call,
+};
+
+/// Between a token and its epoch. Base64, in which a password comes, has no such character.
+const SEPARATOR: char = '~';
+
+/// The connection on which a call came.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub connection: u64,
+    pub opened: Instant,
+    /// The client itself has opened it, so its calls arrive in order, and it resets those that it gives up.
+    pub is_direct: bool,
+}
+
+/// A session's epoch, and what its client is known to have heard of it.
+#[derive(Default)]
+pub struct Epochs {
+    current: u64,
+    /// The highest that a call has presented. A client that has presented any is judged by its tokens alone.
+    heard: Option<u64>,
+    last_change: Option<Change>,
+}
+
+/// The call that began or ended a transaction.
+struct Change {
+    connection: u64,
+    at: Instant,
+    /// Until the client shows that it has had the reply.
+    reset: Option<Reset>,
+}
+
+impl Epochs {
+    pub fn current(&self) -> u64 {
+        self.current
+    }
+
+    /// `call` begins or ends a transaction.
+    pub fn advance(&mut self, call: Call) {
+        self.current += 1;
+        let reset = Some(call.reset.clone());
+        self.last_change = Some(Change { connection: call.origin.connection, at: Instant::now(), reset });
+    }
+
+    /// A call has named the open transaction.
+    pub fn note_named(&mut self) {
+        if let Some(change) = &mut self.last_change {
+            change.reset = None;
+        }
+    }
+
+    /// Whether `call` was sent in the current epoch, by a client that knew of the open transaction, if there is one.
+    fn is_current(&self, call: Call, is_open: bool) -> bool {
+        let Some(change) = &self.last_change else { return true };
+        if self.heard.is_some() {
+            return call.epoch == Some(self.current);
+        }
+        call.origin.is_direct
+            && match change.reset.as_ref().filter(|_| is_open) {
+                Some(reset) => call.origin.connection == change.connection && !reset.has_come(),
+                None => call.origin.connection == change.connection || call.origin.opened > change.at,
+            }
+    }
+}
+
+/// A call's `authorization` header without its epoch, and that epoch.
+pub fn credentials(headers: &HeaderMap) -> (Option<HeaderValue>, Option<u64>) {
+    // A driver that got a token in both the headers and the trailers of one reply presents both, in that order.
+    let header = headers.get_all(AUTHORIZATION).iter().next_back();
+    match header.and_then(|header| header.to_str().ok()?.rsplit_once(SEPARATOR)) {
+        Some((token, epoch)) => (token.parse().ok(), epoch.parse().ok()),
+        None => (header.cloned(), None),
+    }
+}
+
+/// The opposite of `credentials`.
+pub fn with_epoch(header: &HeaderValue, epoch: u64) -> Option<HeaderValue> {
+    format!("{}{SEPARATOR}{epoch}", header.to_str().ok()?).parse().ok()
+}
+
+impl Call<'_> {
+    /// Refuses a call that one from a later epoch has overtaken. Its client no longer waits for it.
+    pub fn check_not_overtaken(self) -> Result<()> {
+        let heard = &mut self.client.state.lock().epochs.heard;
+        if self.epoch < *heard {
+            return Err(unplaced("A transaction has begun or ended since it was sent."));
+        }
+        *heard = self.epoch;
+        Ok(())
+    }
+
+    /// For any call that names no transaction. A client that does not know of the open one would read its old snapshot for ever.
+    pub fn check_joining(self, status: TransactionStatus) -> Result<()> {
+        self.check_not_overtaken()?;
+        let current = self.client.state.lock().epochs.current;
+        if status == TransactionStatus::Open && self.epoch.is_some_and(|epoch| epoch != current) {
+            return Err(unplaced("Its client had not had the reply that began the open transaction."));
+        }
+        Ok(())
+    }
+
+    /// Comes before each text. A refusal leaves the transaction as it is, since the write may never have been part of it.
+    pub fn check_transaction(self, turn: &mut Turn, writes: bool) -> Result<()> {
+        let mut state = self.client.state.lock();
+        let is_open = match turn.transaction_status() {
+            TransactionStatus::Open if !turn.is_named => true,
+            TransactionStatus::Open | TransactionStatus::Failed => return Ok(()),
+            TransactionStatus::Idle => false,
+        };
+        // A call without a token must name its transaction, so one that names none is meant to commit by itself.
+        let has_token = self.offered_token.is_none();
+        let doubt = if (is_open || has_token) && !state.epochs.is_current(self, is_open) {
+            "It names none, and may have been sent before its client heard that the last one had begun or ended."
+        } else if is_open {
+            return Ok(());
+        } else if state.ending == Ending::PerhapsUnheard
+            || has_token && !self.origin.is_direct && state.transaction.is_some()
+        {
+            // A driver is then left without a transaction, with autocommit off. A proxy may lose that call without a trace.
+            "After the last commit or rollback, the call that begins the next transaction may have failed."
+        } else if self.is_adbc && self.epoch.is_none() {
+            "A call may have failed as the driver connected, and the driver then cannot turn autocommit off."
+        } else {
+            state.ending = Ending::No;
+            return Ok(());
+        };
+        if writes {
+            turn.keep_transaction();
+            return Err(unplaced(doubt));
+        }
+        Ok(())
+    }
+}
+
+fn unplaced(why: &str) -> Error {
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "cannot tell which transaction this call belongs to")
+        .with_detail(why)
+        .with_hint("Connect again.")
+}
