@@ -671,3 +671,17 @@ def test_no_write_commits_by_itself_after_a_proxy_has_lost_the_first_answer(clus
     proxy.fault = ("lose", TICKET)
     write_without_a_commit(proxy.connect())
     assert ids() == []
+
+
+def test_an_unknown_database_is_refused_wherever_it_is_named(cluster, ids):
+    login = credentials(cluster.nodes[0]) | {"adbc.flight.sql.rpc.call_header.database": "dev"}
+    with pytest.raises(Error, match="3D000"):
+        adbc(cluster, autocommit=True, login=login).cursor().execute("INSERT INTO t VALUES (1)")
+    with adbc(cluster, autocommit=True) as connection, connection.cursor() as cursor:
+        with pytest.raises(Error, match="3D000"):
+            connection.adbc_current_catalog = "dev"
+        with pytest.raises(Error, match="3D000"):
+            cursor.adbc_ingest("t", pa.table({"id": [2]}), mode="append", catalog_name="dev")
+        connection.adbc_current_catalog = "shardline"
+        cursor.adbc_ingest("t", pa.table({"id": [3]}), mode="append", catalog_name="postgres")
+    assert ids() == [3]

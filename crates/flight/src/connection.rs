@@ -43,6 +43,9 @@ const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// The start of the ADBC driver's `user-agent`.
 const ADBC: &[u8] = b"ADBC Flight SQL Driver";
 
+/// Flight SQL has no header for it, but drivers send these when their URL or their options name a database.
+const DATABASE_HEADERS: [&str; 2] = ["database", "catalog"];
+
 /// The first byte of a TLS connection.
 const TLS_HANDSHAKE: u8 = 22;
 
@@ -145,6 +148,10 @@ async fn call(
             return Err(status::commit_forgotten(&clients::gone()));
         }
         let Caller { client, token: offered } = found?;
+        for name in DATABASE_HEADERS.iter().flat_map(|&header| head.headers.get_all(header)).filter(|it| !it.is_empty())
+        {
+            session::check_database(&String::from_utf8_lossy(name.as_bytes()), &client.user)?;
+        }
         token = offered.as_ref().and_then(|token| HeaderValue::try_from(format!("Bearer {token}")).ok());
         let timeout = timeout_of(&head.headers);
         // A driver's commit is two actions: it ends one transaction, and begins the next.

@@ -7,7 +7,7 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use formats::Cast;
 use memory::Watch;
 use model::{Error, Result, SqlState, Type, schema_of};
-use session::{CopyIn, DATABASE, Outcome, TransactionStatus};
+use session::{CopyIn, Outcome, TransactionStatus};
 use sql::quote;
 use tokio::time::timeout;
 
@@ -27,6 +27,9 @@ impl Call<'_> {
                 .with_hint("Begin a transaction, or connect again."));
         }
         self.check_transaction(&mut turn, true)?;
+        if let Some(name) = command.catalog.as_ref().filter(|name| !name.is_empty()) {
+            session::check_database(name, &self.client.user)?;
+        }
         let deadline = turn.times_out_at();
         let (statements, memory) = self.read(&mut turn, &script(command, &upload.columns)?).await?;
         let mut last = None;
@@ -87,8 +90,6 @@ fn script(command: &CommandStatementIngest, columns: &[(String, Type)]) -> Resul
         return Err(Error::unsupported("a temporary table"));
     } else if let Some(option) = command.options.keys().next() {
         return Err(Error::unsupported(format!("the ingest option {option}")));
-    } else if let Some(other) = command.catalog.as_ref().filter(|name| !["", DATABASE].contains(&name.as_str())) {
-        return Err(Error::new(SqlState::UNDEFINED_OBJECT, format!("catalog \"{other}\" does not exist")));
     } else if columns.is_empty() {
         return Err(Error::unsupported("an ingest of no columns"));
     }

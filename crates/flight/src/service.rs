@@ -1,6 +1,6 @@
 //! What each of Flight's methods does, and which command or action a request holds.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arrow::datatypes::Schema;
 use arrow_flight::{
@@ -119,6 +119,19 @@ struct Descriptor {
     command: Bytes,
 }
 
+/// `SetSessionOptionsRequest`, for which `arrow_flight` has no type.
+#[derive(Message)]
+struct SessionOptions {
+    #[prost(btree_map = "string, message", tag = "1")]
+    options: BTreeMap<String, OptionValue>,
+}
+
+#[derive(Message, PartialEq)]
+struct OptionValue {
+    #[prost(string, tag = "1")]
+    text: String,
+}
+
 pub fn method(path: &str) -> &str {
     path.strip_prefix(SERVICE).unwrap_or(path)
 }
@@ -223,6 +236,15 @@ async fn act(call: Call<'_>, action: Action) -> Result<Reply> {
                     Ok(Reply { epoch, ..Reply::default() })
                 }
             };
+        }
+        "SetSessionOptions" if action.body.len() <= COMMAND_BYTES => {
+            for (name, value) in decode::<SessionOptions>(&action.body)?.options {
+                match name.as_str() {
+                    "catalog" => session::check_database(&value.text, &call.client.user)?,
+                    _ => return Err(Error::unsupported(format!("the session option {name}")).with_hint("Use SET.")),
+                }
+            }
+            return Ok(reply(Vec::new()));
         }
         "CloseSession" => {
             call.frontend.clients.close(call.client);

@@ -198,6 +198,7 @@ states! {
     DEPENDENT_OBJECTS_STILL_EXIST = b"2BP01",
     UNDEFINED_CURSOR = b"34000",
     UNDEFINED_SAVEPOINT = b"3B001",
+    INVALID_CATALOG_NAME = b"3D000",
     INVALID_SCHEMA_NAME = b"3F000",
     /// The write did not happen, and may be tried again.
     SERIALIZATION_FAILURE = b"40001",

@@ -23,6 +23,7 @@ pub use access::{Authenticator, Challenge, Login, new_verifier};
 pub use coordinator::{Canceller, CopyIn, Outcome};
 pub use engine::Engine;
 pub use model::Right;
+pub use open::check_database;
 pub use scheduler::{
     ClientMemory, Grant, Held, MessageGrant, Quota, QuotaLimits, StatementMemory, first_of_largest_user,
 };

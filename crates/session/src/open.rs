@@ -5,15 +5,27 @@ use std::{net::IpAddr, sync::Arc, time::Duration};
 use access::Login;
 use coordinator::Outcome;
 use futures::StreamExt;
-use model::{Result, Right};
+use model::{Error, Result, Right, SqlState};
 use tokio::time::sleep;
 
-use crate::{Engine, Session};
+use crate::{DATABASE, Engine, Session};
 
 const LOOK_FOR_USER_EVERY: Duration = Duration::from_secs(2);
 
 /// A session outlives its user by this long, so that a client that is at work hears why its statements fail.
 const VOID_SESSION_LASTS: Duration = Duration::from_secs(20);
+
+/// The one database has these names, and that of the user, which clients give by default. None tells two databases apart.
+const DATABASE_NAMES: [&str; 3] = [DATABASE, "postgres", "db"];
+
+/// For wherever a client names a database. If any name did, what it meant for `dev` would be done to `prod`.
+pub fn check_database(name: &str, user: &str) -> Result<()> {
+    if name == user || DATABASE_NAMES.contains(&name) {
+        return Ok(());
+    }
+    Err(Error::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"))
+        .with_hint(format!("A cluster has one database, \"{DATABASE}\". Use schemas to keep tables apart.")))
+}
 
 impl Engine {
     /// For a frontend that is given the password itself.

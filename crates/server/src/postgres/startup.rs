@@ -88,7 +88,7 @@ async fn open_session(
         wire.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions))?;
     }
     let user = parameter("user").ok_or_else(|| wire.violation("the startup message names no user"))?;
-    let database = parameter("database").unwrap_or(user);
+    let database = parameter("database").filter(|name| !name.is_empty()).unwrap_or(user);
     let mut session = match frontend.engine.authenticator().challenge(user).await {
         Some(challenge) => {
             let tls = frontend.tls.as_ref().filter(|_| wire.socket.is_encrypted());
@@ -99,6 +99,7 @@ async fn open_session(
         }
         None => frontend.engine.session(user, database),
     };
+    session::check_database(database, user)?;
 
     let mut settings = settings_in_options(parameter("options").unwrap_or(""))?;
     let is_setting = |name: &String| !["user", "database", "options"].contains(&name.as_str()) && !is_extension(name);
