@@ -116,6 +116,41 @@ async fn passwords_are_checked_on_every_node_and_shown_nowhere() {
 }
 
 #[tokio::test]
+async fn only_its_user_and_admins_see_a_statement() {
+    let cluster = Cluster::start(2).await;
+    let root = with_users(&cluster).await;
+    let log_in = async |node, user| log_in(&cluster, node, user, &format!("pw-{user}")).await.unwrap();
+    let (ann, wes) = (log_in(1, "ann").await, log_in(2, "wes").await);
+    ann.run("SELECT count(*) FROM t WHERE a::text = 'private'").await;
+    assert_eq!(ann.state("SELECT (a || 'private')::integer FROM t").await, "22P02");
+    let view = "CREATE VIEW seen AS SELECT count(*) AS listed, count(*) FILTER (WHERE query LIKE '%private%') AS texts,
+        count(error) AS errors, count(profile) > 0 AS plans FROM shardline.queries WHERE username = 'ann' AND node = 'n1'";
+    root.run(view).await;
+    let (seen, all, nothing) = ("SELECT * FROM seen", "2|2|1|t", "2|0|0|f");
+    assert_eq!(root.row(seen).await, all);
+    assert_eq!(log_in(2, "ann").await.row(seen).await, all);
+    for (rights, expected) in [("write", nothing), ("admin", all), ("read", nothing)] {
+        root.run(&format!("ALTER USER wes RIGHTS {rights}")).await;
+        assert_eq!(wes.row(seen).await, expected, "{rights}");
+    }
+    root.run("DROP USER ann; CREATE USER ann PASSWORD 'pw-ann'").await;
+    assert_eq!(log_in(2, "ann").await.row(seen).await, nothing);
+}
+
+#[tokio::test]
+async fn an_unknown_database_is_refused() {
+    let cluster = Cluster::start(1).await;
+    with_users(&cluster).await;
+    let open = async |name| Client::connect(&format!("postgresql://ann:pw-ann@{}/{name}", cluster.node(1).sql)).await;
+    for name in ["shardline", "postgres", "db", "ann"] {
+        assert_eq!(open(name).await.unwrap().row("SELECT current_database(), a FROM t").await, format!("{name}|1"));
+    }
+    for name in ["dev", "wes", "Shardline", "template1"] {
+        assert_eq!(refusal(open(name).await).code().code(), "3D000", "{name}");
+    }
+}
+
+#[tokio::test]
 async fn only_its_user_or_an_admin_cancels_a_query() {
     let cluster = Cluster::start(2).await;
     let root = with_users(&cluster).await;

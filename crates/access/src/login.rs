@@ -164,6 +164,11 @@ impl Login {
         &self.name
     }
 
+    /// It tells a user from an earlier one of the same name. A login on trust has none.
+    pub fn user_id(&self) -> Option<u64> {
+        self.user.as_ref().map(|user| user.id)
+    }
+
     /// Goes by the latest catalog on this node. That is never older than a statement's snapshot, so a statement that
     /// starts a transaction heeds every change that was acknowledged before it.
     pub fn require(&self, authenticator: &Authenticator, needed: Right) -> Result<()> {

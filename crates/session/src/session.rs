@@ -361,7 +361,12 @@ impl Session {
         Request {
             engine: self.engine.clone(),
             login: self.login(),
-            caller: Caller { scope: self.scope(), environment: self.environment(), is_hidden: self.is_hidden },
+            caller: Caller {
+                scope: self.scope(),
+                environment: self.environment(),
+                user_id: self.login.user_id(),
+                is_hidden: self.is_hidden,
+            },
             settings: self.settings.clone(),
             cursors: self.cursors.list(),
         }

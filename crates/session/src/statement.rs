@@ -8,7 +8,7 @@ use coordinator::{CopyIn, Outcome, Run, View, Wait};
 use introspection::Answer;
 use model::{Error, Result, Right, Type};
 use sql::{Parameters, Parsed, Statement, UserCommand};
-use system::{Caller, SessionState};
+use system::{Caller, SessionState, Viewer};
 use tracing::Instrument;
 
 use crate::{Engine, settings::Settings, transaction::UserTransaction};
@@ -41,7 +41,7 @@ impl Request {
         let view = transaction.work.peek(&engine.coordinator).await?;
         login.require(engine.authenticator(), Right::Read)?;
         let parameters = Parameters::Declared(declared);
-        match system::bind(&engine.system, caller, &view, parsed, parameters, &mut None).await {
+        match system::bind(&engine.system, caller, self.viewer(), &view, parsed, parameters, &mut None).await {
             Ok((bound, _)) => {
                 Ok(Description { parameters: bound.parameter_types, columns: coordinator::columns_of(bound.statement) })
             }
@@ -65,7 +65,11 @@ impl Request {
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
             transaction.require(engine, login, parsed.right())?;
-            Ok((system::bind(&engine.system, caller, &view, parsed, parameters, &mut ticket).await, view, ticket))
+            Ok((
+                system::bind(&engine.system, caller, self.viewer(), &view, parsed, parameters, &mut ticket).await,
+                view,
+                ticket,
+            ))
         };
         let (bound, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
         let (statement, reading) = match bound {
@@ -97,6 +101,12 @@ impl Request {
         outcome
     }
 
+    /// To be asked only once the statement has its snapshot. Before that, the node may not have heard of a demotion.
+    fn viewer(&self) -> Viewer {
+        let is_admin = self.login.require(self.engine.authenticator(), Right::Admin).is_ok();
+        Viewer { user_id: self.caller.user_id, is_admin }
+    }
+
     async fn perform(&self, run: &mut Run, transaction: &mut UserTransaction, statement: Statement) -> Result<Outcome> {
         let Self { engine, login, .. } = self;
         // A restore takes what older builds have accepted.
@@ -106,10 +116,11 @@ impl Request {
         match statement {
             Statement::User(command) => self.change_users(&run.view, transaction, command).await,
             // Anybody may cancel their own statements, and an administrator anybody's.
-            Statement::CancelQuery(id) => {
-                let only_of = login.require(engine.authenticator(), Right::Admin).is_err().then(|| login.name().into());
-                engine.system.cancel(&run.view.snapshot, id, only_of).await.map(|()| Outcome::done("CANCEL QUERY"))
-            }
+            Statement::CancelQuery(id) => engine
+                .system
+                .cancel(&run.view.snapshot, id, self.viewer())
+                .await
+                .map(|()| Outcome::done("CANCEL QUERY")),
             statement => coordinator::execute(run, &mut transaction.work, statement).await,
         }
     }

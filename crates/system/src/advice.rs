@@ -2,6 +2,8 @@
 //!
 //! The planner says by what share a query's bytes would shrink or grow, and its runs say how many bytes that is. So a
 //! join that is local today, and would no longer be, counts against a change.
+//!
+//! Advice tells on which columns statements join, so it is drawn only from those that its reader may see.
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
@@ -16,7 +18,7 @@ use planner::{Context, Forecast, Planner};
 use sql::Parameters;
 
 use crate::{
-    Caller,
+    Caller, Viewer,
     fingerprints::QueryFingerprint,
     peers::{Peers, Question, share_bytes},
     user_tables::UserTables,
@@ -69,12 +71,18 @@ struct Adviser<'a> {
 }
 
 /// The best change for each table that would gain by one, best first. Each supposes that the others are not made.
-pub async fn advise(caller: &Caller, peers: &Peers, view: &View, nodes: &[NodeId]) -> Result<Vec<Advice>> {
+pub async fn advise(
+    caller: &Caller,
+    viewer: Viewer,
+    peers: &Peers,
+    view: &View,
+    nodes: &[NodeId],
+) -> Result<Vec<Advice>> {
     let assignment = Arc::new(Assignment::new(view.snapshot.shard_map(), &[])?);
     let adviser =
         Adviser { scope: &caller.scope, environment: &caller.environment, snapshot: &view.snapshot, assignment };
     let mut fingerprints = Vec::new();
-    for fingerprint in gather(peers, nodes).await {
+    for fingerprint in gather(peers, nodes, viewer).await {
         if let Some((today, tables)) = adviser.forecast(&fingerprint, adviser.snapshot).await? {
             fingerprints.push(Priced { fingerprint, today, tables });
         }
@@ -90,9 +98,9 @@ pub async fn advise(caller: &Caller, peers: &Peers, view: &View, nodes: &[NodeId
 }
 
 /// The latest, and not the costliest: those that move nothing are what a change must not spoil.
-async fn gather(peers: &Peers, nodes: &[NodeId]) -> Vec<QueryFingerprint> {
+async fn gather(peers: &Peers, nodes: &[NodeId], viewer: Viewer) -> Vec<QueryFingerprint> {
     let limit_bytes = share_bytes(nodes.len());
-    let mut all: Vec<QueryFingerprint> = peers.gather(nodes, || Question::Fingerprints { limit_bytes }).await;
+    let mut all: Vec<QueryFingerprint> = peers.gather(nodes, || Question::Fingerprints { viewer, limit_bytes }).await;
     all.sort_by_key(|fingerprint| -fingerprint.seen_micros);
     let (mut fingerprints, mut positions) = (Vec::<QueryFingerprint>::new(), HashMap::<u64, usize>::new());
     for fingerprint in all {

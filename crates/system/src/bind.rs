@@ -10,7 +10,7 @@ use scheduler::Reading;
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
 
 use crate::{
-    Caller, System, advice,
+    Caller, System, Viewer, advice,
     history::{Selection, coordinator_of},
     peers::{Question, share_bytes},
     skew,
@@ -22,6 +22,7 @@ use crate::{
 pub async fn bind(
     system: &System,
     caller: &Caller,
+    viewer: Viewer,
     view: &View,
     parsed: &Parsed,
     parameters: Parameters<'_>,
@@ -53,10 +54,14 @@ pub async fn bind(
                 }
                 "memory" => heard.vitals = peers.gather(&nodes, || Question::Vitals).await,
                 "tables" if skew => heard.skews = skew::measure(peers, view).await,
-                "advice" => heard.advice = advice::advise(caller, peers, view, &nodes).await?,
+                "advice" => heard.advice = advice::advise(caller, viewer, peers, view, &nodes).await?,
                 "queries" => {
-                    let selection =
-                        Selection { only: only_query, with_profiles: profiles, limit_bytes: share_bytes(nodes.len()) };
+                    let selection = Selection {
+                        viewer,
+                        only: only_query,
+                        with_profiles: profiles,
+                        limit_bytes: share_bytes(nodes.len()),
+                    };
                     heard.queries = peers.gather(&nodes, || Question::Entries(selection)).await;
                 }
                 _ => {}

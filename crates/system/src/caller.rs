@@ -1,10 +1,27 @@
 use coordinator::Scope;
 use expression::Environment;
+use serde::{Deserialize, Serialize};
 
 /// A statement, with what the history and the views need to know of its session.
 pub struct Caller {
     pub scope: Scope,
     pub environment: Environment,
+    /// Unlike the name, it never passes from a dropped user to a new one. None on a cluster without users.
+    pub user_id: Option<u64>,
     /// It is kept out of the history.
     pub is_hidden: bool,
+}
+
+/// Who asks about statements. It goes with each question to other nodes, which send nothing that it may not see.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Viewer {
+    pub user_id: Option<u64>,
+    pub is_admin: bool,
+}
+
+impl Viewer {
+    /// Whether it may read and cancel the statements of the user with this id.
+    pub fn may_see(self, user_id: Option<u64>) -> bool {
+        self.is_admin || user_id.is_some() && user_id == self.user_id
+    }
 }

@@ -12,7 +12,7 @@ use model::{TableId, Type, Value};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::Caller;
+use crate::{Caller, Viewer};
 
 /// What a node keeps. The fingerprint that was seen longest ago goes first.
 const FINGERPRINTS_BYTES: usize = 128 << 10;
@@ -20,8 +20,9 @@ const FINGERPRINTS_BYTES: usize = 128 << 10;
 /// A statement must be kept whole to be planned again, so one that is longer, with its parameters, is not kept.
 const MAX_STATEMENT_BYTES: usize = 8 << 10;
 
+/// By their user's id and their hash.
 #[derive(Default)]
-pub struct Fingerprints(Mutex<HashMap<u64, QueryFingerprint>>);
+pub struct Fingerprints(Mutex<HashMap<(Option<u64>, u64), QueryFingerprint>>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct QueryFingerprint {
@@ -62,22 +63,20 @@ impl Fingerprints {
             runs: 1,
             wire_bytes,
         };
-        let mut fingerprints = self.0.lock();
-        let before = fingerprints.remove(&fingerprint.hash);
+        let (mut fingerprints, key) = (self.0.lock(), (caller.user_id, fingerprint.hash));
+        let before = fingerprints.remove(&key);
         let grows = before.as_ref().is_none_or(|before| before.bytes() < fingerprint.bytes());
         before.into_iter().for_each(|before| fingerprint.add(before));
-        fingerprints.insert(fingerprint.hash, fingerprint);
+        fingerprints.insert(key, fingerprint);
         while grows && fingerprints.values().map(QueryFingerprint::bytes).sum::<usize>() > FINGERPRINTS_BYTES {
-            let oldest = fingerprints
-                .values()
-                .min_by_key(|fingerprint| fingerprint.seen_micros)
-                .map(|fingerprint| fingerprint.hash);
+            let oldest = fingerprints.iter().min_by_key(|(_, it)| it.seen_micros).map(|(&key, _)| key);
             fingerprints.remove(&oldest.expect("there are too many"));
         }
     }
 
-    pub fn latest(&self, limit_bytes: usize) -> Vec<QueryFingerprint> {
-        let (mut fingerprints, mut bytes) = (Vec::from_iter(self.0.lock().values().cloned()), 0);
+    pub fn latest(&self, viewer: Viewer, limit_bytes: usize) -> Vec<QueryFingerprint> {
+        let visible = |(&(user_id, _), it): (&(_, _), &QueryFingerprint)| viewer.may_see(user_id).then(|| it.clone());
+        let (mut fingerprints, mut bytes) = (Vec::from_iter(self.0.lock().iter().filter_map(visible)), 0);
         fingerprints.sort_by_key(|fingerprint| -fingerprint.seen_micros);
         fingerprints.retain(|fingerprint| {
             bytes += fingerprint.bytes();

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Caller, Tally,
+    Caller, Tally, Viewer,
     entry::{Entry, State},
     fingerprints::Fingerprints,
     naming::with_node_names,
@@ -57,6 +57,7 @@ struct Recent {
 /// Which of a node's entries are wanted.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Selection {
+    pub viewer: Viewer,
     pub only: Option<QueryId>,
     pub with_profiles: bool,
     /// Running statements go first, then the newest, and then their profiles.
@@ -90,6 +91,7 @@ impl History {
             let entry = Entry {
                 id,
                 user: caller.environment.user.clone(),
+                user_id: caller.user_id,
                 text: shortened(text),
                 started_micros: now_micros(),
                 seconds: 0.0,
@@ -108,7 +110,7 @@ impl History {
         self.running.lock().len()
     }
 
-    pub fn entries(&self, Selection { only, with_profiles, limit_bytes }: Selection) -> Vec<Entry> {
+    pub fn entries(&self, Selection { viewer, only, with_profiles, limit_bytes }: Selection) -> Vec<Entry> {
         let is_wanted = |entry: &Entry| only.is_none_or(|id| id == entry.id);
         // Both locks are held, so that a statement that ends just now is in exactly one of the two.
         let (running, recent) = (self.running.lock(), self.recent.lock());
@@ -119,7 +121,9 @@ impl History {
             bytes += more;
             bytes <= limit_bytes
         };
-        let listed: Vec<_> = running.chain(recent).take_while(|(entry, _)| fits(entry.row_bytes())).collect();
+        let shown =
+            running.chain(recent).map(|it| if viewer.may_see(it.0.user_id) { it } else { (it.0.redacted(), None) });
+        let listed: Vec<_> = shown.take_while(|(entry, _)| fits(entry.row_bytes())).collect();
         let mut has_room = with_profiles;
         let with_profile = |(entry, tracker): (Entry, Option<&Tracker>)| {
             let profile = tracker.filter(|_| has_room).and_then(Tracker::profile).or(entry.profile);
@@ -129,10 +133,9 @@ impl History {
         listed.into_iter().map(with_profile).collect()
     }
 
-    /// With `only_of`, the statements of other users are refused.
-    pub fn cancel(&self, id: QueryId, only_of: Option<&str>) -> Result<()> {
+    pub fn cancel(&self, id: QueryId, viewer: Viewer) -> Result<()> {
         match self.running.lock().get(&id) {
-            Some(running) if only_of.is_some_and(|user| user != running.entry.user) => {
+            Some(running) if !viewer.may_see(running.entry.user_id) => {
                 Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to cancel another user's query"))
             }
             Some(running) => {
@@ -195,7 +198,7 @@ impl Record {
             return self.history.close(self.id, State::Canceled);
         }
         let error = error.map(|error| with_node_names(error, &self.catalog.latest()).to_string());
-        self.history.close(self.id, error.map_or(State::Done, |error| State::Failed(shortened(&error))));
+        self.history.close(self.id, error.map_or(State::Done, |error| State::Failed(Some(shortened(&error)))));
     }
 }
 

@@ -24,7 +24,7 @@ mod views;
 mod vitals;
 
 pub use bind::bind;
-pub use caller::Caller;
+pub use caller::{Caller, Viewer};
 pub use history::History;
 pub use naming::with_node_names;
 pub use node::System;

@@ -8,7 +8,7 @@ use scheduler::RequestLimiter;
 use transport::{Service, Transport};
 
 use crate::{
-    History, OpenTransactions, Vitals,
+    History, OpenTransactions, Viewer, Vitals,
     history::{coordinator_of, not_running},
     peers::{Peers, Question},
     replication::LatestReport,
@@ -45,10 +45,10 @@ impl System {
         self.replication.get(&self.catalog).await
     }
 
-    /// Cancels a statement of any node. With `only_of`, the statements of other users are refused.
-    pub async fn cancel(&self, snapshot: &Snapshot, id: QueryId, only_of: Option<String>) -> Result<()> {
+    /// Cancels a statement of any node.
+    pub async fn cancel(&self, snapshot: &Snapshot, id: QueryId, viewer: Viewer) -> Result<()> {
         let coordinator = snapshot.member(coordinator_of(id)).ok_or_else(|| not_running(id))?;
-        self.peers.ask(coordinator.id, Question::Cancel { id, only_of }).await
+        self.peers.ask(coordinator.id, Question::Cancel { id, viewer }).await
     }
 }
 
@@ -62,11 +62,13 @@ fn serve(
     transport.serve_calls(Service::History, move |_, question| {
         std::future::ready(match question {
             Question::Entries(selection) => Ok(model::encode(&history.entries(selection))),
-            Question::Fingerprints { limit_bytes } => Ok(model::encode(&history.fingerprints.latest(limit_bytes))),
+            Question::Fingerprints { viewer, limit_bytes } => {
+                Ok(model::encode(&history.fingerprints.latest(viewer, limit_bytes)))
+            }
             Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
             Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
             Question::Transactions { limit_bytes } => Ok(model::encode(&transactions.entries(&catalog, limit_bytes))),
-            Question::Cancel { id, only_of } => history.cancel(id, only_of.as_deref()).map(|()| model::encode(&())),
+            Question::Cancel { id, viewer } => history.cancel(id, viewer).map(|()| model::encode(&())),
         })
     });
 }

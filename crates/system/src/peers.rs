@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 use transport::{Service, Transport};
 
-use crate::history::Selection;
+use crate::{Viewer, history::Selection};
 
 /// What all answers to one question may take together, however many nodes there are.
 const ANSWERS_BYTES: usize = 2 << 20;
@@ -21,10 +21,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Serialize, Deserialize)]
 pub enum Question {
     Entries(Selection),
-    Fingerprints { limit_bytes: usize },
+    Fingerprints { viewer: Viewer, limit_bytes: usize },
     RowsIn(Vec<ShardId>),
     Vitals,
-    Cancel { id: QueryId, only_of: Option<String> },
+    Cancel { id: QueryId, viewer: Viewer },
     Transactions { limit_bytes: usize },
 }
 

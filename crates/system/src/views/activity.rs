@@ -90,7 +90,7 @@ impl Facts<'_> {
                 State::Running => ("running", Value::Null),
                 State::Done => ("done", Value::Null),
                 State::Canceled => ("canceled", Value::Null),
-                State::Failed(error) => ("failed", text(error)),
+                State::Failed(error) => ("failed", error.as_ref().map_or(Value::Null, text)),
             };
             [
                 int(entry.id.0),
