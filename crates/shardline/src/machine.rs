@@ -1,10 +1,14 @@
 //! What this machine has to offer.
 
-use std::{fs, thread};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    thread,
+};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
-use crate::size::Size;
+use crate::{cgroup, size::Size};
 
 /// Assumed where the system does not say.
 const USUAL_MEMORY: Size = Size(8 << 30);
@@ -16,15 +20,18 @@ pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// The machine's memory, or the container's if that is less.
+/// The machine's memory, or what the process's cgroups allow if that is less.
 pub fn memory() -> Size {
-    let number = |path, line: &str| {
-        let text = fs::read_to_string(path).ok()?;
-        text.lines().find_map(|found| found.strip_prefix(line))?.split_whitespace().next()?.parse::<usize>().ok()
+    memory_by(|path| fs::read_to_string(path).unwrap_or_default())
+}
+
+fn memory_by(read: impl Fn(&Path) -> String) -> Size {
+    let number = |(path, label): (PathBuf, &str)| {
+        read(&path).lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse::<usize>().ok()
     };
-    let machine = number("/proc/meminfo", "MemTotal:").map(|kib| kib << 10);
-    let container = number("/sys/fs/cgroup/memory.max", "");
-    machine.into_iter().chain(container).min().map_or(USUAL_MEMORY, Size)
+    let machine = number(("/proc/meminfo".into(), "MemTotal:")).map(|kib| kib << 10);
+    let limits = cgroup::memory_limits(&read("/proc/self/cgroup".as_ref()), &read("/proc/self/mountinfo".as_ref()));
+    limits.into_iter().filter_map(number).chain(machine).min().map_or(USUAL_MEMORY, Size)
 }
 
 pub fn host_name() -> String {
@@ -35,5 +42,37 @@ pub fn host_name() -> String {
 pub fn raise_open_files_limit() {
     if let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
         setrlimit(Resource::RLIMIT_NOFILE, hard.min(OPEN_FILES).max(soft), hard).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On a machine of 1,024 bytes. The files are in `/sys/fs/cgroup`.
+    fn memory_in(cgroup: &str, mounts: &str, files: &[(&str, &str)]) -> usize {
+        let own =
+            [("/proc/meminfo", "MemTotal: 1 kB"), ("/proc/self/cgroup", cgroup), ("/proc/self/mountinfo", mounts)];
+        let find = |path: &Path| own.iter().chain(files).find(|file| Path::new("/sys/fs/cgroup").join(file.0) == path);
+        memory_by(|path| find(path).map_or("", |file| file.1).into()).0
+    }
+
+    #[test]
+    fn the_least_limit_of_a_cgroup_and_its_ancestors_counts() {
+        let files = [("a/memory.max", "500\n"), ("a/b/memory.max", "max\n"), ("a/c/memory.high", "400\n")];
+        assert_eq!(["0::/", "0::/a/b", "0::/a/c"].map(|cgroup| memory_in(cgroup, "", &files)), [1024, 500, 400]);
+        assert_eq!(memory_in("0::/", "", &[("memory.max", "300")]), 300);
+    }
+
+    #[test]
+    fn so_does_that_of_the_first_version() {
+        let files =
+            [("memory/memory.limit_in_bytes", "9223372036854771712"), ("memory/a/memory.limit_in_bytes", "500")];
+        assert_eq!(memory_in("5:cpu:/x\n4:blkio,memory:/a/b\n0::/", "", &files), 500);
+        assert_eq!(memory_in("5:cpu:/a\n4:memory:/x", "", &files), 1024);
+        let container = "30 25 0:26 /pods/7 /sys/fs/cgroup/memory rw shared:9 - cgroup cgroup rw,memory";
+        assert_eq!(memory_in("4:memory:/pods/7/a", container, &files), 500);
+        let hidden = [("memory/memory.stat", "cache 1\nhierarchical_memory_limit 200")];
+        assert_eq!(memory_in("4:memory:/pods/7", container, &hidden), 200);
     }
 }

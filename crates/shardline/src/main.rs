@@ -6,6 +6,7 @@
 
 mod allocator;
 mod bench;
+mod cgroup;
 mod cluster;
 mod demo;
 mod fuzz;
