@@ -37,7 +37,8 @@ def column_names(table):
 class Flight:
     def __init__(self, address, password, is_transaction):
         options = {f"adbc.flight.sql.rpc.timeout_seconds.{call}": str(GIVE_UP_S) for call in ("fetch", "query", "update")}
-        uri, login = f"grpc://{address.split(':')[0]}:{FLIGHT_PORT}", {"username": "shardline", "password": password}
+        options["adbc.flight.sql.client_option.tls_skip_verify"] = "true"  # The nodes sign their own certificates.
+        uri, login = f"grpc+tls://{address.split(':')[0]}:{FLIGHT_PORT}", {"username": "shardline", "password": password}
         self.connection = self.call(lambda: flightsql.connect(uri, db_kwargs=options | login, autocommit=not is_transaction))
 
     def call(self, action):

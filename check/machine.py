@@ -71,7 +71,7 @@ class Machine:
         command += [self.binary, "node", "--name", self.role, "--domain", self.role, "--data", self.data]
         command += ["--listen", self.listen, "--sql", self.sql, "--memory", f"{BUDGET_MIB}MiB", "--threads", "2"]
         command += ["--secret-file", SECRET, "--flight", f"{self.ip}:{FLIGHT_PORT}", "--http", f"{self.ip}:8433"]
-        command += ["--encrypt"] if self.encrypts else []
+        command += ["--encrypt"] if self.encrypts else ["--plaintext", "nodes"]
         command += ["--move-rate", "2MiB"]  # Slow enough for faults to fall inside moves.
         command += ["--join", ",".join(peer.listen for peer in peers if peer is not self)] if peers else ["--init"]
         with self.log.open("a") as log:

@@ -5,10 +5,7 @@ use std::{fs, net::TcpListener, time::Duration};
 use nix::sys::signal::Signal;
 use tokio::{net::TcpStream, process::Command};
 
-use crate::{
-    harness::{Client, Cluster, eventually, patiently, shardline},
-    known_bug,
-};
+use crate::harness::{Client, Cluster, eventually, patiently, shardline};
 
 const TABLE: &str = "CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 1000) g DISTRIBUTED BY (id)";
 
@@ -144,8 +141,27 @@ async fn no_new_cluster_is_founded_on_the_nodes_of_an_old_one() {
 
 #[tokio::test]
 async fn up_gives_new_options_to_running_nodes_or_refuses_them() {
-    let cluster = Cluster::start(1).await;
-    let before = cluster.node(1).pid;
-    let is_refused = cluster.try_launcher("up --encrypt --memory 192MiB").await.is_err();
-    known_bug::shows("new options take effect or are refused", is_refused || cluster.node(1).pid != before);
+    let cluster = Cluster::start(3).await;
+    cluster.connect(1).await.run(TABLE).await;
+    let pids = || cluster.nodes().iter().map(|node| node.pid).collect::<Vec<_>>();
+    let (before, file) = (pids(), cluster.dir().join("cluster.json"));
+    assert!(cluster.try_launcher("up --tls-cert none --tls-key none").await.unwrap_err().contains("for TLS"));
+    cluster.launcher("up").await;
+    assert_eq!(pids(), before);
+
+    let have_budget = async |mib: usize| {
+        let (client, budgets) = (cluster.connect(1).await, "SELECT budget_bytes >> 20 FROM shardline.memory");
+        eventually("all have it", async || client.rows(budgets).await == vec![mib.to_string(); 3]).await;
+        assert_eq!(client.row("SELECT count(*) FROM t").await, "1000");
+    };
+    cluster.kill([2]).await;
+    cluster.launcher("up --encrypt --memory 192MiB").await;
+    have_budget(192).await;
+
+    // What a launcher leaves that is interrupted before its restarts.
+    let mut layout: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    layout["memory_bytes"] = (160 << 20).into();
+    fs::write(file, layout.to_string()).unwrap();
+    cluster.launcher("up").await;
+    have_budget(160).await;
 }

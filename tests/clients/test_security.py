@@ -7,6 +7,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -23,11 +24,19 @@ VERIFIED = f"host={HOST} port=5433 sslmode=verify-full sslrootcert=node.pem chan
 
 
 def test_every_frontend_needs_tls_a_password_and_the_right(tmp_path):
+    in_own_network("main", tmp_path)
+
+
+def test_traffic_beyond_loopback_is_encrypted_unless_the_operator_says_otherwise(tmp_path):
+    in_own_network("defaults", tmp_path)
+
+
+def in_own_network(function, tmp_path):
     # A network of its own has such an address, and nothing leaves the machine. The nodes end with their namespace.
     alone = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     if subprocess.run([*alone, "true"]).returncode:
         pytest.skip("needs namespaces")
-    subprocess.run([*alone, sys.executable, "-B", __file__], cwd=tmp_path, check=True)
+    subprocess.run([*alone, sys.executable, "-B", __file__, function], cwd=tmp_path, check=True)
 
 
 def shell(script):
@@ -93,7 +102,9 @@ def main():
     assert HOST in str(console("views/nodes", token))
     with admin.cursor().copy("COPY t FROM STDIN"):
         ann = psycopg.connect(VERIFIED, user="ann", password="new", autocommit=True)
-        (running,) = ann.execute("SELECT id FROM shardline.queries WHERE query LIKE 'COPY%'").fetchone()
+        (running,) = ann.execute("SELECT id FROM shardline.queries WHERE username <> 'ann' AND state = 'running'").fetchone()
+        listed = str(console("views/queries", token))
+        assert str(running) in listed and "COPY" not in listed
         assert console(f"queries/{running}/cancel", token) == 403
 
     for refused in [("new", "grpc"), ("old",)]:
@@ -111,5 +122,55 @@ def main():
                 use()
 
 
+def readable_traffic(options, port):
+    """Starts two nodes with a secret and these options, and writes a row. Says whose packets showed it."""
+    node, mark, seen = f"{BINARY} node --memory 128MiB --secret-file cluster.secret {options}", "a-private-value", set()
+    for at, start in enumerate([f"--init --http {HOST}:{port + 4} --flight {HOST}:{port + 5}", f"--join {HOST}:{port + 2}"]):
+        subprocess.Popen(f"{node} --data n{port + at} --sql {HOST}:{port + at} --listen {HOST}:{port + 2 + at} {start}".split())
+    while socket.socket().connect_ex((HOST, port + 1)):
+        time.sleep(0.05)
+    os.environ["PGPASSWORD"] = shell(f"{BINARY} admin --node {HOST}:{port + 2} --secret-file cluster.secret")
+    tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(0x800))
+
+    def watch():
+        while b"the-last-packet" not in (packet := tap.recv(1 << 17)):
+            if mark.encode() in packet:
+                seen.add("clients" if (port + 1).to_bytes(2, "big") in (packet[34:36], packet[36:38]) else "nodes")
+
+    (watcher := threading.Thread(target=watch, daemon=True)).start()
+    psycopg.connect(host=HOST, port=port + 1, user="shardline", autocommit=True).execute(f"CREATE TABLE t AS SELECT '{mark}' AS a")
+    while watcher.is_alive():
+        socket.socket(type=socket.SOCK_DGRAM).sendto(b"the-last-packet", (HOST, port))
+        watcher.join(0.1)
+    return seen
+
+
+def defaults():
+    shell(f"ip link set lo up; ip addr add {HOST}/32 dev lo; {BINARY} secret cluster.secret")
+    assert readable_traffic("--plaintext nodes", 6000) == {"nodes"}
+    assert readable_traffic("--plaintext clients", 7000) == {"clients"}
+    assert readable_traffic("", 8076) == set()
+
+    dsn, password = f"postgresql://shardline@{HOST}:8076", os.environ["PGPASSWORD"]
+    with pytest.raises(psycopg.OperationalError, match="must use TLS"):
+        psycopg.connect(dsn, sslmode="disable")
+    psycopg.connect(dsn, channel_binding="require", autocommit=True).execute(f"CREATE USER ann PASSWORD '{password}'")
+    # Our tools take the self-signed certificate only where they would have done without TLS.
+    shell(f"{BINARY} backup first --dsn {dsn}")
+    assert "certificate" in shell(f"! {BINARY} backup second --dsn '{dsn}?sslmode=require' 2>&1")
+
+    assert console("login", basic(password), "http") == 400
+    assert HOST in str(console("views/nodes", "Bearer " + console("login", basic(password))))
+    monitor = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    assert monitor.open(f"http://{HOST}:8080/health").read() == b"alive\n"
+
+    login = {"username": "ann", "password": password}
+    with pytest.raises(adbc_driver_manager.Error):
+        flightsql.connect(f"grpc://{HOST}:8081", db_kwargs=login)
+    login["adbc.flight.sql.client_option.tls_skip_verify"] = "true"
+    with flightsql.connect(f"grpc+tls://{HOST}:8081", db_kwargs=login) as connection, connection.cursor() as cursor:
+        assert cursor.execute("SELECT count(*) FROM t").fetchall() == [(1,)]
+
+
 if __name__ == "__main__":
-    main()
+    {"main": main, "defaults": defaults}[sys.argv[1]]()

@@ -24,7 +24,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use transport::{Secret, Transport};
-use web::Console;
+use web::{Console, Https};
 
 use crate::{
     Tls, ownership,
@@ -265,7 +265,10 @@ fn serve_http(
     Ok(AbortOnDropHandle::new(memory::spawn_on(
         threads,
         TheNode,
-        console.clone().serve(listener, tls.map(|tls| tls.config(&["http/1.1"]))),
+        console.clone().serve(
+            listener,
+            tls.map(|tls| Https { config: tls.config(&["http/1.1"]), is_self_signed: tls.is_self_signed }),
+        ),
     )))
 }
 

@@ -97,7 +97,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     let memory_bytes = arguments.memory.map_or_else(|| machine::memory().0 / 4 * 3, |size| size.0);
     ensure!(memory_bytes >= LEAST_MEMORY.0, "a node needs at least {LEAST_MEMORY}");
-    let listening = [Some(arguments.listen), Some(arguments.sql), arguments.http, arguments.flight];
+    let for_clients: Vec<_> = [Some(arguments.sql), arguments.http, arguments.flight].into_iter().flatten().collect();
     let threads = arguments.threads.map_or_else(machine::cores, usize::from).min(memory_bytes / BYTES_PER_THREAD);
     if arguments.threads.is_some_and(|asked| asked.get() > threads) {
         tracing::warn!("this node's memory allows only {threads} threads, so it runs no more");
@@ -120,8 +120,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         probed: runtimes.probed(),
         threads,
         policy: arguments.upkeep.policy(),
-        tls: arguments.security.tls()?,
-        secret: arguments.security.secret(listening.into_iter().flatten())?,
+        tls: arguments.security.tls(&for_clients)?,
+        secret: arguments.security.secret(arguments.listen, &for_clients)?,
     };
     let slow_after = Duration::from_millis(arguments.slow_after);
     let client_threads = runtimes.for_clients();

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::{Deserialize, Serialize};
 use server::{Secret, Tls};
@@ -39,22 +39,32 @@ pub struct Security {
     /// Listen beyond loopback without a secret. Whoever reaches the node can then read and change everything
     #[arg(long)]
     insecure: bool,
+    // Saves the handshakes between nodes, whose cost stands at `encrypt`, and admits clients that have no TLS. Off because
+    // whoever watches the network then reads rows and passwords. Use it on a network that is encrypted already, or behind
+    // a proxy that ends TLS (journal 1082).
+    /// Do not encrypt this traffic beyond loopback, unless --encrypt or --tls-cert asks for it
+    #[arg(long, value_name = "WITH,...", value_delimiter = ',')]
+    plaintext: Vec<Traffic>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Traffic {
+    Nodes,
+    Clients,
 }
 
 /// The launcher hands these on to its nodes.
 #[derive(Args, Clone, Default, Serialize, Deserialize)]
 pub struct Encryption {
-    // Keeps others from reading or changing what nodes send. Off because of the handshakes: a first pass of the
-    // benchmark on 100 nodes took 52% more bytes, later ones 2%, and 800 connections take 6 to 11 MB (journal 221). On
-    // 63 machines its cost in time was below the noise, and a load was not measured (journal 174). Turn it on unless
-    // the network between the nodes is trusted.
-    /// Encrypt all traffic with other nodes
+    // Keeps others from reading or changing what nodes send, as is the default beyond loopback. Off on loopback because
+    // of the handshakes: a first pass of the benchmark on 100 nodes took 52% more bytes, later ones 2%, and 800
+    // connections take 6 to 11 MB (journal 221, 1082). Turn it on to measure on one machine what several would pay.
+    /// Encrypt all traffic with other nodes, even on loopback
     #[arg(long)]
     encrypt: bool,
-    // With `tls_key`, protects clients' passwords and rows on the network. Its cost was not measured. Off because only
-    // the operator can supply a certificate. Give it when clients are on other machines. Logins are in journal 220, but
-    // no entry covers this option.
-    /// The certificate that clients are shown, as PEM. Clients on other machines must then use TLS
+    // With `tls_key`, lets clients check whom they have reached. Off because only the operator can supply a certificate
+    // that they trust. Give it when clients are on other machines (journal 1082).
+    /// The certificate that clients are shown, as PEM [default: beyond loopback, a self-signed one]
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The certificate's private key, as PEM
@@ -64,14 +74,14 @@ pub struct Encryption {
 
 impl Security {
     /// Fails if the node, listening at these addresses, would be open to other machines by mistake.
-    pub fn secret(&self, listening: impl IntoIterator<Item = SocketAddr>) -> Result<Option<Arc<Secret>>> {
+    pub fn secret(&self, listen: SocketAddr, for_clients: &[SocketAddr]) -> Result<Option<Arc<Secret>>> {
         if let Some(file) = &self.secret_file {
-            return read_secret(file, self.encryption.encrypt).map(Some);
+            return read_secret(file, self.encryption.encrypt || self.encrypts(Traffic::Nodes, &[listen])).map(Some);
         }
         ensure!(!self.encryption.encrypt, "--encrypt needs --secret-file");
-        for address in listening {
+        for address in [&listen].into_iter().chain(for_clients) {
             ensure!(
-                self.insecure || address.ip().to_canonical().is_loopback(),
+                self.insecure || is_loopback(address),
                 "without a secret, anybody who reaches {address} could read and change everything\n\
                  Make one with `shardline secret FILE`, and give every node --secret-file FILE. Or say --insecure."
             );
@@ -79,13 +89,34 @@ impl Security {
         Ok(None)
     }
 
-    pub fn tls(&self) -> Result<Option<Tls>> {
-        let files = self.encryption.tls_cert.as_ref().zip(self.encryption.tls_key.as_ref());
-        Ok(files.map(|(certificates, key)| Tls::load(certificates, key)).transpose()?)
+    pub fn tls(&self, for_clients: &[SocketAddr]) -> Result<Option<Tls>> {
+        match self.encryption.certificate()? {
+            None if self.encrypts(Traffic::Clients, for_clients) => {
+                tracing::info!(
+                    "clients on other machines must use TLS. Give --tls-cert for a certificate that they can check"
+                );
+                Ok(Some(Tls::self_signed()?))
+            }
+            given => Ok(given),
+        }
+    }
+
+    /// Without being asked to. A node that has no secret is on loopback, or was told `--insecure`.
+    fn encrypts(&self, traffic: Traffic, listening: &[SocketAddr]) -> bool {
+        self.secret_file.is_some() && !self.plaintext.contains(&traffic) && !listening.iter().all(is_loopback)
     }
 }
 
+fn is_loopback(address: &SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
 impl Encryption {
+    pub fn certificate(&self) -> Result<Option<Tls>> {
+        let files = self.tls_cert.as_ref().zip(self.tls_key.as_ref());
+        Ok(files.map(|(certificates, key)| Tls::load(certificates, key)).transpose()?)
+    }
+
     /// The paths become absolute, since a node may be restarted from anywhere.
     pub fn or(self, other: Self) -> Result<Self> {
         let absolute = |path: Option<PathBuf>| path.map(std::path::absolute).transpose();

@@ -12,6 +12,7 @@
 mod call;
 mod carrier;
 mod channel;
+mod client_tls;
 mod connection;
 mod detour;
 mod frame;
@@ -37,6 +38,7 @@ mod version;
 
 pub use carrier::{Carrier, Delivery};
 pub use channel::{Channel, Receiver, Sender};
+pub use client_tls::{SELF_SIGNED_NAME, client_tls};
 pub use frame::sample_frames;
 pub use lineage::Lineage;
 pub use lobby::{Lobby, Place, accept, host_of, share_of_descriptors};

@@ -28,6 +28,13 @@ pub struct Console {
     tokens: access::Tokens,
 }
 
+/// With this, only clients on this machine may do without TLS.
+pub struct Https {
+    pub config: Arc<ServerConfig>,
+    /// Monitors cannot check such a certificate. So they may ask without TLS for the pages that anybody can read.
+    pub is_self_signed: bool,
+}
+
 struct Serving {
     engine: Arc<Engine>,
     reader: Arc<views::Reader>,
@@ -38,8 +45,9 @@ impl Console {
         Arc::new(Self { name, serving: OnceLock::new(), session_threads, stopping, tokens: access::Tokens::default() })
     }
 
-    pub async fn serve(self: Arc<Self>, listener: TcpListener, tls: Option<Arc<ServerConfig>>) -> Infallible {
-        listener::accept_all(listener, tls, routes::all(self)).await
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, https: Option<Https>) -> Infallible {
+        let routes = routes::all(self, https.as_ref().is_some_and(|https| https.is_self_signed));
+        listener::accept_all(listener, https.map(|https| https.config), routes).await
     }
 
     /// The node has caught up, and lets clients in.

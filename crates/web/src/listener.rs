@@ -46,8 +46,6 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(30);
 /// The first byte of every TLS connection.
 const TLS_HANDSHAKE: u8 = 0x16;
 
-const TLS_NEEDED: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 13\r\n\r\nUse https://\n";
-
 pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
     let mut open = VecDeque::<(IpAddr, AbortOnDropHandle<_>)>::new();
     let most = CONNECTIONS.min(transport::share_of_descriptors(CONNECTIONS_DESCRIPTORS_DIVISOR));
@@ -76,9 +74,7 @@ async fn greet(mut socket: TcpStream, from: IpAddr, tls: Option<Arc<ServerConfig
     } else if from.to_canonical().is_loopback() {
         answer(socket, from, routes).await
     } else {
-        // Closing with the request unread would reset the connection, and lose the answer.
-        let _ = socket.try_read(&mut vec![0; HEAD_BYTES]);
-        socket.write_all(TLS_NEEDED).await.ok()
+        answer(socket, from, routes.layer(axum::Extension(crate::routes::LacksTls))).await
     }
 }
 

@@ -31,7 +31,14 @@ const ASSETS: [(&str, &str); 10] = assets!(
 type Shared = State<Arc<Console>>;
 type Answer = Result<Response, Refusal>;
 
-pub fn all(console: Arc<Console>) -> Router {
+/// These need no password, and show no row and no statement.
+const FOR_MONITORS: [&str; 3] = ["/health", "/ready", "/metrics"];
+
+/// Marks a request that came unencrypted from another machine, although this node has a certificate.
+#[derive(Clone)]
+pub struct LacksTls;
+
+pub fn all(console: Arc<Console>, spares_monitors: bool) -> Router {
     Router::new()
         .route("/", get(|| asset(Path("index.html".into()))))
         .route("/{file}", get(asset))
@@ -44,11 +51,15 @@ pub fn all(console: Arc<Console>) -> Router {
         .route("/api/views/{name}", get(view))
         .route("/api/queries/{id}", get(query))
         .route("/api/queries/{id}/cancel", post(cancel))
-        .layer(middleware::from_fn(guard))
+        .layer(middleware::from_fn_with_state(spares_monitors, guard))
         .with_state(console)
 }
 
-async fn guard(request: Request, next: Next) -> Response {
+async fn guard(State(spares_monitors): State<bool>, request: Request, next: Next) -> Response {
+    let is_spared = spares_monitors && FOR_MONITORS.contains(&request.uri().path());
+    if request.extensions().get::<LacksTls>().is_some() && !is_spared {
+        return (StatusCode::BAD_REQUEST, "Use https://\n").into_response();
+    }
     if request.body().size_hint().exact() != Some(0) {
         return StatusCode::PAYLOAD_TOO_LARGE.into_response();
     }

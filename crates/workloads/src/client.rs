@@ -1,5 +1,6 @@
 use anyhow::{Context, Result};
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage, error::SqlState};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 /// Values as PostgreSQL prints them.
 pub type Rows = Vec<Vec<Option<String>>>;
@@ -8,9 +9,20 @@ pub async fn connect(dsn: &str) -> Result<Client> {
     // An error names the host and not the whole `dsn`, which holds a password.
     let config: tokio_postgres::Config = dsn.parse()?;
     let unreached = || format!("cannot reach {:?}, port {:?}", config.get_hosts(), config.get_ports());
-    let (client, connection) = config.connect(NoTls).await.with_context(unreached)?;
+    let connected = match config.connect(NoTls).await {
+        // A node on another machine refuses a client without TLS before it asks for a password.
+        Err(error) if error.code() == Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION) => {
+            let tls = transport::client_tls(rustls::RootCertStore::empty(), false)?;
+            config.connect(MakeRustlsConnect::new(tls)).await.map(started)
+        }
+        plain => plain.map(started),
+    };
+    connected.with_context(unreached)
+}
+
+fn started((client, connection): (Client, impl Future<Output: Send> + Send + 'static)) -> Client {
     tokio::spawn(connection);
-    Ok(client)
+    client
 }
 
 pub async fn rows(client: &Client, sql: &str) -> Result<Rows> {

@@ -31,7 +31,8 @@ const USUAL_PORT: u16 = 5433;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Start a cluster, or reopen the one in DIR, and return once it serves
+    /// Start a cluster, or reopen the one in DIR, and return once it serves. Nodes that run with other options are
+    /// restarted, one at a time
     Up(Up),
     /// Start more nodes
     Add {
@@ -142,6 +143,8 @@ pub async fn up(arguments: Up) -> Result<Layout> {
     layout.domains = arguments.domains.or(layout.domains);
     layout.upkeep = arguments.upkeep.or(layout.upkeep);
     layout.encryption = arguments.encryption.or(layout.encryption)?;
+    // Before any node is stopped for a certificate that it could not use.
+    layout.encryption.certificate()?;
     if let Some(port) = arguments.port.filter(|&port| port != 0 && port != layout.port) {
         process::stop(&directory, &layout.nodes).await?;
         layout.move_sql_ports(port)?;
@@ -151,7 +154,16 @@ pub async fn up(arguments: Up) -> Result<Layout> {
     let patience = layout.upkeep.grace() + process::STOP_WAIT;
     let stay = join_all(layout.nodes.iter().map(|node| process::stays(&directory, node, patience))).await;
     let stopped: Vec<_> = (0..layout.nodes.len()).filter(|&at| !stay[at]).collect();
+    let kept: Vec<_> = (0..layout.nodes.len()).filter(|&at| stay[at]).map(|at| layout.nodes[at].name.clone()).collect();
     launch(&directory, &mut layout, stopped).await?;
+    for at in 0..layout.nodes.len() {
+        let node = &layout.nodes[at];
+        if kept.contains(&node.name) && !process::has_options(&directory, &layout, node) {
+            eprintln!("Restarting {} with its new options.", node.name);
+            process::stop_gently(&directory, node, layout.upkeep.grace()).await?;
+            readiness::serving(start(&directory, &mut layout, &[at])?).await?;
+        }
+    }
     // Nodes that were removed from the cluster have only now left the list.
     let missing = layout.nodes.len()..arguments.nodes.map_or(0, usize::from);
     if !missing.is_empty() {

@@ -6,10 +6,11 @@
 
 use std::{
     env,
+    ffi::OsString,
     fs::{self, File, TryLockError},
     io::Write,
     net::{SocketAddr, TcpListener},
-    os::unix::process::CommandExt,
+    os::unix::{ffi::OsStrExt, process::CommandExt},
     path::PathBuf,
     process::{Child, Command},
     time::{Duration, Instant},
@@ -92,10 +93,7 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     command.args(["node", "--name", &node.name]).arg("--data").arg(&node.data);
     command.args(["--listen", &node.listen.to_string(), "--sql", &node.sql.to_string()]);
     command.args(["--http", &node.http.to_string(), "--flight", &node.flight.to_string()]);
-    command.args(["--memory", &layout.memory.to_string(), "--threads", &layout.threads.to_string()]);
-    command.args(layout.upkeep.arguments());
-    command.arg("--secret-file").arg(directory.secret_file()).args(layout.encryption.arguments());
-    command.args(layout.domains.map(|domains| format!("--domain=d{}", node.ordinal() % domains + 1)));
+    command.args(options(directory, layout, node));
     if layout.founded {
         let others = layout.nodes.iter().filter(|other| other.name != node.name || layout.nodes.len() == 1);
         let seeds: Vec<_> = others.take(SEEDS).map(|other| other.listen.to_string()).collect();
@@ -113,6 +111,25 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     let started = Started { name: node.name.clone(), sql: node.sql, log: node.log.clone(), log_bytes_before, child };
     layout.nodes[at].pid = started.child.id();
     Ok(started)
+}
+
+/// The part of a node's command line that `cluster up` can change.
+fn options(directory: &Directory, layout: &Layout, node: &Member) -> Vec<OsString> {
+    let sizes = ["--memory".into(), layout.memory.to_string(), "--threads".into(), layout.threads.to_string()];
+    let domain = layout.domains.map(|domains| format!("--domain=d{}", node.ordinal() % domains + 1));
+    let mut options = Vec::from_iter(sizes.into_iter().chain(layout.upkeep.arguments()).map(OsString::from));
+    options.extend(["--secret-file".into(), directory.secret_file().into()]);
+    options.extend(layout.encryption.arguments().chain(domain).map(OsString::from));
+    options
+}
+
+/// Whether the node's process is known to have the options of `layout`. `cluster.json` cannot tell, since a launcher may
+/// have been interrupted after it wrote that.
+pub fn has_options(directory: &Directory, layout: &Layout, node: &Member) -> bool {
+    let line = pid_of(directory, node).and_then(|pid| fs::read(format!("/proc/{pid}/cmdline")).ok());
+    let (line, wanted) = (line.unwrap_or_default(), options(directory, layout, node));
+    let given = Vec::from_iter(line.split(|&byte| byte == 0).map(std::ffi::OsStr::from_bytes));
+    given.windows(wanted.len()).any(|part| part == wanted)
 }
 
 pub fn runs(directory: &Directory, node: &Member) -> bool {
