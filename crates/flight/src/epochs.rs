@@ -131,9 +131,11 @@ impl Call<'_> {
         } else if is_open {
             return Ok(());
         } else if state.ending == Ending::PerhapsUnheard
+            || self.is_adbc && state.ending.may_be_unheard()
             || has_token && !self.origin.is_direct && state.transaction.is_some()
         {
-            // A driver is then left without a transaction, with autocommit off. A proxy may lose that call without a trace.
+            // A driver is then left without a transaction, with autocommit off. That call leaves no trace if a proxy loses
+            // it, or if it times out before it is sent.
             "After the last commit or rollback, the call that begins the next transaction may have failed."
         } else if self.is_adbc && self.epoch.is_none() {
             "A call may have failed as the driver connected, and the driver then cannot turn autocommit off."

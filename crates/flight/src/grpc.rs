@@ -6,7 +6,7 @@ use arrow::buffer::MutableBuffer;
 use bytes::{Buf, Bytes};
 use h2::{SendStream, server::SendResponse};
 use http::{
-    HeaderMap, Response,
+    HeaderMap, HeaderValue, Response,
     header::{AUTHORIZATION, CONTENT_TYPE},
 };
 use memory::{Account, Reservation};

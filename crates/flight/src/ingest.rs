@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use formats::Cast;
 use memory::Watch;
-use model::{Error, Result, SqlState, Type, schema_of};
+use model::{Error, Result, Type, schema_of};
 use session::{CopyIn, Outcome, TransactionStatus};
 use sql::quote;
 use tokio::time::timeout;

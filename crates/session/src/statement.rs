@@ -108,7 +108,7 @@ impl Request {
     }
 
     async fn perform(&self, run: &mut Run, transaction: &mut UserTransaction, statement: Statement) -> Result<Outcome> {
-        let Self { engine, login, .. } = self;
+        let engine = &self.engine;
         // A restore takes what older builds have accepted.
         if !transaction.work.is_staged() {
             sql::check_restorable(&statement, engine.limiter().most_statement_bytes())?;

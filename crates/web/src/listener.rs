@@ -15,7 +15,7 @@ use hyper_util::{
 };
 use memory::TheNode;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
     time::{sleep, timeout},
 };
@@ -65,7 +65,7 @@ pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, r
 }
 
 /// With a certificate, only this machine may do without TLS.
-async fn greet(mut socket: TcpStream, from: IpAddr, tls: Option<Arc<ServerConfig>>, routes: Router) -> Option<()> {
+async fn greet(socket: TcpStream, from: IpAddr, tls: Option<Arc<ServerConfig>>, routes: Router) -> Option<()> {
     let Some(tls) = tls else { return answer(socket, from, routes).await };
     let mut first = [0];
     timeout(HEAD_WAIT, socket.peek(&mut first)).await.ok()?.ok()?;

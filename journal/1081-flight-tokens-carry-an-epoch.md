@@ -1,0 +1,28 @@
+# Flight tokens say what their client has heard
+
+**The problem.** The ADBC driver names no transaction in an ingest or a reused cursor. [925](bugs/925-adbc-fell-into-autocommit.md), [960](bugs/960-adbc-wrote-in-a-transaction-it-did-not-know-of.md) and
+[961](bugs/961-a-late-flight-write-joined-the-next-transaction.md) inferred it from connections, pings and resets. A proxy hides all three ([962](bugs/962-adbc-could-not-write-behind-a-proxy.md)), so behind one a late write
+joined the next transaction, and a lost reply let writes commit by themselves or never. Five cases of the tests were expected to fail.
+
+**Options.**
+
+| | Without a fault | With one |
+|---|---|---|
+| Refuse every write that names no transaction behind a proxy | No ingest works there, not even in autocommit | Safe |
+| Trust headers such as `x-forwarded-for` | Needs each proxy configured | Does not show a lost reply |
+| A new token in the *headers* of each reply that begins or ends a transaction | Works | Headers can arrive without the rest |
+| The same in the *trailers* | Works | A client has the token only if it has the reply's status |
+
+The first three were reasoned about, and not built. 960 said that the node gets the same bytes from a client that has not heard. That was wrong: the driver presents the last `authorization` that it
+was given, and reads trailers as well as headers. That is an acknowledgement from end to end.
+
+**The choice.** The last (`epochs.rs`). The answer to the driver's first question carries one too. The pings are gone.
+Other clients keep their first token, and were documented to join. They still may, where their own connection proves it. Direct connections are now known by what gRPC's libraries send, and all else counts as a proxy,
+so a wrong guess refuses a write and never loses one.
+
+**What no token shows.** `commit()` is two calls. If the second never arrives, the node sees what it sees when a client turns autocommit on. Behind a proxy such writes are now refused.
+On a direct connection that call can be lost only with the connection or by its timeout. The node sees the first, and doubts a driver that has been silent for half of the second.
+
+**Checked.** PROXIES
+
+**Cost.** Behind a proxy, a session that has had a transaction cannot write in autocommit. A proxy that drops the trailer gets the driver's unnamed writes refused. Clients on other gRPC libraries must name their transactions, or take the tokens.
