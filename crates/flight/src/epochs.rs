@@ -5,7 +5,8 @@
 //! reply give the session's token anew, with the epoch behind it, and the driver presents the last token that it was
 //! given. So each call says what its client had heard when it sent it, whatever proxies stand between.
 //!
-//! A client that keeps its first token has only its connection to show, and only if no proxy has opened that.
+//! Other clients keep their first token, and the driver stores a new one on a thread that may be late. A call with an old
+//! token has only its connection to show, and only if no proxy has opened that.
 
 use http::{HeaderMap, HeaderValue, header::AUTHORIZATION};
 use model::{Error, Result, SqlState};
@@ -34,17 +35,20 @@ pub struct Origin {
 #[derive(Default)]
 pub struct Epochs {
     current: u64,
-    /// The highest that a call has presented. A client that has presented any is judged by its tokens alone.
+    /// The highest that a call has presented.
     heard: Option<u64>,
     last_change: Option<Change>,
 }
 
-/// The call that began or ended a transaction.
+/// The call whose reply told of the current epoch.
 struct Change {
     connection: u64,
     at: Instant,
-    /// Until the client shows that it has had the reply.
-    reset: Option<Reset>,
+    reset: Reset,
+    /// From then on the ADBC driver may have timed out, and must show its token.
+    doubtful_from: Option<Instant>,
+    /// The client has shown that it had the reply.
+    is_heard: bool,
 }
 
 impl Epochs {
@@ -55,28 +59,45 @@ impl Epochs {
     /// `call` begins or ends a transaction.
     pub fn advance(&mut self, call: Call) {
         self.current += 1;
-        let reset = Some(call.reset.clone());
-        self.last_change = Some(Change { connection: call.origin.connection, at: Instant::now(), reset });
+        self.tell(call);
     }
 
-    /// A call has named the open transaction.
-    pub fn note_named(&mut self) {
+    /// Gives the epoch for the reply to `call`.
+    pub fn tell(&mut self, call: Call) -> u64 {
+        self.last_change = Some(Change {
+            connection: call.origin.connection,
+            at: Instant::now(),
+            reset: call.reset.clone(),
+            doubtful_from: call.doubtful_from().filter(|_| call.is_adbc),
+            is_heard: false,
+        });
+        self.current
+    }
+
+    pub fn note_heard(&mut self) {
         if let Some(change) = &mut self.last_change {
-            change.reset = None;
+            change.is_heard = true;
         }
     }
 
-    /// Whether `call` was sent in the current epoch, by a client that knew of the open transaction, if there is one.
-    fn is_current(&self, call: Call, is_open: bool) -> bool {
-        let Some(change) = &self.last_change else { return true };
-        if self.heard.is_some() {
-            return call.epoch == Some(self.current);
-        }
-        call.origin.is_direct
-            && match change.reset.as_ref().filter(|_| is_open) {
-                Some(reset) => call.origin.connection == change.connection && !reset.has_come(),
-                None => call.origin.connection == change.connection || call.origin.opened > change.at,
-            }
+    /// The last change, if the connection of `call` proves that it was sent after that.
+    fn change_before(&self, call: Call) -> Option<&Change> {
+        let Origin { connection, opened, is_direct } = call.origin;
+        self.last_change.as_ref().filter(|change| is_direct && (connection == change.connection || opened > change.at))
+    }
+
+    fn was_sent_in_current(&self, call: Call) -> bool {
+        self.current == 0 || call.epoch == Some(self.current) || self.change_before(call).is_some()
+    }
+
+    /// Whether its client had also had the reply that told of that epoch.
+    fn knew_of_current(&self, call: Call) -> bool {
+        let cannot_have_missed = |change: &Change| {
+            let is_in_time = change.doubtful_from.is_none_or(|from| call.arrived < from);
+            call.origin.connection == change.connection && !change.reset.has_come() && is_in_time
+        };
+        call.epoch == Some(self.current)
+            || self.change_before(call).is_some_and(|it| it.is_heard || cannot_have_missed(it))
     }
 }
 
@@ -98,20 +119,22 @@ pub fn with_epoch(header: &HeaderValue, epoch: u64) -> Option<HeaderValue> {
 impl Call<'_> {
     /// Refuses a call that one from a later epoch has overtaken. Its client no longer waits for it.
     pub fn check_not_overtaken(self) -> Result<()> {
-        let heard = &mut self.client.state.lock().epochs.heard;
-        if self.epoch < *heard {
+        let epochs = &mut self.client.state.lock().epochs;
+        if self.epoch < epochs.heard && !epochs.was_sent_in_current(self) {
             return Err(unplaced("A transaction has begun or ended since it was sent."));
         }
-        *heard = self.epoch;
+        epochs.heard = epochs.heard.max(self.epoch);
+        if self.epoch == Some(epochs.current) {
+            epochs.note_heard();
+        }
         Ok(())
     }
 
-    /// For any call that names no transaction. A client that does not know of the open one would read its old snapshot for ever.
+    /// For any call that names no transaction. A driver that does not know of the open one would read its old snapshot for ever.
     pub fn check_joining(self, status: TransactionStatus) -> Result<()> {
         self.check_not_overtaken()?;
-        let current = self.client.state.lock().epochs.current;
-        if status == TransactionStatus::Open && self.epoch.is_some_and(|epoch| epoch != current) {
-            return Err(unplaced("Its client had not had the reply that began the open transaction."));
+        if status == TransactionStatus::Open && self.is_adbc && !self.client.state.lock().epochs.knew_of_current(self) {
+            return Err(unplaced("Its client may not have had the reply that began the open transaction."));
         }
         Ok(())
     }
@@ -126,7 +149,11 @@ impl Call<'_> {
         };
         // A call without a token must name its transaction, so one that names none is meant to commit by itself.
         let has_token = self.offered_token.is_none();
-        let doubt = if (is_open || has_token) && !state.epochs.is_current(self, is_open) {
+        let is_placed = match is_open {
+            true => state.epochs.knew_of_current(self),
+            false => !has_token || state.epochs.was_sent_in_current(self),
+        };
+        let doubt = if !is_placed {
             "It names none, and may have been sent before its client heard that the last one had begun or ended."
         } else if is_open {
             return Ok(());
@@ -137,8 +164,8 @@ impl Call<'_> {
             // A driver is then left without a transaction, with autocommit off. That call leaves no trace if a proxy loses
             // it, or if it times out before it is sent.
             "After the last commit or rollback, the call that begins the next transaction may have failed."
-        } else if self.is_adbc && self.epoch.is_none() {
-            "A call may have failed as the driver connected, and the driver then cannot turn autocommit off."
+        } else if self.is_adbc && !state.epochs.knew_of_current(self) {
+            "The driver may have missed a reply, as it connected or committed, and be in autocommit without knowing."
         } else {
             state.ending = Ending::No;
             return Ok(());
@@ -154,5 +181,5 @@ impl Call<'_> {
 fn unplaced(why: &str) -> Error {
     Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "cannot tell which transaction this call belongs to")
         .with_detail(why)
-        .with_hint("Connect again.")
+        .with_hint("It has changed nothing. Send it again, and if that fails too, connect again.")
 }

@@ -64,11 +64,16 @@ pub struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
+    /// From when the client may have stopped waiting for the reply. Its clock started before the call arrived.
+    pub fn doubtful_from(self) -> Option<Instant> {
+        self.arrived.checked_add(self.timeout? / 2)
+    }
+
     /// A node that is stopping only lets open transactions go on.
     pub async fn turn(self, transaction: Option<&[u8]>) -> Result<Turn<'a>> {
         let mut turn = self.client.turn(transaction, self.offered_token.is_none()).await?;
         if transaction.is_some() {
-            self.client.state.lock().epochs.note_named();
+            self.client.state.lock().epochs.note_heard();
         } else if let Err(error) = self.check_joining(turn.transaction_status()) {
             turn.pass();
             return Err(error);
@@ -158,9 +163,9 @@ pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Resul
             let Ticket { ticket } = decode(&request(call, incoming).await?)?;
             call.client.login.require(call.frontend.engine.authenticator(), session::Right::Read)?;
             let answer = Some(Answer::claim(call.client, &ticket)?);
-            let state = call.client.state.lock();
+            let mut state = call.client.state.lock();
             let is_first = state.abilities_ticket == Some(ticket) && state.epochs.current() == 0;
-            Ok(Reply { answer, epoch: is_first.then_some(0), ..Reply::default() })
+            Ok(Reply { answer, epoch: is_first.then(|| state.epochs.tell(call)), ..Reply::default() })
         }
         "DoPut" => Ok(Reply::of(&PutResult { app_metadata: put(call, incoming).await?.into() })),
         "DoAction" => act(call, decode(&request(call, incoming).await?)?).await,

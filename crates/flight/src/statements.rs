@@ -235,8 +235,7 @@ impl<'a> Call<'a> {
             own_statement(&mut turn, "BEGIN").await?;
             return Err(error);
         }
-        // The client's clock started before the call arrived.
-        let doubtful_from = self.timeout.and_then(|timeout| self.arrived.checked_add(timeout / 2));
+        let doubtful_from = self.doubtful_from();
         let mut state = self.client.state.lock();
         (state.ending, state.token_of_transaction) = (Ending::Answered { at: Instant::now(), doubtful_from }, None);
         turn.pass();
@@ -247,8 +246,8 @@ impl<'a> Call<'a> {
         let prepared = self.prepared(name)?;
         // The handle of a statement that was prepared in a transaction is as good as that transaction's.
         let offered_token = self.offered_token.filter(|_| prepared.transaction.is_none());
-        let mut turn = Self { offered_token, ..self }.turn(None).await?;
-        turn.is_named = prepared.transaction.is_some() && prepared.transaction == self.client.state.lock().transaction;
+        let named = prepared.transaction.filter(|&its| self.client.state.lock().transaction == Some(its));
+        let turn = Self { offered_token, ..self }.turn(named.map(handle_bytes).as_deref()).await?;
         if prepared.transaction.is_some() && turn.transaction_status() == TransactionStatus::Idle {
             return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the statement's transaction has ended"));
         }
