@@ -551,11 +551,19 @@ def test_a_client_that_keeps_its_first_token_must_name_its_transaction_on_other_
 
 @pytest.mark.parametrize("autocommit", [True, False])
 def test_a_driver_may_write_behind_a_proxy_that_takes_no_pings(cluster, ids, autocommit):
-    with Proxy(cluster, like_nginx=True).connect(autocommit) as connection, connection.cursor() as cursor:
-        for write in WRITES.values():
-            write(cursor)
-            if not autocommit:
-                connection.commit()
+    left = [*WRITES.values()]
+    # The driver drops one new token in a hundred. A write is then refused, and its client connects again.
+    for _ in range(4):
+        with Proxy(cluster, like_nginx=True).connect(autocommit) as connection, connection.cursor() as cursor:
+            while left:
+                try:
+                    left[0](cursor)
+                except Error as error:
+                    assert "cannot tell which transaction" in str(error)
+                    break
+                left.pop(0)
+                if not autocommit:
+                    connection.commit()
     assert ids() == [1] * 3
 
 

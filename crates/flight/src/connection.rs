@@ -3,7 +3,7 @@
 use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use h2::server::SendResponse;
+use h2::{Ping, PingPong, server::SendResponse};
 use http::{HeaderValue, Request, header::USER_AGENT};
 use memory::{Tasks, TheNode};
 use model::{Result, Right};
@@ -18,7 +18,7 @@ use transport::Place;
 use crate::{
     FlightFrontend, answer,
     clients::{self, Attached, Caller},
-    epochs::{self, Origin},
+    epochs,
     grpc::{Incoming, Outgoing, lost, timeout_of},
     intake::{Intake, WINDOW_BYTES},
     resets::{Reset, Resets},
@@ -45,6 +45,10 @@ const ADBC: &[u8] = b"ADBC Flight SQL Driver";
 
 /// Flight SQL has no header for it, but drivers send these when their URL or their options name a database.
 const DATABASE_HEADERS: [&str; 2] = ["database", "catalog"];
+
+/// Marks a call that came through no proxy which ends HTTP/2 itself.
+#[derive(Clone)]
+struct Direct;
 
 /// The first byte of a TLS connection.
 const TLS_HANDSHAKE: u8 = 22;
@@ -100,15 +104,19 @@ async fn converse(
         .handshake(tokio::io::join(reader, writer));
     let mut connection = handshake.await.map_err(lost)?;
     let (mut calls, places) = (Tasks::default(), Arc::new(Semaphore::new(CALLS_PER_CONNECTION)));
+    let pings = Arc::new(tokio::sync::Mutex::new(connection.ping_pong()));
     loop {
         tokio::select! {
             accepted = poll_fn(|context| intake.poll(attached.memory(), || connection.poll_accept(context))) => {
                 let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
                 if calls.len() < TASKS_PER_CONNECTION {
-                    let request = request.map(|stream| Incoming::new(intake.add(stream)));
-                    let (places, origin) = (places.clone(), attached.origin(resets.lock().is_direct()));
+                    let mut request = request.map(|stream| Incoming::new(intake.add(stream)));
+                    if resets.lock().is_direct() {
+                        request.extensions_mut().insert(Direct);
+                    }
+                    let (places, pings) = (places.clone(), pings.clone());
                     let reset = resets.lock().watch(response.stream_id().as_u32());
-                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places, origin, request, response, reset));
+                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), places, pings, request, response, reset));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
                 }
@@ -123,7 +131,7 @@ async fn call(
     frontend: Arc<FlightFrontend>,
     attached: Arc<Attached>,
     places: Arc<Semaphore>,
-    origin: Origin,
+    pings: Arc<tokio::sync::Mutex<Option<PingPong>>>,
     request: Request<Incoming>,
     mut response: SendResponse<Bytes>,
     reset: Reset,
@@ -132,6 +140,7 @@ async fn call(
     let (mut token, mut login, mut follows_commit) = (None, None, false);
     let method = service::method(head.uri.path());
     let is_adbc = head.headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(ADBC));
+    let origin = attached.origin(head.extensions.get::<Direct>().is_some());
     let (credentials, epoch) = epochs::credentials(&head.headers);
     // An action that is not served may have been the one that begins a transaction.
     let note_unserved = || {
@@ -194,7 +203,7 @@ async fn call(
     let (threads, engine) = (frontend.session_threads.clone(), frontend.engine.clone());
     let user = login.as_ref().map(|login| login.name().to_owned()).unwrap_or_default();
     let new_epoch = outcome.as_ref().ok().and_then(|reply| reply.epoch);
-    let renewed = new_epoch.and_then(|epoch| epochs::with_epoch(&token.or(credentials)?, epoch));
+    let renewed = new_epoch.and_then(|epoch| epochs::with_epoch(token.as_ref().or(credentials.as_ref())?, epoch));
     let send = async move {
         let sent = match outcome {
             Ok(reply) => reply.send(&mut outgoing, &frontend, &user).await,
@@ -210,4 +219,26 @@ async fn call(
         Some(login) => threads.run(&engine, login, |_| send).await.ok(),
         None => send.await.ok(),
     };
+    // The driver may drop its new token. Pings then show that it had the reply in time, unless a proxy answers them.
+    let told = new_epoch.filter(|_| is_adbc && origin.is_direct);
+    if let Some((epoch, client)) = told.zip(attached.client_of(credentials.as_ref())) {
+        let is_in_time =
+            || !reset.has_come() && timeout_of(&head.headers).is_none_or(|timeout| arrived.elapsed() < timeout / 2);
+        let mut pings = pings.lock().await;
+        // Quick commits must not pile up here.
+        let is_unheard = client.state.lock().epochs.is_unheard(epoch);
+        if is_unheard && has_read_all(&mut pings).await && is_in_time() {
+            let epochs = &mut client.state.lock().epochs;
+            if epochs.is_unheard(epoch) {
+                epochs.note_heard();
+            }
+        }
+    }
+}
+
+/// Waits until the client has read the short replies that were sent so far. A ping may overtake what is still queued, so
+/// it takes two.
+async fn has_read_all(pings: &mut Option<PingPong>) -> bool {
+    let Some(pings) = pings else { return false };
+    pings.ping(Ping::opaque()).await.is_ok() && pings.ping(Ping::opaque()).await.is_ok()
 }

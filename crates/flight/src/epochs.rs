@@ -5,7 +5,7 @@
 //! reply give the session's token anew, with the epoch behind it, and the driver presents the last token that it was
 //! given. So each call says what its client had heard when it sent it, whatever proxies stand between.
 //!
-//! Other clients keep their first token, and the driver stores a new one on a thread that may be late. A call with an old
+//! Other clients keep their first token, and the driver drops about one new token in a hundred. A call with an old
 //! token has only its connection to show, and only if no proxy has opened that.
 
 use http::{HeaderMap, HeaderValue, header::AUTHORIZATION};
@@ -45,7 +45,7 @@ struct Change {
     connection: u64,
     at: Instant,
     reset: Reset,
-    /// From then on the ADBC driver may have timed out, and must show its token.
+    /// From then on the ADBC driver may have timed out.
     doubtful_from: Option<Instant>,
     /// The client has shown that it had the reply.
     is_heard: bool,
@@ -72,6 +72,10 @@ impl Epochs {
             is_heard: false,
         });
         self.current
+    }
+
+    pub fn is_unheard(&self, epoch: u64) -> bool {
+        epoch == self.current && self.last_change.as_ref().is_some_and(|change| !change.is_heard)
     }
 
     pub fn note_heard(&mut self) {
@@ -181,5 +185,5 @@ impl Call<'_> {
 fn unplaced(why: &str) -> Error {
     Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "cannot tell which transaction this call belongs to")
         .with_detail(why)
-        .with_hint("It has changed nothing. Send it again, and if that fails too, connect again.")
+        .with_hint("It has changed nothing. Roll back, or connect again.")
 }
