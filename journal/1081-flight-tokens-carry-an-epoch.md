@@ -28,7 +28,7 @@ On a direct connection that call can be lost only with the connection or by its 
 | Ingests refused, of 2,000 | directly | nginx 1.22 | HAProxy 2.6 |
 |---|---|---|---|
 | tokens alone, two runs | 18, 14 | 17, 17 | 15, 27 |
-| tokens, or else a direct connection | FINAL |
+| tokens, or else a direct connection | 0 | 25 | 14 |
 
 The second guess, that the driver only stored the token late, was wrong too: a retry after 100 ms failed every time. Decoding the headers showed that it never takes about 0.7% of the tokens that streaming calls bring, whether or not
 the trailers are held back. So a token proves that a client has heard, and its absence proves nothing. Direct connections keep their pings and resets for that case. Behind a proxy the write is refused.
