@@ -70,9 +70,8 @@ def postgres(admin, password):
 def console(path, authorization, scheme="https"):
     request = urllib.request.Request(f"{scheme}://{HOST}:8080/api/{path}", headers={"Authorization": authorization})
     request.method = "GET" if path.startswith("views") else "POST"
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile="node.pem"))
-    )
+    trust = ssl.create_default_context(cafile="node.pem") if Path("node.pem").exists() else ssl._create_unverified_context()
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
     try:
         return json.load(opener.open(request))
     except urllib.error.HTTPError as error:
