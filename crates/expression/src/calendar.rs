@@ -3,7 +3,7 @@
 use std::fmt;
 
 use arrow::datatypes::IntervalMonthDayNano;
-use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime};
+use chrono::{Datelike, Months, NaiveDate};
 use model::{Error, Result, SqlState};
 
 use crate::TimeZone;
@@ -65,10 +65,6 @@ pub fn date(days: i32) -> NaiveDate {
 #[inline]
 pub fn days(date: NaiveDate) -> i32 {
     date.num_days_from_ce() - DAYS_FROM_YEAR_ONE_TO_1970
-}
-
-pub fn civil(timestamp: i64) -> NaiveDateTime {
-    DateTime::from_timestamp_micros(timestamp).map_or(NaiveDateTime::MAX, |time| time.naive_utc())
 }
 
 #[inline]

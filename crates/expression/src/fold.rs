@@ -2,16 +2,26 @@
 
 use model::{Comparison, Expr, Function, Type, Value};
 
-use crate::{evaluate_constant, facts, text_bytes};
+use crate::{evaluate_constant, facts, marks, text_bytes};
 
 /// A plan is copied many times and sent to every node, so a call that makes a long text from short ones stays a call.
 const MOST_GROWTH_BYTES: usize = 256;
 
 /// Computes the constant parts and applies simple identities. A part that would raise an error is left alone.
 pub fn fold(expr: Expr) -> Expr {
+    folded(expr, false)
+}
+
+/// As `fold`, but what `marks` tell apart stays apart.
+pub fn fold_around_marks(expr: Expr) -> Expr {
+    folded(expr, true)
+}
+
+fn folded(expr: Expr, keeps_marks: bool) -> Expr {
     let Expr::Call { function, args, ty } = expr else { return expr };
-    let args = args.into_iter().map(fold).collect();
+    let mut args: Vec<_> = args.into_iter().map(|arg| folded(arg, keeps_marks)).collect();
     match function {
+        _ if !keeps_marks && marks::is_mark(function) => args.swap_remove(0),
         Function::And | Function::Or => connective(function, args),
         Function::Not => not(args),
         Function::Case => case(args, ty),

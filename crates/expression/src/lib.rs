@@ -1,4 +1,4 @@
-//! Everything about values, with PostgreSQL 15's meaning under the C collation.
+//! Everything about values, with PostgreSQL 15's meaning in the locale C.UTF-8.
 //!
 //! - `typing` turns names and arguments into a `model::Expr` in which every cast is explicit.
 //! - `facts`, `fold` and `display` tell the planner about an expression.
@@ -20,6 +20,7 @@ mod fold;
 mod formats;
 mod limit;
 mod long;
+pub mod marks;
 mod moments;
 pub mod oids;
 mod places;
@@ -28,12 +29,14 @@ mod run;
 mod tests;
 mod transcendental;
 mod typing;
+mod unicode;
+mod zone;
 
 pub use builtins::{function_signatures, key_bucket, key_range, signatures};
 pub use display::display;
-pub use environment::{Environment, LiteralClock, TimeZone};
+pub use environment::{Environment, LiteralClock};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
-pub use fold::fold;
+pub use fold::{fold, fold_around_marks};
 pub use formats::{ColumnBuilder, ColumnWriter, admit, exponent_bytes, parse_binary, parse_text};
 pub use limit::{
     VALUES_PER_BUDGET, check_row_lengths, is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,
@@ -47,3 +50,5 @@ pub use typing::{
     Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list, number_literal,
     spread, sum_type, summand_type,
 };
+pub use unicode::{UNICODE_VERSION, unicode_tables};
+pub use zone::{TimeZone, zone_rules_edition};

@@ -35,7 +35,17 @@ impl PrivatePostgres {
             chown(&dir, Some(NOBODY), Some(NOBODY))?;
         }
         let server = Self { programs, dir, as_nobody };
-        server.run("initdb", &["--locale=C", "--encoding=UTF8", "--username=postgres", "--auth=trust", "--no-sync"])?;
+        server.run(
+            "initdb",
+            &[
+                "--locale=C",
+                "--lc-ctype=C.UTF-8",
+                "--encoding=UTF8",
+                "--username=postgres",
+                "--auth=trust",
+                "--no-sync",
+            ],
+        )?;
         let options = format!("-h '' -k {} -c fsync=off -c autovacuum=off -N 500", server.path().display());
         server.run("pg_ctl", &["start", "--log=log", "-o", &options])?;
         Ok(server)

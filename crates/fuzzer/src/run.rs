@@ -39,7 +39,7 @@ const ORACLE_SETTINGS: &str = "SET statement_timeout = '2s'; SET TimeZone = 'UTC
     SET max_parallel_workers_per_gather = 0; SET work_mem = '64MB'";
 
 pub struct Campaign {
-    /// Has the C collation.
+    /// Sorts by bytes, and has the cases and classes of C.UTF-8.
     pub postgres: String,
     /// The nodes of each cluster.
     pub clusters: Vec<Vec<String>>,

@@ -96,9 +96,9 @@ const TYPES: &[Type] = &[
     of(
         Kind::Text,
         "text",
-        "| |a0 |a0  |A0|é|日本|%|a0, and then enough to be longer than any prefix|a0, and then enough to be",
+        "| |a0 |a0  |A0|é|É|Straße|İıſ|ΟΔΟΣ|Ⱥǅ|日本|%|a0, and then enough to be longer than any prefix|a0, and then enough to be",
     ),
-    of(Kind::Text, "varchar(12)", "| |a0 |A0|é|a0, and then"),
+    of(Kind::Text, "varchar(12)", "| |a0 |A0|é|É|οδοσ|a0, and then"),
     of(Kind::Time, "date", "1970-01-01|1969-12-31|2000-02-29|0001-01-01|9999-12-31"),
     of(
         Kind::Time,

@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Receives a shrunk .slt file for each failure, and the nodes' logs
     #[arg(long, default_value = "target/fuzz")]
     out: PathBuf,
-    /// A PostgreSQL 15 database with the C collation [default: start a private server]
+    /// A PostgreSQL 15 database in the locale C.UTF-8 [default: start a private server]
     #[arg(long, value_name = "DSN")]
     postgres: Option<String>,
 

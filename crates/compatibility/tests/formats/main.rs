@@ -62,7 +62,13 @@ fn formats() -> [(&'static str, String); 5] {
         samples::partial_aggregates(),
         samples::functions(),
         // Plans name time zones, and each node looks them up.
-        format!("time zones of {}\n", chrono_tz::IANA_TZDB_VERSION),
+        format!("time zones of {}\n", expression::zone_rules_edition()),
+        // Rows are routed by keys such as `lower(name)`, which each node computes.
+        format!(
+            "Unicode {}: digest {}\n",
+            expression::UNICODE_VERSION,
+            digest(expression::unicode_tables().as_bytes())
+        ),
         types(&[""], &NOT_BETWEEN_NODES),
     ];
     [

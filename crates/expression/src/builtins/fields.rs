@@ -32,12 +32,12 @@ pub const ALL: &[Builtin] = &[
     extract!((unit: UnitName, time: Timestamp), of_timestamp(unit, time)?),
     extract!((unit: UnitName, time: Instant, zone: Zone), of_instant(unit, time, zone)?),
     extract!((unit: UnitName, span: Interval), with(unit, Type::Interval, |unit| of_interval(unit, span))?),
-    fallible!("date_part", (unit: UnitName, date: Date) -> Double, as_float(unit, of_timestamp(unit, midnight(date))?)).failing(can_fail),
-    fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, as_float(unit, of_timestamp(unit, time)?)).failing(can_fail),
-    fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, as_float(unit, of_instant(unit, time, zone)?))
+    fallible!("date_part", (unit: UnitName, date: Date) -> Double, as_float(unit, of_timestamp(unit, midnight(date))?, || midnight(date))).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, as_float(unit, of_timestamp(unit, time)?, || time)).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, as_float(unit, of_instant(unit, time, zone)?, || zone.to_local(time)))
         .failing(can_fail),
     fallible!("date_part", (unit: UnitName, span: Interval) -> Double,
-        with(unit, Type::Interval, |unit| of_interval(unit, span))?.to_float()).failing(can_fail),
+        with(unit, Type::Interval, |unit| float_of_interval(unit, span))?).failing(can_fail),
     fallible!("date_trunc", (unit: UnitName, time: Timestamp) -> Timestamp, with(length(unit), Type::Timestamp, |unit| truncated(unit, time))?)
         .failing(can_fail),
     fallible!("date_trunc", (unit: UnitName, time: Instant, zone: Zone) -> Instant, truncated_instant(unit, time, zone)?)
@@ -48,9 +48,38 @@ pub const ALL: &[Builtin] = &[
     fallible!("date_bin", (stride: Interval, time: Instant, origin: Instant) -> Instant, binned(stride, time, origin)?),
 ];
 
-/// PostgreSQL makes a double of an epoch's microseconds before it divides them, which rounds twice after the year 2255.
-fn as_float((_, unit): Name, field: Decimal) -> f64 {
-    if unit == Some(Unit::Epoch) { field.digits as f64 / SECOND_MICROS as f64 } else { field.to_float() }
+/// `date_part` computes in doubles, and so rounds several times. These are the sums that give PostgreSQL's last digit.
+fn as_float((_, unit): Name, field: Decimal, local: impl FnOnce() -> i64) -> f64 {
+    match unit {
+        Some(Unit::Epoch) => field.digits as f64 / SECOND_MICROS as f64,
+        Some(Unit::Julian) => {
+            let local = local();
+            let seconds = whole_plus_fraction(Decimal::new(local.rem_euclid(DAY_MICROS), 6));
+            (local.div_euclid(DAY_MICROS) + JULIAN_DAY_OF_1970) as f64 + seconds / 86_400.0
+        }
+        _ => whole_plus_fraction(field),
+    }
+}
+
+fn float_of_interval(unit: Unit, interval: calendar::Interval) -> Option<f64> {
+    if unit != Unit::Epoch {
+        return of_interval(unit, interval).map(whole_plus_fraction);
+    }
+    let (months, days, micros) = interval.parts();
+    let seconds = [months / 12 * 31_557_600, months % 12 * 30 * 86_400, days * 86_400];
+    Some(seconds.into_iter().fold(micros as f64 / 1e6, |sum, part| sum + part as f64))
+}
+
+/// A field that has a scale counts microseconds. Its whole seconds are added to the rest.
+#[inline]
+fn whole_plus_fraction(field: Decimal) -> f64 {
+    match (field.digits as i64, 10_i64.pow(field.scale.into())) {
+        (whole, 1) => whole as f64,
+        (micros, one) => {
+            let fraction = micros % SECOND_MICROS;
+            ((micros - fraction) / one) as f64 + fraction as f64 / one as f64
+        }
+    }
 }
 
 fn constant_unit(args: &[Expr]) -> Option<Unit> {

@@ -9,7 +9,10 @@ use arrow::{
 use memchr::memmem::Finder;
 use model::{Error, Expr, Result, SqlState, Value};
 
-use super::kinds::{Input, Text};
+use super::{
+    case::lower,
+    kinds::{Input, Text},
+};
 use crate::run::Call;
 
 /// A constant pattern up to this length is cut into parts, each with a searcher of a few hundred bytes.
@@ -54,15 +57,8 @@ pub fn like(call: &Call) -> Result<ArrayRef> {
     Ok(Arc::new((0..call.rows).map(row).collect::<Result<BooleanArray>>()?))
 }
 
-/// Only ASCII letters have a case, as under the C collation.
 pub fn like_in_any_case(call: &Call) -> Result<ArrayRef> {
-    let lower = |array: &ArrayRef| -> ArrayRef {
-        let (offsets, bytes, nulls) = array.as_string::<i32>().clone().into_parts();
-        let (start, end) = (offsets[0], offsets[offsets.len() - 1]);
-        let offsets = arrow::buffer::OffsetBuffer::new(offsets.iter().map(|offset| offset - start).collect());
-        Arc::new(StringArray::new(offsets, bytes[start as usize..end as usize].to_ascii_lowercase().into(), nulls))
-    };
-    like(&Call { args: &[lower(&call.args[0]), lower(&call.args[1])], ..*call })
+    like(&Call { args: &[lower(&call.args[0])?, lower(&call.args[1])?], ..*call })
 }
 
 /// For a pattern of several plain parts with `%` between them.

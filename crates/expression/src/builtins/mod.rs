@@ -3,12 +3,15 @@
 //! Most are one line: `total!` or `fallible!` with names, the kinds of the arguments and of the result, and what to
 //! do for one row. A row with a NULL argument gives NULL.
 
+mod alphabet;
 mod bytes;
+mod case;
 mod fields;
 mod groups;
 mod kinds;
 mod like;
 mod match_length;
+mod matcher;
 mod math;
 mod numerics;
 mod pattern;
@@ -26,6 +29,7 @@ use arrow::array::ArrayRef;
 use model::{Error, Expr, Function, FunctionId, Result, SqlState, Type};
 
 pub use self::{
+    pattern::IN_C_LOCALE,
     polymorphic::{key_bucket, key_range},
     regex::Regexes,
 };
@@ -33,14 +37,16 @@ use crate::run::Call;
 
 /// Names that no SQL can call, for the functions that only typing inserts.
 pub const CAST_IN_ZONE: &str = "cast_in_zone";
+pub const MARKED: &str = "marked";
 pub const SATURATE: &str = "saturate";
 pub const VARIANCE: &str = "variance_from_moments";
 pub const EXACT_SPREAD: &str = "spread_from_power_sums";
 pub const LONG_SPREAD: &str = "spread_from_long_power_sums";
 
 /// The last list holds the functions that take any type, and that `special` finds.
-const LISTS: [&[Builtin]; 9] = [
+const LISTS: [&[Builtin]; 10] = [
     text::ALL,
+    case::ALL,
     pattern::ALL,
     bytes::ALL,
     math::ALL,

@@ -3,15 +3,20 @@
 use std::{cell::RefCell, ops::Range};
 
 use model::{Error, Expr, Result, SqlState, Type, Value};
-use regex_syntax::hir::{Class, HirKind};
+use regex_syntax::{
+    ast::{Ast, ClassAsciiKind, ClassSet, ClassSetItem},
+    hir::{ClassUnicode, ClassUnicodeRange},
+};
 
 use super::{
     Builtin, fallible,
     kinds::*,
     like::{self, like, like_in_any_case},
+    matcher::{parse, too_complex},
     regex::Regex,
     text::split,
 };
+use crate::unicode;
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
@@ -103,8 +108,32 @@ fn regex_can_fail(args: &[Expr]) -> bool {
     !is_valid
 }
 
-/// The pattern without its leading `(?i)`, whether to ignore case, and whether a newline ends a line.
-pub fn read_flags<'a>(pattern: &'a str, flags: &str) -> Result<(&'a str, bool, bool)> {
+/// What binding puts before a pattern under `COLLATE "C"`.
+pub const IN_C_LOCALE: &str = "(?C)";
+
+#[derive(Clone, Copy)]
+pub struct Options {
+    pub any_case: bool,
+    /// Whether a newline ends a line.
+    pub by_line: bool,
+    /// Whether no other character has a case or a class.
+    pub only_ascii: bool,
+}
+
+impl Options {
+    /// What a character of the pattern matches. As in PostgreSQL, `ǅ` matches its two other cases and not itself.
+    fn cases(self, c: char) -> [char; 2] {
+        if self.any_case && (c.is_ascii() || !self.only_ascii) {
+            [unicode::lower(c), unicode::upper(c)]
+        } else {
+            [c, c]
+        }
+    }
+}
+
+/// Gives the pattern without the options that it starts with.
+pub fn read_flags<'a>(pattern: &'a str, flags: &str) -> Result<(&'a str, Options)> {
+    let (pattern, only_ascii) = pattern.strip_prefix(IN_C_LOCALE).map_or((pattern, false), |rest| (rest, true));
     let (pattern, mut any_case) = pattern.strip_prefix("(?i)").map_or((pattern, false), |rest| (rest, true));
     let mut by_line = false;
     let inline = any_case;
@@ -118,16 +147,17 @@ pub fn read_flags<'a>(pattern: &'a str, flags: &str) -> Result<(&'a str, bool, b
             _ => return Err(invalid(format!("invalid regular expression option: \"{flag}\""))),
         }
     }
-    Ok((pattern, any_case, by_line))
+    Ok((pattern, Options { any_case, by_line, only_ascii }))
 }
 
 pub fn invalid_regex(why: &str) -> Error {
     Error::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {why}"))
 }
 
-/// From PostgreSQL's syntax to the regex crate's. Classes and case are ASCII's, as under the C collation.
-/// The library would ignore case by Unicode's rules, so both cases of each letter are written out.
-pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String> {
+/// From PostgreSQL's syntax to the regex crate's. Its classes are ASCII's, until `alphabet` extends them.
+/// The library would ignore case by other rules, under which `s` matches `ſ`, so both cases of each letter are written out.
+pub fn translate(pattern: &str, options: Options, most_bytes: usize) -> Result<String> {
+    let Options { any_case, by_line, .. } = options;
     let (mut out, mut rest) = (String::new(), pattern);
     // Where the open bracket's members begin: a `]` right there is one of them.
     let mut brackets: Option<usize> = None;
@@ -143,7 +173,9 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
         }
         match (c, brackets) {
             ('\\', _) if rest.starts_with(['x', 'u', 'U']) => match character_code(&mut rest)? {
-                code if any_case && code.is_ascii_alphabetic() && brackets.is_none() => push_cases(code, &mut out),
+                code if brackets.is_none() && options.cases(code) != [code; 2] => {
+                    push_cases(options.cases(code), &mut out)
+                }
                 code => out.push_str(&format!("\\x{{{:x}}}", u32::from(code))),
             },
             ('[', None) if rest.starts_with("[:<:]]") || rest.starts_with("[:>:]]") => {
@@ -177,7 +209,10 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
                 brackets = None;
                 if any_case {
                     let members = out.split_off(start);
-                    push_with_other_cases(&members, &mut out);
+                    push_with_other_cases(&members, options, &mut out);
+                    if out.len() > most_bytes {
+                        return Err(too_complex());
+                    }
                 }
                 out.push(c);
             }
@@ -186,30 +221,50 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
             ('(', None) if rest.starts_with('?') && !rest.starts_with("?:") => {
                 return Err(Error::unsupported("a regular expression with lookaround or embedded options"));
             }
-            (_, None) if any_case && c.is_ascii_alphabetic() => push_cases(c, &mut out),
+            (_, None) if options.cases(c) != [c; 2] => push_cases(options.cases(c), &mut out),
             _ => out.push(c),
         }
     }
     Ok(out)
 }
 
-fn push_cases(letter: char, out: &mut String) {
-    out.extend(['[', letter.to_ascii_lowercase(), letter.to_ascii_uppercase(), ']']);
+fn push_cases([lower, upper]: [char; 2], out: &mut String) {
+    out.extend(['[', lower, upper, ']']);
 }
 
-/// The members of a bracket, and the other case of each ASCII letter among them.
-fn push_with_other_cases(members: &str, out: &mut String) {
+/// The members of a bracket, with both cases of each letter that it names or that lies in one of its ranges.
+fn push_with_other_cases(members: &str, options: Options, out: &mut String) {
     let class = format!("[{members}]");
-    out.push_str(&class);
     // A bracket that is invalid is reported when the whole pattern is compiled.
-    let Ok(class) = regex_syntax::parse(&class) else { return };
-    let has = |letter: char| match class.kind() {
-        HirKind::Class(Class::Unicode(class)) => class.iter().any(|it| (it.start()..=it.end()).contains(&letter)),
-        HirKind::Literal(only) => *only.0 == [letter as u8],
-        _ => false,
+    let Ok(Ast::ClassBracketed(parsed)) = &parse(&class) else { return out.push_str(&class) };
+    let items = match &parsed.kind {
+        ClassSet::Item(ClassSetItem::Union(all)) => &all.items[..],
+        ClassSet::Item(only) => std::slice::from_ref(only),
+        ClassSet::BinaryOp(_) => return out.push_str(&class),
     };
-    let other = |letter: char| char::from(letter as u8 ^ b' ');
-    out.extend(('a'..='z').chain('A'..='Z').filter(|&letter| has(other(letter)) && !has(letter)));
+    let single = |c| ClassUnicodeRange::new(c, c);
+    let (mut singles, mut ranges) = (Vec::new(), Vec::new());
+    for item in items {
+        match item {
+            ClassSetItem::Literal(only) => singles.extend(options.cases(only.c).map(single)),
+            ClassSetItem::Range(range) => ranges.push(ClassUnicodeRange::new(range.start.c, range.end.c)),
+            ClassSetItem::Ascii(named) if matches!(named.kind, ClassAsciiKind::Lower | ClassAsciiKind::Upper) => {
+                out.push_str("[:alpha:]");
+            }
+            other => out.push_str(&class[other.span().start.offset..other.span().end.offset]),
+        }
+    }
+    let mut letters = ClassUnicode::new(ranges);
+    for range in letters.iter() {
+        let last = if options.only_ascii { range.end().min('z') } else { range.end() };
+        singles.extend(unicode::cases_within(range.start(), last).map(single));
+    }
+    letters.union(&ClassUnicode::new(singles));
+    let literal = |c: char| if c.is_ascii_punctuation() { format!("\\x{:x}", u32::from(c)) } else { c.into() };
+    for range in letters.iter() {
+        out.push_str(&literal(range.start()));
+        out.extend((range.start() < range.end()).then(|| format!("-{}", literal(range.end()))));
+    }
 }
 
 /// Reads `u` and four hexadecimal digits, `U` and eight, or `x` and all that follow, where the library would take two.
@@ -273,15 +328,15 @@ fn translate_escape(c: char) -> Result<String> {
 /// The first parenthesized group if the pattern has one, and else the whole match.
 fn first_group<'a>(text: &'a str, regex: &mut Regex) -> Result<Option<&'a str>> {
     let found = match regex.has_groups() {
-        true => regex.find_groups(text, 0)?.and_then(|groups| groups[1].clone()),
-        false => regex.find(text, 0)?,
+        true => regex.search(text)?.find_groups(0)?.and_then(|groups| groups[1].clone()),
+        false => regex.search(text)?.find(0)?,
     };
     Ok(found.map(|found| &text[found]))
 }
 
 fn count(text: &str, regex: &mut Regex) -> Result<i32> {
-    let (mut count, mut at) = (0, 0);
-    while let Some(found) = regex.find(text, at)? {
+    let (mut search, mut count, mut at) = (regex.search(text)?, 0, 0);
+    while let Some(found) = search.find(at)? {
         (count, at) = (count + 1, after(text, &found));
     }
     Ok(count)
@@ -295,8 +350,9 @@ fn nth_match<'a>(text: &'a str, regex: &mut Regex, from: i32, nth: i32) -> Resul
     if at == text.len() && text.chars().count() + 1 < from as usize {
         return Ok(None);
     }
+    let mut search = regex.search(text)?;
     for remaining in (0..nth).rev() {
-        let Some(found) = regex.find(text, at)? else { break };
+        let Some(found) = search.find(at)? else { break };
         if remaining == 0 {
             return Ok(Some(&text[found]));
         }
@@ -312,11 +368,12 @@ fn after(text: &str, found: &Range<usize>) -> usize {
 
 fn replace(text: &str, regex: &mut Regex, new: &str, is_global: bool) -> Result<String> {
     let needs_groups = regex.has_groups() && new.contains('\\');
+    let mut search = regex.search(text)?;
     let (mut out, mut copied, mut at) = (String::new(), 0, 0);
     loop {
         let (found, groups) = match needs_groups {
-            true => regex.find_groups(text, at)?.and_then(|groups| Some((groups[0].clone()?, groups))).unzip(),
-            false => (regex.find(text, at)?, None),
+            true => search.find_groups(at)?.and_then(|groups| Some((groups[0].clone()?, groups))).unzip(),
+            false => (search.find(at)?, None),
         };
         let Some(found) = found else { break };
         let group = |number: u8| match number {

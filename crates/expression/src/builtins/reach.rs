@@ -10,7 +10,7 @@ use regex_automata::{
     util::primitives::StateID,
 };
 
-use super::regex::too_complex;
+use super::matcher::too_complex;
 
 /// For all parts of one pattern. What is nested is in the automaton of each part around it.
 const MOST_BYTES: usize = 4 << 20;

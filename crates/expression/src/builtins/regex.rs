@@ -1,30 +1,18 @@
-//! Compiled regular expressions, whose searches can be stopped.
-//!
-//! The library's search cannot be interrupted, and at worst takes the length of the text times the size of the pattern.
-//! So it is used only where that product is small. Otherwise we walk its automaton ourselves, with checks on the way.
+//! Regular expressions as PostgreSQL writes them, and searches with them.
 
 use std::{
     ops::Range,
     sync::{Mutex, PoisonError},
 };
 
-use model::{Error, Result, SqlState};
-use regex_automata::{
-    Anchored, Input, MatchKind,
-    hybrid::{
-        LazyStateID,
-        dfa::{Cache, DFA},
-    },
-    meta,
-    nfa::thompson::{self, WhichCaptures},
-    util::syntax,
-};
-use regex_syntax::ast::{Ast, parse::Parser};
+use model::Result;
+use regex_automata::util::syntax;
 
 use super::{
-    groups::{Groups, Spans, has_groups},
-    match_length::MatchLength,
-    pattern::{invalid_regex, read_flags, translate},
+    alphabet::Alphabet,
+    groups::Spans,
+    matcher::{Matcher, parse, too_complex},
+    pattern::{read_flags, translate},
 };
 use crate::value_limit_bytes;
 
@@ -36,14 +24,9 @@ const MOST_PATTERN_BYTES: usize = 64 << 10;
 /// To ignore case, each letter becomes a bracket, which takes about this many times as much to parse.
 const CASELESS_FACTOR: usize = 3;
 
-/// The most memory for one automaton, and again for its cache of states.
-const MOST_AUTOMATON_BYTES: usize = 1 << 20;
-
-/// A state of the automaton takes at least this much.
-const STATE_BYTES: usize = 24;
-
-/// States times bytes of text, for one call of the library. At worst they take about a fifth of a second.
-const MOST_STEPS: usize = 20_000_000;
+/// In the library's syntax a pattern may be this many times as long as the longest. Only brackets with many ranges of
+/// letters, to which the other cases are added, can get there.
+const MOST_GROWTH: usize = 8;
 
 /// What one call in an expression has compiled: a pattern for each thread that evaluates it. They go with the statement.
 #[derive(Default)]
@@ -80,204 +63,145 @@ impl Drop for LastRegex<'_> {
 pub struct Regex {
     pattern: String,
     flags: String,
-    /// The pattern in the library's syntax, and how to read it.
-    source: (String, syntax::Config),
-    library: meta::Regex,
-    cache: meta::Cache,
-    has_groups: bool,
-    /// The library may search a text of this length.
-    short_bytes: usize,
-    /// Made for the first text that is longer.
-    walker: Option<Box<Walker>>,
-    /// Present if PostgreSQL may end a match elsewhere than the library does.
-    length: Option<MatchLength>,
-    /// It sees every match from a given start. Like the next, it is made when first needed.
-    all_ends: Option<Box<(DFA, Cache)>>,
-    groups: Option<Box<Groups>>,
+    /// Its classes and word boundaries are ASCII's.
+    plain: Matcher,
+    /// Decided at the first text beyond ASCII. Then it is `Some(None)` if `plain` serves for those too.
+    recoded: Option<Option<Box<Recoded>>>,
+}
+
+struct Recoded {
+    alphabet: Alphabet,
+    matcher: Matcher,
+    /// The text that is being searched.
+    text: String,
 }
 
 impl Regex {
     /// `pattern` and `flags` are as in PostgreSQL.
     pub fn new(pattern: &str, flags: &str) -> Result<Self> {
         memory::check()?;
-        let (body, any_case, by_line) = read_flags(pattern, flags)?;
+        let (body, options) = read_flags(pattern, flags)?;
         let most_bytes = (value_limit_bytes() / PATTERNS_PER_VALUE).min(MOST_PATTERN_BYTES);
-        let most_bytes = if any_case { most_bytes / CASELESS_FACTOR } else { most_bytes };
+        let most_bytes = if options.any_case { most_bytes / CASELESS_FACTOR } else { most_bytes };
         if pattern.len() > most_bytes {
             return Err(too_complex().with_detail(format!("On this node, a pattern may have {most_bytes} bytes.")));
         }
-        let syntax = syntax::Config::new().dot_matches_new_line(!by_line).multi_line(by_line);
-        let translated = translate(body, any_case, by_line)?;
-        let library = meta::Builder::new().configure(limits()).syntax(syntax).build(&translated).map_err(|error| {
-            let Some(why) = error.syntax_error().map(ToString::to_string) else { return too_complex() };
-            invalid_regex(why.lines().last().unwrap_or_default().trim_start_matches("error: "))
-        })?;
-        let parsed = parse(&translated)?;
-        Ok(Self {
-            pattern: pattern.into(),
-            flags: flags.into(),
-            length: MatchLength::wanted_by(&parsed),
-            source: (translated, syntax),
-            cache: library.create_cache(),
-            has_groups: has_groups(&parsed),
-            short_bytes: MOST_STEPS / (library.memory_usage() / STATE_BYTES + 1),
-            library,
-            walker: None,
-            all_ends: None,
-            groups: None,
-        })
+        let syntax = syntax::Config::new().dot_matches_new_line(!options.by_line).multi_line(options.by_line);
+        let plain = Matcher::new(translate(body, options, most_bytes * MOST_GROWTH)?, syntax)?;
+        Ok(Self { pattern: pattern.into(), flags: flags.into(), plain, recoded: options.only_ascii.then_some(None) })
     }
 
     pub fn has_groups(&self) -> bool {
-        self.has_groups
+        self.plain.has_groups()
     }
 
     pub fn is_match(&mut self, text: &str) -> Result<bool> {
-        memory::check()?;
-        let input = Input::new(text).earliest(true);
-        match text.len() <= self.short_bytes {
-            true => Ok(self.library.search_half_with(&mut self.cache, &input).is_some()),
-            false => Ok(self.walker()?.end_of_match(text, input)?.is_some()),
+        if self.is_plain(text) {
+            return self.plain.is_match(text);
+        }
+        let mut search = self.search(text)?;
+        match search.recoding {
+            Some((alphabet, _)) if alphabet.is_padded() => Ok(search.find(0)?.is_some()),
+            _ => search.matcher.is_match(search.text),
         }
     }
 
-    /// The first match from the byte `at` on, which may lie beyond the text.
-    pub fn find(&mut self, text: &str, at: usize) -> Result<Option<Range<usize>>> {
+    #[inline]
+    pub fn search<'a>(&'a mut self, text: &'a str) -> Result<Search<'a>> {
+        let is_plain = self.is_plain(text);
+        if !is_plain && self.recoded.is_none() {
+            self.recoded = Some(self.recode()?);
+        }
+        Ok(match &mut self.recoded {
+            Some(Some(recoded)) if !is_plain => {
+                let Recoded { alphabet, matcher, text: recoded } = &mut **recoded;
+                alphabet.text(text, recoded)?;
+                Search { matcher, text: recoded, recoding: Some((alphabet, text)), place: [0, 0] }
+            }
+            _ => Search { matcher: &mut self.plain, text, recoding: None, place: [0, 0] },
+        })
+    }
+
+    #[inline]
+    fn is_plain(&self, text: &str) -> bool {
+        matches!(self.recoded, Some(None)) || text.bytes().fold(0, |all, byte| all | byte).is_ascii()
+    }
+
+    fn recode(&self) -> Result<Option<Box<Recoded>>> {
+        let (source, syntax) = self.plain.source();
+        let Some((alphabet, source)) = Alphabet::of(source, &parse(source)?) else { return Ok(None) };
         memory::check()?;
-        let Some(rest_bytes) = text.len().checked_sub(at) else { return Ok(None) };
-        let input = Input::new(text).range(at..);
-        let found = match rest_bytes <= self.short_bytes {
-            true => self.library.search_with(&mut self.cache, &input).map(|found| found.range()),
-            false => self.walker()?.find(text, input)?,
-        };
-        let (Some(Range { start, .. }), Some(length)) = (found.clone(), self.length) else { return Ok(found) };
-        let (dfa, cache) = &mut **match &mut self.all_ends {
-            Some(made) => made,
-            none => none.insert(Box::new(lazy_dfa(&self.source.0, self.source.1, false, MatchKind::All)?)),
-        };
-        let input = Input::new(text).range(start..).anchored(Anchored::Yes);
-        let state = dfa.start_state_forward(cache, &input).map_err(Error::internal)?;
-        let after = text.as_bytes()[start..].iter().copied().map(Some).chain([None]);
-        let bytes = walk(dfa, cache, state, after, length == MatchLength::Shortest)?;
-        Ok(Some(start..start + bytes.ok_or_else(|| Error::internal("a match of a regular expression has no end"))?))
+        // The pads put a group and a sequence around each character.
+        let syntax = syntax.crlf(alphabet.is_padded()).nest_limit(syntax.get_nest_limit() + 3);
+        Ok(Some(Box::new(Recoded { matcher: Matcher::new(source, syntax)?, alphabet, text: String::new() })))
+    }
+}
+
+/// Finds matches in one text. All of its offsets are those of that text, even where the matcher sees it recoded.
+pub struct Search<'a> {
+    matcher: &'a mut Matcher,
+    /// As the matcher sees it.
+    text: &'a str,
+    /// With the text as it was.
+    recoding: Option<(&'a Alphabet, &'a str)>,
+    /// The offsets of one character in both texts. Searches go from left to right, so the next that is needed is near it.
+    place: [usize; 2],
+}
+
+const ORIGINAL: usize = 0;
+const RECODED: usize = 1;
+
+impl Search<'_> {
+    /// The first match from the byte `at` on, which may lie beyond the text.
+    #[inline]
+    pub fn find(&mut self, at: usize) -> Result<Option<Range<usize>>> {
+        if self.recoding.is_none() {
+            return self.matcher.find(self.text, at);
+        }
+        Ok(self.find_recoded(at)?.map(|found| self.original(found)))
     }
 
     /// As `find`, but also locates the groups.
-    pub fn find_groups(&mut self, text: &str, at: usize) -> Result<Option<Spans>> {
-        let Some(found) = self.find(text, at)? else { return Ok(None) };
-        if found.len() > self.short_bytes {
-            let most_bytes = MOST_STEPS / self.walker()?.forward.0.get_nfa().states().len();
-            if found.len() > most_bytes {
-                return Err(too_complex()
-                    .with_detail(format!("Its groups can be located in a match of up to {most_bytes} bytes.")));
-            }
-        }
-        let (source, syntax) = &self.source;
-        let groups = match &mut self.groups {
-            Some(made) => made,
-            none => none.insert(Box::new(Groups::new(source, &parse(source)?, *syntax)?)),
+    pub fn find_groups(&mut self, at: usize) -> Result<Option<Spans>> {
+        let Some(found) = self.find_recoded(at)? else { return Ok(None) };
+        Ok(Some(self.matcher.groups(self.text, found)?.map(|span| span.map(|span| self.original(span)))))
+    }
+
+    fn find_recoded(&mut self, at: usize) -> Result<Option<Range<usize>>> {
+        match self.recoding {
+            None => return self.matcher.find(self.text, at),
+            Some((_, original)) if at > original.len() => return Ok(None),
+            Some(_) => self.seek(ORIGINAL, at),
         };
-        groups.locate(text, found).map(Some)
-    }
-
-    fn walker(&mut self) -> Result<&mut Walker> {
-        match &mut self.walker {
-            Some(walker) => Ok(walker),
-            none => Ok(none.insert(Box::new(Walker::new(&self.source.0, self.source.1)?))),
-        }
-    }
-}
-
-fn parse(source: &str) -> Result<Ast> {
-    Parser::new().parse(source).map_err(|_| too_complex())
-}
-
-fn limits() -> meta::Config {
-    meta::Config::new()
-        .which_captures(WhichCaptures::Implicit)
-        .nfa_size_limit(Some(MOST_AUTOMATON_BYTES))
-        .hybrid_cache_capacity(MOST_AUTOMATON_BYTES)
-        .dfa(false)
-}
-
-fn lazy_dfa(source: &str, syntax: syntax::Config, reverse: bool, kind: MatchKind) -> Result<(DFA, Cache)> {
-    let config = DFA::config().cache_capacity(MOST_AUTOMATON_BYTES).skip_cache_capacity_check(true);
-    let nfa = thompson::Config::new().which_captures(WhichCaptures::None).reverse(reverse);
-    let dfa = DFA::builder().configure(config.match_kind(kind)).syntax(syntax).thompson(nfa).build(source);
-    let dfa = dfa.map_err(|_| too_complex())?;
-    let cache = dfa.create_cache();
-    Ok((dfa, cache))
-}
-
-pub fn too_complex() -> Error {
-    invalid_regex("regular expression is too complex")
-}
-
-/// Two lazy DFAs. One finds where the first match ends, and the other walks back from there to its start.
-struct Walker {
-    forward: (DFA, Cache),
-    backward: (DFA, Cache),
-}
-
-impl Walker {
-    fn new(source: &str, syntax: syntax::Config) -> Result<Self> {
-        let build = |reverse, kind| lazy_dfa(source, syntax, reverse, kind);
-        Ok(Self { forward: build(false, MatchKind::LeftmostFirst)?, backward: build(true, MatchKind::All)? })
-    }
-
-    fn find(&mut self, text: &str, input: Input) -> Result<Option<Range<usize>>> {
-        let Some(end) = self.end_of_match(text, input.clone())? else { return Ok(None) };
-        let (dfa, cache) = &mut self.backward;
-        let (from, input) = (input.start(), input.clone().range(input.start()..end).anchored(Anchored::Yes));
-        let state = dfa.start_state_reverse(cache, &input).map_err(Error::internal)?;
-        let before = text.as_bytes()[..end].iter().rev().take(end - from + 1).copied().map(Some);
-        let length = walk(dfa, cache, state, before.chain((from == 0).then_some(None)), false)?;
-        let lost = || Error::new(SqlState::INTERNAL_ERROR, "a match of a regular expression has no start");
-        Ok(Some(end - length.ok_or_else(lost)?..end))
-    }
-
-    fn end_of_match(&mut self, text: &str, mut input: Input) -> Result<Option<usize>> {
-        let (dfa, cache) = &mut self.forward;
         loop {
-            let state = dfa.start_state_forward(cache, &input).map_err(Error::internal)?;
-            let after = text.as_bytes()[input.start()..].iter().copied().map(Some).chain([None]);
-            match walk(dfa, cache, state, after, input.get_earliest())?.map(|length| input.start() + length) {
-                // An empty match in the middle of a character does not count. It may have hidden one that began before it.
-                Some(end) if !text.is_char_boundary(end) && input.get_earliest() => input.set_earliest(false),
-                Some(end) if !text.is_char_boundary(end) => input.set_start(end + 1),
-                end => return Ok(end),
+            match self.matcher.find(self.text, self.place[RECODED])? {
+                // An empty match between a character and its pads does not count.
+                Some(found) if self.seek(RECODED, found.start)[RECODED] != found.start => {}
+                found => return Ok(found),
             }
         }
     }
-}
 
-/// The length of the last match, or of the first. `None` among the bytes is the edge of the text. A DFA reports a match
-/// one step late, when it has seen what follows.
-fn walk(
-    dfa: &DFA,
-    cache: &mut Cache,
-    mut state: LazyStateID,
-    bytes: impl Iterator<Item = Option<u8>>,
-    wants_first: bool,
-) -> Result<Option<usize>> {
-    let (mut length, check_mask) = (None, (MOST_STEPS / 16 / dfa.get_nfa().states().len()).next_power_of_two() - 1);
-    for (at, byte) in bytes.enumerate() {
-        if at & check_mask == 0 {
-            memory::check()?;
-        }
-        let next = match byte {
-            Some(byte) => dfa.next_state(cache, state, byte),
-            None => dfa.next_eoi_state(cache, state),
-        };
-        state = next.map_err(Error::internal)?;
-        if state.is_match() {
-            length = Some(at);
-        }
-        if state.is_dead() || wants_first && length.is_some() {
-            break;
-        }
+    fn original(&mut self, span: Range<usize>) -> Range<usize> {
+        self.seek(RECODED, span.start)[ORIGINAL]..self.seek(RECODED, span.end)[ORIGINAL]
     }
-    Ok(length)
+
+    /// Moves to the first character that is at or after the offset `to` of one `side`.
+    fn seek(&mut self, side: usize, to: usize) -> [usize; 2] {
+        let Some((alphabet, original)) = self.recoding else { return [to, to] };
+        let place = &mut self.place;
+        while place[side] > to
+            && let Some(c) = original[..place[ORIGINAL]].chars().next_back()
+        {
+            *place = [place[ORIGINAL] - c.len_utf8(), place[RECODED] - alphabet.bytes(c)];
+        }
+        while place[side] < to
+            && let Some(c) = original[place[ORIGINAL]..].chars().next()
+        {
+            *place = [place[ORIGINAL] + c.len_utf8(), place[RECODED] + alphabet.bytes(c)];
+        }
+        *place
+    }
 }
 
 #[cfg(test)]
@@ -286,17 +210,47 @@ mod tests {
     use crate::builtins::like::tests::words;
 
     #[test]
+    fn a_letter_beyond_ascii_matches_wherever_an_ascii_one_does() {
+        let parts = ["z", "é", ".", "(\\w+)", "(\\W?)", "[^é]", "[<-é]", "^", "$", "\\y", "\\Y", "\\m", "\\M", "|"];
+        let texts: Vec<_> = words(&["z", "é", "\n", "\r", "<"], 3).collect();
+        let (ascii, characters) =
+            (|text: &str| text.replace("-é", "-z").replace('é', "e"), |text: &str| text.chars().count());
+        let groups = |regex: &mut Regex, text: &str| {
+            let mut search = regex.search(text).unwrap();
+            let counted = |span: Range<usize>| characters(&text[..span.start])..characters(&text[..span.end]);
+            let from = |at| search.find_groups(at).unwrap().map(|spans| spans.map(|span| span.map(counted)));
+            text.char_indices().map(|(at, _)| at).chain([text.len(), text.len() + 1]).map(from).collect::<Vec<_>>()
+        };
+        for (pattern, flags) in words(&parts, 3).zip(["", "n", "n"].into_iter().cycle()) {
+            let [mut ours, mut theirs] = [&pattern, &ascii(&pattern)].map(|it| Regex::new(it, flags).unwrap());
+            for text in &texts {
+                assert_eq!(ours.is_match(text), theirs.is_match(&ascii(text)), "{pattern} in {text:?}");
+                assert_eq!(groups(&mut ours, text), groups(&mut theirs, &ascii(text)), "{pattern} in {text:?}");
+            }
+        }
+    }
+
+    #[test]
     fn walking_finds_what_the_library_finds() {
         let parts = ["a", "é", ".", "a*", "(a|aé)", "(é?)", "a+?", "^", "$", "\\y", "\\Y", "\\M", "|"];
         let texts: Vec<_> = words(&["a", "é", "\n"], 4).collect();
         for (pattern, flags) in words(&parts, 3).zip(["", "n"].into_iter().cycle()) {
             let (mut library, mut walking) =
                 (Regex::new(&pattern, flags).unwrap(), Regex::new(&pattern, flags).unwrap());
-            walking.short_bytes = 0;
+            for text in ["a", "é"] {
+                walking.search(text).unwrap().matcher.short_bytes = 0;
+            }
             for text in &texts {
-                assert_eq!(walking.is_match(text), library.find(text, 0).map(|it| it.is_some()), "{pattern} {text:?}");
+                assert_eq!(
+                    walking.is_match(text),
+                    library.search(text).unwrap().find(0).map(|it| it.is_some()),
+                    "{pattern} {text:?}"
+                );
                 for (at, _) in text.char_indices() {
-                    let groups = |regex: &mut Regex| (regex.find(text, at), regex.find_groups(text, at).unwrap());
+                    let groups = |regex: &mut Regex| {
+                        let mut search = regex.search(text).unwrap();
+                        (search.find(at), search.find_groups(at).unwrap())
+                    };
                     assert_eq!(groups(&mut walking), groups(&mut library), "{pattern} in {text:?} from {at}");
                 }
             }

@@ -1,4 +1,4 @@
-//! Functions of text. Positions count characters from one. Only ASCII letters have a case, as under the C collation.
+//! Functions of text. Positions count characters from one.
 
 use std::sync::Arc;
 
@@ -21,9 +21,6 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("length char_length character_length", &[Type::Text], length).returning(|_| Type::Integer),
     total!("octet_length", (text: Text) -> Int, text.len() as i32),
     total!("bit_length", (text: Text) -> Int, (text.len() as i32).saturating_mul(8)),
-    total!("lower", (text: Text) -> Text, text.to_ascii_lowercase()),
-    total!("upper", (text: Text) -> Text, text.to_ascii_uppercase()),
-    total!("initcap", (text: Text) -> Text, initcap(text)),
     total!("reverse", (text: Text) -> Text, text.chars().rev().collect::<String>()),
     total!("ascii", (text: Text) -> Int, text.chars().next().map_or(0, |first| first as i32)),
     fallible!("chr", (code: Int) -> Text, character(code)?.to_string()),
@@ -102,15 +99,6 @@ fn overlay(text: &str, new: &str, from: i32, count: i32) -> Result<String> {
 
 fn position(text: &str, needle: &str) -> i32 {
     text.find(needle).map_or(0, |at| text[..at].chars().count() as i32 + 1)
-}
-
-fn initcap(text: &str) -> String {
-    let mut in_word = false;
-    let cased = |c: char| match std::mem::replace(&mut in_word, c.is_ascii_alphanumeric()) {
-        true => c.to_ascii_lowercase(),
-        false => c.to_ascii_uppercase(),
-    };
-    text.chars().map(cased).collect()
 }
 
 fn character(code: i32) -> Result<char> {

@@ -99,9 +99,11 @@ fn divided(interval: calendar::Interval, divisor: f64) -> Result<calendar::Inter
     }
 }
 
+/// PostgreSQL moves to its own epoch before it multiplies, which decides how the product is rounded.
 fn from_epoch(seconds: f64) -> Result<i64> {
     if seconds.is_finite() {
-        Ok((seconds * 1e6).round_ties_even() as i64)
+        let since_2000 = seconds - (YEAR_2000_MICROS / calendar::SECOND_MICROS) as f64;
+        Ok(((since_2000 * 1e6).round_ties_even() as i64).saturating_add(YEAR_2000_MICROS))
     } else {
         Err(calendar::out_of_range("timestamp"))
     }

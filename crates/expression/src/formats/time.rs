@@ -172,8 +172,12 @@ fn time_of_day(text: &str) -> Result<i64, Flaw> {
     let mut parts = text.splitn(3, ':');
     let mut whole = || parts.next().and_then(|part| part.parse::<u16>().ok()).map(i64::from).ok_or(Flaw::Syntax);
     let (hour, minute) = (whole()?, whole()?);
-    let second: f64 = parts.next().unwrap_or("0").parse().map_err(|_| Flaw::Syntax)?;
-    let micros = hour * HOUR_MICROS + minute * MINUTE_MICROS + (second.min(61.0) * 1e6).round_ties_even() as i64;
+    let digits = parts.next().unwrap_or("0");
+    let second: f64 = digits.parse().map_err(|_| Flaw::Syntax)?;
+    // The fraction is a double of its own, as in PostgreSQL. With the whole seconds, a half would round otherwise.
+    let (whole, fraction) = digits.split_at(digits.find('.').unwrap_or(digits.len()));
+    let [whole, fraction] = [whole, fraction].map(|part| part.parse::<f64>().unwrap_or_default().min(61.0) * 1e6);
+    let micros = hour * HOUR_MICROS + minute * MINUTE_MICROS + (whole + fraction.round_ties_even()) as i64;
     if minute < 60 && second < 61.0 && micros <= DAY_MICROS { Ok(micros) } else { Err(Flaw::Range) }
 }
 

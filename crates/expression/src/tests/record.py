@@ -2,7 +2,7 @@
 
     python3 record.py postgresql://... cases/*.txt
 
-The server must be PostgreSQL 15 with the C collation and UTF-8. What follows ` ## ` on a line is kept.
+The server must be PostgreSQL 15 in the locale C.UTF-8. What follows ` ## ` on a line is kept.
 """
 
 import sys

@@ -156,7 +156,7 @@ fn printing(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Ex
     Ok(builtins::special(name, args.into_iter().enumerate().map(printable).collect::<Result<_>>()?, Type::Text))
 }
 
-fn text(value: impl ToString) -> Expr {
+pub fn text(value: impl ToString) -> Expr {
     Expr::Literal(Value::Text(value.to_string()), Type::Text)
 }
 

@@ -112,7 +112,9 @@ impl Binder<'_> {
 
     pub fn part_column(&mut self, name: &str, distinct: bool, args: &[Expr], ty: Type) -> Column {
         let of = args.first().map_or("*".into(), |arg| self.builder.describe(arg));
-        self.builder.names.column(format!("{name}({}{of})", if distinct { "DISTINCT " } else { "" }), ty)
+        let column = self.builder.names.column(format!("{name}({}{of})", if distinct { "DISTINCT " } else { "" }), ty);
+        self.builder.pass_on_collation(args, column);
+        column
     }
 
     pub fn recipe(&mut self, call: &Call, args: Vec<Expr>, filter: Option<Expr>) -> Result<Recipe> {

@@ -11,6 +11,7 @@ use super::{
     expr::{negate_if, unnested},
     fail,
     function::plain_call,
+    marks::is_constant,
     scope::Clause,
 };
 use crate::{
@@ -82,10 +83,26 @@ impl Binder<'_> {
         if row_items(value).is_none() {
             let mut list = self.exprs(list)?;
             self.unify_constants(row[0].ty(), &mut list)?;
-            return Ok(self.parameters.learn(expression::in_list(row.remove(0), list, &self.environment)?));
+            return self.is_among(row.remove(0), list);
         }
         let tests = list.iter().map(|item| self.row(item).and_then(|item| self.compare_rows(row.clone(), "=", item)));
         Ok(tree::any(tests.collect::<Result<Vec<_>>>()?))
+    }
+
+    fn is_among(&mut self, value: Expr, list: Vec<Expr>) -> Result<Expr> {
+        // Each comparison with a column may be a key by itself, so it must not bear the mark of the constants.
+        let (mut listed, others): (Vec<_>, _) =
+            list.into_iter().partition(|item| !self.may_be_optional_key() || is_constant(item));
+        let mut tests = Vec::new();
+        if !listed.is_empty() {
+            listed.insert(0, value.clone());
+            self.mark_constants("=", &mut listed);
+            tests.push(self.parameters.learn(expression::in_list(listed.remove(0), listed, &self.environment)?));
+        }
+        for other in others {
+            tests.push(self.call("=", vec![value.clone(), other])?);
+        }
+        Ok(tree::any(tests))
     }
 
     /// Several constants in a list meet the value in one type. So a quoted time beside a timestamp is not cut to a date.
@@ -144,7 +161,7 @@ impl Binder<'_> {
         let value = if is_widened { self.cast(value, Type::Double, Coercion::Implicit)? } else { value };
         let value = self.once(value);
         if matches!((operator, all), ("=", false) | ("<>", true)) && !items.is_empty() {
-            return Ok(negate_if(all, self.parameters.learn(expression::in_list(value, items, &self.environment)?)));
+            return Ok(negate_if(all, self.is_among(value, items)?));
         }
         let tests = items.into_iter().map(|item| self.call(operator, vec![value.clone(), item]));
         let tests = tests.collect::<Result<Vec<_>>>()?;

@@ -112,7 +112,7 @@ impl Binder<'_> {
             return Ok(());
         }
         let keys = group_by.keys.iter().map(|key| self.original(key));
-        let mut keys = keys.into_group_map_by(|&key| expression::fold(key.clone()));
+        let mut keys = keys.into_group_map_by(|&key| expression::fold_around_marks(key.clone()));
         keys.retain(|folded, _| !folded.columns().is_empty());
         let is_respelled = exprs.iter().any(|expr| respells_key(self.original(expr), &keys));
         refuse(&[(is_respelled, "repeating a key of a grouping set with its constants written in another way")])
@@ -125,7 +125,7 @@ fn respells_key(expr: &Expr, keys: &HashMap<Expr, Vec<&Expr>>) -> bool {
     if expr.columns().is_empty() {
         return false;
     }
-    match (keys.get(&expression::fold(expr.clone())), expr) {
+    match (keys.get(&expression::fold_around_marks(expr.clone())), expr) {
         (Some(alike), _) => alike.iter().any(|key| mentions(expr, key) == 0),
         (None, Expr::Call { args, .. }) => args.iter().any(|arg| respells_key(arg, keys)),
         (None, _) => false,

@@ -45,12 +45,14 @@ impl Binder<'_> {
             }
         };
         let placeholder = self.builder.names.column(name, ty);
-        match &work {
-            Work::Once(expr) => self.pass_on_precision(expr, placeholder),
-            Work::Subquery(Subquery { question: Question::Value(value), .. }) => {
-                self.pass_on_precision(&(*value).into(), placeholder);
-            }
-            _ => {}
+        let source = match &work {
+            Work::Once(expr) => Some(expr.clone()),
+            Work::Subquery(Subquery { question: Question::Value(value), .. }) => Some((*value).into()),
+            _ => None,
+        };
+        if let Some(source) = source {
+            self.pass_on_precision(&source, placeholder);
+            self.builder.pass_on_collation(&[source], placeholder);
         }
         self.deferred.insert(placeholder, Deferred { work, resolved: None, guarded: Vec::new() });
         placeholder.into()

@@ -7,7 +7,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use super::{Binder, fail, refuse, series::check_takes_series};
 use crate::{
     lower::tree,
-    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, Name, cast_type, identifier, type_name},
+    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, cast_type, identifier, type_name},
 };
 
 impl Binder<'_> {
@@ -105,16 +105,7 @@ impl Binder<'_> {
             E::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
                 self.call_on("overlay", [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))
             }
-            E::Collate { expr, collation } => match Name::new(collation)?.name.as_str() {
-                "C" | "POSIX" | "default" | "ucs_basic" => match self.expr(expr)? {
-                    text if matches!(text.ty(), Type::Text | Type::Varchar(_) | Type::Unknown) => Ok(text),
-                    other => fail(
-                        SqlState::DATATYPE_MISMATCH,
-                        format!("collations are not supported by type {}", other.ty()),
-                    ),
-                },
-                other => Err(Error::unsupported(format!("the collation \"{other}\""))),
-            },
+            E::Collate { expr, collation } => self.collate(expr, collation),
             E::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
@@ -173,8 +164,10 @@ impl Binder<'_> {
         }
     }
 
-    pub fn call(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
-        Ok(self.parameters.learn(expression::call(name, args, &self.environment)?))
+    pub fn call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+        self.mark_constants(name, &mut args);
+        let is_in_c = |column: &_| self.builder.in_c.contains(column);
+        Ok(self.parameters.learn(expression::marks::collated_call(name, args, &is_in_c, &self.environment)?))
     }
 
     fn call_on<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {

@@ -15,6 +15,7 @@ mod function;
 mod group_by;
 mod guards;
 mod join;
+mod marks;
 mod modify;
 mod naming;
 mod origins;

@@ -32,7 +32,8 @@ struct Origin {
 impl Binder<'_> {
     /// Binds `written` with `bind`, and notes its origin if the block keeps them.
     pub fn with_origin(&mut self, written: &ast::Expr, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
-        let origins = self.blocks.last().and_then(|block| block.origins.as_ref());
+        let origins =
+            self.blocks.last().and_then(|block| block.origins.as_ref()).filter(|_| self.parameters.has_values());
         let starts = origins.map(|origins| (origins.values.len(), origins.exprs.len()));
         let bound = bind(self)?;
         if let Some((first_value, first_part)) = starts

@@ -25,7 +25,7 @@ pub struct Block {
     pub has_series: bool,
     /// The order of the select list's series, once that has been joined to the rows.
     pub series_order: Option<RowOrder>,
-    /// Kept only under grouping sets, in a statement that has parameters.
+    /// Present only under grouping sets, and filled only in a statement that has parameters.
     pub origins: Option<Origins>,
 }
 

@@ -41,7 +41,7 @@ impl Binder<'_> {
         let ast::GroupByExpr::Expressions(group_by, _) = &select.group_by else {
             return Err(Error::unsupported("GROUP BY ALL"));
         };
-        self.block().origins = (self.parameters.has_values() && has_sets(group_by)).then(Default::default);
+        self.block().origins = has_sets(group_by).then(Default::default);
         // The clauses are bound in PostgreSQL's order, because the first use of a parameter gives it its type.
         self.name_windows(&select.named_window)?;
         let (mut outputs, scales) = self.select_list(&select.projection)?;

@@ -49,6 +49,7 @@ impl Binder<'_> {
         let scales = izip!(&left.outputs, &right.outputs).map(scale).collect();
         let orders = [left.order.shown_keys(), right.order.shown_keys()];
         let (left, right) = (self.with_types(left, &types)?, self.with_types(right, &types)?);
+        let sources = izip!(&left.1, &right.1).map(|(&a, &b)| [a.into(), b.into()]).collect_vec();
         let mut order = RowOrder::default();
         let (plan, columns) = match op {
             SetOperator::Union => {
@@ -63,6 +64,7 @@ impl Binder<'_> {
             SetOperator::Intersect => self.matching(JoinKind::Semi, all, left, right),
             SetOperator::Except | SetOperator::Minus => self.matching(JoinKind::Anti, all, left, right),
         };
+        izip!(sources, &columns).for_each(|(sides, column)| self.builder.pass_on_collation(&sides, *column));
         let mut plan = if all { plan } else { tree::distinct(plan, columns.clone()) };
         let mut outputs = izip!(names, columns.into_iter().map(Into::into)).collect_vec();
         self.note_scales(&mut plan, &mut outputs, scales);

@@ -32,6 +32,7 @@ impl Binder<'_> {
             };
             let shared = izip!(written, &rows).map(scale).all_equal_value().ok().flatten();
             self.builder.note_scale(columns[at], shared);
+            rows.iter().for_each(|row| self.builder.pass_on_collation(&row[at..=at], columns[at]));
         }
         // The planner drops the rows' numbers unless something depends on their order.
         let number = (rows.len() > 1).then(|| self.builder.names.column("row number", Type::BigInt));

@@ -34,6 +34,8 @@ pub struct Builder {
     shared: Vec<sharing::Shared>,
     relations: usize,
     pub scales: HashMap<Column, Scale>,
+    /// The texts whose collation is C.
+    pub in_c: Columns,
 }
 
 /// What the user wrote of a numeric column's scale.
@@ -59,7 +61,15 @@ impl Builder {
     pub fn twin(&mut self, column: Column) -> Column {
         let twin = self.names.column(self.names.of(column).to_owned(), column.ty);
         self.note_scale(twin, self.scales.get(&column).copied());
+        self.pass_on_collation(&[column.into()], twin);
         twin
+    }
+
+    /// Gives `column` the collation of the `values` that it is made from.
+    pub fn pass_on_collation(&mut self, values: &[Expr], column: Column) {
+        if expression::marks::is_in_c(values, &|read| self.in_c.contains(read)) {
+            self.in_c.insert(column);
+        }
     }
 
     pub fn note_scale(&mut self, column: Column, scale: Option<Scale>) {
@@ -86,6 +96,7 @@ impl Builder {
             (_, Some((column, _))) if !expression::is_volatile(&expr) => *column,
             _ => {
                 let column = self.names.column(self.describe(&expr), expr.ty());
+                self.pass_on_collation(std::slice::from_ref(&expr), column);
                 added.push((column, expr));
                 column
             }

@@ -1,0 +1,102 @@
+//! Marks keep what a query's text said of a value, where that matters to binding and the value does not show it.
+//!
+//! A mark is a call that gives its first argument. `fold` removes it, so it hides nothing from the planner.
+
+use model::{Column, Expr, Function, Result, Type, Value};
+
+use crate::{
+    Coercion, Environment,
+    builtins::{self, IN_C_LOCALE, MARKED},
+    call, cast, common_type, fold,
+    typing::{is_text, text},
+};
+
+fn marked(value: Expr, notes: impl IntoIterator<Item = Expr>) -> Expr {
+    let ty = value.ty();
+    builtins::special(MARKED, [value].into_iter().chain(notes).collect(), ty)
+}
+
+pub(crate) fn is_mark(function: Function) -> bool {
+    matches!(function, Function::Builtin(id) if builtins::get(id).name() == MARKED)
+}
+
+/// `value COLLATE "C"`, or else `value COLLATE "default"`. Both sort by bytes, but in C only ASCII has cases and classes.
+pub fn collated(value: Expr, is_c: bool) -> Expr {
+    marked(value, [text(if is_c { "C" } else { "default" })])
+}
+
+/// Whether the collation of these operands is C. A text passes its own on to the texts that are made from it, and one
+/// that is stated wins over a column's.
+pub fn is_in_c(operands: &[Expr], column_is_in_c: &impl Fn(&Column) -> bool) -> bool {
+    /// Whether it is stated, and whether it is C.
+    fn collation(operands: &[Expr], of_column: &impl Fn(&Column) -> bool) -> (bool, bool) {
+        let own = |operand: &Expr| match operand {
+            Expr::Call { function, args, .. } if is_mark(*function) => (true, args[1] == text("C")),
+            Expr::Call { args, .. } => collation(args, of_column),
+            Expr::Column(column) => (false, of_column(column)),
+            Expr::Literal(..) => (false, false),
+        };
+        operands.iter().filter(|operand| is_text(operand.ty())).map(own).max().unwrap_or_default()
+    }
+    collation(operands, column_is_in_c).1
+}
+
+/// As `call`, in the collation of the arguments.
+pub fn collated_call(
+    name: &str,
+    mut args: Vec<Expr>,
+    column_is_in_c: &impl Fn(&Column) -> bool,
+    environment: &Environment,
+) -> Result<Expr> {
+    let in_c = || is_in_c(&args, column_is_in_c);
+    let is_textual = |arg: &Expr| is_text(arg.ty()) || arg.ty() == Type::Unknown;
+    match (name.trim_start_matches('!'), &args[..]) {
+        ("lower" | "upper" | "initcap", [_]) if in_c() => return call(&format!("{name}_in_c"), args, environment),
+        ("~~*", [_, _]) if args.iter().all(is_textual) && in_c() => {
+            let lower = args.into_iter().map(|arg| call("lower_in_c", vec![arg], environment));
+            return call(name.trim_end_matches('*'), lower.collect::<Result<_>>()?, environment);
+        }
+        (name, [_, pattern, ..])
+            if (matches!(name, "~" | "~*" | "substring") || name.starts_with("regexp_"))
+                && is_textual(pattern)
+                && in_c() =>
+        {
+            args[1] = call("||", vec![text(IN_C_LOCALE), pattern.clone()], environment)?;
+        }
+        _ => {}
+    }
+    call(name, args, environment)
+}
+
+/// Marks `value` with the `constants` that `operator` combines it with, as PostgreSQL would hold them.
+///
+/// Typing gives a constant the type of the other side where it can, so `k > 1` and `k > 1.0` become one expression.
+/// To PostgreSQL they are two, and a grouping set may leave out one of them.
+pub fn beside_constants(value: Expr, operator: &str, constants: &[Expr], environment: &Environment) -> Expr {
+    let compares = matches!(operator, "=" | "<>" | "!=" | "<" | "<=" | ">" | ">=" | "nullif")
+        || operator.ends_with("distinct from");
+    if !compares && !matches!(operator, "+" | "-" | "*" | "/") {
+        return value;
+    }
+    let own = value.ty();
+    let Ok(common) = common_type(&constants.iter().map(Expr::ty).chain([own]).collect::<Vec<_>>()) else {
+        return value;
+    };
+    let note = |constant: &Expr| {
+        // PostgreSQL has operators for each pair of integers, of floats and of times. Otherwise it casts, and a list always.
+        let ty = if constants.len() > 1 || constant.ty() == Type::Unknown { common } else { constant.ty() };
+        let held = match (own, ty) {
+            _ if common.is_numeric() => Some(Type::LongNumeric).filter(|_| compares),
+            _ if own == ty => None,
+            (Type::Double, Type::Real) => Some(ty),
+            _ if matches!(common, Type::Integer | Type::BigInt) => Some(ty),
+            _ => Some(ty).filter(|_| compares && matches!(common, Type::Timestamp | Type::TimestampTz)),
+        };
+        let constant = fold(cast(constant.clone(), held?, Coercion::Explicit, environment).ok()?);
+        matches!(&constant, Expr::Literal(known, _) if *known != Value::Null).then_some(constant)
+    };
+    match constants.iter().filter_map(note).collect::<Vec<_>>() {
+        notes if notes.is_empty() => value,
+        notes => marked(value, notes),
+    }
+}
