@@ -36,4 +36,13 @@ A flag in the binder was the rival. It would have leaked from `string_agg(x ORDE
 
 Nanoseconds a row for a whole query on one thread, over two million texts of 24 characters. Medians of five alternating runs, with their ranges, on a busy machine.
 
-PERF
+| | ASCII, before | after | With accents, before (and wrong) | after |
+|---|---|---|---|---|
+| `lower` | 47 (35-50) | 20 (19-28) | 55 (49-75) | 205 (118-207) |
+| `initcap` | 184 (158-237) | 90 (80-108) | | |
+| `ILIKE '%ab%'` | 35 (35-36) | 35 (24-35) | 55 (50-85) | 155 (119-220) |
+| `~* '\mab\w+'` | 90 (79-121) | 98 (86-125) | 142 (101-146) | 575 (463-665) |
+| `~ '\w+ab$'` | | | 372 (355-397) | 459 (430-519) |
+| `regexp_replace` of `\w+` | 435 (420-555) | 468 (417-491) | | |
+
+`lower` gained because it now converts a whole array at once. A pattern with a class pays for testing that its text is ASCII. The first version also set up a search for each such row, and `~*` took 122 (84-133).

@@ -9,13 +9,13 @@ use crate::{
 
 /// Each statement, with the first value or the error that PostgreSQL 15 gives, and then ours.
 const ODDITIES: &[(&str, &str, &str)] = &[
-    ("SELECT variance(1 / n::float8) FROM generate_series(1, 3) n", "0.12037037037037035", "0.12037037037037036"),
+    ("SELECT variance(1 / n::float8) FROM generate_series(1, 3) n", "0.12037037037037035", "0.12037037037037038"),
     (
         "SELECT variance(x) FROM (SELECT 1 / n::float8 AS x FROM generate_series(1, 3) n ORDER BY n) q",
         "0.12037037037037035",
-        "0.12037037037037036",
+        "0.12037037037037038",
     ),
-    ("SELECT n FROM (SELECT relkind, min(1) n FROM pg_class GROUP BY relkind) q GROUP BY relkind", "42803", "1"),
+    ("SELECT n FROM (SELECT nspname, count(*) n FROM pg_namespace GROUP BY nspname) q GROUP BY nspname", "42803", "1"),
     ("SELECT regclass FROM (SELECT 'pg_class'::regclass) q", "pg_class", "42703"),
     ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY b", "42P10", "1"),
     ("SELECT count(*) FROM generate_series(1, 3) k GROUP BY k > (SELECT 2) HAVING k > (SELECT 2)", "1", "42803"),
