@@ -2,14 +2,11 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Segment, Snapshot};
 use memory::{Account, Reservation, Spooled};
-use model::{
-    Assignment, Batches, Error, HeldId, NodeId, Result, ShardId, SqlState,
-    plan::{Nodes, Scan},
-};
+use model::{Assignment, Error, HeldId, NodeId, Result, SqlState, plan::Nodes};
 use parking_lot::Mutex;
 use timeouts::{Deadline, STAGE_CATCH_UP};
 
-use crate::{Answer, ExecutorState, Progress, Terms};
+use crate::{ExecutorState, Progress, Terms};
 
 /// About two thousand segments, which fit in the slack of the smallest node.
 const SMALL_LISTINGS_BYTES: usize = 1 << 20;
@@ -24,9 +21,6 @@ pub struct Participant {
     pub exchanges: exchange::Attempt,
     pub progress: Progress,
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
-    /// Only on the coordinator: the rows from the client, and those for it.
-    pub input: Mutex<Option<Batches>>,
-    pub answer: Mutex<Option<Answer>>,
     /// For the uncommitted segments in `snapshot`. On the coordinator, their transaction pays for them.
     _listings: Option<Reservation>,
 }
@@ -69,8 +63,6 @@ impl Participant {
             account,
             progress: Progress::default(),
             held: Mutex::default(),
-            input: Mutex::default(),
-            answer: Mutex::default(),
             _listings: listings,
         });
         node.participants.lock().insert(participant.terms.id, Arc::downgrade(&participant));
@@ -83,15 +75,6 @@ impl Participant {
 
     pub fn is_among(&self, nodes: &Nodes) -> bool {
         nodes.resolve(&self.assignment).binary_search(&self.me()).is_ok()
-    }
-
-    /// The shards that `nodes`, which are in order, read for a scan.
-    pub fn shards_of(&self, scan: &Scan, nodes: &[NodeId]) -> Vec<ShardId> {
-        let owned = self.assignment.shards().iter().filter(|(_, owner)| nodes.binary_search(owner).is_ok());
-        owned
-            .map(|&(shard, _)| shard)
-            .filter(|shard| scan.shards.as_ref().is_none_or(|only| only.contains(shard)))
-            .collect()
     }
 }
 

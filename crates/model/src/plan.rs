@@ -8,7 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, ShardId, SortKey, TableId, Value,
+    AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
+    Value,
     logical::{JoinKind, Series, Window},
 };
 
@@ -143,16 +144,51 @@ pub enum Operator {
     Union,
 }
 
-/// The rows of a table at the attempt's version: all of a replicated one, or else those in the node's own shards.
+/// The rows in this node's splits of a source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scan {
-    pub table: TableId,
-    /// The position in the table of each column that is delivered or that the filter reads.
+    pub source: Source,
+    /// The position in the source of each column that is delivered or that the filter reads.
     pub columns: Vec<(usize, Column)>,
     /// Only rows for which this is true are delivered.
     pub filter: Expr,
-    /// If given, no other shard can hold a row that matters.
-    pub shards: Option<Vec<ShardId>>,
+    /// If given, no other split can hold a row that matters.
+    pub splits: Option<Vec<SplitId>>,
+}
+
+/// What a scan reads. ARCHITECTURE.md says how to add a source.
+///
+/// A source is divided into *splits*. Each row is in exactly one, and each split has one node that answers for it. Both
+/// follow from this value and the attempt's `Assignment` alone. So all nodes agree on them without a message, and a
+/// stage is proved complete by counting the splits that were read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// A table at the attempt's version. Its splits are the shards. A replicated table is the exception to the rule
+    /// above: each node that scans it delivers all of its rows, and the planner knows that.
+    Table(TableId),
+}
+
+impl Source {
+    /// Every split, with the node that answers for it.
+    pub fn splits(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = (SplitId, NodeId)> {
+        match self {
+            Self::Table(_) => assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner)),
+        }
+    }
+}
+
+impl Scan {
+    /// The splits that `nodes`, which are in order, read between them.
+    pub fn splits_of(&self, nodes: &[NodeId], assignment: &Assignment) -> Vec<SplitId> {
+        let theirs = self.source.splits(assignment).filter(|(_, node)| nodes.binary_search(node).is_ok());
+        let is_read = |split: &SplitId| self.splits.as_ref().is_none_or(|only| only.contains(split));
+        theirs.map(|(split, _)| split).filter(is_read).collect()
+    }
+
+    /// The part of the source's splits that is read, from 0 to 1.
+    pub fn share_read(&self, assignment: &Assignment) -> f64 {
+        self.splits.as_ref().map_or(1.0, |only| only.len() as f64 / self.source.splits(assignment).len() as f64)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -253,17 +289,30 @@ impl Plan {
 }
 
 impl Stage {
+    /// Every operator, in the order in which a profile numbers them.
+    pub fn operators(&self) -> Vec<&Plan> {
+        let mut operators = Vec::new();
+        self.jobs.iter().for_each(|job| job.plan.walk(&mut |plan| operators.push(plan)));
+        operators
+    }
+
+    /// Every operator, in no promised order.
+    pub fn operators_mut(&mut self) -> impl Iterator<Item = &mut Operator> {
+        let mut unvisited: Vec<_> = self.jobs.iter_mut().map(|job| &mut job.plan).collect();
+        std::iter::from_fn(move || {
+            let plan = unvisited.pop()?;
+            unvisited.extend(&mut plan.inputs);
+            Some(&mut plan.operator)
+        })
+    }
+
     /// Each exchange, with the fragment that sends to it.
     pub fn exchanges(&self) -> Vec<(&Exchange, &Plan)> {
-        let mut exchanges = Vec::new();
-        for job in &self.jobs {
-            job.plan.walk(&mut |plan| {
-                if let Operator::Exchange(exchange) = &plan.operator {
-                    exchanges.push((exchange, &plan.inputs[0]));
-                }
-            });
-        }
-        exchanges
+        let exchanges = self.operators().into_iter().filter_map(|plan| match &plan.operator {
+            Operator::Exchange(exchange) => Some((exchange, &plan.inputs[0])),
+            _ => None,
+        });
+        exchanges.collect()
     }
 
     /// The top operator of each fragment, with the nodes that run it.
@@ -290,21 +339,41 @@ pub struct Measurement {
     pub inline: Option<Vec<Vec<Value>>>,
 }
 
-/// What a stage did, for EXPLAIN ANALYZE.
+/// What one run of a stage did. If the run was stopped, its figures are lower bounds.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Profile {
+    pub run: RunId,
+    /// How many took part.
+    pub nodes: usize,
     /// One for each operator, job after job, in the order of `Plan::walk`.
     pub operators: Vec<OperatorProfile>,
+    /// What the jobs' sinks used, on all nodes together.
+    pub sink_cpu: Duration,
     /// Plans and reports.
     pub control_bytes: u64,
     pub spilled_bytes: u64,
     pub elapsed: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+impl Profile {
+    /// Rows, plans and reports.
+    pub fn wire_bytes(&self) -> u64 {
+        self.control_bytes + self.operators.iter().map(|operator| operator.wire_bytes).sum::<u64>()
+    }
+
+    /// Of operators and sinks. Planning, and the sockets between nodes, are not in it.
+    pub fn cpu(&self) -> Duration {
+        self.sink_cpu + self.operators.iter().map(|operator| operator.cpu).sum()
+    }
+}
+
+/// `busiest` and `micros` are reported only under EXPLAIN ANALYZE.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct OperatorProfile {
     /// Delivered, on all nodes together.
     pub rows: u64,
+    /// Without that of its inputs, on all nodes together. For an exchange: at both ends.
+    pub cpu: Duration,
     /// The node that delivered the most rows, and how many.
     pub busiest: (NodeId, u64),
     /// For an exchange: bytes that crossed from one node to another.
