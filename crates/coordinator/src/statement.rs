@@ -205,7 +205,11 @@ fn as_described(batch: RecordBatch, changes: &[Option<Type>]) -> Result<RecordBa
         return Ok(batch);
     }
     let column = |(array, to): (&ArrayRef, &Option<Type>)| {
-        Ok(("", to.map_or_else(|| Ok(array.clone()), |to| expression::as_numeric(array, to))?, true))
+        Ok((
+            "",
+            to.map_or_else(|| Ok(array.clone()), |to| expression::as_numeric(&model::form::flatten(array), to))?,
+            true,
+        ))
     };
     let columns = batch.columns().iter().zip(changes).map(column).collect::<Result<Vec<_>>>()?;
     Ok(RecordBatch::try_from_iter_with_nullable(columns)?)

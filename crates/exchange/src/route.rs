@@ -55,7 +55,7 @@ pub async fn send(
 ) -> Result<RowCounts> {
     let router = Arc::new(Router::new(traffic, account, assignment, exchange, columns)?);
     let worker_count = streams.len();
-    run_all(streams.into_iter().map(|stream| router.clone().drain(stream))).await?;
+    run_all(streams.into_iter().map(|stream| router.clone().drain(model::form::flatten_stream(stream)))).await?;
 
     let last = Arc::new(std::mem::replace(&mut *router.buffer.lock(), Buffer::new(account)).sort(router.groups));
     let tasks = (last.rows.len() / ROWS_WORTH_A_TASK).min(worker_count).min(router.groups).max(1);

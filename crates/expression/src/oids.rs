@@ -1,24 +1,24 @@
-//! Our types under the numbers by which PostgreSQL's catalog and its clients know them.
+//! Our types under the names and numbers by which PostgreSQL's catalog and its clients know them.
 
 use model::{Numeric, Type};
 
-/// Each with its OID, and its length in bytes, which is -1 where it varies.
-const TYPES: [(Type, u32, i16); 15] = [
-    (Type::Boolean, 16, 1),
-    (Type::SmallInt, 21, 2),
-    (Type::Integer, 23, 4),
-    (Type::BigInt, 20, 8),
-    (Type::LongNumeric, 1700, -1),
-    (Type::Real, 700, 4),
-    (Type::Double, 701, 8),
-    (Type::Text, 25, -1),
-    (Type::Varchar(None), 1043, -1),
-    (Type::Bytea, 17, -1),
-    (Type::Date, 1082, 4),
-    (Type::Timestamp, 1114, 8),
-    (Type::TimestampTz, 1184, 8),
-    (Type::Interval, 1186, 16),
-    (Type::Uuid, 2950, 16),
+/// Each with its OID, its length in bytes, which is -1 where it varies, and its name in `pg_type`.
+const TYPES: &[(Type, u32, i16, &str)] = &[
+    (Type::Boolean, 16, 1, "bool"),
+    (Type::SmallInt, 21, 2, "int2"),
+    (Type::Integer, 23, 4, "int4"),
+    (Type::BigInt, 20, 8, "int8"),
+    (Type::LongNumeric, 1700, -1, "numeric"),
+    (Type::Real, 700, 4, "float4"),
+    (Type::Double, 701, 8, "float8"),
+    (Type::Text, 25, -1, "text"),
+    (Type::Varchar(None), 1043, -1, "varchar"),
+    (Type::Bytea, 17, -1, "bytea"),
+    (Type::Date, 1082, 4, "date"),
+    (Type::Timestamp, 1114, 8, "timestamp"),
+    (Type::TimestampTz, 1184, 8, "timestamptz"),
+    (Type::Interval, 1186, 16, "interval"),
+    (Type::Uuid, 2950, 16, "uuid"),
 ];
 
 /// PostgreSQL counts the header of a variable-length value in a type's modifier.
@@ -26,7 +26,7 @@ const MODIFIER_OFFSET: i32 = 4;
 
 /// None if it is none of ours. A negative modifier is none.
 pub fn type_of(oid: u32, modifier: i32) -> Option<Type> {
-    let (ty, ..) = TYPES.into_iter().find(|(_, known, _)| *known == oid)?;
+    let &(ty, ..) = TYPES.iter().find(|(_, known, ..)| *known == oid)?;
     Some(match (ty, u32::try_from(modifier.saturating_sub(MODIFIER_OFFSET))) {
         (Type::Varchar(_), Ok(length)) => Type::Varchar(Some(length)),
         (Type::LongNumeric, Ok(digits)) => {
@@ -56,14 +56,18 @@ pub fn modifier(ty: Type) -> i32 {
 }
 
 pub fn without_modifier(ty: Type) -> Type {
-    match ty {
-        Type::Numeric(_) => Type::LongNumeric,
-        Type::Varchar(_) => Type::Varchar(None),
-        Type::Unknown => Type::Text,
-        _ => ty,
-    }
+    if ty == Type::Unknown { Type::Text } else { ty.unmodified() }
 }
 
-fn entry(ty: Type) -> (Type, u32, i16) {
-    TYPES.into_iter().find(|(listed, ..)| *listed == without_modifier(ty)).expect("every type is listed")
+/// PostgreSQL's own name for the type, which is also the name of a result column that is only a cast.
+pub fn type_name(ty: Type) -> &'static str {
+    entry(ty).3
+}
+
+pub fn type_named(name: &str) -> Option<Type> {
+    TYPES.iter().find(|(.., known)| *known == name).map(|(ty, ..)| *ty)
+}
+
+fn entry(ty: Type) -> (Type, u32, i16, &'static str) {
+    *TYPES.iter().find(|(listed, ..)| *listed == without_modifier(ty)).expect("every type is listed")
 }

@@ -61,12 +61,12 @@ pub fn least_value_bytes(ty: Type) -> usize {
     }
 }
 
-/// The bytes of the rows in `batch`. A slice counts only its own rows, though it keeps its parent's alive.
+/// The bytes of the rows in `batch`, once it is flat. A slice counts only its own rows, though it keeps its parent's alive.
 ///
 /// A boolean counts as a byte, which is the least that it takes in a sort key, a hash table or an answer.
 pub fn batch_bytes(batch: &RecordBatch) -> usize {
     let bytes = |array: &ArrayRef| {
-        let rows = array.len();
+        let (array, rows) = (model::form::flatten(array), array.len());
         let with_offsets = |offsets: &[i32]| (offsets[rows] - offsets[0]) as usize + size_of_val(offsets);
         let values_bytes = match array.data_type() {
             DataType::Boolean => rows,
@@ -87,7 +87,8 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
 /// The bytes that keeping `batch` keeps alive: all of every buffer that it points into, each counted once.
 pub fn held_bytes(batch: &RecordBatch) -> usize {
     let mut buffers = Vec::new();
-    for data in batch.columns().iter().map(Array::to_data) {
+    let entries = batch.columns().iter().filter_map(|array| Some(array.as_any_dictionary_opt()?.values()));
+    for data in batch.columns().iter().chain(entries).map(Array::to_data) {
         let all = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));
         buffers.extend(all.map(|buffer| (buffer.data_ptr(), buffer.capacity().max(buffer.len()))));
     }

@@ -15,7 +15,7 @@ const ALIGNMENT_BYTES: usize = 16;
 
 /// Appends `batch` to `out`, whose length must be, and stays, a multiple of 16.
 pub fn write(batch: &RecordBatch, out: &mut Vec<u8>) -> Result<()> {
-    let rows = batch.num_rows();
+    let (batch, rows) = (model::form::flatten_batch(batch.clone()), batch.num_rows());
     out.extend((rows as u32).to_ne_bytes());
     out.extend(batch.columns().iter().map(|array| u8::from(array.null_count() > 0)));
     pad(out);
@@ -106,7 +106,11 @@ fn pad(out: &mut Vec<u8>) {
 #[cfg(test)]
 mod tests {
     use arrow::buffer::MutableBuffer;
-    use model::{Type, Value, schema_of};
+    use model::{
+        Type, Value,
+        form::{Form, map_columns},
+        schema_of,
+    };
 
     use super::*;
 
@@ -130,7 +134,7 @@ mod tests {
         for batch in [batch.project(&[]).unwrap(), batch] {
             for (start, end) in (0..20).flat_map(|start| (start..=20).map(move |end| (start, end))) {
                 let (slice, mut out) = (batch.slice(start, end - start), Vec::new());
-                write(&slice, &mut out).unwrap();
+                write(&map_columns(&slice, |array| Form::ALL[end % 3].example(array)), &mut out).unwrap();
                 let mut aligned = MutableBuffer::new(out.len());
                 aligned.extend_from_slice(&out);
                 assert_eq!(read(&aligned.into(), batch.schema_ref()).unwrap(), slice);

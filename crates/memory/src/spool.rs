@@ -51,6 +51,7 @@ impl Spool {
         if batch.num_rows() == 0 {
             return Ok(());
         }
+        let batch = model::form::flatten_batch(batch);
         self.so_far.rows += batch.num_rows() as u64;
         self.so_far.bytes += batch_bytes(&batch) as u64;
         let store = self.so_far.store.get_mut();

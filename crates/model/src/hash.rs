@@ -1,12 +1,16 @@
 //! The one key hash that storage, shuffles, spills and filters share.
 //!
 //! Rows rest on disk by it, so it may never change. Values that compare equal hash equally wherever
-//! `Type::widens_to` holds between their types.
+//! `Type::widens_to` holds between their types, and in every `Form`.
 
 use arrow::{array::*, datatypes::*};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::long_numeric::{self, Parts};
+use crate::{
+    Physical,
+    form::flatten,
+    long_numeric::{self, Parts},
+};
 
 const NULL_HASH: u64 = 0x9e37_79b9_7f4a_7c15;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
@@ -46,26 +50,28 @@ pub fn interval_nanos(interval: IntervalMonthDayNano) -> i128 {
 }
 
 fn add_column(key: &ArrayRef, hashes: &mut [u64]) {
-    match key.data_type() {
-        DataType::Boolean => add(key.as_boolean(), hashes, u64::from),
-        DataType::Int16 => add(key.as_primitive::<Int16Type>(), hashes, |v| v as u64),
-        DataType::Int32 => add(key.as_primitive::<Int32Type>(), hashes, |v| v as u64),
-        DataType::Int64 => add(key.as_primitive::<Int64Type>(), hashes, |v| v as u64),
-        DataType::Decimal128(_, scale) => add(key.as_primitive::<Decimal128Type>(), hashes, |v| decimal(v, *scale)),
-        DataType::LargeBinary => add(key.as_binary::<i64>(), hashes, long_decimal),
-        DataType::Float32 => add(key.as_primitive::<Float32Type>(), hashes, |v| canonical_float(v.into()).to_bits()),
-        DataType::Float64 => add(key.as_primitive::<Float64Type>(), hashes, |v| canonical_float(v).to_bits()),
-        DataType::Date32 => {
+    let key = &flatten(key);
+    match Physical::of(key.data_type()) {
+        Physical::Boolean => add(key.as_boolean(), hashes, u64::from),
+        Physical::Int16 => add(key.as_primitive::<Int16Type>(), hashes, |v| v as u64),
+        Physical::Int32 => add(key.as_primitive::<Int32Type>(), hashes, |v| v as u64),
+        Physical::Int64 => add(key.as_primitive::<Int64Type>(), hashes, |v| v as u64),
+        Physical::Decimal(numeric) => {
+            add(key.as_primitive::<Decimal128Type>(), hashes, |v| decimal(v, numeric.scale as i8))
+        }
+        Physical::KeyedBytes => add(key.as_binary::<i64>(), hashes, long_decimal),
+        Physical::Float32 => add(key.as_primitive::<Float32Type>(), hashes, |v| canonical_float(v.into()).to_bits()),
+        Physical::Float64 => add(key.as_primitive::<Float64Type>(), hashes, |v| canonical_float(v).to_bits()),
+        Physical::Days => {
             add(key.as_primitive::<Date32Type>(), hashes, |v| i64::from(v).wrapping_mul(MICROS_PER_DAY) as u64)
         }
-        DataType::Timestamp(..) => add(key.as_primitive::<TimestampMicrosecondType>(), hashes, |v| v as u64),
-        DataType::Interval(_) => {
+        Physical::Timestamp { .. } => add(key.as_primitive::<TimestampMicrosecondType>(), hashes, |v| v as u64),
+        Physical::Interval => {
             add(key.as_primitive::<IntervalMonthDayNanoType>(), hashes, |v| decimal(interval_nanos(v), 0))
         }
-        DataType::Utf8 => add(key.as_string::<i32>(), hashes, |v| xxh3_64(v.as_bytes())),
-        DataType::Binary => add(key.as_binary::<i32>(), hashes, xxh3_64),
-        DataType::FixedSizeBinary(_) => add(key.as_fixed_size_binary(), hashes, xxh3_64),
-        other => panic!("{other} is not the Arrow form of any SQL type"),
+        Physical::Utf8 => add(key.as_string::<i32>(), hashes, |v| xxh3_64(v.as_bytes())),
+        Physical::Bytes => add(key.as_binary::<i32>(), hashes, xxh3_64),
+        Physical::Bytes16 => add(key.as_fixed_size_binary(), hashes, xxh3_64),
     }
 }
 

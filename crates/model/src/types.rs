@@ -1,9 +1,11 @@
 use std::{fmt, sync::Arc};
 
-use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-/// A SQL type. Each has exactly one Arrow form.
+use crate::Physical;
+
+/// A SQL type: what values mean, and how they are read and printed. `physical` says how they are held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Type {
     Boolean,
@@ -48,30 +50,51 @@ impl Type {
         matches!(self, Self::Numeric(_) | Self::LongNumeric)
     }
 
-    pub fn arrow(self) -> DataType {
+    pub fn physical(self) -> Physical {
         match self {
-            Self::Boolean => DataType::Boolean,
-            Self::SmallInt => DataType::Int16,
-            Self::Integer => DataType::Int32,
-            Self::BigInt => DataType::Int64,
-            Self::Numeric(numeric) => DataType::Decimal128(numeric.precision, numeric.scale as i8),
-            // Not `Binary`, so that an array tells by itself how its values compare and hash.
-            Self::LongNumeric => DataType::LargeBinary,
-            Self::Real => DataType::Float32,
-            Self::Double => DataType::Float64,
-            Self::Text | Self::Varchar(_) | Self::Unknown => DataType::Utf8,
-            Self::Bytea => DataType::Binary,
-            Self::Date => DataType::Date32,
-            Self::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
-            Self::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
-            Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
-            Self::Uuid => DataType::FixedSizeBinary(16),
+            Self::Boolean => Physical::Boolean,
+            Self::SmallInt => Physical::Int16,
+            Self::Integer => Physical::Int32,
+            Self::BigInt => Physical::Int64,
+            Self::Numeric(numeric) => Physical::Decimal(numeric),
+            Self::LongNumeric => Physical::KeyedBytes,
+            Self::Real => Physical::Float32,
+            Self::Double => Physical::Float64,
+            Self::Text | Self::Varchar(_) | Self::Unknown => Physical::Utf8,
+            Self::Bytea => Physical::Bytes,
+            Self::Date => Physical::Days,
+            Self::Timestamp => Physical::Timestamp { is_utc: false },
+            Self::TimestampTz => Physical::Timestamp { is_utc: true },
+            Self::Interval => Physical::Interval,
+            Self::Uuid => Physical::Bytes16,
         }
     }
 
-    /// Whether two of its values can be equal and yet be told apart, as 1.5 and 1.50 can, 0.0 and -0.0, or '1 day' and '24 hours'.
+    /// The type of a flat array of its values.
+    pub fn arrow(self) -> DataType {
+        self.physical().arrow()
+    }
+
     pub fn has_equal_spellings(self) -> bool {
-        matches!(self, Self::LongNumeric | Self::Real | Self::Double | Self::Interval)
+        self.physical().has_equal_spellings()
+    }
+
+    /// Without its length, precision or scale.
+    pub fn unmodified(self) -> Self {
+        match self {
+            Self::Numeric(_) => Self::LongNumeric,
+            Self::Varchar(_) => Self::Varchar(None),
+            _ => self,
+        }
+    }
+
+    /// What follows its name, such as `(12,2)`, or nothing.
+    pub fn modifier_text(self) -> String {
+        match self {
+            Self::Numeric(Numeric { precision, scale }) => format!("({precision},{scale})"),
+            Self::Varchar(Some(length)) => format!("({length})"),
+            _ => String::new(),
+        }
     }
 
     /// Whether a cast to `wider` changes neither a value nor its key hash, so that partitioning survives it.
@@ -89,7 +112,7 @@ impl Type {
     }
 }
 
-/// The schema of every batch whose columns have these types.
+/// The schema of every flat batch whose columns have these types.
 pub fn schema_of(types: impl IntoIterator<Item = Type>) -> SchemaRef {
     let fields = types.into_iter().enumerate().map(|(at, ty)| Field::new(format!("c{at}"), ty.arrow(), true));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))

@@ -3,7 +3,11 @@ use std::{cmp::Ordering, hash, sync::Arc};
 use arrow::{array::*, datatypes::*};
 use serde::{Deserialize, Serialize};
 
-use crate::{Type, hash::canonical_float};
+use crate::{
+    Physical, Type,
+    form::{Form, flatten},
+    hash::canonical_float,
+};
 
 /// One value. Its `Type` is kept beside it, and only values of one type may be compared.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,28 +33,30 @@ pub enum Value {
 
 impl Value {
     pub fn from_array(array: &dyn Array, row: usize) -> Self {
+        if Form::of(array) != Form::Flat {
+            return Self::from_array(&flatten(&array.slice(row, 1)), 0);
+        }
         if array.is_null(row) {
             return Self::Null;
         }
-        match array.data_type() {
-            DataType::Boolean => Self::Boolean(array.as_boolean().value(row)),
-            DataType::Int16 => Self::Int(array.as_primitive::<Int16Type>().value(row).into()),
-            DataType::Int32 => Self::Int(array.as_primitive::<Int32Type>().value(row).into()),
-            DataType::Int64 => Self::Int(array.as_primitive::<Int64Type>().value(row)),
-            DataType::Date32 => Self::Int(array.as_primitive::<Date32Type>().value(row).into()),
-            DataType::Timestamp(..) => Self::Int(array.as_primitive::<TimestampMicrosecondType>().value(row)),
-            DataType::Decimal128(..) => Self::Numeric(array.as_primitive::<Decimal128Type>().value(row)),
-            DataType::Float32 => Self::Float(Float(array.as_primitive::<Float32Type>().value(row).into())),
-            DataType::Float64 => Self::Float(Float(array.as_primitive::<Float64Type>().value(row))),
-            DataType::Utf8 => Self::Text(array.as_string::<i32>().value(row).into()),
-            DataType::Binary => Self::Bytes(array.as_binary::<i32>().value(row).into()),
-            DataType::LargeBinary => Self::LongNumeric(array.as_binary::<i64>().value(row).into()),
-            DataType::FixedSizeBinary(_) => Self::Bytes(array.as_fixed_size_binary().value(row).into()),
-            DataType::Interval(_) => {
+        match Physical::of(array.data_type()) {
+            Physical::Boolean => Self::Boolean(array.as_boolean().value(row)),
+            Physical::Int16 => Self::Int(array.as_primitive::<Int16Type>().value(row).into()),
+            Physical::Int32 => Self::Int(array.as_primitive::<Int32Type>().value(row).into()),
+            Physical::Int64 => Self::Int(array.as_primitive::<Int64Type>().value(row)),
+            Physical::Days => Self::Int(array.as_primitive::<Date32Type>().value(row).into()),
+            Physical::Timestamp { .. } => Self::Int(array.as_primitive::<TimestampMicrosecondType>().value(row)),
+            Physical::Decimal(_) => Self::Numeric(array.as_primitive::<Decimal128Type>().value(row)),
+            Physical::Float32 => Self::Float(Float(array.as_primitive::<Float32Type>().value(row).into())),
+            Physical::Float64 => Self::Float(Float(array.as_primitive::<Float64Type>().value(row))),
+            Physical::Utf8 => Self::Text(array.as_string::<i32>().value(row).into()),
+            Physical::Bytes => Self::Bytes(array.as_binary::<i32>().value(row).into()),
+            Physical::KeyedBytes => Self::LongNumeric(array.as_binary::<i64>().value(row).into()),
+            Physical::Bytes16 => Self::Bytes(array.as_fixed_size_binary().value(row).into()),
+            Physical::Interval => {
                 let interval = array.as_primitive::<IntervalMonthDayNanoType>().value(row);
                 Self::Interval { months: interval.months, days: interval.days, nanos: interval.nanoseconds }
             }
-            other => panic!("{other} is not the Arrow form of any SQL type"),
         }
     }
 
@@ -65,30 +71,28 @@ impl Value {
                 })
             };
         }
-        match ty {
-            Type::Boolean => Arc::new(BooleanArray::from_iter(each!(Self::Boolean(v) => *v))),
-            Type::SmallInt => Arc::new(Int16Array::from_iter(each!(Self::Int(v) => *v as i16))),
-            Type::Integer => Arc::new(Int32Array::from_iter(each!(Self::Int(v) => *v as i32))),
-            Type::BigInt => Arc::new(Int64Array::from_iter(each!(Self::Int(v) => *v))),
-            Type::Date => Arc::new(Date32Array::from_iter(each!(Self::Int(v) => *v as i32))),
-            Type::Timestamp | Type::TimestampTz => {
+        match ty.physical() {
+            Physical::Boolean => Arc::new(BooleanArray::from_iter(each!(Self::Boolean(v) => *v))),
+            Physical::Int16 => Arc::new(Int16Array::from_iter(each!(Self::Int(v) => *v as i16))),
+            Physical::Int32 => Arc::new(Int32Array::from_iter(each!(Self::Int(v) => *v as i32))),
+            Physical::Int64 => Arc::new(Int64Array::from_iter(each!(Self::Int(v) => *v))),
+            Physical::Days => Arc::new(Date32Array::from_iter(each!(Self::Int(v) => *v as i32))),
+            Physical::Timestamp { .. } => {
                 Arc::new(TimestampMicrosecondArray::from_iter(each!(Self::Int(v) => *v)).with_data_type(ty.arrow()))
             }
-            Type::Numeric(_) => {
+            Physical::Decimal(_) => {
                 Arc::new(Decimal128Array::from_iter(each!(Self::Numeric(v) => *v)).with_data_type(ty.arrow()))
             }
-            Type::LongNumeric => Arc::new(LargeBinaryArray::from_iter(each!(Self::LongNumeric(v) => v))),
-            Type::Real => Arc::new(Float32Array::from_iter(each!(Self::Float(v) => v.0 as f32))),
-            Type::Double => Arc::new(Float64Array::from_iter(each!(Self::Float(v) => v.0))),
-            Type::Text | Type::Varchar(_) | Type::Unknown => {
-                Arc::new(StringArray::from_iter(each!(Self::Text(v) => v)))
-            }
-            Type::Bytea => Arc::new(BinaryArray::from_iter(each!(Self::Bytes(v) => v))),
-            Type::Uuid => Arc::new(
+            Physical::KeyedBytes => Arc::new(LargeBinaryArray::from_iter(each!(Self::LongNumeric(v) => v))),
+            Physical::Float32 => Arc::new(Float32Array::from_iter(each!(Self::Float(v) => v.0 as f32))),
+            Physical::Float64 => Arc::new(Float64Array::from_iter(each!(Self::Float(v) => v.0))),
+            Physical::Utf8 => Arc::new(StringArray::from_iter(each!(Self::Text(v) => v))),
+            Physical::Bytes => Arc::new(BinaryArray::from_iter(each!(Self::Bytes(v) => v))),
+            Physical::Bytes16 => Arc::new(
                 FixedSizeBinaryArray::try_from_sparse_iter_with_size(each!(Self::Bytes(v) => v), 16)
                     .expect("a uuid has 16 bytes"),
             ),
-            Type::Interval => Arc::new(IntervalMonthDayNanoArray::from_iter(
+            Physical::Interval => Arc::new(IntervalMonthDayNanoArray::from_iter(
                 each!(Self::Interval { months, days, nanos } => IntervalMonthDayNano::new(*months, *days, *nanos)),
             )),
         }

@@ -4,7 +4,7 @@ use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{array::*, datatypes::*};
 use expression::{LongPowerSums, Moments, PowerSums};
-use model::{Aggregate, Error, Float, Result, SqlState, Type, Value, hash::interval_nanos};
+use model::{Aggregate, Error, Float, Physical, Result, SqlState, Type, Value, hash::interval_nanos};
 
 use crate::{
     cells::{CellStore, Cells, each_integer, is_integer, nulls_of},
@@ -58,22 +58,22 @@ pub trait WithAccumulator {
 /// `ty` is the type of the result.
 pub fn choose<W: WithAccumulator>(function: Aggregate, ty: Type, maker: W) -> W::Made {
     fn extreme<W: WithAccumulator, const GREATEST: bool>(ty: Type, maker: W) -> W::Made {
-        match ty {
+        match ty.physical() {
             _ if is_integer(ty) => maker.with::<Extreme<i64, GREATEST>>(),
-            Type::Numeric(_) => maker.with::<Extreme<i128, GREATEST>>(),
-            Type::LongNumeric => maker.with::<LongExtreme<GREATEST>>(),
-            Type::Real | Type::Double => maker.with::<Extreme<Float, GREATEST>>(),
-            Type::Interval => maker.with::<Extreme<Interval, GREATEST>>(),
+            Physical::Decimal(_) => maker.with::<Extreme<i128, GREATEST>>(),
+            Physical::KeyedBytes => maker.with::<LongExtreme<GREATEST>>(),
+            Physical::Float32 | Physical::Float64 => maker.with::<Extreme<Float, GREATEST>>(),
+            Physical::Interval => maker.with::<Extreme<Interval, GREATEST>>(),
             _ => maker.with::<ExtremeBytes<GREATEST>>(),
         }
     }
-    match (function, ty) {
+    match (function, ty.physical()) {
         (Aggregate::Count, _) => maker.with::<Count<false>>(),
         (Aggregate::SumCounts, _) => maker.with::<Count<true>>(),
-        (Aggregate::Sum, Type::Real) => maker.with::<FloatSum<true>>(),
-        (Aggregate::Sum, Type::Double) => maker.with::<FloatSum<false>>(),
-        (Aggregate::Sum, Type::Interval) => maker.with::<IntervalSum>(),
-        (Aggregate::Sum, Type::LongNumeric) => maker.with::<LongSum>(),
+        (Aggregate::Sum, Physical::Float32) => maker.with::<FloatSum<true>>(),
+        (Aggregate::Sum, Physical::Float64) => maker.with::<FloatSum<false>>(),
+        (Aggregate::Sum, Physical::Interval) => maker.with::<IntervalSum>(),
+        (Aggregate::Sum, Physical::KeyedBytes) => maker.with::<LongSum>(),
         (Aggregate::Sum, _) => maker.with::<ExactSum>(),
         (Aggregate::Min, _) => extreme::<W, false>(ty, maker),
         (Aggregate::Max, _) => extreme::<W, true>(ty, maker),
@@ -144,8 +144,8 @@ impl Accumulator for ExactSum {
     }
 
     fn finish(accumulators: &[Self], ty: Type) -> Result<ArrayRef> {
-        let (range, overflow) = match ty {
-            Type::Numeric(numeric) => {
+        let (range, overflow) = match ty.physical() {
+            Physical::Decimal(numeric) => {
                 let greatest = 10_i128.pow(numeric.precision.into()) - 1;
                 (-greatest..=greatest, "numeric field overflow")
             }
@@ -156,8 +156,8 @@ impl Accumulator for ExactSum {
         }
         let nulls = accumulators.iter().any(|it| !it.any).then(|| accumulators.iter().map(|it| it.any).collect());
         let sums = accumulators.iter().map(|it| it.sum);
-        Ok(match ty {
-            Type::Numeric(_) => Arc::new(Decimal128Array::new(sums.collect(), nulls).with_data_type(ty.arrow())),
+        Ok(match ty.physical() {
+            Physical::Decimal(_) => Arc::new(Decimal128Array::new(sums.collect(), nulls).with_data_type(ty.arrow())),
             _ => Arc::new(Int64Array::new(sums.map(|sum| sum as i64).collect(), nulls)),
         })
     }
@@ -283,7 +283,7 @@ impl Scalar for i64 {
     }
 
     fn value(self, ty: Type) -> Value {
-        if ty == Type::Boolean { Value::Boolean(self != 0) } else { Value::Int(self) }
+        if ty.physical() == Physical::Boolean { Value::Boolean(self != 0) } else { Value::Int(self) }
     }
 }
 

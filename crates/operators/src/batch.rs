@@ -56,7 +56,7 @@ pub fn canonical_arrays<'a>(arrays: impl IntoIterator<Item = &'a ArrayRef>) -> V
 
 /// Whether the canonical form of such an array is a copy.
 pub fn is_copied(ty: &DataType) -> bool {
-    ty.is_floating() || matches!(ty, DataType::Interval(_) | DataType::LargeBinary)
+    model::Physical::of(ty).has_equal_spellings()
 }
 
 pub fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {

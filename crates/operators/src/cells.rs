@@ -73,8 +73,7 @@ pub fn offset_bytes(array: &dyn Array) -> usize {
 
 /// Whether `each_integer` can read the type.
 pub fn is_integer(ty: Type) -> bool {
-    use Type::*;
-    matches!(ty, Boolean | SmallInt | Integer | BigInt | Date | Timestamp | TimestampTz)
+    ty.physical().is_integer()
 }
 
 /// Runs `$body` with the array's values as an iterator of `i64`, compiled anew for each type.

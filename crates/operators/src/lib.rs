@@ -77,7 +77,8 @@ fn run_within(
     for streams in inputs.iter_mut().filter(|streams| streams.is_empty()) {
         streams.push(workers::empty());
     }
-    let take = std::mem::take::<Vec<Batches>>;
+    // No operator has loops for other forms yet. One that gains them takes its input as it comes.
+    let take = |streams: &mut Vec<Batches>| streams.drain(..).map(model::form::flatten_stream).collect::<Vec<_>>();
     match (&plan.operator, inputs.as_mut_slice()) {
         (Operator::Values(rows), []) => Ok(vec![streaming::values(plan, rows, limits)]),
         (Operator::Series(series), []) => Ok(vec![streaming::series(plan, *series, limits)?]),

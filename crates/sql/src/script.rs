@@ -3,7 +3,7 @@
 use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
-    Distribution, Error, FullName, Numeric, PUBLIC, Result, SqlState, Table, TableColumn, Type, Value, View, ViewClock,
+    Distribution, Error, FullName, PUBLIC, Result, SqlState, Table, TableColumn, Type, Value, View, ViewClock,
     ViewSource,
 };
 
@@ -106,13 +106,9 @@ fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {
 
 /// The type with its length, or its precision and scale.
 pub fn declaration(ty: Type) -> String {
-    match ty {
-        Type::Numeric(Numeric { precision, scale }) => {
-            format!("numeric({precision},{scale})")
-        }
-        Type::Varchar(Some(length)) => format!("varchar({length})"),
-        Type::Unknown => Type::Text.to_string(),
-        other => other.to_string(),
+    match ty.modifier_text() {
+        modifier if modifier.is_empty() => expression::oids::without_modifier(ty).to_string(),
+        modifier => format!("{}{modifier}", expression::oids::type_name(ty)),
     }
 }
 

@@ -29,6 +29,7 @@ impl Collector {
     }
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+        let batch = &model::form::flatten_batch(batch.clone());
         for (sketch, column) in self.columns.iter_mut().zip(batch.columns()) {
             memory::check()?;
             sketch.add(column);

@@ -1,4 +1,4 @@
-//! How each SQL type is laid out in Parquet, and the way from an array to a page's values and back.
+//! How each physical type is laid out in Parquet, and the way from an array to a page's values and back.
 //!
 //! A page holds only the values that are not NULL.
 
@@ -9,9 +9,9 @@ use arrow::{
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
-use model::{Result, Type, long_numeric};
+use model::{Physical, Result, Type, long_numeric};
 use parquet::{
-    basic::{LogicalType, Repetition, TimeUnit::MICROS, Type as Physical},
+    basic::{LogicalType, Repetition, TimeUnit::MICROS, Type as Stored},
     schema::types::Type as ParquetType,
 };
 
@@ -24,33 +24,33 @@ use crate::{
 const INT64_DIGITS: u8 = 18;
 
 pub(crate) fn parquet_type(name: &str, ty: Type) -> parquet::errors::Result<ParquetType> {
-    let (physical, logical) = match ty {
-        Type::Boolean => (Physical::BOOLEAN, None),
-        Type::SmallInt => (Physical::INT32, Some(LogicalType::integer(16, true))),
-        Type::Integer => (Physical::INT32, None),
-        Type::Date => (Physical::INT32, Some(LogicalType::Date)),
-        Type::BigInt => (Physical::INT64, None),
-        Type::Timestamp => (Physical::INT64, Some(LogicalType::timestamp(false, MICROS))),
-        Type::TimestampTz => (Physical::INT64, Some(LogicalType::timestamp(true, MICROS))),
-        Type::Numeric(numeric) => (
-            if numeric.precision <= INT64_DIGITS { Physical::INT64 } else { Physical::FIXED_LEN_BYTE_ARRAY },
+    let (stored, logical) = match ty.physical() {
+        Physical::Boolean => (Stored::BOOLEAN, None),
+        Physical::Int16 => (Stored::INT32, Some(LogicalType::integer(16, true))),
+        Physical::Int32 => (Stored::INT32, None),
+        Physical::Days => (Stored::INT32, Some(LogicalType::Date)),
+        Physical::Int64 => (Stored::INT64, None),
+        Physical::Timestamp { is_utc: false } => (Stored::INT64, Some(LogicalType::timestamp(false, MICROS))),
+        Physical::Timestamp { is_utc: true } => (Stored::INT64, Some(LogicalType::timestamp(true, MICROS))),
+        Physical::Decimal(numeric) => (
+            if numeric.precision <= INT64_DIGITS { Stored::INT64 } else { Stored::FIXED_LEN_BYTE_ARRAY },
             Some(LogicalType::decimal(numeric.scale.into(), numeric.precision.into())),
         ),
-        Type::Real => (Physical::FLOAT, None),
-        Type::Double => (Physical::DOUBLE, None),
-        Type::Text | Type::Varchar(_) | Type::Unknown => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
-        Type::Bytea | Type::LongNumeric => (Physical::BYTE_ARRAY, None),
-        Type::Uuid => (Physical::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::Uuid)),
+        Physical::Float32 => (Stored::FLOAT, None),
+        Physical::Float64 => (Stored::DOUBLE, None),
+        Physical::Utf8 => (Stored::BYTE_ARRAY, Some(LogicalType::String)),
+        Physical::Bytes | Physical::KeyedBytes => (Stored::BYTE_ARRAY, None),
+        Physical::Bytes16 => (Stored::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::Uuid)),
         // Parquet's own interval is unsigned and counts milliseconds, so ours are plain bytes.
-        Type::Interval => (Physical::FIXED_LEN_BYTE_ARRAY, None),
+        Physical::Interval => (Stored::FIXED_LEN_BYTE_ARRAY, None),
     };
-    let mut builder = ParquetType::primitive_type_builder(name, physical)
+    let mut builder = ParquetType::primitive_type_builder(name, stored)
         .with_repetition(Repetition::OPTIONAL)
         .with_logical_type(logical);
-    if physical == Physical::FIXED_LEN_BYTE_ARRAY {
+    if stored == Stored::FIXED_LEN_BYTE_ARRAY {
         builder = builder.with_length(16);
     }
-    if let Type::Numeric(numeric) = ty {
+    if let Physical::Decimal(numeric) = ty.physical() {
         builder = builder.with_precision(numeric.precision.into()).with_scale(numeric.scale.into());
     }
     builder.build()
@@ -77,28 +77,33 @@ pub(crate) fn decoded_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
 
 /// Encodes an array that has no NULLs.
 pub(crate) fn encode(array: &dyn Array) -> (Encoding, Vec<u8>) {
-    if let Some((offsets, bytes)) = strings_of(array) {
-        let lengths: Vec<_> = offsets.windows(2).map(|pair| i64::from(pair[1] - pair[0])).collect();
-        let mut out = pack_deltas(&lengths).expect("two lengths differ by less than 2^31");
-        out.extend_from_slice(&bytes[offsets[0] as usize..offsets[array.len()] as usize]);
-        return (Encoding::Lengths, out);
-    }
-    match array.data_type() {
-        DataType::Int16 => encode_integers::<Int16Type, 4>(array, i64::from),
-        DataType::Int32 => encode_integers::<Int32Type, 4>(array, i64::from),
-        DataType::Date32 => encode_integers::<Date32Type, 4>(array, i64::from),
-        DataType::Int64 => encode_integers::<Int64Type, 8>(array, |v| v),
-        DataType::Timestamp(..) => encode_integers::<TimestampMicrosecondType, 8>(array, |v| v),
-        DataType::Decimal128(..=INT64_DIGITS, _) => encode_integers::<Decimal128Type, 8>(array, |v| v as i64),
-        DataType::Decimal128(..) => encode_plain::<Decimal128Type, 16>(array, i128::to_be_bytes),
-        DataType::Float32 => encode_plain::<Float32Type, 4>(array, f32::to_le_bytes),
-        DataType::Float64 => encode_plain::<Float64Type, 8>(array, f64::to_le_bytes),
-        DataType::Interval(_) => encode_plain::<IntervalMonthDayNanoType, 16>(array, |v| {
+    match Physical::of(array.data_type()) {
+        Physical::Int16 => encode_integers::<Int16Type, 4>(array, i64::from),
+        Physical::Int32 => encode_integers::<Int32Type, 4>(array, i64::from),
+        Physical::Days => encode_integers::<Date32Type, 4>(array, i64::from),
+        Physical::Int64 => encode_integers::<Int64Type, 8>(array, |v| v),
+        Physical::Timestamp { .. } => encode_integers::<TimestampMicrosecondType, 8>(array, |v| v),
+        Physical::Decimal(numeric) if numeric.precision <= INT64_DIGITS => {
+            encode_integers::<Decimal128Type, 8>(array, |v| v as i64)
+        }
+        Physical::Decimal(_) => encode_plain::<Decimal128Type, 16>(array, i128::to_be_bytes),
+        Physical::Float32 => encode_plain::<Float32Type, 4>(array, f32::to_le_bytes),
+        Physical::Float64 => encode_plain::<Float64Type, 8>(array, f64::to_le_bytes),
+        Physical::Interval => encode_plain::<IntervalMonthDayNanoType, 16>(array, |v| {
             (i128::from(v.months) << 96 | i128::from(v.days as u32) << 64 | i128::from(v.nanoseconds as u64))
                 .to_be_bytes()
         }),
-        DataType::Boolean => (Encoding::Plain, bitmap(array.as_boolean().values())),
-        _ => (Encoding::Plain, array.as_fixed_size_binary().iter().flatten().flatten().copied().collect()),
+        Physical::Boolean => (Encoding::Plain, bitmap(array.as_boolean().values())),
+        Physical::Utf8 | Physical::Bytes | Physical::KeyedBytes => {
+            let (offsets, bytes) = strings_of(array).expect("its values vary in length");
+            let lengths: Vec<_> = offsets.windows(2).map(|pair| i64::from(pair[1] - pair[0])).collect();
+            let mut out = pack_deltas(&lengths).expect("two lengths differ by less than 2^31");
+            out.extend_from_slice(&bytes[offsets[0] as usize..offsets[array.len()] as usize]);
+            (Encoding::Lengths, out)
+        }
+        Physical::Bytes16 => {
+            (Encoding::Plain, array.as_fixed_size_binary().iter().flatten().flatten().copied().collect())
+        }
     }
 }
 
@@ -137,32 +142,32 @@ pub(crate) struct Encoded<'a> {
 impl Encoded<'_> {
     pub fn decode(mut self) -> Result<ArrayRef> {
         let (int32, int64) = (|bytes| i64::from(i32::from_le_bytes(bytes)), i64::from_le_bytes);
-        Ok(match self.ty {
-            Type::SmallInt => self.integers::<Int16Type, 4>(int32, |v| v as i16),
-            Type::Integer => self.integers::<Int32Type, 4>(int32, |v| v as i32),
-            Type::Date => self.integers::<Date32Type, 4>(int32, |v| v as i32),
-            Type::BigInt => self.integers::<Int64Type, 8>(int64, |v| v),
-            Type::Timestamp | Type::TimestampTz => self.integers::<TimestampMicrosecondType, 8>(int64, |v| v),
-            Type::Numeric(numeric) if numeric.precision <= INT64_DIGITS => {
+        Ok(match self.ty.physical() {
+            Physical::Int16 => self.integers::<Int16Type, 4>(int32, |v| v as i16),
+            Physical::Int32 => self.integers::<Int32Type, 4>(int32, |v| v as i32),
+            Physical::Days => self.integers::<Date32Type, 4>(int32, |v| v as i32),
+            Physical::Int64 => self.integers::<Int64Type, 8>(int64, |v| v),
+            Physical::Timestamp { .. } => self.integers::<TimestampMicrosecondType, 8>(int64, |v| v),
+            Physical::Decimal(numeric) if numeric.precision <= INT64_DIGITS => {
                 self.integers::<Decimal128Type, 8>(int64, i128::from)
             }
-            Type::Numeric(_) => self.plain::<Decimal128Type, 16>(i128::from_be_bytes),
-            Type::Real => self.plain::<Float32Type, 4>(f32::from_le_bytes),
-            Type::Double => self.plain::<Float64Type, 8>(f64::from_le_bytes),
-            Type::Interval => self.plain::<IntervalMonthDayNanoType, 16>(|bytes| {
+            Physical::Decimal(_) => self.plain::<Decimal128Type, 16>(i128::from_be_bytes),
+            Physical::Float32 => self.plain::<Float32Type, 4>(f32::from_le_bytes),
+            Physical::Float64 => self.plain::<Float64Type, 8>(f64::from_le_bytes),
+            Physical::Interval => self.plain::<IntervalMonthDayNanoType, 16>(|bytes| {
                 let word = i128::from_be_bytes(bytes);
                 IntervalMonthDayNano::new((word >> 96) as i32, (word >> 64) as i32, word as i64)
             }),
-            Type::Boolean => {
+            Physical::Boolean => {
                 let values =
                     self.spread(BooleanBuffer::new(self.bytes.into(), 0, self.values()).iter().collect(), false);
                 Arc::new(BooleanArray::new(values.into(), self.nulls))
             }
-            Type::Uuid => {
+            Physical::Bytes16 => {
                 let values = self.spread(self.bytes.as_chunks::<16>().0.to_vec(), [0; 16]).into_flattened();
                 Arc::new(FixedSizeBinaryArray::try_new(16, values.into(), self.nulls)?)
             }
-            Type::Text | Type::Varchar(_) | Type::Unknown | Type::Bytea | Type::LongNumeric => {
+            Physical::Utf8 | Physical::Bytes | Physical::KeyedBytes => {
                 let lengths = unpack_deltas(&mut self.bytes, |length| length as usize);
                 let offsets = OffsetBuffer::from_lengths(self.spread(lengths, 0));
                 string_array(self.ty, offsets, self.bytes.into(), self.nulls)?
@@ -213,12 +218,12 @@ pub(crate) fn widen(ty: Type, base: i64, offsets: impl Iterator<Item = u32>, nul
     }
     let narrow = |offset: u32| (base as u32).wrapping_add(offset) as i32;
     let wide = |offset: u32| base + i64::from(offset);
-    match ty {
-        Type::SmallInt => array::<Int16Type>(ty, offsets.map(|offset| narrow(offset) as i16).collect(), nulls),
-        Type::Integer => array::<Int32Type>(ty, offsets.map(narrow).collect(), nulls),
-        Type::Date => array::<Date32Type>(ty, offsets.map(narrow).collect(), nulls),
-        Type::BigInt => array::<Int64Type>(ty, offsets.map(wide).collect(), nulls),
-        Type::Numeric(_) => array::<Decimal128Type>(ty, offsets.map(|offset| wide(offset).into()).collect(), nulls),
+    match ty.physical() {
+        Physical::Int16 => array::<Int16Type>(ty, offsets.map(|offset| narrow(offset) as i16).collect(), nulls),
+        Physical::Int32 => array::<Int32Type>(ty, offsets.map(narrow).collect(), nulls),
+        Physical::Days => array::<Date32Type>(ty, offsets.map(narrow).collect(), nulls),
+        Physical::Int64 => array::<Int64Type>(ty, offsets.map(wide).collect(), nulls),
+        Physical::Decimal(_) => array::<Decimal128Type>(ty, offsets.map(|offset| wide(offset).into()).collect(), nulls),
         _ => array::<TimestampMicrosecondType>(ty, offsets.map(wide).collect(), nulls),
     }
 }
@@ -238,9 +243,9 @@ pub(crate) fn decode_dictionary(ty: Type, mut page: &[u8], with_null: bool) -> R
 }
 
 fn string_array(ty: Type, offsets: OffsetBuffer<i32>, bytes: Buffer, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-    Ok(match ty {
-        Type::Bytea => Arc::new(BinaryArray::try_new(offsets, bytes, nulls)?),
-        Type::LongNumeric => long_numeric::from_bytes(BinaryArray::try_new(offsets, bytes, nulls)?),
+    Ok(match ty.physical() {
+        Physical::Bytes => Arc::new(BinaryArray::try_new(offsets, bytes, nulls)?),
+        Physical::KeyedBytes => long_numeric::from_bytes(BinaryArray::try_new(offsets, bytes, nulls)?),
         _ => Arc::new(StringArray::try_new(offsets, bytes, nulls)?),
     })
 }

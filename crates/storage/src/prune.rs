@@ -1,6 +1,6 @@
 use std::borrow::Cow;
 
-use model::{Column, Comparison, Expr, Function, Type, Value, long_numeric};
+use model::{Column, Comparison, Expr, Function, Physical, Type, Value, long_numeric};
 
 use crate::index::Bounds;
 
@@ -120,20 +120,21 @@ impl Operand {
             },
             _ => return None,
         };
-        let factor = match (column.ty, to) {
-            (Type::Date, Type::Timestamp) => MICROS_PER_DAY.into(),
-            (Type::Numeric(from), Type::Numeric(to)) => 10_i128.checked_pow((to.scale - from.scale).into())?,
-            (_, Type::Numeric(to)) => 10_i128.checked_pow(to.scale.into())?,
+        let (from, to) = (column.ty.physical(), to.physical());
+        let factor = match (from, to) {
+            (Physical::Days, Physical::Timestamp { is_utc: false }) => MICROS_PER_DAY.into(),
+            (Physical::Decimal(from), Physical::Decimal(to)) => 10_i128.checked_pow((to.scale - from.scale).into())?,
+            (_, Physical::Decimal(to)) => 10_i128.checked_pow(to.scale.into())?,
             _ => 1,
         };
-        let long_from_scale = match (column.ty, to) {
-            (Type::Numeric(from), Type::LongNumeric) => Some(from.scale),
-            (from, _) => (from != to && to == Type::LongNumeric).then_some(0),
+        let long_from_scale = match (from, to) {
+            (Physical::Decimal(from), Physical::KeyedBytes) => Some(from.scale),
+            (from, _) => (from != to && to == Physical::KeyedBytes).then_some(0),
         };
         Some(Self {
             position: position_of(*column)?,
             factor,
-            to_numeric: matches!(to, Type::Numeric(_)),
+            to_numeric: matches!(to, Physical::Decimal(_)),
             long_from_scale,
         })
     }

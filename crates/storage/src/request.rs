@@ -72,9 +72,7 @@ impl ScanRequest {
                 inputs: indexes(columns)?,
                 schema: schema_of(columns.iter().map(|column| column.ty)),
                 guarded,
-                reads_strings: columns
-                    .iter()
-                    .any(|c| matches!(c.ty, Type::Text | Type::Varchar(_) | Type::Bytea | Type::LongNumeric)),
+                reads_strings: columns.iter().any(|c| c.ty.physical().varies_in_length()),
             })
         };
         let mut conditions = Vec::new();

@@ -106,6 +106,7 @@ impl SegmentWriter {
 
     /// `batch` has all of the table's columns, in order. Push one of its `slices` at a time, and ask `is_full` after each.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        let batch = &model::form::flatten_batch(batch.clone());
         let types = batch.columns().iter().map(|column| column.data_type().clone());
         if !types.eq(self.table.columns.iter().map(|column| column.ty.arrow())) {
             return Err(Error::internal(format!("rows for table {} have the wrong types", self.table.name)));
@@ -205,10 +206,10 @@ impl SegmentWriter {
 
 /// Consecutive parts of the batch, none of which takes a writer far past its limits.
 pub fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
-    let mut start = 0;
+    let (batch, mut start) = (model::form::flatten_batch(batch.clone()), 0);
     std::iter::from_fn(move || {
         let mut rows = Some(batch.num_rows() - start).filter(|&rows| rows > 0)?;
-        while rows > 1 && rows_bytes(batch, start..start + rows) > SLICE_BYTES {
+        while rows > 1 && rows_bytes(&batch, start..start + rows) > SLICE_BYTES {
             rows = rows.div_ceil(2);
         }
         start += rows;

@@ -70,7 +70,9 @@ impl Stored {
         let mut start = 0;
         for length in [1; 40].into_iter().chain([3001, 0, 9000]).cycle() {
             let length = length.min(rows - start);
-            slices(&batch.slice(start, length)).for_each(|slice| writer.push(&slice).unwrap());
+            let piece =
+                form::map_columns(&batch.slice(start, length), |array| form::Form::ALL[start % 3].example(array));
+            slices(&piece).for_each(|slice| writer.push(&slice).unwrap());
             start += length;
             if start == rows {
                 break;

@@ -18,7 +18,10 @@ use arrow::{
     datatypes::*,
 };
 use bytes::Bytes;
-use model::{Error, Result, SqlState};
+use model::{
+    Error, Result, SqlState,
+    form::{flatten, flatten_batch},
+};
 
 use bits::{Input, write_varint};
 pub use order::best as best_order;
@@ -33,12 +36,13 @@ const SAMPLE_ROWS: usize = 512;
 pub fn encode(batch: &RecordBatch) -> Bytes {
     let mut out = Vec::new();
     write_varint(batch.num_rows() as u64, &mut out);
-    batch.columns().iter().for_each(|column| write_column(column, &mut out));
+    batch.columns().iter().for_each(|column| write_column(&flatten(column), &mut out));
     out.into_boxed_slice().into()
 }
 
 /// Encodes the rows in whichever order is likely to take the fewest bytes.
 pub fn encode_in_any_order(batch: &RecordBatch) -> Result<Bytes> {
+    let batch = &flatten_batch(batch.clone());
     Ok(match order::best(batch) {
         Some(order) => encode(&take_record_batch(batch, &order)?),
         None => encode(batch),

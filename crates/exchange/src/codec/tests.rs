@@ -1,4 +1,9 @@
-use model::{Float, Type, Value, hash::remix, schema_of};
+use model::{
+    Float, Type, Value,
+    form::{Form, map_columns},
+    hash::remix,
+    schema_of,
+};
 use proptest::{collection::vec, prelude::*, sample::select};
 
 use super::*;
@@ -96,6 +101,12 @@ proptest! {
         prop_assert_eq!(&decode(&encode(&batch), &schema_of(types.iter().copied())).unwrap(), &batch);
         let reordered = decode(&encode_in_any_order(&batch).unwrap(), &schema_of(types.iter().copied())).unwrap();
         prop_assert_eq!(sorted_rows(&reordered), sorted_rows(&batch));
+    }
+
+    #[test]
+    fn every_form_gives_the_same_frame((_, batch) in batches(), form in select(&Form::ALL[..])) {
+        let other = map_columns(&batch, |array| form.example(array));
+        prop_assert_eq!(encode(&other), encode(&batch));
     }
 
     #[test]

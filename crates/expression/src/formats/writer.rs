@@ -39,6 +39,7 @@ enum Values {
 impl ColumnWriter {
     /// Panics if the array is not of type `ty`.
     pub fn new(array: &ArrayRef, ty: Type, time_zone: TimeZone) -> Self {
+        let array = model::form::flatten(array);
         let values = match ty {
             Type::Boolean => Values::Boolean(array.as_boolean().clone()),
             Type::SmallInt => Values::SmallInt(array.as_primitive().clone()),

@@ -57,6 +57,7 @@ pub fn from_text(array: &ArrayRef, to: Type, zone: TimeZone) -> Result<ArrayRef>
 }
 
 pub fn to_text(array: &ArrayRef, from: Type, zone: TimeZone) -> ArrayRef {
+    let array = &model::form::flatten(array);
     let writer = ColumnWriter::new(array, from, zone);
     let mut bytes = Vec::new();
     let lengths = (0..array.len()).map(|row| {

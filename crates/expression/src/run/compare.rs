@@ -13,7 +13,7 @@ use arrow::{
 };
 use hashbrown::HashSet;
 use model::{
-    Comparison, Error, Expr, Result, Type, Value,
+    Comparison, Error, Expr, Physical, Result, Type, Value,
     hash::{canonical_float, interval_nanos, range_of},
 };
 
@@ -26,8 +26,9 @@ const SHORT_LIST_VALUES: usize = 4;
 const FILTER_PLACES_PER_VALUE: usize = 32;
 const MOST_FILTER_PLACES: usize = 32 << 10;
 
-/// One representation for equal values, in the same Arrow type, which Arrow orders as PostgreSQL does.
+/// One representation for equal values, flat, which Arrow orders as PostgreSQL does.
 pub fn canonical(array: &ArrayRef) -> ArrayRef {
+    let array = &model::form::flatten(array);
     match array.data_type() {
         DataType::Float32 => {
             let canonical = |value: f32| if value.is_nan() { f32::NAN } else { value + 0.0 };
@@ -133,23 +134,21 @@ impl ValueSet {
         }
         let has_null = values.len() < list.len();
         let values = canonical(&Value::to_array(ty, values));
-        let contains = match ty {
-            Type::SmallInt => fixed::<Int16Type, _>(&values, |value| value),
-            Type::Integer => fixed::<Int32Type, _>(&values, |value| value),
-            Type::BigInt => fixed::<Int64Type, _>(&values, |value| value),
-            Type::Numeric(_) => fixed::<Decimal128Type, _>(&values, |value| value),
-            Type::LongNumeric => bytes(&values, LargeBinaryArray::value),
-            Type::Real => fixed::<Float32Type, _>(&values, f32::to_bits),
-            Type::Double => fixed::<Float64Type, _>(&values, f64::to_bits),
-            Type::Date => fixed::<Date32Type, _>(&values, |value| value),
-            Type::Timestamp | Type::TimestampTz => fixed::<TimestampMicrosecondType, _>(&values, |value| value),
-            Type::Interval => fixed::<IntervalMonthDayNanoType, _>(&values, |value| value),
-            Type::Boolean => bytes(&values, |array: &BooleanArray, row| if array.value(row) { b"t" } else { b"f" }),
-            Type::Bytea => bytes(&values, BinaryArray::value),
-            Type::Uuid => bytes(&values, FixedSizeBinaryArray::value),
-            Type::Text | Type::Varchar(_) | Type::Unknown => {
-                bytes(&values, |array: &StringArray, row| array.value(row).as_bytes())
-            }
+        let contains = match ty.physical() {
+            Physical::Int16 => fixed::<Int16Type, _>(&values, |value| value),
+            Physical::Int32 => fixed::<Int32Type, _>(&values, |value| value),
+            Physical::Int64 => fixed::<Int64Type, _>(&values, |value| value),
+            Physical::Decimal(_) => fixed::<Decimal128Type, _>(&values, |value| value),
+            Physical::KeyedBytes => bytes(&values, LargeBinaryArray::value),
+            Physical::Float32 => fixed::<Float32Type, _>(&values, f32::to_bits),
+            Physical::Float64 => fixed::<Float64Type, _>(&values, f64::to_bits),
+            Physical::Days => fixed::<Date32Type, _>(&values, |value| value),
+            Physical::Timestamp { .. } => fixed::<TimestampMicrosecondType, _>(&values, |value| value),
+            Physical::Interval => fixed::<IntervalMonthDayNanoType, _>(&values, |value| value),
+            Physical::Boolean => bytes(&values, |array: &BooleanArray, row| if array.value(row) { b"t" } else { b"f" }),
+            Physical::Bytes => bytes(&values, BinaryArray::value),
+            Physical::Bytes16 => bytes(&values, FixedSizeBinaryArray::value),
+            Physical::Utf8 => bytes(&values, |array: &StringArray, row| array.value(row).as_bytes()),
         };
         Ok(Self { contains, has_null })
     }

@@ -22,7 +22,7 @@ use compare::ValueSet;
 pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 pub use long::as_numeric;
-use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value};
+use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value, form::flatten};
 pub use take::take;
 
 use crate::{builtins, facts, is_beyond_limit, values_bytes, within_limit};
@@ -140,8 +140,8 @@ impl CompiledNode {
             return Ok(new_empty_array(&self.ty.arrow()));
         }
         match (&self.step, &rows.picks) {
-            (Step::Column(at), None) => Ok(rows.columns[*at].clone()),
-            (Step::Column(at), Some(picks)) => take(&rows.columns[*at], picks),
+            (Step::Column(at), None) => Ok(flatten(&rows.columns[*at])),
+            (Step::Column(at), Some(picks)) => Ok(flatten(&take(&rows.columns[*at], picks)?)),
             (Step::Literal(value), _) => Ok(value.clone()),
             (Step::In(set), _) => Ok(Arc::new(set.find(&self.args[0].evaluate(rows)?))),
             (Step::Call(Function::And, ..), _) => conditional::connective(&self.args, false, rows),

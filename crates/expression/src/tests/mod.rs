@@ -71,6 +71,10 @@ fn run(sql: &str, layout: fn(usize) -> bool, environment: &Environment) -> Resul
     let evaluate = |expr: &Expr| Compiled::new(expr, &columns)?.evaluate(&batch);
     let result = evaluate(&expr);
     assert_eq!(result, evaluate(&fold(expr.clone())), "folding changed {sql}");
+    for form in model::form::Form::ALL {
+        let batch = model::form::map_columns(&batch, |array| form.example(array));
+        assert_eq!(result, Compiled::new(&expr, &columns).and_then(|it| it.evaluate(&batch)), "{form:?} changed {sql}");
+    }
     assert!(result.is_ok() || can_fail(&expr), "{sql} was said not to fail");
     let array = result?;
     assert_eq!((array.len(), array.data_type()), (3, &expr.ty().arrow()), "{sql}");

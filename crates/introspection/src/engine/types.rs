@@ -35,8 +35,7 @@ pub fn alignment(ty: Type) -> &'static str {
 pub fn modifier_text(oid: i32, modifier: i32) -> Result<String> {
     match oids::type_of(oid as u32, modifier) {
         _ if modifier < 0 => Ok(String::new()),
-        Some(Type::Varchar(Some(length))) => Ok(format!("({length})")),
-        Some(Type::Numeric(numeric)) => Ok(format!("({},{})", numeric.precision, numeric.scale)),
+        Some(ty) if ty != ty.unmodified() => Ok(ty.modifier_text()),
         _ => Err(Error::unsupported("format_type of a modifier that no column can have")),
     }
 }

@@ -39,7 +39,7 @@ struct KeyColumn {
     /// Narrow columns share a word.
     shift_bits: usize,
     varies: bool,
-    is_long_numeric: bool,
+    is_keyed: bool,
     /// Each group's key as it first came, which need not be canonical.
     values: CellStore,
 }
@@ -59,8 +59,8 @@ impl Keys {
             let bits = 8 * width.unwrap_or(SHORT_STRING_BYTES + 1);
             let start = used_bits.next_multiple_of(bits.min(64));
             let (word, shift_bits, varies) = (start / 64, start % 64, width.is_none());
-            let is_long_numeric = ty == Type::LongNumeric;
-            columns.push(KeyColumn { position, word, shift_bits, varies, is_long_numeric, values: CellStore::new(ty) });
+            let is_keyed = ty.physical() == model::Physical::KeyedBytes;
+            columns.push(KeyColumn { position, word, shift_bits, varies, is_keyed, values: CellStore::new(ty) });
             used_bits = start + bits;
         }
         let first_null_word = used_bits.div_ceil(64);
@@ -93,10 +93,10 @@ impl Keys {
             }
             let mut differences = self.compare_words(&words, &groups);
             for LongStrings { column, cells, rows } in &long_strings {
-                let KeyColumn { values, is_long_numeric, .. } = &self.columns[*column];
+                let KeyColumn { values, is_keyed, .. } = &self.columns[*column];
                 for row in rows.iter().map(|&row| row as usize) {
                     let stored = values.get(groups[row] as usize);
-                    let canonical = if *is_long_numeric { long_numeric::key(stored) } else { stored };
+                    let canonical = if *is_keyed { long_numeric::key(stored) } else { stored };
                     differences[row] |= u64::from(cells.get(row) != canonical);
                 }
             }

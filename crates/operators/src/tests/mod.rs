@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use memory::Governor;
 use model::{
     Batches, Column, ColumnId, Float, Result, SortKey, Type, Value,
+    form::{Form, map_columns},
     plan::{Operator, Plan},
 };
 use rand::prelude::*;
@@ -134,13 +135,15 @@ impl Case {
         }
     }
 
-    /// Slices of any size, dealt out at random.
+    /// Slices of any size and in all forms, dealt out at random.
     fn streams(&mut self, relation: &Relation, count: usize) -> Vec<Batches> {
         let (all, mut start) = (relation.batch(), 0);
         let mut streams = vec![Vec::new(); count];
         while start < all.num_rows() {
             let rows = self.pick(&[0, 1, 3, 20, 20, 90]).min(all.num_rows() - start);
-            streams[self.rng.random_range(0..count)].push(Ok(all.slice(start, rows)));
+            let mut forms = Form::ALL.iter().cycle().skip(start % Form::ALL.len());
+            let batch = map_columns(&all.slice(start, rows), |array| forms.next().unwrap().example(array));
+            streams[self.rng.random_range(0..count)].push(Ok(batch));
             start += rows;
         }
         streams.into_iter().map(|batches| stream::iter(batches).boxed()).collect()

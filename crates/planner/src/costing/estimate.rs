@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Aggregate, AggregateCall, Column, ColumnId, ColumnStats, Comparison, Expr, Function, Type, Value,
+    Aggregate, AggregateCall, Column, ColumnId, ColumnStats, Comparison, Expr, Function, Physical, Value,
     logical::JoinKind,
     plan::{JoinKey, Side},
 };
@@ -63,19 +63,19 @@ pub struct ColumnEstimate {
 impl ColumnEstimate {
     /// A column of which nothing is known is taken for a key.
     pub fn guess(column: Column, rows: f64) -> Self {
-        let (width_bytes, range_bits) = match column.ty {
-            Type::Boolean => (0.125, Some(1.0)),
-            Type::SmallInt => (2.0, Some(12.0)),
-            Type::Date => (4.0, Some(12.0)),
-            Type::Integer => (4.0, Some(20.0)),
-            Type::Real => (4.0, Some(32.0)),
-            Type::BigInt => (8.0, Some(24.0)),
-            Type::Timestamp | Type::TimestampTz => (8.0, Some(48.0)),
-            Type::Double => (8.0, Some(64.0)),
-            Type::Numeric(_) | Type::Interval => (16.0, Some(28.0)),
-            Type::LongNumeric => (20.0, None),
-            Type::Uuid => (16.0, Some(128.0)),
-            Type::Text | Type::Varchar(_) | Type::Bytea | Type::Unknown => (TEXT_BYTES, None),
+        let (width_bytes, range_bits) = match column.ty.physical() {
+            Physical::Boolean => (0.125, Some(1.0)),
+            Physical::Int16 => (2.0, Some(12.0)),
+            Physical::Days => (4.0, Some(12.0)),
+            Physical::Int32 => (4.0, Some(20.0)),
+            Physical::Float32 => (4.0, Some(32.0)),
+            Physical::Int64 => (8.0, Some(24.0)),
+            Physical::Timestamp { .. } => (8.0, Some(48.0)),
+            Physical::Float64 => (8.0, Some(64.0)),
+            Physical::Decimal(_) | Physical::Interval => (16.0, Some(28.0)),
+            Physical::KeyedBytes => (20.0, None),
+            Physical::Bytes16 => (16.0, Some(128.0)),
+            Physical::Utf8 | Physical::Bytes => (TEXT_BYTES, None),
         };
         let source_rows = rows.max(1.0);
         let distinct = source_rows.min(range_bits.map_or(f64::INFINITY, f64::exp2));
@@ -317,8 +317,11 @@ impl Estimate {
             (_, &[source]) if hashes_as(expr).is_some() || source.ty == column.ty => {
                 let source = self.of(source);
                 let values_of = if hashes_as(expr).is_some() { source.values_of } else { column.id };
-                let span =
-                    if source.column.ty == column.ty || column.ty == Type::BigInt { source.span } else { guess.span };
+                let span = if source.column.ty == column.ty || column.ty.physical() == Physical::Int64 {
+                    source.span
+                } else {
+                    guess.span
+                };
                 return ColumnEstimate { column, values_of, span, ..source };
             }
             (Expr::Call { function: Function::Coalesce, .. }, _) => {
@@ -426,7 +429,7 @@ mod tests {
 
     #[test]
     fn a_hot_value_stays_hot_only_if_another_key_splits_its_rows() {
-        let [customer, product] = [1, 2].map(|id| Column { id: ColumnId(id), ty: Type::BigInt });
+        let [customer, product] = [1, 2].map(|id| Column { id: ColumnId(id), ty: model::Type::BigInt });
         let hot = ColumnEstimate { hot_share: 0.3, source_rows: 1e6, ..ColumnEstimate::guess(customer, 1e4) };
         let orders = Estimate { rows: 1e6, most_rows: 1e6, columns: [hot, ColumnEstimate::guess(product, 1e6)].into() };
         let share = |keys: &[Column]| orders.grouped(&[], keys, orders.groups(keys)).of(customer).hot_share;

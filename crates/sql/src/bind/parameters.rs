@@ -41,11 +41,7 @@ impl<'a> Inference<'a> {
             let Expr::Call { function: Function::Cast, args, ty } = part else { return None };
             let Some(Expr::Column(column)) = args.first() else { return None };
             // A length or a scale belongs to the place where the value goes, and not to the value.
-            self.types[*self.stand_ins.get(column)?].get_or_insert(match ty {
-                Type::Varchar(_) => Type::Varchar(None),
-                Type::Numeric(_) => Type::LongNumeric,
-                other => *other,
-            });
+            self.types[*self.stand_ins.get(column)?].get_or_insert(ty.unmodified());
             Some(tree::null(*ty))
         })
     }

@@ -1,5 +1,6 @@
 //! The names of types.
 
+pub use expression::oids::{type_name, type_named};
 use model::{Error, Result, SqlState, Type};
 use sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 
@@ -58,8 +59,8 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
         Custom(name, modifiers) => {
             let name = Name::new(name)?;
             let built_in = name.schema.as_ref().is_none_or(|schema| schema == "pg_catalog");
-            match BY_NAME.iter().find(|(known, _)| *known == name.name) {
-                Some((_, ty)) if built_in && modifiers.is_empty() => *ty,
+            match type_named(&name.name) {
+                Some(ty) if built_in && modifiers.is_empty() => ty,
                 found if built_in && (found.is_some() || OTHER_TYPES.contains(&name.name.as_str())) => {
                     return Err(unsupported());
                 }
@@ -78,32 +79,3 @@ pub fn cast_type(data_type: &DataType) -> Result<(Type, Option<u64>)> {
         _ => Ok((sql_type(data_type)?, None)),
     }
 }
-
-/// PostgreSQL's own name for the type, which is also the name of a result column that is only a cast.
-pub fn type_name(ty: Type) -> &'static str {
-    let same_kind = |known: &Type| std::mem::discriminant(known) == std::mem::discriminant(&ty);
-    BY_NAME.iter().find(|(_, known)| same_kind(known)).map_or("unknown", |(name, _)| name)
-}
-
-/// The type that a function of this name casts to, as in `date(x)`.
-pub fn type_named(name: &str) -> Option<Type> {
-    BY_NAME.iter().find(|(known, _)| *known == name).map(|(_, ty)| *ty)
-}
-
-const BY_NAME: [(&str, Type); 15] = [
-    ("bool", Type::Boolean),
-    ("int2", Type::SmallInt),
-    ("int4", Type::Integer),
-    ("int8", Type::BigInt),
-    ("numeric", Type::LongNumeric),
-    ("float4", Type::Real),
-    ("float8", Type::Double),
-    ("text", Type::Text),
-    ("varchar", Type::Varchar(None)),
-    ("bytea", Type::Bytea),
-    ("date", Type::Date),
-    ("timestamp", Type::Timestamp),
-    ("timestamptz", Type::TimestampTz),
-    ("interval", Type::Interval),
-    ("uuid", Type::Uuid),
-];
