@@ -64,7 +64,11 @@ fn resolve<'a>(all: &'a [Declaration], name: &str, user: &Declaration) -> Vec<&'
         "model" => 2,
         _ => 3,
     };
-    let named = || all.iter().filter(|other| other.name == name && (other.is_serialized || distance(other) < 3));
+    // No crate of a node can name a type of the command line or of the tools.
+    let is_tool = |found: &Declaration| crate::NOT_BETWEEN_NODES.iter().any(|path| found.file.starts_with(path));
+    let is_visible =
+        |other: &Declaration| distance(other) < 3 || other.is_serialized && (is_tool(user) || !is_tool(other));
+    let named = || all.iter().filter(|other| other.name == name && is_visible(other));
     let nearest = named().map(distance).min();
     named().filter(|other| Some(distance(other)) == nearest).collect()
 }
@@ -243,6 +247,7 @@ fn described(source: &str) -> String {
     let mut all = Vec::new();
     read("chosen/src/lib.rs", source, &mut all);
     read("model/src/lib.rs", "#[derive(Serialize)] struct Id(u32); #[derive(Serialize)] struct Unused;", &mut all);
+    read("shardline/src/lib.rs", "#[derive(Serialize)] struct Vec(Unused);", &mut all);
     describe(&all, |file| file.starts_with("chosen"))
 }
 
