@@ -52,5 +52,9 @@ Then all nodes were killed at once, and started with the new build. The machine 
 | 1 | 0 | 156,400 | 173 | 80 | 80 | 0 | 1.7 s |
 
 Afterwards b0da9c4's launcher refused each cluster, and its node each of the 21 directories. No byte in them changed.
+The same four runs at db5d23a, which has new commands for drains, lost none of 249,800 rows, 232 views and 233 users either.
+
+Also at db5d23a, 498 queries of the SQL tests were stored as views by b0da9c4, and read before and after the upgrade. One answer differed, as intended:
+`\w` and ILIKE now know letters beyond ASCII. A view follows such a fix, since its text is bound anew.
 
 The saved archives of one release take 0.5 MB. The backups of formats 1 and 2 were written by builds of adb05c9 and 3799ac3. Until then, tests had only edited a new manifest to look old.
