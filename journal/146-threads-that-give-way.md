@@ -51,4 +51,4 @@ Now a node must have held up three queries that ran one after the other, and the
 
 ## And a crowd made short queries heavy
 At 20,000 an hour, the slowest 1% of short queries waited 156 s, as long as heavy ones. Sixteen that share the cores each run for more than four seconds, so they were taken for heavy ones in disguise,
-started again, and sent to the back of the heavy line. Now they have thirty seconds for as long as other short statements keep ending. [The benchmarks](../docs/benchmarks.md) have both runs.
+started again, and sent to the back of the heavy line. Now they have thirty seconds for as long as other short statements keep ending. [1143](1143-earlier-runs-on-one-machine.md) has both runs.

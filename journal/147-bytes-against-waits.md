@@ -20,4 +20,4 @@ A small shuffle goes to few nodes, since every pair of nodes costs about 200 byt
 to 8 of them, and took 145 ms where 8 machines with an eighth of the data took 27.
 
 Now each row that a receiver gets beyond 65,536, and beyond what a sender had, costs a byte. On 16 nodes no query moved more. On 400, pairs are so many that only small gathers changed.
-[docs/scaling.md](../docs/scaling.md) has the waits on real machines.
+[1144](1144-earlier-runs-on-many-machines.md) has the waits on real machines.
