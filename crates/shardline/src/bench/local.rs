@@ -24,20 +24,20 @@ pub struct Build {
 pub struct Local {
     build: Build,
     /// Those that it started with.
-    nodes: Vec<Node>,
+    nodes: Vec<LaunchedNode>,
     pub budget: Size,
     pub processes: Processes,
 }
 
 /// A part of `cluster.json`.
 #[derive(Deserialize)]
-struct Description {
-    nodes: Vec<Node>,
+struct LaunchedCluster {
+    nodes: Vec<LaunchedNode>,
     memory_bytes: Size,
 }
 
 #[derive(Deserialize)]
-struct Node {
+struct LaunchedNode {
     pid: u32,
     dsn: String,
     data: PathBuf,
@@ -46,7 +46,7 @@ struct Node {
 impl Build {
     pub async fn up(&self, options: impl Iterator<Item = String>) -> Result<Local> {
         self.launch("up", options.chain(["--port=0".into()]).collect()).await?;
-        let Description { nodes, memory_bytes } = self.describe()?;
+        let LaunchedCluster { nodes, memory_bytes } = self.describe()?;
         let processes = Processes::watch(nodes.iter().map(|node| node.pid));
         Ok(Local { build: self.clone(), nodes, budget: memory_bytes, processes })
     }
@@ -65,7 +65,7 @@ impl Build {
         Ok(())
     }
 
-    fn describe(&self) -> Result<Description> {
+    fn describe(&self) -> Result<LaunchedCluster> {
         Ok(serde_json::from_slice(&fs::read(self.dir.join("cluster.json"))?)?)
     }
 }
