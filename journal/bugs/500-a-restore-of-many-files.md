@@ -5,7 +5,7 @@
 **Cause.** A restore was one ordinary transaction. That keeps a description of every file that it has written, one for each table and shard, in its
 node's memory, and is refused beyond a quarter of the budget.
 
-**Fix.** A restore is a *staged* transaction (`BEGIN STAGED`, `catalog/src/state/stages.rs`). Between statements it commits what it holds as a piece. A piece
+**Fix.** A restore is a *staged* transaction (`BEGIN STAGED`, `catalog-state/src/state/stages.rs`). Between statements it commits what it holds as a piece. A piece
 marks the names that it creates with the stage, an intent that stays open, and snapshots pass over marked names. The stage's own commit removes all marks in
 one version. If the intent ends in any other way, the same command of the state machine drops what it has marked. So nothing depends on a client that
 tidies up, and a late piece or commit is refused because its stage is closed.

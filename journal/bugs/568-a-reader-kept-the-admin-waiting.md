@@ -8,6 +8,6 @@
 An admin's short query on the history counts as a holder without waiting. The history has spare places for other users, and more workers may leave their pool than there are tickets.
 Session threads are in [entry 569](569-a-reader-got-a-node-declared-lost.md). We did not take tickets away from heavy statements, which would throw their work away.
 
-**Test.** `tests/hostile/fairness.rs`, and `a_user_with_every_ticket_and_a_full_line_keeps_nobody_else_waiting` in `catalog/src/voter/queue.rs`.
+**Test.** `tests/hostile/fairness.rs`, and `a_user_with_every_ticket_and_a_full_line_keeps_nobody_else_waiting` in `catalog-voter/src/queue.rs`.
 
 **Cost.** One statement more of each class may run than the memory was divided for, and so may spill more. A claim now names its user, which changes the format between nodes.

@@ -4,11 +4,11 @@
 
 **Cause.** Voters and followers kept every version of these records since the GC watermark in memory, and the feed sent all of them in one message.
 
-**Fix.** Only the latest records are in memory. One that is replaced or removed goes to the rows on disk, under the version that ended it (`catalog/src/state/ended.rs`), and the feed
+**Fix.** Only the latest records are in memory. One that is replaced or removed goes to the rows on disk, under the version that ended it (`catalog-state/src/state/ended.rs`), and the feed
 sends those in pieces, but for the ones that a node has already. A snapshot of an earlier version reads the ones that ended after it, outside the mirror's lock. Voters keep an index of former replicas, for the feed and for the end of a drain.
 A snapshot's list of users is now an array of pointers, since each open transaction may have its own. Raising the watermark by force would have been simpler, but it fails long queries during a large move.
 
-**Tests.** `changes_of_rights_behind_an_open_snapshot_take_no_memory` in `tests/users.rs`, and `ended_records_come_in_pieces_..` in `catalog/src/state/tests/feed.rs`. `history.rs` beside it compares every version on followers that are fed at random.
+**Tests.** `changes_of_rights_behind_an_open_snapshot_take_no_memory` in `tests/users.rs`, and `ended_records_come_in_pieces_..` in `catalog-copy/src/tests/feed.rs`. `history.rs` beside it compares every version on followers that are fed at random.
 
 The first now warms up for 200 rounds and not 50, since the catalog's caches take about 7 MB to fill. One node stayed at about 18 MB from 45,000 changes to 80,000.
 

@@ -4,7 +4,7 @@
 
 **Cause.** There was one spare thread and one spare ticket, and neither can be taken back from a statement.
 
-**Fix.** When no thread is left for another user, one that has computed for a fifth of a second leaves the pool, as workers do, and its turn counts only against its own user (`session/src/turns.rs`). Eight may be outside for each of `--threads`. When a line for tickets has not moved for ten seconds, a user who holds none gets one beyond the limit, until eight users hold some (`catalog/src/voter/queue.rs`).
+**Fix.** When no thread is left for another user, one that has computed for a fifth of a second leaves the pool, as workers do, and its turn counts only against its own user (`session/src/turns.rs`). Eight may be outside for each of `--threads`. When a line for tickets has not moved for ten seconds, a user who holds none gets one beyond the limit, until eight users hold some (`catalog-voter/src/queue.rs`).
 
 **Test.** `two_users_who_compute_leave_a_thread_for_a_third` and `two_users_who_have_every_heavy_ticket_leave_one_for_a_third` in `tests/hostile/fairness.rs`, and `users_who_keep_every_ticket_..` in `queue.rs`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The standstill ends after all users who wait, and hold no ticket, have been served.
 
-**Test.** `one_standstill_serves_all_users_who_wait` in [queue.rs](../../crates/catalog/src/voter/queue.rs).
+**Test.** `one_standstill_serves_all_users_who_wait` in [queue.rs](../../crates/catalog-voter/src/queue.rs).
 
 **Cost.** The extra statements start at once, and not one by one. Their number is the same.

@@ -1,72 +1,27 @@
 //! How a node gets into the cluster, the first time and after every restart, over `Service::Join`.
 
-use std::{convert::Infallible, net::SocketAddr, path::Path, sync::atomic::Ordering, time::Duration};
+use std::{convert::Infallible, net::SocketAddr, path::Path, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use model::{ClusterVersion, Error, Incarnation, NodeId, Result, SqlState, Version};
-use rand::seq::IteratorRandom;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::{sleep, timeout};
-use transport::{Lineage, Service, Transport};
-
-use crate::{
-    MemberState, Start, User,
+use catalog_copy::{
     client::no_majority,
+    greetings::{Knock, Welcome, YET_TO_JOIN, knock},
     identity::{Badge, Identity, sync_parent},
-    member::Profile,
-    node::CatalogNode,
     protocol::{Pinned, Request},
-    state::Command,
-    voter,
 };
+use catalog_state::{MemberState, User, member::Profile, state::Command};
+use futures::future::join_all;
+use model::{ClusterVersion, Error, Incarnation, NodeId, Result, SqlState, Version};
+use tokio::time::{sleep, timeout};
+use transport::{Service, Transport};
+
+use crate::{config::Start, host::Host};
 
 /// The pause between tries doubles, so that hundreds of waiting nodes do not swamp the one that they wait for.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = timeouts::GREETING_EVERY;
 
-/// The members that a node which has lost the voters asks at a time, beside its seeds.
-const MEMBERS_ASKED: usize = 4;
-
-/// How a node that has no id yet answers every knock.
-const YET_TO_JOIN: SqlState = SqlState::UNDEFINED_OBJECT;
-
 /// The catalog gives ids from one, and its founder is the first to ask.
 const FOUNDER: NodeId = NodeId(1);
-
-#[derive(Serialize, Deserialize)]
-pub enum Knock {
-    /// From a node with an empty directory. Any member passes it on to the leader.
-    Join { build: ClusterVersion, token: u128, profile: Profile },
-    /// From a member that has started again, and may have moved.
-    Greet { badge: Badge, incarnation: Option<Incarnation>, address: SocketAddr, voters: Vec<(NodeId, SocketAddr)> },
-    /// Asks for the node's own badge.
-    Who,
-    /// From an operator who holds the cluster's secret.
-    Appoint(User),
-    /// Likewise: the disk of the node at this address is gone for good. The first to hear it passes it on to the voters.
-    Gone { address: SocketAddr, passes_on: bool },
-}
-
-/// Who answers at an address.
-pub enum Presence {
-    Silent,
-    /// A node with an empty directory.
-    Joining,
-    Member,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Welcome {
-    pub badge: Badge,
-    /// Of the process that answers.
-    pub incarnation: Option<Incarnation>,
-    voters: Vec<(NodeId, SocketAddr)>,
-    /// With those of whose addresses it has only its disk's word.
-    all_voters: Vec<(NodeId, SocketAddr)>,
-    lineage: Lineage,
-    /// Those of the node that `badge` names, if it has just joined or is the one that answers.
-    predecessors: Vec<NodeId>,
-}
 
 /// The identity on the disk, or a new one: founded, or given by the cluster however long that takes.
 pub async fn identify(
@@ -76,7 +31,7 @@ pub async fn identify(
     profile: &Profile,
 ) -> Result<(Identity, Badge)> {
     let identity = Identity::load(dir)?;
-    if identity.as_ref().is_none_or(|identity| identity.badge.is_none()) && voter::has_files(dir)? {
+    if identity.as_ref().is_none_or(|identity| identity.badge.is_none()) && catalog_voter::has_files(dir)? {
         let message = format!("{} has a voter's log, but no identity that says whose it is", dir.display());
         return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
             .with_detail("Nothing was changed.")
@@ -139,25 +94,21 @@ pub async fn write_off(transport: &Transport, through: SocketAddr, address: Sock
     knock(transport, through, &Knock::Gone { address, passes_on: true }).await.map(drop)
 }
 
-async fn knock(transport: &Transport, address: SocketAddr, knock: &Knock) -> Result<Welcome> {
-    transport.call_address(address, Service::Join, knock).await
-}
-
-impl CatalogNode {
+impl Host {
     /// Tells the catalog that this node is back, and waits until its feed includes every commit before that.
     ///
     /// It greets the others all that time: a first pull from a voter with an old disk may name only voters that are gone.
     pub async fn report(&self, identity: &Identity, seeds: &[SocketAddr]) -> Result<()> {
-        let (build, profile) = (ClusterVersion::NEWEST, self.profile.clone());
+        let (build, profile) = (ClusterVersion::NEWEST, self.node.profile.clone());
         let report = async {
             let incarnation = self.incarnate().await?;
             if identity.founding {
                 let join = Command::JoinWith { build, token: identity.token, profile: profile.clone() };
-                self.insist::<u64>(Request::Propose(join)).await?;
+                self.node.insist::<u64>(Request::Propose(join)).await?;
             }
-            let back = Command::ReturnWith { build, node: self.id, token: identity.token, incarnation, profile };
-            let version = Version(self.insist(Request::Propose(back)).await?);
-            while self.follower.reach(version).await.is_err() {}
+            let back = Command::ReturnWith { build, node: self.node.id, token: identity.token, incarnation, profile };
+            let version = Version(self.node.insist(Request::Propose(back)).await?);
+            while self.node.follower.reach(version).await.is_err() {}
             Ok(())
         };
         let keep_greeting = async {
@@ -166,10 +117,10 @@ impl CatalogNode {
                 sleep(pause).await;
                 pause = LONGEST_PAUSE.min(pause * 2);
                 let (of_voters, of_seeds) =
-                    tokio::join!(self.greet_voters(seeds, true), self.greet(seeds, seeds.len()));
+                    tokio::join!(self.node.greet_voters(seeds, true), self.node.greet(seeds, seeds.len()));
                 // A process that has an incarnation by now may have fenced the other, and one of them must stay.
                 let gives_up = |refusal: &Error| {
-                    refusal.state != SqlState::OBJECT_IN_USE || self.transport.incarnation().is_none()
+                    refusal.state != SqlState::OBJECT_IN_USE || self.node.transport.incarnation().is_none()
                 };
                 if let Some(refusal) = of_seeds.and(of_voters).err().filter(gives_up) {
                     return refusal;
@@ -182,19 +133,34 @@ impl CatalogNode {
         }
     }
 
+    /// Chooses an incarnation, once the leader or enough voters have told this process of the earlier ones.
+    async fn incarnate(&self) -> Result<Incarnation> {
+        tokio::select! {
+            latest = self.node.insist(Request::LatestIncarnation) => self.node.transport.fence(self.node.id, latest?),
+            () = self.membership.await_witnesses() => {}
+        }
+        // The wait may have ended because a partition has healed, with the earlier process on the other side.
+        if self.node.transport.latest_incarnation(self.node.id) != Incarnation::default() {
+            self.node.greet_voters(&[], false).await?;
+        }
+        let incarnation = self.node.transport.incarnate();
+        self.node.write_memos().await;
+        Ok(incarnation)
+    }
+
     /// A join supersedes whoever has its address. It may be that of a process which died before this one started, and
     /// commit late. No copy on a superseded node counts, so a node that still runs must say that it is back.
     pub async fn stay_a_member(&self, token: u128) -> Infallible {
-        let mut changes = self.follower.changes();
+        let mut changes = self.node.follower.changes();
         loop {
-            let state = self.follower.latest().member(self.id).map(|me| me.state);
-            if let (Some(MemberState::Superseded), Some(incarnation)) = (state, self.transport.incarnation()) {
+            let state = self.node.follower.latest().member(self.node.id).map(|me| me.state);
+            if let (Some(MemberState::Superseded), Some(incarnation)) = (state, self.node.transport.incarnation()) {
                 tracing::warn!("another node has joined at this one's address, so this one reports back");
-                let (build, profile) = (ClusterVersion::NEWEST, self.profile.clone());
-                let back = Command::ReturnWith { build, node: self.id, token, incarnation, profile };
-                if let Ok(version) = self.client.ask(Request::Propose(back)).await {
-                    self.say_serving().await;
-                    let _ = self.follower.reach(Version(version)).await;
+                let (build, profile) = (ClusterVersion::NEWEST, self.node.profile.clone());
+                let back = Command::ReturnWith { build, node: self.node.id, token, incarnation, profile };
+                if let Ok(version) = self.node.client.ask(Request::Propose(back)).await {
+                    self.node.say_serving().await;
+                    let _ = self.node.follower.reach(Version(version)).await;
                 }
                 sleep(LONGEST_PAUSE).await;
             } else {
@@ -203,83 +169,32 @@ impl CatalogNode {
         }
     }
 
-    pub async fn insist<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        loop {
-            match self.client.ask(request.clone()).await {
-                Err(error) if error.state == SqlState::NODE_UNAVAILABLE => {
-                    tracing::warn!("waiting for a majority of the catalog's voters")
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    /// Unless it `waits_for_all`, the welcome of half of them will do.
-    pub async fn greet_voters(&self, except: &[SocketAddr], waits_for_all: bool) -> Result<()> {
-        let voters = self.directory.voter_addresses(false).into_iter().map(|(_, address)| address);
-        let voters: Vec<_> = voters.filter(|address| !except.contains(address)).collect();
-        match self.greet(&voters, if waits_for_all { voters.len() } else { voters.len().div_ceil(2) }).await {
-            // A voter's old address may have gone to a stranger, which is no fault of this node's.
-            Err(stranger) if stranger.state == SqlState::NOT_IN_PREREQUISITE_STATE => Ok(()),
-            outcome => outcome,
-        }
-    }
-
-    /// Tells them where this node is now, and learns where the voters are, until `enough` have welcomed it. Fails only if
-    /// one is of another cluster, or can reach another process of this node.
-    pub async fn greet(&self, addresses: &[SocketAddr], enough: usize) -> Result<()> {
-        let greeting = Knock::Greet {
-            badge: Badge { cluster: self.cluster, node: self.id },
-            incarnation: self.transport.incarnation(),
-            address: self.profile.address,
-            voters: self.directory.voter_addresses(false),
-        };
-        let others = addresses.iter().filter(|&&address| address != self.profile.address);
-        let mut greetings: FuturesUnordered<_> = others
-            .map(|&address| timeout(timeouts::GREETING_ANSWER, knock(&self.transport, address, &greeting)))
-            .collect();
-        let (mut result, mut welcomes) = (Ok(()), 0);
-        while welcomes < enough
-            && let Some(answer) = greetings.next().await
-        {
-            match answer {
-                Ok(Ok(welcome)) => {
-                    self.directory.hear_of_voters(&welcome.voters);
-                    welcomes += 1;
-                }
-                Ok(Err(error)) if error.state == SqlState::OBJECT_IN_USE => return Err(error),
-                Ok(Err(error)) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => result = Err(error),
-                _ => {}
-            }
-        }
-        result
-    }
-
     /// A node with an empty disk normally becomes a new member, which takes a majority. If there is none without the voter
     /// that it used to be, as of two voters, or of three that all restart, it would wait for itself for ever. So it gets
     /// that voter's id instead: an empty disk is only the oldest possible copy, and the vote fence makes those safe.
     async fn missed_voter_at(&self, address: SocketAddr) -> Result<Option<NodeId>> {
         let renewal = Request::Renew { oldest_pin: None, intents: Vec::new() };
-        if timeout(timeouts::MAJORITY_SHOWS_WITHIN, self.client.ask::<()>(renewal)).await.is_ok() {
+        if timeout(timeouts::MAJORITY_SHOWS_WITHIN, self.node.client.ask::<()>(renewal)).await.is_ok() {
             return Ok(None);
         }
-        self.membership.voter_at(self, address).await.map(Some).ok_or_else(no_majority)
+        self.membership.voter_at(&self.node, address).await.map(Some).ok_or_else(no_majority)
     }
 
     /// A starting voter may still know of a join that an operator has given up. It votes already, and would take the next
     /// node with that id for one of another cluster. One or two voters must all answer for the join to commit anyway.
     async fn check_next_id_is_free(&self) -> Result<()> {
-        let snapshot = self.follower.latest();
+        let snapshot = self.node.follower.latest();
         for &voter in snapshot.voters().iter().filter(|_| snapshot.voters().len() <= placement::MAX_VOTERS / 2) {
-            let lineage = match self.directory.addresses_of(voter).first() {
-                _ if voter == self.id => Some(self.transport.lineage()),
+            let lineage = match self.node.directory.addresses_of(voter).first() {
+                _ if voter == self.node.id => Some(self.node.transport.lineage()),
                 Some(&address) => {
-                    let other = timeout(timeouts::MAJORITY_SHOWS_WITHIN, self.who_is_at(address)).await.ok().flatten();
+                    let other =
+                        timeout(timeouts::MAJORITY_SHOWS_WITHIN, self.node.who_is_at(address)).await.ok().flatten();
                     other.filter(|other| other.badge.node == voter).map(|other| other.lineage)
                 }
                 None => None,
             };
-            if lineage.is_none_or(|lineage| lineage.is_ahead_of(self.follower.latest().lineage())) {
+            if lineage.is_none_or(|lineage| lineage.is_ahead_of(self.node.follower.latest().lineage())) {
                 return Err(Error::new(
                     SqlState::NODE_UNAVAILABLE,
                     format!("node {voter} is silent or still starting"),
@@ -289,108 +204,70 @@ impl CatalogNode {
         Ok(())
     }
 
-    /// The member that joined in a voter's place, and answers at its address. That voter's disk is taken for lost.
-    /// One that has merely come by the address says nothing of that disk.
-    pub async fn successor_of(&self, voter: NodeId) -> Option<NodeId> {
-        let address = *self.directory.addresses_of(voter).first()?;
-        self.who_is_at(address).await.filter(|other| other.predecessors.contains(&voter)).map(|other| other.badge.node)
-    }
-
-    /// None unless a node of this cluster answers.
-    pub async fn who_is_at(&self, address: SocketAddr) -> Option<Welcome> {
-        knock(&self.transport, address, &Knock::Who).await.ok().filter(|other| other.badge.cluster == self.cluster)
-    }
-
-    /// It also learns whom a member takes for the voters.
-    pub async fn presence_at(&self, address: SocketAddr) -> Presence {
-        match timeout(timeouts::GREETING_ANSWER, knock(&self.transport, address, &Knock::Who)).await {
-            Ok(Ok(other)) if other.badge.cluster == self.cluster => {
-                self.directory.add_voters(&Vec::from_iter(other.all_voters.iter().map(|(voter, _)| *voter)));
-                self.directory.fill_in(other.voters);
-                self.directory.remember_addresses(other.all_voters);
-                Presence::Member
-            }
-            Ok(Err(error)) if error.state == YET_TO_JOIN => Presence::Joining,
-            _ => Presence::Silent,
-        }
-    }
-
-    /// The feed says who the voters are, but only voters give the feed. So a node that was away while all of them were
-    /// replaced must ask around.
-    pub async fn look_for_voters(&self) -> Infallible {
-        loop {
-            sleep(timeouts::LOOK_FOR_VOTERS_AFTER).await;
-            if self.client.is_lost.swap(false, Ordering::Relaxed) {
-                let snapshot = self.follower.latest();
-                let others = snapshot.members().iter().filter(|member| member.id != self.id);
-                let members = others.map(|member| member.address).choose_multiple(&mut rand::rng(), MEMBERS_ASKED);
-                join_all(self.other_seeds().chain(members).map(|address| self.presence_at(address))).await;
-            }
-        }
-    }
-
     async fn hear_of_loss(&self, address: SocketAddr, passes_on: bool) -> Result<()> {
         if passes_on {
-            if !self.seeds.contains(&address) && self.directory.nodes_at(address).is_empty() {
-                let message = format!("the node at {} knows of no node at {address}", self.profile.address);
+            if !self.node.seeds.contains(&address) && self.node.directory.nodes_at(address).is_empty() {
+                let message = format!("the node at {} knows of no node at {address}", self.node.profile.address);
                 return Err(Error::new(SqlState::UNDEFINED_OBJECT, message)
                     .with_hint("Tell a voter that waits, and name an address that its log names."));
             }
             let word = &Knock::Gone { address, passes_on: false };
-            let voters = self.directory.voter_addresses(false).into_iter().filter(|(voter, _)| *voter != self.id);
-            join_all(voters.map(|(_, at)| timeout(timeouts::GREETING_ANSWER, knock(&self.transport, at, word)))).await;
+            let voters =
+                self.node.directory.voter_addresses(false).into_iter().filter(|(voter, _)| *voter != self.node.id);
+            join_all(voters.map(|(_, at)| timeout(timeouts::GREETING_ANSWER, knock(&self.node.transport, at, word))))
+                .await;
         }
         self.membership.write_off(address);
         Ok(())
     }
 
     pub async fn welcome(&self, knock: Knock) -> Result<Welcome> {
-        if matches!(knock, Knock::Join { .. } | Knock::Appoint(_)) && self.other_seeds().next().is_none() {
+        if matches!(knock, Knock::Join { .. } | Knock::Appoint(_)) && self.node.other_seeds().next().is_none() {
             let _ = self.is_founding.subscribe().wait_for(|is_founding| !is_founding).await;
         }
         let joining_at = if let Knock::Join { profile, .. } = &knock { Some(profile.address) } else { None };
         let node = match knock {
             Knock::Join { profile, .. } if let Some(voter) = self.missed_voter_at(profile.address).await? => voter,
             // A founder must be the first to get an id, so nobody is let in before this node is in.
-            Knock::Join { .. } if self.follower.latest().member(self.id).is_none() => {
+            Knock::Join { .. } if self.node.follower.latest().member(self.node.id).is_none() => {
                 return Err(Error::new(SqlState::NODE_UNAVAILABLE, "it is still starting"));
             }
             Knock::Join { build, token, profile } => {
                 self.check_next_id_is_free().await?;
                 let join = Command::JoinWith { build, token, profile };
-                let node = NodeId(self.client.ask(Request::Propose(join)).await?);
+                let node = NodeId(self.node.client.ask(Request::Propose(join)).await?);
                 // The welcome must tell of the cluster as this join has left it.
-                let pinned: Pinned = self.client.ask(Request::Pin { loans: None }).await?;
-                self.follower.reach(pinned.mark.version).await.map(|()| node)?
+                let pinned: Pinned = self.node.client.ask(Request::Pin { loans: None }).await?;
+                self.node.follower.reach(pinned.mark.version).await.map(|()| node)?
             }
-            Knock::Who => self.id,
-            Knock::Gone { address, passes_on } => self.hear_of_loss(address, passes_on).await.map(|()| self.id)?,
+            Knock::Who => self.node.id,
+            Knock::Gone { address, passes_on } => self.hear_of_loss(address, passes_on).await.map(|()| self.node.id)?,
             Knock::Appoint(user) => {
-                self.client.ask::<u64>(Request::Propose(Command::Appoint(user))).await.map(|_| self.id)?
+                self.node.client.ask::<u64>(Request::Propose(Command::Appoint(user))).await.map(|_| self.node.id)?
             }
-            Knock::Greet { badge, .. } if badge.cluster != self.cluster => {
+            Knock::Greet { badge, .. } if badge.cluster != self.node.cluster => {
                 let message =
-                    format!("this directory belongs to another cluster than the node at {}", self.profile.address);
+                    format!("this directory belongs to another cluster than the node at {}", self.node.profile.address);
                 return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(
                     "Check the address to join. If that node was given --init on an empty directory by mistake, it has \
                          founded a second cluster: stop it, empty its directory, and start it with --join.",
                 ));
             }
             Knock::Greet { badge, incarnation, address, voters } => {
-                self.admit(badge.node, address, incarnation).await?;
-                self.directory.add_voters(&Vec::from_iter(voters.iter().map(|(voter, _)| *voter)));
-                self.directory.remember_addresses(voters);
+                self.node.admit(badge.node, address, incarnation).await?;
+                self.node.directory.add_voters(&Vec::from_iter(voters.iter().map(|(voter, _)| *voter)));
+                self.node.directory.remember_addresses(voters);
                 badge.node
             }
         };
         Ok(Welcome {
-            badge: Badge { cluster: self.cluster, node },
-            incarnation: self.transport.incarnation(),
-            voters: self.directory.voter_addresses(true),
-            all_voters: self.directory.voter_addresses(false),
-            lineage: self.transport.lineage(),
+            badge: Badge { cluster: self.node.cluster, node },
+            incarnation: self.node.transport.incarnation(),
+            voters: self.node.directory.voter_addresses(true),
+            all_voters: self.node.directory.voter_addresses(false),
+            lineage: self.node.transport.lineage(),
             predecessors: match joining_at {
-                Some(address) => self.directory.nodes_at(address).into_iter().filter(|&old| old < node).collect(),
+                Some(address) => self.node.directory.nodes_at(address).into_iter().filter(|&old| old < node).collect(),
                 None => self.predecessors.clone(),
             },
         })

@@ -1,5 +1,21 @@
-use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use catalog_copy::{
+    HistoryMark, Needed, Snapshot,
+    claim::Class,
+    node::CatalogNode,
+    protocol::{Pinned, Request, Writes},
+};
+use catalog_state::{
+    Change, Deletions, IntentId, Limits, Progress, Replication, Segment, SegmentId, Step,
+    segment::ManifestId,
+    state::{
+        Command,
+        objects::{self, ObjectKey},
+        parts,
+        rows::Rows,
+    },
+};
 use futures::{
     StreamExt, TryFutureExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -10,78 +26,44 @@ use model::{ClusterVersion, Error, NodeId, Result, ShardId, SqlState, Table, Tab
 use timeouts::Deadline;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use transport::{Health, Transport};
+use transport::Health;
 
 use crate::{
-    Change, Deletions, HistoryMark, Intent, IntentId, Needed, Pin, Progress, Replication, Segment, SegmentId, Snapshot,
-    Step,
-    node::CatalogNode,
-    protocol::{Pinned, Request, Writes},
-    segment::ManifestId,
-    state::{
-        Command,
-        objects::{self, ObjectKey},
-        parts,
-        rows::Rows,
-    },
-    ticket::{Class, Loan, Ticket, TicketLimits},
+    Intent, Pin,
+    config::Config,
+    host::Host,
+    ticket::{Loan, Ticket},
 };
 
 /// A node's handle on the catalog. A call that needs the voters fails when the caller's `Deadline` passes.
 #[derive(Clone)]
 pub struct Catalog {
     node: Arc<CatalogNode>,
+    host: Arc<Host>,
     _closes_with_the_last_handle: Arc<DropGuard>,
-}
-
-pub struct Config {
-    /// For the catalog alone.
-    pub dir: PathBuf,
-    /// Where the files are that the catalog lists. A note there shows if `dir` alone goes back in time.
-    pub segments_dir: Option<PathBuf>,
-    pub transport: Transport,
-    pub start: Start,
-    pub name: String,
-    /// Where other nodes reach the transport. It may differ from one start to the next.
-    pub address: SocketAddr,
-    pub sql_address: SocketAddr,
-    pub domain: String,
-    /// They hold for the whole cluster while this node leads it.
-    pub tickets: TicketLimits,
-}
-
-/// What to do with an empty directory. A node that has been in a cluster goes back to it either way.
-pub enum Start {
-    /// Found a cluster.
-    Init,
-    /// Join the cluster of any of these nodes, as a new node.
-    Join(Vec<SocketAddr>),
-}
-
-impl Start {
-    pub(crate) fn seeds(&self) -> &[SocketAddr] {
-        match self {
-            Self::Init => &[],
-            Self::Join(seeds) => seeds,
-        }
-    }
 }
 
 impl Catalog {
     /// Returns once the node has caught up. That waits for a majority of the voters, so start nodes side by side.
     pub async fn open(config: Config) -> Result<Self> {
+        Self::open_with(config, Limits::REAL, Duration::ZERO).await
+    }
+
+    /// `sync_delay` is as for `Membership::new`.
+    pub(crate) async fn open_with(config: Config, limits: &'static Limits, sync_delay: Duration) -> Result<Self> {
         let closed = CancellationToken::new();
         let guard = closed.clone().drop_guard();
         let transport = config.transport.clone();
         let started = memory::spawn_on(
             &transport.io_runtime(),
             TheNode,
-            closed.clone().run_until_cancelled_owned(CatalogNode::start(config, closed)),
+            closed.clone().run_until_cancelled_owned(Host::start(config, limits, sync_delay, closed)),
         );
-        let node = started.await.map_err(Error::internal)?.expect("only this function can cancel it")?;
+        let host = started.await.map_err(Error::internal)?.expect("only this function can cancel it")?;
+        let node = host.node.clone();
         // Not on the catalog's own threads, which a disk that hangs must leave free for the feed.
         memory::spawn(TheNode, node.closed.clone().run_until_cancelled_owned(node.clone().keep_memos()));
-        Ok(Self { node, _closes_with_the_last_handle: Arc::new(guard) })
+        Ok(Self { node, host, _closes_with_the_last_handle: Arc::new(guard) })
     }
 
     /// Waits until this process must end: a later one has taken its place, or it has met another history of the catalog,
@@ -93,7 +75,7 @@ impl Catalog {
     /// Stops answering and voting. Nothing is lost if the process ends without this.
     pub async fn close(&self) {
         self.node.closed.cancel();
-        self.node.membership.leave().await;
+        self.host.membership.leave().await;
     }
 
     /// Until this, or for ten seconds, pins list a node that has just opened its catalog as slow.
@@ -104,12 +86,12 @@ impl Catalog {
     /// Hands over the leadership, if this node has it, and has later pins list this node as slow. It gives up within
     /// two seconds.
     pub async fn give_notice(&self) {
-        self.node.give_notice().await;
+        self.host.give_notice().await;
     }
 
     /// Keeps the notice in force.
     pub async fn repeat_notice(&self) -> Infallible {
-        self.node.repeat_notice().await
+        self.host.repeat_notice().await
     }
 
     pub fn me(&self) -> NodeId {
@@ -123,7 +105,7 @@ impl Catalog {
 
     /// For work that one node should do at a time. Two may believe it for a while, so nothing's safety may rest on it.
     pub fn is_leader(&self) -> bool {
-        self.node.membership.voter().is_some_and(|voter| voter.is_leader() && !voter.has_lost_majority())
+        self.host.membership.voter().is_some_and(|voter| voter.is_leader() && !voter.has_lost_majority())
     }
 
     /// One small round trip to the leader, which checks with a majority that it still leads, and writes nothing.
@@ -234,7 +216,7 @@ impl Catalog {
                         None => node.client.ask(Request::Segments { version, manifest, table, after }).await?,
                     };
                 }
-                let last = snapshot.amend(table, manifest, after, &mut page);
+                let last = snapshot.amend(table, manifest, after, &mut page, node.limits.page_segments);
                 Ok(Some((stream::iter(page).map(Ok), last.map(Some))))
             }
         };
@@ -291,7 +273,7 @@ impl Catalog {
         changes: Vec<Change>,
         stop: impl Future<Output = Error>,
     ) -> Result<Version> {
-        let commands = parts::commands(intent.id(), changes);
+        let commands = parts::commands(intent.id(), changes, self.node.limits);
         // Unlike a refusal by the catalog, this one leaves the intent for its holder to end.
         let cluster_version = self.node.follower.latest().cluster_version();
         commands.iter().try_for_each(|command| command.check_allowed_in(cluster_version))?;
@@ -473,30 +455,30 @@ impl Catalog {
 
     /// Whether this node's own voter, and not just its mirror, has the version.
     pub(crate) async fn own_state_reaches(&self, version: Version) -> bool {
-        let Some(voter) = self.node.membership.voter() else { return false };
+        let Some(voter) = self.host.membership.voter() else { return false };
         voter.reach(version).await.is_some()
     }
 
     pub(crate) async fn own_statistics(&self, table: TableId) -> Option<bytes::Bytes> {
         let request = Request::Statistics { version: Version(0), table };
-        match self.node.membership.voter()?.answer(self.me(), request).await {
-            crate::protocol::Answer::Done(answer) => model::decode(&answer).unwrap(),
+        match self.host.membership.voter()?.answer(self.me(), request).await {
+            catalog_copy::protocol::Answer::Done(answer) => model::decode(&answer).unwrap(),
             _ => None,
         }
     }
 
     /// As after an error of the disk. The voter tries to start again a few seconds later.
     pub(crate) async fn stop_voter(&self) {
-        self.node.membership.leave().await;
+        self.host.membership.leave().await;
     }
 
     /// Each transfer of the whole state that waits is a receiver.
     pub(crate) fn transfers_are_held(&self) -> &tokio::sync::watch::Sender<bool> {
-        &self.node.membership.transfers.are_held
+        &self.host.membership.transfers.are_held
     }
 
     /// The positions in Raft's log that this node's disk still has.
     pub(crate) fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
-        self.node.membership.voter().expect("it votes").kept_log()
+        self.host.membership.voter().expect("it votes").kept_log()
     }
 }

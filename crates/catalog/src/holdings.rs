@@ -1,13 +1,9 @@
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
+use catalog_copy::{Snapshot, node::CatalogNode, protocol::Request};
+use catalog_state::{IntentId, Member, MemberState, state::Command};
 use health::Verdict;
-use model::{NodeId, Version};
-
-use crate::{IntentId, Member, MemberState, Snapshot, node::CatalogNode, protocol::Request, state::Command};
+use model::NodeId;
 
 /// A snapshot that includes every write acknowledged before it was asked for. Its files stay until this is dropped.
 pub struct Pin {
@@ -22,21 +18,6 @@ pub struct Pin {
 pub struct Intent {
     id: IntentId,
     node: Arc<CatalogNode>,
-}
-
-/// The pins and intents whose leases this node renews.
-#[derive(Default)]
-pub struct Holdings {
-    pins: BTreeMap<Version, usize>,
-    intents: BTreeSet<IntentId>,
-}
-
-impl Holdings {
-    pub fn renewal(&self) -> Option<Request> {
-        let oldest_pin = self.pins.keys().next().copied();
-        (oldest_pin.is_some() || !self.intents.is_empty())
-            .then(|| Request::Renew { oldest_pin, intents: self.intents.iter().copied().collect() })
-    }
 }
 
 impl Pin {

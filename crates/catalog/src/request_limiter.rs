@@ -3,19 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use catalog_copy::protocol::{Answer, Request};
 use model::{Result, Version};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
 
-use crate::protocol::{Answer, Request};
-
 /// Answers up to this size do not count against `UNSENT_BYTES`, so the feed of small writes never waits for it.
 const SMALL_ANSWER_BYTES: usize = 16 << 10;
-
-/// A longer request is announced by an empty message, and not read until it has a permit. Shorter ones pass it.
-pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 
 /// Large proposals that are in Raft at once, where each takes several times its size. The others wait with their
 /// senders, but for one window of the channel.

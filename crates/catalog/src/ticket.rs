@@ -8,14 +8,16 @@ use std::{
     time::Duration,
 };
 
+use catalog_copy::{
+    claim::{Claim, Class, Word},
+    node::CatalogNode,
+    protocol::Request,
+};
 use memory::TheNode;
 use model::{Error, NodeId, Result, SqlState};
-use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use transport::{Channel, Service};
-
-use crate::{node::CatalogNode, protocol::Request};
 
 /// A borrower that is still running after this long makes a claim, before the leader forgets the loan.
 const LOAN_LASTS: Duration = Duration::from_secs(1);
@@ -32,37 +34,6 @@ pub struct Ticket {
     class: Class,
     wanted_back: CancellationToken,
     _keeper: AbortOnDropHandle<()>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Class {
-    Short,
-    Heavy,
-}
-
-/// How many statements may run at once in the whole cluster.
-#[derive(Clone, Copy, Debug)]
-pub struct TicketLimits {
-    pub short: usize,
-    pub heavy: usize,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Claim {
-    pub user: String,
-    pub class: Class,
-    pub gives_way: bool,
-    /// The statement is running already, on a loan or by leave of an earlier leader.
-    pub held: bool,
-}
-
-/// What the leader says to a claim.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Word {
-    Wait,
-    Granted,
-    GiveWay,
-    Full,
 }
 
 /// Counts as one of this node's loans, from before the pin is asked for.

@@ -5,13 +5,16 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
+use catalog_state::{
+    Change, Limits, Segment,
+    samples::{segment, table},
+};
 use futures::future::join_all;
-use model::{Distribution, NodeId, Result, Shard, Table, TableId, Version};
+use model::{Result, Table, Version};
 use tempfile::TempDir;
 use transport::Transport;
 
-use crate::{Catalog, Change, Config, IntentId, Segment, SegmentId, Start};
+use crate::{Catalog, Config, Start};
 
 /// Only a test that has failed waits this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -22,6 +25,8 @@ pub struct Cluster {
     addresses: Vec<SocketAddr>,
     transports: Vec<Option<Transport>>,
     catalogs: Vec<Option<Catalog>>,
+    /// For the voters that start from now on.
+    pub sync_delay: Duration,
 }
 
 impl Cluster {
@@ -31,6 +36,7 @@ impl Cluster {
             addresses: (0..count).map(|_| unused_address()).collect(),
             transports: vec![None; count],
             catalogs: vec![None; count],
+            sync_delay: Duration::ZERO,
         }
     }
 
@@ -55,11 +61,11 @@ impl Cluster {
             (true, _) => Start::Join(vec![self.address(0)]),
             (false, _) => Start::Join(self.addresses.clone()),
         };
-        tokio::spawn(Catalog::open(self.config(node, start)))
+        tokio::spawn(Catalog::open_with(self.config(node, start), Limits::SMALL, self.sync_delay))
     }
 
     pub async fn open(&mut self, node: usize, start: Start) -> Result<Catalog> {
-        patiently(Catalog::open(self.config(node, start))).await
+        patiently(Catalog::open_with(self.config(node, start), Limits::SMALL, self.sync_delay)).await
     }
 
     fn config(&mut self, node: usize, start: Start) -> Config {
@@ -74,7 +80,7 @@ impl Cluster {
             address,
             sql_address: address,
             domain: "here".into(),
-            tickets: crate::TicketLimits { short: 2, heavy: 1 },
+            tickets: catalog_copy::TicketLimits { short: 2, heavy: 1 },
         }
     }
 
@@ -183,31 +189,9 @@ fn unused_address() -> SocketAddr {
     (Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254)), 29_001).into()
 }
 
-pub fn table(id: TableId, name: &str) -> Table {
-    Table::new(id, model::FullName::public(name), Vec::new(), Distribution::Hashed(Vec::new()))
-}
-
 /// As if all holders had confirmed them just now.
 pub fn add(catalog: &Catalog, segments: Vec<Segment>) -> Vec<Change> {
     vec![Change::ConfirmedAt(catalog.latest().version()), Change::AddSegments(segments)]
-}
-
-pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {
-    let id = SegmentId { intent, writer: NodeId(1), number: shard.id.0.into() };
-    Segment {
-        kind: Default::default(),
-        ids: Default::default(),
-        id,
-        table,
-        shard: shard.id,
-        hashes: (shard.start, shard.start),
-        part_of: None,
-        rows: 1,
-        bytes: 100,
-        checksum: 0,
-        holders: shard.replicas.clone(),
-        summary: Bytes::new(),
-    }
 }
 
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {

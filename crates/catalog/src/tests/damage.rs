@@ -2,12 +2,13 @@
 
 use std::{fs, os::unix::fs::FileExt, path::Path, time::Duration};
 
+use catalog_state::Change;
 use futures::future::join_all;
 use model::SqlState;
 use tokio::time::timeout;
 
 use super::cluster::{Cluster, eventually, patiently};
-use crate::{Change, Start};
+use crate::Start;
 
 /// Changes one bit wherever the file has this text.
 fn flip(path: &Path, text: &[u8]) {
@@ -141,8 +142,8 @@ async fn a_node_keeps_its_memo_while_the_write_of_the_copy_hangs() {
     cluster.restart(&[0]).await;
     let version = cluster.load(0, &cluster.create_table(0, "orders").await).await.unwrap();
     cluster.node(0).pin().await.unwrap();
-    let badge = crate::identity::Identity::load(&cluster.dir(0)).unwrap().unwrap().badge.unwrap();
-    let has_it = |dir: &Path| crate::memo::Memos::new(dir, None, badge).read().unwrap().seen.version >= version;
+    let badge = catalog_copy::identity::Identity::load(&cluster.dir(0)).unwrap().unwrap().badge.unwrap();
+    let has_it = |dir: &Path| catalog_copy::memo::Memos::new(dir, None, badge).read().unwrap().seen.version >= version;
     eventually(async || has_it(&cluster.dir(0))).await;
 
     drop(pipe);

@@ -1,9 +1,10 @@
 use std::time::Duration;
 
+use catalog_state::{MemberState, member::Profile, state::Command};
 use model::SqlState;
 
 use super::cluster::{Cluster, eventually, patiently};
-use crate::{MemberState, Start, member::Profile, state::Command};
+use crate::Start;
 
 #[tokio::test]
 async fn the_whole_cluster_restarts_at_new_addresses() {
@@ -144,7 +145,7 @@ async fn a_few_large_entries_shorten_the_log_as_many_small_ones_do() {
     cluster.stop(away).await;
     let catalog = cluster.node(leader).clone();
     for round in 0..6 {
-        let change = crate::Change::SetStatistics { table, statistics: vec![round; 300_000].into() };
+        let change = catalog_state::Change::SetStatistics { table, statistics: vec![round; 300_000].into() };
         catalog.commit(&catalog.begin_write().await.unwrap(), vec![change]).await.unwrap();
     }
     eventually(async || *catalog.kept_log().start() > before + 2).await;
@@ -296,7 +297,7 @@ async fn a_founder_rolled_back_to_when_it_was_alone_does_not_go_on_alone() {
 async fn a_lone_voter_is_elected_although_its_syncs_are_slow() {
     let mut cluster = Cluster::start(1).await;
     cluster.stop(0).await;
-    std::fs::write(cluster.dir(0).join("syncs-are-slow"), "").unwrap();
+    cluster.sync_delay = std::time::Duration::from_millis(300);
     cluster.restart(&[0]).await;
 }
 
@@ -351,7 +352,7 @@ async fn the_only_voter_that_may_stand_catches_up_with_the_others_term() {
     [first, second].iter().for_each(|opening| opening.abort());
     for node in others {
         cluster.stop(node).await;
-        crate::voter::skip_terms(&cluster.dir(node), 5).await;
+        catalog_voter::skip_terms(&cluster.dir(node), 5).await;
     }
     cluster.restart(&others).await;
     cluster.adopt(leader, patiently(opening).await.unwrap().unwrap());

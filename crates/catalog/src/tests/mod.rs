@@ -4,10 +4,16 @@ pub mod cluster;
 mod damage;
 mod faults;
 
+use catalog_state::{
+    Change, MemberState, Step,
+    member::Profile,
+    samples::{segment, table},
+    state::Command,
+};
 use model::{ClusterVersion, SqlState, Version};
 
-use self::cluster::{Cluster, add, eventually, segment, table};
-use crate::{Change, MemberState, Start, Step, member::Profile, state::Command};
+use self::cluster::{Cluster, add, eventually};
+use crate::Start;
 
 #[tokio::test]
 async fn a_write_is_seen_from_every_node() {
@@ -39,7 +45,7 @@ async fn a_new_cluster_has_the_newest_version_and_a_node_stops_once_that_passes_
     let mut cluster = Cluster::start(1).await;
     let snapshot = cluster.node(0).latest();
     assert_eq!(snapshot.cluster_version(), ClusterVersion::NEWEST);
-    let crate::Member { id: node, name, address, sql_address, domain, .. } = snapshot.members()[0].clone();
+    let catalog_state::Member { id: node, name, address, sql_address, domain, .. } = snapshot.members()[0].clone();
     let (build, profile) =
         (ClusterVersion(ClusterVersion::NEWEST.0 + 1), Profile { name, address, sql_address, domain });
     let incarnation = snapshot.started(node).incarnation;
@@ -135,7 +141,7 @@ async fn held_pins_and_intents_outlive_their_lease_and_lost_ones_do_not() {
     cluster.load(0, &table).await.unwrap();
     let (pin, intent) = (cluster.node(1).pin().await.unwrap(), cluster.node(1).begin_write().await.unwrap());
     cluster.load(0, &table).await.unwrap();
-    let lost = crate::IntentId(cluster.node(2).propose(Command::BeginWrite).await.unwrap());
+    let lost = catalog_state::IntentId(cluster.node(2).propose(Command::BeginWrite).await.unwrap());
     let shard = &pin.snapshot().shard_map().shards[0];
     let lapsed = async || {
         let file = segment(lost, table.id, shard).id;

@@ -14,11 +14,11 @@ const NOT_BETWEEN_NODES: [&str; 5] = ["fuzzer/", "introspection/", "loader/", "s
 
 /// What these files declare is sent and not stored. Whatever else the catalog serializes is taken to be stored.
 const CATALOG_MESSAGES: [&str; 5] = [
-    "catalog/src/admission.rs",
-    "catalog/src/protocol.rs",
-    "catalog/src/ticket.rs",
-    "catalog/src/voter/absence.rs",
-    "catalog/src/voter/network.rs",
+    "catalog-copy/src/greetings.rs",
+    "catalog-copy/src/protocol.rs",
+    "catalog-copy/src/claim.rs",
+    "catalog-voter/src/absence.rs",
+    "catalog-voter/src/network.rs",
 ];
 
 fn root() -> PathBuf {
@@ -49,7 +49,7 @@ fn formats() -> [(&'static str, String); 5] {
     let catalog = [
         libraries(&["openraft", "postcard", "redb"]),
         samples::statistics(),
-        types(&["catalog/", "statistics/", "transport/src/lineage.rs"], &CATALOG_MESSAGES),
+        types(&["catalog", "statistics/", "transport/src/lineage.rs"], &CATALOG_MESSAGES),
     ];
     let (segment, catalog) = (segment.concat(), catalog.concat());
     let wire = [

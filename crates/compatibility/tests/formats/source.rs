@@ -29,8 +29,9 @@ impl Declaration {
         Self { file: file.into(), name: name.to_string(), text, mentions, is_serialized }
     }
 
+    /// Crates like `catalog-state` are parts of the one before the hyphen, and share its names.
     fn crate_name(&self) -> &str {
-        self.file.split('/').next().unwrap()
+        self.file.split(['/', '-']).next().unwrap()
     }
 }
 

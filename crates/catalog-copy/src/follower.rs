@@ -1,0 +1,163 @@
+use std::{convert::Infallible, sync::Arc};
+
+use catalog_state::{
+    records::Record,
+    state::{builds::check_build, feed::Update},
+};
+use model::{ClusterVersion, Result, Version};
+use parking_lot::Mutex;
+use timeouts::Deadline;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    HistoryMark, Snapshot,
+    client::{Client, no_majority},
+    directory::Directory,
+    mirror::Mirror,
+    protocol::Request,
+};
+
+/// Brings the node's mirror of the catalog up to the latest version that the node has heard of, from whomever.
+pub struct Follower {
+    pub mirror: Mutex<Mirror>,
+    wanted: watch::Sender<Wanted>,
+    reached: watch::Sender<Version>,
+    /// A piece of a large update has come, and more will follow.
+    got_piece: Notify,
+    /// Held while a piece is written to the mirror's store.
+    writing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Wanted {
+    /// Somebody on this node waits for it.
+    needed: Version,
+    /// A node of another history may name a version that no voter has, so no pull waits for this one.
+    heard_of: Version,
+}
+
+impl Follower {
+    pub fn new(mirror: Mirror) -> Self {
+        Self {
+            mirror: Mutex::new(mirror),
+            wanted: watch::Sender::default(),
+            reached: watch::Sender::default(),
+            got_piece: Notify::new(),
+            writing: Default::default(),
+        }
+    }
+
+    /// The only task that pulls, so every update answers the mirror's present position.
+    pub async fn run(&self, client: &Client, directory: &Directory) -> Infallible {
+        let mut wanted = self.wanted.subscribe();
+        loop {
+            let Wanted { needed, heard_of } = *wanted.borrow_and_update();
+            if heard_of <= self.version() {
+                let _ = wanted.changed().await;
+                continue;
+            }
+            let through = needed.max(Version(self.version().0 + 1));
+            match self.pull(client, through).await {
+                Ok(()) => {
+                    let latest = self.latest();
+                    // No await may come between showing a version and fencing the processes that it has replaced. This
+                    // thread also reads the sockets, so none of them is then heard by whoever has seen the version.
+                    directory.follow(&latest);
+                    self.reached.send_replace(latest.version());
+                }
+                Err(error) => {
+                    tracing::warn!("this node cannot catch up with catalog version {through}: {error}");
+                    self.wanted.send_modify(|wanted| wanted.needed = Version(0));
+                    sleep(timeouts::CATALOG_RETRY_LONGEST).await;
+                }
+            }
+        }
+    }
+
+    /// Gets one update, in as many pieces as it takes. After an error, the next call goes on where this one stopped.
+    async fn pull(&self, client: &Client, through: Version) -> Result<()> {
+        let mut renewed = Instant::now();
+        loop {
+            let position = self.mirror.lock().position();
+            let through = position.cursor.as_ref().map_or(through, |cursor| cursor.voter_version);
+            // Without a lease, an update that takes longer than the lag of the GC watermark would start over for ever.
+            if let Some(cursor) = position.cursor.as_ref().filter(|_| renewed.elapsed() >= timeouts::RENEW_LEASE_EVERY)
+            {
+                let renewal = Request::Renew { oldest_pin: Some(cursor.oldest_needed()), intents: Vec::new() };
+                let _ = timeout(timeouts::RENEW_LEASE_EVERY, client.ask::<()>(renewal)).await;
+                renewed = Instant::now();
+            }
+            let (mut update, mark): (Update, HistoryMark) = client.ask(Request::Pull { position, through }).await?;
+            for (.., record) in &update.entries {
+                // The version may have risen while this node was cut off and taken for lost.
+                if let Record::ClusterVersion(version) = *record {
+                    check_build(ClusterVersion::NEWEST, version).map_err(|error| client.halt(error))?;
+                    tracing::info!("the cluster is at version {version}");
+                }
+            }
+            if mark.version > client.seen.borrow().version {
+                client.seen.send_replace(mark);
+            }
+            let is_last = update.cursor.is_none();
+            let (store, write) = self.mirror.lock().begin(&mut update);
+            let writing = self.writing.lock().await;
+            store.write_aside(write).await;
+            drop(writing);
+            self.mirror.lock().finish(update);
+            if is_last {
+                return Ok(());
+            }
+            self.got_piece.notify_waiters();
+        }
+    }
+
+    /// Waits until the piece that is being written, if any, is in the store.
+    pub async fn await_write(&self) {
+        drop(self.writing.lock().await);
+    }
+
+    pub fn announce(&self, version: Version) {
+        self.want(Version(0), version);
+    }
+
+    fn want(&self, needed: Version, heard_of: Version) {
+        self.wanted.send_if_modified(|wanted| {
+            let more = Wanted { needed: needed.max(wanted.needed), heard_of: heard_of.max(wanted.heard_of) };
+            std::mem::replace(wanted, more) != more
+        });
+    }
+
+    /// Waits until the feed is complete through `version`.
+    pub async fn reach(&self, version: Version) -> Result<()> {
+        if self.version() < version {
+            self.want(version, version);
+            let (deadline, mut changes) = (Deadline::current(), self.changes());
+            let reached = async {
+                loop {
+                    tokio::select! {
+                        biased;
+                        _ = changes.wait_for(|reached| *reached >= version) => return,
+                        () = self.got_piece.notified() => deadline.progress(),
+                    }
+                }
+            };
+            deadline.wait_for(reached).await.ok_or_else(no_majority)?;
+        }
+        Ok(())
+    }
+
+    pub fn version(&self) -> Version {
+        *self.reached.borrow()
+    }
+
+    pub fn latest(&self) -> Arc<Snapshot> {
+        self.mirror.lock().latest()
+    }
+
+    pub fn changes(&self) -> watch::Receiver<Version> {
+        self.reached.subscribe()
+    }
+}

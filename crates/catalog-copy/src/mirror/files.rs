@@ -1,0 +1,190 @@
+//! What a node's upkeep asks about its files, and the two indexes of listings that answer without reading all of them.
+
+use std::{collections::BTreeSet, io, sync::Arc};
+
+use catalog_state::{
+    Segment, SegmentId,
+    segment::{Listing, ManifestId},
+    state::{
+        Intents, manifests,
+        rows::{FrozenRows, ReadRows, Rows, Space, successor},
+    },
+};
+use itertools::Itertools;
+use model::{NodeId, Replica, ShardId, TableId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::Mirror;
+use crate::store::{Store, or_stop};
+
+/// Listings that an iterator reads at a time.
+const BATCH_LISTINGS: usize = 64;
+
+/// A listing, in the index by segment id.
+#[derive(Serialize, Deserialize)]
+struct File {
+    shard: ShardId,
+    removed: Option<Version>,
+}
+
+/// Adds or replaces a listing.
+pub fn put(rows: &mut Rows, me: NodeId, manifest: ManifestId, listing: &Listing) -> io::Result<()> {
+    let Segment { table, id, shard, ref holders, .. } = listing.segment;
+    if let Some(old) = rows.read::<File>(&file_key(id, manifest))? {
+        rows.erase(&unheld_key(old.shard, table, id))?;
+    }
+    rows.write(&file_key(id, manifest), &File { shard, removed: listing.removed })?;
+    match listing.removed {
+        Some(removed) => manifests::touch(rows, manifest, listing, removed)?,
+        None if holders.iter().any(|holder| holder.node == me) => {}
+        None => rows.write(&unheld_key(shard, table, id), &(manifest, table, id))?,
+    }
+    manifests::put(rows, manifest, listing)
+}
+
+/// For a listing that has been erased.
+pub fn unindex(rows: &mut Rows, manifest: ManifestId, listing: &Listing) -> io::Result<()> {
+    let Segment { table, id, shard, .. } = listing.segment;
+    rows.erase(&unheld_key(shard, table, id))?;
+    rows.erase(&file_key(id, manifest))
+}
+
+fn file_key(id: SegmentId, manifest: ManifestId) -> Vec<u8> {
+    Space::File.key(id.numbers().into_iter().chain([manifest.number()]))
+}
+
+fn unheld_key(shard: ShardId, table: TableId, id: SegmentId) -> Vec<u8> {
+    Space::Unheld.key([shard.0.into(), table.0.into()].into_iter().chain(id.numbers()))
+}
+
+impl Mirror {
+    /// The shard's segments that have not been removed, if this node follows it.
+    pub fn present(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
+        self.present_by_manifest(shard).map(|(_, segment)| segment)
+    }
+
+    /// The same, each with the manifest that lists it.
+    pub fn present_by_manifest(&self, shard: ShardId) -> impl Iterator<Item = (ManifestId, Segment)> + use<> {
+        let (store, version) = (self.store.clone(), self.version());
+        let followed =
+            ManifestId::holding(shard).map(|manifest| self.manifests.contains(&manifest).then_some(manifest));
+        let of_manifest = move |manifest: ManifestId| {
+            in_batches(store.clone(), Space::Listing.key([manifest.number()]), |_, it| Ok(it))
+                .filter(move |listing: &Listing| listing.added <= version && listing.segment.shard == shard)
+                .map(move |listing| (manifest, listing.segment))
+        };
+        followed.into_iter().flatten().flat_map(of_manifest)
+    }
+
+    /// Those of `present` that this node is not known to hold.
+    pub fn unheld(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
+        let version = self.version();
+        let find = |rows: &FrozenRows, (manifest, table, id)| manifests::find(rows, manifest, table, id);
+        let listings = in_batches(self.store.clone(), Space::Unheld.key([shard.0.into()]), find).flatten();
+        listings.filter(move |listing| listing.added <= version).map(|listing| listing.segment)
+    }
+
+    /// The segments that only older snapshots read, each with this node's replica that should have its file.
+    pub fn replaced(&self) -> impl Iterator<Item = (Replica, Segment)> + use<> {
+        let (me, store, gc_watermark) = (self.me, self.store.clone(), self.records.gc_watermark);
+        let replicas: Arc<BTreeSet<_>> = Arc::new(self.replicas().collect());
+        let of_manifest = move |manifest: ManifestId| {
+            let replicas = replicas.clone();
+            let read = move |rows: &FrozenRows, listing: Listing| {
+                let is_ours =
+                    |it: &&Replica| it.node == me && replicas.contains(&(listing.segment.shard, it.generation));
+                let replica = listing.segment.holders.iter().find(is_ours).filter(|_| listing.outlives(gc_watermark));
+                let Some(&replica) = replica else { return Ok(None) };
+                // After a split, the same file is also listed under the new shard.
+                let prefix = Space::File.key(listing.segment.id.numbers());
+                let files: Vec<(_, File)> = rows.scan(prefix.clone(), &prefix)?.try_collect()?;
+                Ok(files.iter().all(|(_, file)| file.removed.is_some()).then_some((replica, listing.segment)))
+            };
+            in_batches(store.clone(), Space::RemovedListing.key([manifest.number()]), read).flatten()
+        };
+        self.manifests.clone().into_iter().flat_map(of_manifest)
+    }
+
+    /// This node's, at any version since the GC watermark, with their generations.
+    fn replicas(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.records.replicas_on(self.me).chain(self.former_replicas.keys().copied())
+    }
+
+    /// The replicated tables that have segments.
+    pub fn replicated_tables(&self) -> impl Iterator<Item = TableId> + use<> {
+        let (store, manifest, mut least) = (self.store.clone(), ManifestId::Replicated.number(), 0);
+        std::iter::from_fn(move || {
+            let (rows, start) = (store.rows(), Space::Listing.key([manifest, least]));
+            let (_, first) = or_stop(or_stop(rows.scan::<Listing>(Space::Listing.key([manifest]), &start)).next()?);
+            least = u64::from(first.segment.table.0) + 1;
+            Some(first.segment.table)
+        })
+    }
+
+    /// `intents` must be as they were at this mirror's version or earlier.
+    pub fn needed(&self, intents: Intents) -> Needed {
+        Needed {
+            version: self.version(),
+            gc_watermark: self.records.gc_watermark,
+            intents,
+            replicas: self.replicas().collect(),
+            last_shard: self.records.last_shard(),
+            rows: self.store.rows(),
+            _store: self.store.clone(),
+        }
+    }
+}
+
+/// Each batch is read from the rows as they are then, so the iterator may be kept for any time.
+fn in_batches<Row: serde::de::DeserializeOwned, T>(
+    store: Arc<Store>,
+    prefix: Vec<u8>,
+    read: impl Fn(&FrozenRows, Row) -> io::Result<T>,
+) -> impl Iterator<Item = T> {
+    let mut start = prefix.clone();
+    let next_batch = move || {
+        let rows = store.rows();
+        let batch: Vec<(_, Row)> =
+            or_stop(or_stop(rows.scan(prefix.clone(), &start)).take(BATCH_LISTINGS).try_collect());
+        start = successor(&batch.last()?.0);
+        Some(batch.into_iter().map(|(_, row)| or_stop(read(&rows, row))).collect_vec())
+    };
+    std::iter::from_fn(next_batch).flatten()
+}
+
+/// Which of a node's files some snapshot or some write can still need. A file that is not needed never will be again,
+/// so deleting it may take any time: a shard that comes back does so under a new generation.
+///
+/// While it is kept, the store reuses no page, and so its file grows with the feed.
+pub struct Needed {
+    version: Version,
+    gc_watermark: Version,
+    intents: Intents,
+    replicas: BTreeSet<(ShardId, u64)>,
+    last_shard: Option<ShardId>,
+    rows: Arc<FrozenRows>,
+    _store: Arc<Store>,
+}
+
+impl Needed {
+    /// Whether a file that this node keeps for its replicas of this generation must stay.
+    pub fn segment(&self, generation: u64, id: SegmentId) -> bool {
+        // A generation is the version that made the replica, so a later one is a replica that we have yet to hear of.
+        let unheard_of = generation > self.version.0;
+        // A piece of an update may move a replicated table's listing to the child of a split that we have yet to hear of.
+        let is_ours = |shard| self.replicas.contains(&(shard, generation)) || Some(shard) > self.last_shard;
+        unheard_of || !self.intents.is_over(id.intent) || self.shards_of(id).any(is_ours)
+    }
+
+    /// Whether some snapshot can still see this segment of a replicated table.
+    pub fn replicated_segment(&self, id: SegmentId) -> bool {
+        !self.intents.is_over(id.intent) || self.shards_of(id).next().is_some()
+    }
+
+    /// After a split, older snapshots list the segment under the shard that was split.
+    fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
+        let prefix = Space::File.key(id.numbers());
+        let files = or_stop(self.rows.scan::<File>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
+        files.filter(|file| file.removed.is_none_or(|removed| removed > self.gc_watermark)).map(|file| file.shard)
+    }
+}

@@ -1,0 +1,165 @@
+//! What nodes ask of the catalog.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use bytes::Bytes;
+use catalog_state::{
+    IntentId, SegmentId,
+    segment::ManifestId,
+    state::{Command, Intents, feed::Position},
+};
+use health::{Bulletin, Evidence, Verdict};
+use model::{Error, NodeId, Result, TableId, Version};
+use serde::{Deserialize, Serialize};
+use transport::Service;
+
+use crate::HistoryMark;
+
+/// A longer request is announced by an empty message, and not read until it has a permit. Shorter ones pass it.
+pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
+
+/// Every request may be sent twice. At worst that wastes an id.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// To the leader, for `Pinned`. It is the one call that a short query makes. With the number of tickets that the
+    /// node still has on loan, it asks for another.
+    Pin { loans: Option<usize> },
+    /// To the leader, for the command's outcome.
+    Propose(Command),
+    /// To the leader.
+    Renew { oldest_pin: Option<Version>, intents: Vec<IntentId> },
+    /// To the leader, for the latest incarnation of the sender's node.
+    LatestIncarnation,
+    /// To the leader, for `Writes`.
+    Writes,
+    /// To the leader, which judges the nodes' health.
+    Evidence(Vec<Evidence>),
+    /// From the leader to every node.
+    Bulletin(Bulletin),
+    /// To any node, for the readings of its probes.
+    Vitals,
+    /// To any voter, for an `Update` that reaches at least `through`, and the `HistoryMark` of its version.
+    Pull { position: Position, through: Version },
+    /// To any voter, for a page of them.
+    Segments { version: Version, manifest: ManifestId, table: TableId, after: Option<SegmentId> },
+    /// To any voter, for the `Progress` of all moves at this version or a later one.
+    Progress(Version),
+    /// To any voter that has reached `through`, for the deletion vectors committed since `after`.
+    Deletions { after: Version, through: Version },
+    /// To any node: the sender's version and address, for the receiver's and its `HistoryMark`. Whichever is behind then pulls.
+    Compare(Version, SocketAddr),
+    /// To any node, for the time that it takes to fetch `Ballast` from this one.
+    TimeLink(NodeId),
+    /// To any node, for bytes that mean nothing.
+    Ballast,
+    /// To any voter that has reached the version, for the table's newest statistics.
+    Statistics { version: Version, table: TableId },
+    /// To any voter, for the `Replication` at this version or a later one, if these nodes are down.
+    Replication { version: Version, down: Vec<NodeId> },
+    /// To the leader, for whether its history has this version.
+    Contains(HistoryMark),
+    /// Any request to a voter, from a node that has seen this version. A voter with another history does not answer it.
+    After(HistoryMark, Box<Request>),
+    /// To the leader, which refuses it if the snapshot or the intent has been given up.
+    CheckLeases { version: Version, intent: Option<IntentId> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Done(Bytes),
+    Refused(Error),
+    /// This node cannot answer. If it was a proposal, it may yet take effect.
+    AskAnother {
+        leader: Option<NodeId>,
+    },
+    /// From the leader: the sender has seen a version that the catalog does not have.
+    OtherHistory,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Pinned {
+    pub mark: HistoryMark,
+    pub verdicts: BTreeMap<NodeId, Verdict>,
+    pub ticket_lent: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Writes {
+    pub version: Version,
+    pub gc_watermark: Version,
+    pub intents: Intents,
+}
+
+impl Request {
+    /// For a read that any voter can answer, the version that it must have reached.
+    pub fn needed_version(&self) -> Option<Version> {
+        match *self {
+            Self::Pull { through, .. } | Self::Deletions { through, .. } => Some(through),
+            Self::Segments { version, .. }
+            | Self::Statistics { version, .. }
+            | Self::Progress(version)
+            | Self::Replication { version, .. } => Some(version),
+            Self::After(_, ref request) => request.needed_version(),
+            _ => None,
+        }
+    }
+
+    /// Whether an answer shows that the leader still has its majority.
+    pub fn needs_majority(&self) -> bool {
+        match self {
+            Self::After(_, request) => request.needs_majority(),
+            _ => matches!(
+                self,
+                Self::Pin { .. }
+                    | Self::Propose(_)
+                    | Self::Renew { .. }
+                    | Self::LatestIncarnation
+                    | Self::CheckLeases { .. }
+            ),
+        }
+    }
+
+    /// Whether the answer takes time in proportion to the number of segments in the cluster.
+    pub fn is_scan(&self) -> bool {
+        match self {
+            Self::After(_, request) => request.is_scan(),
+            _ => matches!(self, Self::Progress(_) | Self::Replication { .. }),
+        }
+    }
+
+    /// What is small and urgent takes the connection on which no data is ever queued.
+    pub fn service(&self) -> Service {
+        match self {
+            Self::After(_, request) => request.service(),
+            Self::Pin { .. }
+            | Self::Contains(_)
+            | Self::CheckLeases { .. }
+            | Self::Renew { .. }
+            | Self::LatestIncarnation
+            | Self::Evidence(_)
+            | Self::Bulletin(_)
+            | Self::Vitals
+            | Self::TimeLink(_)
+            | Self::Compare(..) => Service::Heartbeat,
+            Self::Propose(_)
+            | Self::Writes
+            | Self::Ballast
+            | Self::Pull { .. }
+            | Self::Segments { .. }
+            | Self::Statistics { .. }
+            | Self::Progress(_)
+            | Self::Replication { .. }
+            | Self::Deletions { .. } => Service::Catalog,
+        }
+    }
+}
+
+impl Answer {
+    pub fn done(value: &impl Serialize) -> Self {
+        Self::Done(model::encode(value))
+    }
+
+    pub fn of(result: Result<impl Serialize>) -> Self {
+        result.map_or_else(Self::Refused, |value| Self::done(&value))
+    }
+}

@@ -1,0 +1,145 @@
+use std::sync::Arc;
+
+use catalog_state::{
+    Change, Segment, SegmentId,
+    change::{name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
+    segment::ManifestId,
+    state::{
+        objects::{Object, ObjectKey},
+        stages::being_restored,
+    },
+};
+use itertools::Itertools;
+use model::{FullName, Result, Table, TableId};
+
+use super::{Snapshot, Uncommitted};
+
+impl Snapshot {
+    /// This snapshot as a transaction sees it after its own changes, which fail here as their commit would.
+    ///
+    /// It keeps the version and the published statistics, so nothing that is cached by version may come from it. Its
+    /// sizes still count the committed segments that the changes remove one by one.
+    pub fn with_uncommitted(self: &Arc<Self>, changes: &[Change]) -> Result<Arc<Self>> {
+        if changes.is_empty() {
+            return Ok(self.clone());
+        }
+        let mut snapshot = Self::clone(self);
+        changes.iter().try_for_each(|change| snapshot.overlay(change))?;
+        Ok(Arc::new(snapshot))
+    }
+
+    fn overlay(&mut self, change: &Change) -> Result<()> {
+        match change {
+            Change::Stage(stage) => self.stage = Some(*stage),
+            Change::CreateSchema(name) if self.is_hidden(&ObjectKey::staged_schema(name)) => {
+                return Err(being_restored(name));
+            }
+            Change::CreateSchema(name) if self.has_schema(name) => return Err(schema_taken(name)),
+            Change::CreateSchema(name) => self.overlay.put(ObjectKey::Schema(name.clone()), Object::Schema),
+            Change::DropSchema(name) if !self.has_schema(name) => return Err(no_such_schema(name)),
+            Change::DropSchema(name) => self.overlay.remove(ObjectKey::Schema(name.clone())),
+            Change::CreateTable(table) => {
+                self.claim_name(&table.full_name(), false)?;
+                self.overlay.create_table(Arc::new(table.clone()));
+                self.clear(table.id)?;
+            }
+            Change::Expect(_)
+            | Change::ExpectView(_)
+            | Change::ExpectToDrop(_)
+            | Change::ConfirmedAt(_)
+            | Change::KeepThreeHolders => {}
+            Change::Require { .. } => {}
+            Change::AlterTable(table) => {
+                let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;
+                if !old.is_called(&table.full_name()) {
+                    self.claim_name(&table.full_name(), false)?;
+                }
+                self.overlay.alter_table(&old, table.clone());
+            }
+            Change::ReplaceTable { old, new, .. } => {
+                self.overlay(&Change::DropTable(*old))?;
+                self.overlay(&Change::CreateTable(Table::clone(new)))?;
+            }
+            Change::DropTable(table) => {
+                let table = self.clear(*table)?;
+                self.overlay.drop_table(&table);
+            }
+            Change::Truncate(table) => drop(self.clear(*table)?),
+            Change::CreateView { view, replace } => {
+                self.claim_name(&view.name, *replace)?;
+                self.overlay.put(ObjectKey::View(view.name.clone()), Object::View(view.clone()));
+            }
+            Change::DropView(name) if self.view(name).is_none() => return Err(no_such_view(name)),
+            Change::DropView(name) => self.overlay.remove(ObjectKey::View(name.clone())),
+            Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {
+                for segments in segments.chunk_by(|one, next| one.table == next.table) {
+                    let table = self.table_by_id(segments[0].table).ok_or_else(table_dropped)?;
+                    let mut size = self.size(table.id);
+                    let added = &mut self.uncommitted.entry(table.id).or_default().added;
+                    for segment in segments {
+                        size.count(segment, 1);
+                        added.entry(ManifestId::of(&table, segment.shard)).or_default().push(segment.clone());
+                    }
+                    self.overlay.put(ObjectKey::Size(table.id), Object::Size(size));
+                }
+            }
+            Change::RemoveSegments { table, ids, .. } => {
+                self.table_by_id(*table).ok_or_else(table_dropped)?;
+                self.uncommitted.entry(*table).or_default().removed.extend(ids);
+            }
+            Change::SetStatistics { .. } | Change::PublishStage => {}
+            Change::User(change) => {
+                let user = change.outcome(&self.users)?;
+                Arc::make_mut(&mut self.users).replace(change.name(), user);
+            }
+        }
+        Ok(())
+    }
+
+    fn claim_name(&self, name: &FullName, replace_view: bool) -> Result<()> {
+        if !self.has_schema(&name.schema) {
+            return Err(no_such_schema(&name.schema));
+        }
+        if !self.shows(name) {
+            return Err(being_restored(name));
+        }
+        let is_taken = self.read(|objects| objects.is_taken(name, replace_view));
+        if is_taken { Err(name_taken(name)) } else { Ok(()) }
+    }
+
+    fn clear(&mut self, id: TableId) -> Result<Arc<Table>> {
+        let table = self.table_by_id(id).ok_or_else(table_dropped)?;
+        self.overlay.remove(ObjectKey::Size(id));
+        self.overlay.remove(ObjectKey::Statistics(id));
+        self.uncommitted.insert(id, Uncommitted { is_cleared: true, ..Uncommitted::default() });
+        Ok(table)
+    }
+
+    /// False if it is plain without looking at a manifest that no committed segment of the table counts.
+    pub fn has_committed_segments(&self, table: TableId) -> bool {
+        self.made(&ObjectKey::Size(table)).is_some()
+            && !self.uncommitted.get(&table).is_some_and(|changed| changed.is_cleared)
+    }
+
+    /// Turns a page of a manifest's committed segments, those that follow `after`, into one of those that this snapshot sees.
+    /// Returns the id that the next page follows, if there may be one.
+    pub fn amend(
+        &self,
+        table: TableId,
+        manifest: ManifestId,
+        after: Option<SegmentId>,
+        page: &mut Vec<Segment>,
+        page_segments: usize,
+    ) -> Option<SegmentId> {
+        let Some(Uncommitted { removed, added, .. }) = self.uncommitted.get(&table) else {
+            return page.get(page_segments - 1).map(|last| last.id);
+        };
+        let added = added.get(&manifest).into_iter().flatten().filter(|segment| Some(segment.id) > after);
+        page.extend(added.k_smallest_by_key(page_segments, |segment| segment.id).cloned());
+        page.sort_unstable_by_key(|segment| segment.id);
+        page.truncate(page_segments);
+        let last = page.get(page_segments - 1).map(|last| last.id);
+        page.retain(|segment| !removed.contains(&segment.id));
+        last
+    }
+}

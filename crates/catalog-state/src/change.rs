@@ -1,0 +1,182 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use model::{Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
+use serde::{Deserialize, Serialize};
+
+use crate::{IntentId, Segment, SegmentId, UserChange};
+
+/// One part of a commit. The parts apply in order, and all of them or none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    CreateSchema(String),
+    /// It must be empty by now.
+    DropSchema(String),
+    /// The id comes from `Catalog::reserve_table_id`. A schema's tables and views share one set of names (42P07).
+    CreateTable(Table),
+    /// Changes nothing. The commit fails with 40001 unless the table is still defined like this.
+    Expect(Arc<Table>),
+    /// Gives the table with this id other names, or more columns.
+    AlterTable(Arc<Table>),
+    /// Puts an empty table with a new id in the place of one whose rows the writer has copied at version `read`. If any
+    /// were added or deleted since, the commit fails with 40001. So does any later write to the old id.
+    ReplaceTable {
+        old: TableId,
+        new: Arc<Table>,
+        read: Version,
+    },
+    DropTable(TableId),
+    /// Removes all segments, and the statistics.
+    Truncate(TableId),
+    /// A commit that would leave a view without one of its sources, or with another of that name, fails with 40001.
+    CreateView {
+        view: Arc<View>,
+        replace: bool,
+    },
+    DropView(FullName),
+    /// Each must lie within one shard, straddle none of its cuts, and have enough holders, or the commit fails with
+    /// `STALE_HOLDERS`. Holders count only as `ConfirmedAt` allows. If its shard has been split, its hashes say where it goes.
+    AddSegments(Vec<Segment>),
+    /// Adds a transaction's deletion vectors, which share no row with those committed up to `checked`. If a later one
+    /// might, the commit fails with `UNCHECKED_DELETIONS`. If it surely does, with 40001. A truncation is not noticed
+    /// here: that takes `Premise::NotTruncated`.
+    DeleteRows {
+        vectors: Vec<Segment>,
+        checked: Version,
+    },
+    /// Names segments that the writer read and now replaces. If one is already gone, the commit fails with 40001.
+    RemoveSegments {
+        table: TableId,
+        shard: ShardId,
+        ids: Vec<SegmentId>,
+    },
+    /// Replaces the table's statistics, if it still exists. They go to every node: send only a material change.
+    SetStatistics {
+        table: TableId,
+        statistics: Bytes,
+    },
+    User(UserChange),
+    /// As `Expect`, for a view.
+    ExpectView(Arc<View>),
+    /// As `Expect`, before a drop. That the table is gone is a conflict too, since the same statement may succeed when
+    /// it is run again: it may say IF EXISTS, or have found the table by CASCADE.
+    ExpectToDrop(Arc<Table>),
+    /// The writer can copy the segments that follow again. So one that would lose its third holder to a restart fails the
+    /// commit with `STALE_HOLDERS`, although two are enough.
+    KeepThreeHolders,
+    /// The segments that follow were confirmed by their holders to nodes that had reached this version. A holder that has
+    /// started since does not count. After `RemoveSegments`, such a holder fails the commit with 40001.
+    ConfirmedAt(Version),
+    /// Makes the commit a piece of this stage, an intent that must still be open. It may only create schemas, tables and
+    /// views, and write to the stage's tables. Nobody else sees them, and they are dropped if the stage ends unpublished.
+    Stage(IntentId),
+    /// Shows all pieces of the stage whose commit this is.
+    PublishStage,
+    /// Changes nothing. The commit fails with 40001 unless this has held from the writer's snapshot until now. It is about
+    /// what others have committed, so it comes before the writer's own changes.
+    Require {
+        premise: Premise,
+        since: Version,
+    },
+}
+
+/// What a transaction counts on, where PostgreSQL would take a lock.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Premise {
+    /// No client has added or removed rows of the table.
+    NotWritten(TableId),
+    NotTruncated(TableId),
+    /// The table and its columns have the names that they had. It may have gained columns.
+    NotRenamed(TableId),
+    /// No view of this name has been made, replaced or dropped.
+    SameView(FullName),
+    /// No schema of this name has been made or dropped.
+    SameSchema(String),
+}
+
+/// One step in moving or repairing replicas.
+///
+/// A move is `Begin`, then `Hold` for the files copied, `Complete`, perhaps `MakeFirst`, `Retire` of the old replica,
+/// and its `Release` once the copies that stay have been read.
+/// Every step may be repeated, and one that would endanger data is refused, so a rebalancer needs no memory of its own:
+/// it may die anywhere, and two may run at once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    /// Gives the node an incoming replica with a new generation. From then on writers send it their segments too.
+    /// A stand-in becomes one, and keeps its generation and its files.
+    Begin { shard: ShardId, node: NodeId },
+    /// The replica has these files safely on disk. Segments that have gone meanwhile are passed over. It fails with
+    /// `STALE_HOLDERS` if the node has started since `confirmed`, a version that it had reached when it looked.
+    Hold { shard: ShardId, replica: Replica, segments: Vec<(TableId, SegmentId)>, confirmed: Version },
+    /// The replica has lost these files, or they are damaged.
+    Lose { shard: ShardId, replica: Replica, segments: Vec<(TableId, SegmentId)> },
+    /// Marks an incoming replica as complete, and lists it last. Fails with `STALE_HOLDERS` if it lacks a segment, such
+    /// as one that was committed while it was being filled. A segment that no active node has does not count.
+    Complete { shard: ShardId, replica: Replica },
+    /// Makes a complete replica the one that queries read.
+    MakeFirst { shard: ShardId, replica: Replica },
+    /// `Release` in cluster version 1. It passes over the segments for which the replica is not listed, unless none is and
+    /// its node is not draining.
+    Drop { shard: ShardId, replica: Replica },
+    /// Announces where the shard will be split. From then on, a commit of a segment that straddles a cut fails with
+    /// `STALE_HOLDERS`. A shard that has cuts keeps them.
+    Cut { shard: ShardId, at: Vec<u64> },
+    /// Replaces the shard by one for each range between its cuts, with the same replicas and files. Fails with
+    /// `STALE_HOLDERS` while a segment that can be fetched straddles a cut. One that is lost is listed in parts.
+    Split(ShardId),
+    /// Takes an active member for lost, so that its replicas are made again elsewhere.
+    GiveUp(NodeId),
+    /// A lost member has answered, and is active again.
+    TakeBack(NodeId),
+    /// `Command::Drain` in cluster version 1. It is forgotten if the member is superseded.
+    Drain(NodeId),
+    /// Forgets a member that is not active and has neither a replica nor a vote. Its directory is refused from then on.
+    Remove(NodeId),
+    /// Makes the node a stand-in with a new generation, unless it has a replica of any kind.
+    StandIn { shard: ShardId, node: NodeId },
+    /// Turns a replica into a stand-in, which keeps all of its files. Fails with `STALE_HOLDERS` if too few complete
+    /// replicas would be left, or while those lack a segment that they could fetch.
+    Retire { shard: ShardId, replica: Replica },
+    /// Withdraws the shard's cuts, since it cannot be split for now.
+    Uncut(ShardId),
+    /// A member says whether it has room for more segments.
+    SetFull(NodeId, bool),
+    /// Gives up a replica's files. Fails with `STALE_HOLDERS` unless every segment has three other holders (or one on every
+    /// active member), or for a replica that is not complete, while any segment `needs` it. Older snapshots still read the
+    /// replica, so its files stay until the GC watermark has passed.
+    Release { shard: ShardId, replica: Replica },
+}
+
+pub fn name_taken(name: &FullName) -> Error {
+    Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
+}
+
+pub fn schema_taken(name: &str) -> Error {
+    Error::new(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists"))
+}
+
+pub fn no_such_schema(name: &str) -> Error {
+    Error::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
+}
+
+pub fn no_such_view(name: &FullName) -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{name}\" does not exist"))
+}
+
+pub fn table_dropped() -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, "the table was dropped by another statement")
+}
+
+pub fn concurrent_update() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+        .with_hint("Nothing was written. Try again.")
+}
+
+pub(crate) fn conflict(message: &str) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Nothing was written. Try again.")
+}
+
+/// The writer found it on its snapshot, or it would not have asked to drop it.
+pub(crate) fn dropped_meanwhile(kind: &str, name: impl std::fmt::Display) -> Error {
+    conflict(&format!("{kind} \"{name}\" was dropped or replaced by another statement"))
+}

@@ -1,0 +1,34 @@
+//! The catalog's state machine, and the types that it is made of. The same commands in the same order give the same state.
+//!
+//! It knows no clock, no network and no Raft. Its caller gives it the ordered table of bytes that it keeps its rows in.
+//!
+//! The files beside this one are the vocabulary: `segment`, `member`, `user` and `records` say what is stored, and `change`
+//! what a commit or a move may ask for. `state` checks and applies that, and cuts the feed from the result.
+//!
+//! Most of its tests are in `catalog-copy`, since they look at the state as a node that follows it would.
+
+pub mod change;
+mod limits;
+pub mod member;
+mod overlaps;
+pub mod quorum;
+pub mod records;
+pub mod samples;
+pub mod segment;
+mod since;
+pub mod state;
+pub mod user;
+
+pub use change::{Change, Premise, Step, concurrent_update};
+pub use limits::Limits;
+pub use member::{Member, MemberState};
+pub use overlaps::Overlaps;
+pub use quorum::wanted_copies;
+pub use records::Size;
+pub use segment::{IntentId, Segment, SegmentId};
+pub use state::{
+    progress::{Progress, Task},
+    removals::Deletions,
+    replication::{Replication, Shortfall},
+};
+pub use user::{User, UserChange, Verifier, no_such_user};

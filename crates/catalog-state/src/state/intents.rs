@@ -1,0 +1,120 @@
+//! An intent's life: it begins, and then ends once, with a commit or an abort.
+
+use std::io;
+
+use model::{Error, FullName, Result, SqlState};
+
+use super::{
+    Changes, Fault, Outcome, State,
+    commit::Commit,
+    definitions,
+    manifests::{self},
+    objects::{NEWEST, ObjectKey, Overlay},
+    parts,
+    rows::{ReadRows, Rows, Space},
+};
+use crate::{IntentId, change::conflict};
+
+/// The tables and views that one version drops. The edits of each table list all shards.
+const DROPPED_AT_ONCE: usize = 64;
+
+/// A writer that lost the answer to its commit asks again within seconds, long before this many more writes have begun.
+pub const REMEMBERED_OUTCOMES: u64 = 1 << 16;
+
+impl State {
+    pub(super) fn begin_write(&mut self, rows: &mut Rows) -> io::Result<IntentId> {
+        self.settle(rows)?;
+        let intents = &mut self.ledger.intents;
+        intents.last.0 += 1;
+        intents.open.insert(intents.last);
+        if let Some(forgotten) = intents.last.0.checked_sub(REMEMBERED_OUTCOMES) {
+            rows.erase(&Space::Outcome.key([forgotten]))?;
+        }
+        Ok(intents.last)
+    }
+
+    /// The changes may be too many for memory. So they are read twice, a part at a time: to be checked, and to be written.
+    pub(super) fn commit(&mut self, rows: &mut Rows, intent: IntentId, changes: &Changes) -> Result<u64, Fault> {
+        if !self.ledger.intents.open.contains(&intent) {
+            let forgotten =
+                || Err(Error::new(SqlState::COMPLETION_UNKNOWN, "the outcome of this write is no longer known"));
+            return Ok(rows.read::<Outcome>(&Space::Outcome.key([intent.0]))?.unwrap_or_else(forgotten)?);
+        }
+        let mut check = Commit::new(&self.records, intent);
+        let added = check.add_all(rows, changes, |_, _| Ok(()));
+        // The deletions came before any change that was refused, so their refusal goes first.
+        let checked = check.compare_deletions(rows).and(added).and_then(|()| {
+            if check.stage.is_some_and(|stage| !self.ledger.intents.open.contains(&stage)) {
+                return Err(conflict("the transaction was given up because its coordinator fell silent").into());
+            }
+            definitions::check_views(rows, &check.draft.objects, &check.dropped_views)?;
+            Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)
+        });
+        let outcome = match Fault::sort(checked)? {
+            Ok(usage) => {
+                self.ledger.usage = usage;
+                let mut commit = check.start_over();
+                let (version, listings) = (commit.version(), &mut self.ledger.listings);
+                let write =
+                    |rows: &mut Rows, edit| manifests::edit(rows, edit, version).map(|added| *listings += added);
+                Fault::sort(commit.add_all(rows, changes, write))?.map_err(io::Error::other)?;
+                let draft = commit.draft;
+                self.publish(rows, draft)?;
+                Ok(self.records.version.0)
+            }
+            Err(stale) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&stale.state) => {
+                return Err(stale.into());
+            }
+            // The intent ends, or a delayed duplicate of this commit could succeed after its writer reported the failure.
+            Err(refusal) => Err(refusal),
+        };
+        self.end(rows, intent, &outcome)?;
+        Ok(outcome?)
+    }
+
+    pub(super) fn abort(&mut self, rows: &mut Rows, intents: Vec<IntentId>) -> io::Result<()> {
+        let aborted = Err(conflict("the write was given up because its coordinator fell silent"));
+        intents.into_iter().try_for_each(|intent| self.end(rows, intent, &aborted))
+    }
+
+    fn end(&mut self, rows: &mut Rows, intent: IntentId, outcome: &Outcome) -> io::Result<()> {
+        if self.ledger.intents.open.remove(&intent) {
+            rows.write(&Space::Outcome.key([intent.0]), outcome)?;
+            parts::forget(rows, intent)?;
+            self.discard_stage(rows, intent)?;
+        }
+        Ok(())
+    }
+
+    /// Drops all that the intent has marked, if it is a stage that was not published.
+    fn discard_stage(&mut self, rows: &mut Rows, stage: IntentId) -> io::Result<()> {
+        let unchanged = Overlay::default();
+        if unchanged.over(rows, NEWEST).get(&ObjectKey::Stage(stage))?.is_none() {
+            return Ok(());
+        }
+        let mut marks = unchanged.over(rows, NEWEST).marks_of(stage).collect::<io::Result<Vec<_>>>()?;
+        marks.push(ObjectKey::Stage(stage));
+        for marks in marks.chunks(DROPPED_AT_ONCE) {
+            let mut commit = Commit::new(&self.records, stage);
+            for mark in marks {
+                match mark {
+                    ObjectKey::Staged(schema, None) => commit.draft.objects.remove(ObjectKey::Schema(schema.clone())),
+                    ObjectKey::Staged(schema, Some(name)) => {
+                        let name = FullName::new(schema, name);
+                        match unchanged.over(rows, NEWEST).table_id(&ObjectKey::TableName(name.clone()))? {
+                            Some(id) => Fault::sort(commit.drop_table(rows, id))?.map_err(io::Error::other)?,
+                            None => commit.draft.objects.remove(ObjectKey::View(name)),
+                        }
+                    }
+                    _ => {}
+                }
+                commit.draft.objects.remove(mark.clone());
+            }
+            let draft = commit.draft;
+            self.ledger.usage =
+                self.ledger.usage.after(rows, &draft.objects, self.limits)?.map_err(io::Error::other)?;
+            self.publish(rows, draft)?;
+        }
+        Ok(())
+    }
+}

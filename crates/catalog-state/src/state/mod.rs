@@ -1,0 +1,268 @@
+//! The state machine: the same commands in the same order give the same state. It knows no clock and no network.
+//!
+//! Each command checks everything before it changes anything, so a refused command leaves no trace.
+
+pub mod builds;
+mod commit;
+mod definitions;
+mod draft;
+pub mod ended;
+mod fault;
+pub mod feed;
+pub mod intents;
+pub mod inventory;
+pub mod manifests;
+mod members;
+pub mod objects;
+pub mod parts;
+mod premises;
+pub mod progress;
+mod quota;
+pub mod removals;
+mod replicas;
+pub mod replication;
+pub mod rows;
+pub mod stages;
+mod users;
+
+use std::{collections::BTreeSet, fmt, io};
+
+use model::{ClusterVersion, Incarnation, NodeId, Result, ShardId, Version};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    draft::Draft,
+    fault::Fault,
+    quota::Usage,
+    rows::{ReadRows, Rows, Space},
+};
+use crate::{
+    Change, IntentId, Limits, Step, User,
+    member::Profile,
+    records::{Key, Record, Records},
+};
+
+/// The part of the state that a voter keeps in memory. All of it, the objects and the manifests are also among its `Rows`.
+#[derive(Debug, PartialEq)]
+pub struct State {
+    pub records: Records,
+    ledger: Ledger,
+    pub limits: &'static Limits,
+}
+
+/// What only voters know.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Ledger {
+    last_node: u32,
+    last_table: u32,
+    next_shard: ShardId,
+    intents: Intents,
+    /// How many segments any version from the GC watermark on can see.
+    listings: u64,
+    usage: Usage,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Intents {
+    last: IntentId,
+    pub open: BTreeSet<IntentId>,
+}
+
+impl Intents {
+    pub fn is_over(&self, intent: IntentId) -> bool {
+        intent <= self.last && !self.open.contains(&intent)
+    }
+}
+
+/// A later build replays what an earlier one logged, so no command ever changes its meaning or its limits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Answers with the new node's id. The token, which the node keeps on its disk, makes asking twice harmless.
+    Join {
+        token: u128,
+        profile: Profile,
+    },
+    /// A member has started again. Like all commands that make no id, it answers with the version.
+    Return {
+        node: NodeId,
+        token: u128,
+        incarnation: Incarnation,
+        profile: Profile,
+    },
+    SetVoters(Vec<NodeId>),
+    ReserveTableId,
+    BeginWrite,
+    Commit {
+        intent: IntentId,
+        changes: Changes,
+    },
+    Abort(Vec<IntentId>),
+    Move(Vec<Step>),
+    /// Raises the GC watermark, and forgets all that only earlier versions saw.
+    Collect(Version),
+    /// Keeps one part of a large commit until its intent ends.
+    KeepPart(Part),
+    /// Makes or replaces a user, on the word of one who holds the cluster's secret.
+    Appoint(User),
+    /// As `Join`, with the newest cluster version of the node's build. Only old logs have a `Join` or a `Return`.
+    JoinWith {
+        build: ClusterVersion,
+        token: u128,
+        profile: Profile,
+    },
+    /// As `Return`, likewise.
+    ReturnWith {
+        build: ClusterVersion,
+        node: NodeId,
+        token: u128,
+        incarnation: Incarnation,
+        profile: Profile,
+    },
+    /// Marks a member, living or dead, as one that should lose its replicas and its vote. It is never active again.
+    Drain(NodeId),
+}
+
+/// All of one commit's changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Changes {
+    /// Tells the parts of this try from those of one after which the writer was told to top up.
+    draw: u64,
+    pub earlier_parts: u64,
+    pub last_part: Vec<Change>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub intent: IntentId,
+    draw: u64,
+    index: u64,
+    pub changes: Vec<Change>,
+}
+
+/// An id or a version, or why the command was refused.
+pub type Outcome = Result<u64>;
+
+impl State {
+    /// Empty rows give the state before the first command.
+    pub fn load(rows: &impl ReadRows, limits: &'static Limits) -> io::Result<Self> {
+        let (ledger, version, gc_watermark) = rows.read(&Space::Ledger.key([]))?.unwrap_or_default();
+        let entries = rows.scan(Space::Record.key([]), &Space::Record.key([]))?.map(|row| Ok(row?.1));
+        Ok(Self { records: Records::new(entries.collect::<io::Result<_>>()?, version, gc_watermark), ledger, limits })
+    }
+
+    pub fn intents(&self) -> &Intents {
+        &self.ledger.intents
+    }
+
+    pub fn listings(&self) -> u64 {
+        self.ledger.listings
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.ledger.usage
+    }
+
+    /// After an `Err` neither the state nor the rows may be used again.
+    pub fn apply(&mut self, rows: &mut Rows, command: Command) -> io::Result<Outcome> {
+        let outcome = Fault::sort(self.run(rows, command))?;
+        rows.write(&Space::Ledger.key([]), &(&self.ledger, self.records.version, self.records.gc_watermark))?;
+        Ok(outcome)
+    }
+
+    fn run(&mut self, rows: &mut Rows, command: Command) -> Result<u64, Fault> {
+        match command {
+            Command::Join { token, profile } => return Ok(self.join(rows, token, profile)?.0.into()),
+            Command::ReserveTableId => {
+                self.ledger.last_table += 1;
+                return Ok(self.ledger.last_table.into());
+            }
+            Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
+            Command::Commit { intent, changes } => return self.commit(rows, intent, &changes),
+            Command::KeepPart(part) => self.keep_part(rows, part)?,
+            Command::Return { node, token, incarnation, profile } => {
+                self.readmit(rows, node, incarnation, profile)?;
+                self.bind_token(rows, token, node)?
+            }
+            Command::JoinWith { build, token, profile } => {
+                return Ok(self.join_with(rows, build, token, profile)?.0.into());
+            }
+            Command::ReturnWith { build, node, token, incarnation, profile } => {
+                builds::check_build(build, self.cluster_version())?;
+                self.run(rows, Command::Return { node, token, incarnation, profile })?;
+                self.record_build(rows, node, build)?
+            }
+            Command::SetVoters(voters) => {
+                let mut draft = Draft::default();
+                draft.put_if_new(&self.records, Key::Voters, Record::Voters(voters));
+                self.publish(rows, draft)?;
+            }
+            Command::Appoint(user) => self.appoint(rows, user)?,
+            Command::Drain(node) => self.drain_for_good(rows, node)?,
+            Command::Abort(intents) => self.abort(rows, intents)?,
+            Command::Move(steps) => self.take_steps(rows, steps)?,
+            Command::Collect(gc_watermark) => self.collect(rows, gc_watermark)?,
+        }
+        Ok(self.records.version.0)
+    }
+
+    fn next_version(&self) -> Version {
+        Version(self.records.version.0 + 1)
+    }
+
+    /// Makes a new version of the draft, unless it is empty.
+    fn publish(&mut self, rows: &mut Rows, mut draft: Draft) -> io::Result<()> {
+        if draft.is_empty() {
+            return Ok(());
+        }
+        self.raise_cluster_version(&mut draft);
+        let version = self.next_version();
+        removals::record(rows, version, &draft.removals)?;
+        for (key, object) in draft.objects.changes() {
+            objects::write(rows, (key.clone(), version, object.clone()))?;
+        }
+        let (records, edits) = draft.into_parts();
+        for edit in edits {
+            self.ledger.listings += manifests::edit(rows, edit, version)?;
+        }
+        for (key, record) in records {
+            if let Some(ended) = self.records.replace(&key, record, version) {
+                ended::write(rows, &ended)?;
+                ended::index_replicas(rows, &ended)?;
+            }
+            match self.records.entry(&key) {
+                Some(entry) => rows.write(&record_key(&key), &(&key, entry))?,
+                None => rows.erase(&record_key(&key))?,
+            }
+        }
+        self.records.version = version;
+        Ok(())
+    }
+
+    fn collect(&mut self, rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
+        self.records.gc_watermark = gc_watermark.min(self.records.version).max(self.records.gc_watermark);
+        ended::forget_below(rows, self.records.gc_watermark)?;
+        objects::forget_below(rows, self.records.gc_watermark)?;
+        manifests::forget_below(rows, self.records.gc_watermark, |_, _, _| {
+            self.ledger.listings -= 1;
+            Ok(())
+        })?;
+        removals::forget_below(rows, self.records.gc_watermark)?;
+        self.end_drains(rows)
+    }
+}
+
+fn record_key(key: &Key) -> Vec<u8> {
+    [&Space::Record.key([])[..], &model::encode(key)].concat()
+}
+
+/// Raft prints commands in its traces, where a commit's thousands of segments have no place.
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Commit { intent, .. } => write!(f, "Commit({intent})"),
+            Self::KeepPart(part) => write!(f, "KeepPart({})", part.intent),
+            Self::Move(steps) => write!(f, "Move({} steps)", steps.len()),
+            small => write!(f, "{small:?}"),
+        }
+    }
+}

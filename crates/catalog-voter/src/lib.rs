@@ -1,0 +1,35 @@
+//! The part of the catalog that only the few voters run: Raft, the state on disk, and the leader's duties.
+//!
+//! It must never know who uses the catalog, or how a node starts.
+//!
+//! From the bottom up: the `disk` is one file, with Raft's `log` and the state `machine`. The `network` carries Raft's
+//! messages. A `voter` is a running Raft node that answers requests, and `leader` and `verdicts` are its duties while it leads.
+//! `membership` starts and stops the voter, and `recovery` first finds out whom it may vote for.
+
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
+
+mod absence;
+mod backoff;
+mod disk;
+mod epochs;
+mod file;
+mod leader;
+mod leases;
+mod log;
+mod machine;
+mod membership;
+mod network;
+mod queue;
+mod raft;
+mod recovery;
+mod register;
+#[cfg(test)]
+mod replay_tests;
+mod transfers;
+mod trimming;
+mod verdicts;
+mod vote_fence;
+mod voter;
+
+pub use membership::{Membership, has_files};
+pub use voter::{Voter, skip_terms};

@@ -1,0 +1,296 @@
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use catalog_copy::HistoryMark;
+use catalog_state::{
+    Limits,
+    state::{
+        Command, Intents, Outcome, State,
+        inventory::Inventory,
+        rows::{FrozenRows, ROWS, ReadRows, Rows, Space},
+    },
+};
+use futures::{Stream, StreamExt, TryStreamExt};
+use model::{ClusterVersion, NodeId, Version};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder,
+    storage::{EntryResponder, RaftStateMachine},
+    type_config::alias::SnapshotOf,
+};
+use parking_lot::RwLock;
+use redb::Durability;
+use tokio::sync::{Mutex, watch};
+
+use crate::{
+    disk::{Disk, blocking},
+    epochs::{self, Epoch},
+    raft::{LogEntry, Progress, Types},
+};
+
+/// Entries applied in one transaction, whose pages all stay in memory until it commits.
+const APPLY_BATCH_ENTRIES: usize = 16;
+
+/// The whole state travels in pieces of about this size.
+const PIECE_BYTES: usize = 128 << 10;
+
+/// Keys and values.
+pub type Piece = Vec<(Bytes, Bytes)>;
+
+/// What Raft calls a snapshot: the whole state, for a voter that the log can no longer catch up. It is read from the
+/// disk as it is sent, so making one costs nothing.
+pub type Image = Box<dyn Iterator<Item = io::Result<Piece>> + Send + Sync>;
+
+/// The state, as Raft drives it.
+#[derive(Clone)]
+pub struct Machine {
+    pub(super) disk: Disk,
+    /// None after a failed write, when it may be ahead of the disk.
+    state: Arc<RwLock<Option<State>>>,
+    applied: watch::Sender<Applied>,
+    /// Held for each `scan`.
+    scanning: Arc<Mutex<()>>,
+}
+
+/// What the I/O thread needs to know of the state, which it must never wait for.
+#[derive(Clone, Debug)]
+pub struct Applied {
+    pub version: Version,
+    /// That of `version`.
+    pub epoch: Epoch,
+    pub gc_watermark: Version,
+    pub cluster_version: ClusterVersion,
+    pub intents: Intents,
+    /// The last id that has been given.
+    pub last_node: NodeId,
+    /// That of the last log entry.
+    pub log_index: u64,
+    /// The size of the log entries that this process has applied.
+    pub log_bytes: usize,
+}
+
+impl Machine {
+    pub fn open(disk: Disk, limits: &'static Limits) -> io::Result<Self> {
+        let state = State::load(&disk.rows()?, limits)?;
+        let applied = watch::Sender::new(Applied::of(&state, &disk.rows()?)?);
+        Ok(Self { disk, applied, state: Arc::new(RwLock::new(Some(state))), scanning: Arc::default() })
+    }
+
+    pub fn applied(&self) -> watch::Receiver<Applied> {
+        self.applied.subscribe()
+    }
+
+    /// Whether this history has that version. None if it has not come so far, or cannot be read.
+    pub async fn contains(&self, mark: HistoryMark) -> Option<bool> {
+        let (version, epoch) = {
+            let applied = self.applied.borrow();
+            (applied.version, applied.epoch)
+        };
+        match mark.version {
+            later if later > version => None,
+            recent if recent >= epoch.first => Some(mark.digest == epoch.digest),
+            _ if mark == HistoryMark::default() => Some(true),
+            earlier => Some(self.read(move |_, rows| epochs::mark_of(rows, earlier)).await.ok()? == mark),
+        }
+    }
+
+    /// Runs `work` on the state and its rows as they are at one moment.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let this = self.clone();
+        blocking(move || work(this.state.read().as_ref().ok_or_else(broken)?, &this.disk.rows()?)).await
+    }
+
+    /// As `read`, for work that goes through all listings. Commits go on meanwhile. They need one of the two threads
+    /// that may wait for the disk, so scans take turns, and a scan keeps its turn even if its caller gives up.
+    pub async fn scan<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Inventory, &FrozenRows) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (this, turn) = (self.clone(), self.scanning.clone().lock_owned().await);
+        blocking(move || {
+            let (_turn, state) = (turn, this.state.read());
+            let (inventory, rows) = (state.as_ref().ok_or_else(broken)?.inventory(), this.disk.rows()?);
+            drop(state);
+            work(&inventory, &rows)
+        })
+        .await
+    }
+
+    async fn write<T: Send + 'static>(
+        &self,
+        durability: Durability,
+        work: impl FnOnce(&mut State, &mut Rows) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let this = self.clone();
+        blocking(move || {
+            let mut slot = this.state.write();
+            let mut state = slot.take().ok_or_else(broken)?;
+            let (result, now) = this.disk.write(durability, |transaction| {
+                let mut rows = Rows(transaction.open_table(ROWS)?);
+                Ok((work(&mut state, &mut rows)?, Applied::of(&state, &rows)?))
+            })?;
+            this.applied.send_modify(|applied| *applied = Applied { log_bytes: applied.log_bytes, ..now });
+            *slot = Some(state);
+            Ok(result)
+        })
+        .await
+    }
+
+    async fn image(&self) -> io::Result<SnapshotOf<Types, Image>> {
+        self.read(|_, rows| {
+            let mut all = rows.0.range_owned(..).map_err(io::Error::other)?;
+            let mut next_piece = move || {
+                let (mut piece, mut bytes) = (Piece::new(), 0);
+                while bytes < PIECE_BYTES
+                    && let Some((key, value)) = all.next().transpose().map_err(io::Error::other)?
+                {
+                    bytes += key.value().len() + value.value().len();
+                    piece.push((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())));
+                }
+                Ok((!piece.is_empty()).then_some(piece))
+            };
+            let snapshot: Image = Box::new(std::iter::from_fn(move || next_piece().transpose()));
+            Ok(openraft::Snapshot { meta: progress(rows)?, snapshot })
+        })
+        .await
+    }
+}
+
+/// The last log entry that the rows reflect, and the voters as of then.
+pub fn progress(rows: &impl ReadRows) -> io::Result<Progress> {
+    Ok(rows.read(&Space::Applied.key([]))?.unwrap_or_default())
+}
+
+fn apply_entries(state: &mut State, rows: &mut Rows, entries: Vec<LogEntry>) -> io::Result<Vec<Outcome>> {
+    let mut progress = progress(rows)?;
+    let mut outcomes = Vec::new();
+    for entry in entries {
+        progress.last_log_id = Some(entry.log_id);
+        let (before, author) = (state.records.version, epochs::author_of(&entry));
+        outcomes.push(match entry.payload {
+            EntryPayload::Blank => Ok(0),
+            EntryPayload::Normal(proposal) => state.apply(rows, proposal.command)?,
+            EntryPayload::Membership(membership) => {
+                let voters = Command::SetVoters(membership.voter_ids().collect());
+                progress.last_membership = openraft::StoredMembership::new(Some(entry.log_id), membership);
+                state.apply(rows, voters)?
+            }
+        });
+        if state.records.version > before {
+            epochs::extend(rows, before, author)?;
+        }
+    }
+    rows.write(&Space::Applied.key([]), &progress)?;
+    Ok(outcomes)
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Image;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<crate::raft::LogId>, crate::raft::Voters)> {
+        let progress = self.read(|_, rows| progress(rows)).await?;
+        Ok((progress.last_log_id, progress.last_membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut batches = entries.try_chunks(APPLY_BATCH_ENTRIES);
+        while let Some(batch) = batches.next().await {
+            let (entries, responders): (Vec<_>, Vec<_>) = batch.map_err(|failed| failed.1)?.into_iter().unzip();
+            let bytes = model::encoded_len(&entries);
+            let outcomes = self.write(Durability::None, |state, rows| apply_entries(state, rows, entries)).await?;
+            self.applied.send_modify(|applied| applied.log_bytes += bytes);
+            for (responder, outcome) in responders.into_iter().zip(outcomes) {
+                if let Some(responder) = responder {
+                    responder.send(outcome);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &Progress, image: Image) -> io::Result<()> {
+        self.write(Durability::Immediate, |state, rows| {
+            rows.0.retain(|_, _| false).map_err(io::Error::other)?;
+            for piece in image {
+                for (key, value) in piece? {
+                    rows.0.insert(&key[..], &value[..]).map_err(io::Error::other)?;
+                }
+            }
+            *state = State::load(rows, state.limits)?;
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Image>>> {
+        Ok(Some(self.image().await?).filter(|image| image.meta.last_log_id.is_some()))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Image;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Image>> {
+        self.image().await
+    }
+}
+
+impl Applied {
+    pub fn mark(&self) -> HistoryMark {
+        HistoryMark { version: self.version, digest: self.epoch.digest }
+    }
+
+    fn of(state: &State, rows: &impl ReadRows) -> io::Result<Self> {
+        Ok(Self {
+            version: state.records.version,
+            epoch: Epoch::of(rows, state.records.version)?,
+            gc_watermark: state.records.gc_watermark,
+            cluster_version: state.cluster_version(),
+            intents: state.intents().clone(),
+            last_node: state.last_node(),
+            log_index: progress(rows)?.last_log_id.map_or(0, |entry| entry.index),
+            log_bytes: 0,
+        })
+    }
+}
+
+fn broken() -> io::Error {
+    io::Error::other("an earlier write to the catalog's disk failed")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, time::Duration};
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[test]
+    fn commands_are_applied_while_scans_last_and_their_callers_give_up() {
+        let dir = tempfile::tempdir().unwrap();
+        let machine = Machine::open(Disk::open(&dir.path().join("voter.redb")).unwrap(), Limits::SMALL).unwrap();
+        let transport = transport::Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        transport.io_runtime().block_on(async {
+            let mut scans = Vec::new();
+            for _ in 0..3 {
+                let (running, ended) = mpsc::sync_channel::<()>(0);
+                let scan = machine.scan(move |_, _| Ok(ended.recv()));
+                assert!(timeout(Duration::from_millis(100), scan).await.is_err());
+                scans.push(running);
+            }
+            let apply = machine.write(Durability::None, |state, rows| state.apply(rows, Command::ReserveTableId));
+            assert_eq!(timeout(Duration::from_secs(30), apply).await.expect("it is held up").unwrap(), Ok(1));
+        });
+    }
+}

@@ -1,0 +1,286 @@
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
+
+use catalog_copy::{
+    HistoryMark, TicketLimits,
+    protocol::{Answer, Pinned, Request, Writes},
+};
+use catalog_state::{
+    Limits,
+    state::{Command, feed::too_old, objects},
+};
+use health::{Evidence, Judge};
+use model::{NodeId, Version};
+use openraft::{ReadPolicy, async_runtime::WatchReceiver};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    disk::{Disk, LOG},
+    epochs,
+    leases::Leases,
+    log::Log,
+    machine::Machine,
+    network::Message,
+    queue::Queue,
+    raft::{LogId, Proposal, Types, Vote},
+    transfers::Transfers,
+    vote_fence::{VoteFence, can_be_outnumbered},
+};
+
+pub type Raft = openraft::Raft<Types, Machine>;
+
+/// A running Raft node.
+pub struct Voter {
+    pub(crate) raft: Raft,
+    pub(crate) machine: Machine,
+    pub(crate) vote_fence: Arc<Mutex<VoteFence>>,
+    pub(crate) office: Mutex<Office>,
+    pub(crate) limits: &'static Limits,
+    /// They hold for the whole cluster while this voter leads it.
+    pub(crate) tickets: TicketLimits,
+    pub(crate) transfers: Arc<Transfers>,
+    /// For each `Proposal`.
+    pub(crate) draw: u64,
+    /// The last leader whose history this voter has compared with its own.
+    pub(crate) compared: Mutex<Option<Vote>>,
+}
+
+/// What the leader keeps in memory, and its successor finds out again.
+#[derive(Default)]
+pub struct Office {
+    pub leases: Leases,
+    pub queue: Queue,
+    pub judge: Judge,
+    /// The learners that are behind: how far the log of each has come, and since when.
+    pub lagging: BTreeMap<NodeId, (Option<LogId>, Instant)>,
+}
+
+impl Voter {
+    pub fn is_leader(&self) -> bool {
+        self.raft.is_leader()
+    }
+
+    pub async fn answer(&self, from: NodeId, request: Request) -> Answer {
+        let answer = match request {
+            Request::After(seen, request) => match self.shares_history(seen, &request).await {
+                Some(true) => self.try_answer(from, *request).await,
+                Some(false) => Some(Answer::OtherHistory),
+                None => None,
+            },
+            request => self.try_answer(from, request).await,
+        };
+        match answer {
+            Some(answer) => answer,
+            None => Answer::AskAnother { leader: self.raft.current_leader().await },
+        }
+    }
+
+    /// Whether this voter leads so few that they may be on disks from before most nodes joined, and `caller` has an id that
+    /// they never gave. Then it must not pass for the caller's leader. None if that cannot be told just now.
+    pub async fn is_outgrown(&self, caller: NodeId) -> Option<bool> {
+        let is_stranger = || caller > self.machine.applied().borrow().last_node;
+        // A new leader may not have applied another voter's join yet, and cannot without that voter.
+        let are_few =
+            || can_be_outnumbered(self.raft.voter_ids().count()) && self.raft.voter_ids().all(|it| it != caller);
+        if !(is_stranger() && self.is_leader() && are_few()) {
+            return Some(false);
+        }
+        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        Some(is_stranger())
+    }
+
+    /// Whether the sender's clock counts. A node that lost its vote while it was cut off goes on calling, with a clock that
+    /// may be from before all voters restarted. But a candidate or leader may have got its vote since this voter's last entry.
+    pub(crate) fn heeds(&self, from: NodeId, message: &Message) -> bool {
+        let is_current = |vote: &Vote| vote.leader_id >= self.raft.metrics().borrow_watched().vote.leader_id;
+        self.raft.voter_ids().any(|voter| voter == from)
+            || match message {
+                Message::Vote(request, _) => is_current(&request.vote),
+                Message::Append(request) => is_current(&request.vote),
+                Message::Image(vote, _) => is_current(vote),
+                _ => false,
+            }
+    }
+
+    /// None if another voter should be asked. Only the leader says no, since any other may be the one that is wrong.
+    async fn shares_history(&self, seen: HistoryMark, request: &Request) -> Option<bool> {
+        if self.is_leader() {
+            return self.leads_history_with(seen).await;
+        }
+        request.needed_version()?;
+        if self.machine.applied().borrow().epoch.digest == seen.digest {
+            return Some(true);
+        }
+        self.reach(seen.version).await?;
+        self.machine.contains(seen).await.filter(|contains| *contains)
+    }
+
+    /// A version is missing only if it still is once a majority has confirmed the leader, and it has applied all commits.
+    async fn leads_history_with(&self, mark: HistoryMark) -> Option<bool> {
+        if self.machine.contains(mark).await == Some(true) {
+            return Some(true);
+        }
+        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        if self.machine.applied().borrow().version < mark.version {
+            return Some(false);
+        }
+        self.machine.contains(mark).await
+    }
+
+    /// For a follower that holds back its answers meanwhile, which a new leader needs before it can apply anything.
+    pub(crate) async fn vouch_for(&self, mark: HistoryMark) -> Option<bool> {
+        if let Some(contains) = self.machine.contains(mark).await {
+            return Some(contains);
+        }
+        let (applied, vote) = {
+            let metrics = self.raft.metrics();
+            let metrics = metrics.borrow_watched();
+            (metrics.last_applied, metrics.vote)
+        };
+        applied.filter(|applied| applied.leader_id == vote.leader_id)?;
+        self.leads_history_with(mark).await
+    }
+
+    /// Raft would overwrite committed entries with those of such a leader. This tells without a call to the leader, whose
+    /// address an old disk may lack. A deposed leader may differ in entries that were never committed.
+    pub(crate) fn is_contradicted_by(&self, request: &openraft::raft::AppendEntriesRequest<Types>) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let Some(applied) = metrics.last_applied else { return false };
+        let fit_one_log = |id: LogId| match id.index.cmp(&applied.index) {
+            Ordering::Less => id.leader_id <= applied.leader_id,
+            Ordering::Equal => id.leader_id == applied.leader_id,
+            Ordering::Greater => id.leader_id >= applied.leader_id,
+        };
+        let entries = request.entries.iter().map(|entry| entry.log_id);
+        request.vote.leader_id >= metrics.vote.leader_id.max(applied.leader_id)
+            && !entries.chain(request.prev_log_id).chain(request.leader_commit).all(fit_one_log)
+    }
+
+    async fn try_answer(&self, from: NodeId, request: Request) -> Option<Answer> {
+        Some(match request {
+            Request::Pull { position, through } => {
+                self.reach(through).await?;
+                let piece = self.machine.read(move |state, rows| {
+                    let update = state.update(rows, from, &position, state.limits.piece_bytes)?;
+                    epochs::mark_of(rows, update.version).map(|mark| (update, mark))
+                });
+                Answer::done(&piece.await.ok()?)
+            }
+            Request::Segments { version, manifest, table, after } => {
+                self.reach(version).await?;
+                Answer::of(
+                    self.machine
+                        .read(move |state, rows| state.segments(rows, version, manifest, table, after))
+                        .await
+                        .ok()?,
+                )
+            }
+            Request::Statistics { version, table } => {
+                self.reach(version).await?;
+                Answer::done(&self.machine.read(move |_, rows| objects::statistics(rows, table)).await.ok()?)
+            }
+            Request::Progress(version) => {
+                self.reach(version).await?;
+                Answer::done(&self.machine.scan(|inventory, rows| inventory.progress(rows)).await.ok()?)
+            }
+            Request::Replication { version, down } => {
+                self.reach(version).await?;
+                Answer::done(&self.machine.scan(move |inventory, rows| inventory.replication(rows, &down)).await.ok()?)
+            }
+            Request::Deletions { after, through } => {
+                self.reach(through).await?;
+                Answer::of(self.machine.read(move |state, rows| state.deletions_after(rows, after)).await.ok()?)
+            }
+            _ if !self.is_leader() => return None,
+            Request::Pin { loans } => {
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                let mark = self.machine.applied().borrow().mark();
+                let mut office = self.office.lock();
+                let ticket_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
+                // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
+                if loans.is_some() {
+                    office.judge.count_statement();
+                }
+                Answer::done(&Pinned { mark, verdicts: office.judge.verdicts(), ticket_lent })
+            }
+            Request::LatestIncarnation => {
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                Answer::done(&self.machine.read(move |state, _| Ok(state.incarnation(from))).await.ok()?)
+            }
+            Request::Contains(mark) => Answer::done(&self.leads_history_with(mark).await?),
+            Request::CheckLeases { version, intent } => {
+                // A deposed leader does not know which leases its successor has ended.
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                let applied = self.machine.applied().borrow().clone();
+                let has_lapsed = version < applied.gc_watermark || intent.is_some_and(|it| applied.intents.is_over(it));
+                if has_lapsed { Answer::Refused(too_old(version)) } else { Answer::done(&()) }
+            }
+            Request::Writes => {
+                // Any applied state will do, however stale: an intent that is over stays over.
+                let applied = self.machine.applied().borrow().clone();
+                Answer::done(&Writes {
+                    version: applied.version,
+                    gc_watermark: applied.gc_watermark,
+                    intents: applied.intents,
+                })
+            }
+            Request::Propose(command) => {
+                let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
+                let outcome = self.raft.client_write(Proposal { draw: self.draw, command }).await.ok()?.data;
+                if let Some(node) = returning {
+                    self.office.lock().judge.hear(node, Evidence::Starting);
+                }
+                Answer::of(outcome)
+            }
+            Request::Renew { oldest_pin, intents } => {
+                // A deposed leader must not swallow renewals that its successor is waiting for.
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                self.office.lock().leases.renew(oldest_pin, &intents);
+                Answer::done(&())
+            }
+            // A leader whose disk hangs cannot even record that it has been deposed. Its successor must hear this.
+            Request::Evidence(_) if self.may_be_cut_off() => return None,
+            Request::Evidence(evidence) => {
+                let judge = &mut self.office.lock().judge;
+                evidence.into_iter().for_each(|evidence| judge.hear(from, evidence));
+                Answer::done(&())
+            }
+            Request::After(..)
+            | Request::Compare(..)
+            | Request::Bulletin(_)
+            | Request::Vitals
+            | Request::TimeLink(_)
+            | Request::Ballast => {
+                return None;
+            }
+        })
+    }
+
+    pub async fn reach(&self, version: Version) -> Option<()> {
+        let mut applied = self.machine.applied();
+        tokio::time::timeout(timeouts::VOTER_CATCH_UP, applied.wait_for(|applied| applied.version >= version))
+            .await
+            .ok()?
+            .ok()
+            .map(drop)
+    }
+
+    /// For tests: the positions in Raft's log that the disk still has.
+    pub fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
+        use redb::ReadableTable;
+        let ends = |transaction: &redb::ReadTransaction| {
+            let log = transaction.open_table(LOG)?;
+            let [first, last] = [log.first()?, log.last()?].map(|entry| entry.map_or(0, |(index, _)| index.value()));
+            Ok(first..=last)
+        };
+        self.machine.disk.read(ends).unwrap()
+    }
+}
+
+/// For tests: raises the vote on a stopped voter's disk.
+pub async fn skip_terms(dir: &std::path::Path, terms: u64) {
+    let mut log = Log(Disk::open(&dir.join("voter.redb")).unwrap());
+    let last = log.vote().unwrap().unwrap().leader_id;
+    openraft::storage::RaftLogStorage::save_vote(&mut log, &Vote::new(last.term + terms, last.node_id)).await.unwrap();
+}

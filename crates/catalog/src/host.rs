@@ -1,0 +1,81 @@
+use std::{convert::Infallible, sync::Arc};
+
+use catalog_copy::{
+    node::CatalogNode,
+    protocol::{Answer, Request},
+    watch::BALLAST_BYTES,
+};
+use catalog_voter::Membership;
+use health::{Evidence, Monitor};
+use model::{NodeId, Result};
+use timeouts::{NOTICE_EVERY, NOTICE_TIMEOUT};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+use transport::Channel;
+
+use crate::request_limiter::RequestLimiter;
+
+/// A node's copy of the catalog together with its voter, for the work that needs both.
+pub struct Host {
+    pub node: Arc<CatalogNode>,
+    pub membership: Membership,
+    pub request_limiter: RequestLimiter,
+    /// As in its `Identity`.
+    pub predecessors: Vec<NodeId>,
+    /// Until the identity on the disk says that the cluster is founded, the next start could found it again.
+    pub is_founding: watch::Sender<bool>,
+}
+
+impl Host {
+    pub async fn serve_call(&self, from: NodeId, channel: Channel) -> Result<()> {
+        let (sender, mut receiver) = channel.split();
+        let Some(first) = receiver.recv().await? else { return Ok(()) };
+        let reach = |version| async move {
+            let Some(voter) = self.membership.voter() else { return true };
+            voter.reach(version).await.is_some()
+        };
+        let answer = |request| async move { Ok(Box::pin(self.answer(from, request)).await) };
+        sender.send_last(self.request_limiter.serve(first, receiver.recv(), reach, answer).await).await
+    }
+
+    pub async fn answer(&self, from: NodeId, request: Request) -> Answer {
+        if self.membership.check_caller(&self.node, from).await.is_err() {
+            return Answer::AskAnother { leader: None };
+        }
+        match (request, self.membership.voter()) {
+            (Request::Compare(version, address), _) => {
+                if self.membership.is_starting_without(&self.node, from) {
+                    Box::pin(self.node.presence_at(address)).await;
+                }
+                self.node.follower.announce(version);
+                Answer::done(&(self.node.follower.version(), *self.node.client.seen.borrow()))
+            }
+            (Request::Bulletin(bulletin), _) => {
+                self.node.transport.health().update(|monitor| monitor.hear(self.node.id, bulletin));
+                Answer::done(&())
+            }
+            (Request::Vitals, _) => Answer::done(&self.node.transport.health().read(Monitor::vitals)),
+            (Request::TimeLink(from), _) => Answer::of(self.node.time_link(from).await),
+            (Request::Ballast, _) => Answer::Done(vec![0; BALLAST_BYTES].into()),
+            (request, Some(voter)) => voter.answer(from, request).await,
+            (_, None) => Answer::AskAnother { leader: self.node.client.leader() },
+        }
+    }
+
+    /// Nothing's safety rests on this: if it fails, the stop costs what a crash does.
+    pub async fn give_notice(&self) {
+        if let Some(voter) = self.membership.voter().filter(|voter| voter.is_leader()) {
+            let _ = timeout(NOTICE_TIMEOUT, voter.hand_over(&self.node)).await;
+        }
+        self.node.testify(vec![Evidence::Stopping], NOTICE_TIMEOUT).await;
+    }
+
+    pub async fn repeat_notice(&self) -> Infallible {
+        loop {
+            sleep(NOTICE_EVERY).await;
+            self.give_notice().await;
+        }
+    }
+}
