@@ -80,8 +80,7 @@ impl Address {
         } else if config.get_ssl_mode() != SslMode::Disable {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         }
-        let tls = rustls::ClientConfig::builder_with_provider(transport::crypto_provider().into());
-        let tls = tls.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
+        let tls = transport::client_tls(roots, config.get_ssl_mode() == SslMode::Require)?;
         // An error names the host and not the whole `dsn`, which may hold a password.
         let unreached = || format!("cannot connect to {}, port {}", host(&config), config.get_ports()[0]);
         let connected = config.connect(MakeRustlsConnect::new(tls)).await;

@@ -77,14 +77,15 @@ fn run_within(
     for streams in inputs.iter_mut().filter(|streams| streams.is_empty()) {
         streams.push(workers::empty());
     }
-    let take = std::mem::take::<Vec<Batches>>;
+    // No operator has loops for other forms yet. One that gains them takes its input as it comes.
+    let take = |streams: &mut Vec<Batches>| streams.drain(..).map(model::form::flatten_stream).collect::<Vec<_>>();
     match (&plan.operator, inputs.as_mut_slice()) {
         (Operator::Values(rows), []) => Ok(vec![streaming::values(plan, rows, limits)]),
         (Operator::Series(series), []) => Ok(vec![streaming::series(plan, *series, limits)?]),
         (Operator::Filter(condition), [input]) => streaming::filter(plan, condition, take(input), limits),
         (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, take(input), limits),
         (Operator::Limit { offset, count }, [input]) => Ok(vec![streaming::limit(plan, *offset, *count, take(input))?]),
-        (Operator::Union, _) => Ok(streaming::union(inputs)),
+        (Operator::Union, inputs) => Ok(streaming::union(inputs.iter_mut().map(take).collect())),
         (Operator::Join(join), [left, right]) => join::run(plan, join, [take(left), take(right)], limits, filter),
         (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, take(input), limits),
         (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, take(input), limits)?]),
