@@ -183,14 +183,17 @@ pub fn neighbours_of(snapshot: &Snapshot, node: NodeId) -> Vec<NodeId> {
     nodes
 }
 
-/// Each call has all of `patience`. The statement is at work meanwhile, so answers that are merely slow must not add up.
+/// A call has what is left of `patience`, but never too little for a sound catalog. The statement is at work meanwhile,
+/// so answers that are merely slow must not add up.
 async fn first_failure<T, Call: Future<Output = Result<T>>>(
     patience: Duration,
     call: impl Fn() -> Call,
 ) -> Option<Error> {
+    let (began, least) = (Instant::now(), patience.min(timeouts::LEAST_TIME_FOR_OTHER_REPLICAS));
     for _ in 0..timeouts::ticks(STALL_LIMIT, RETRY_PAUSE) {
         sleep(RETRY_PAUSE).await;
-        if let Err(error) = Deadline::with_left(patience).within(call()).await {
+        let left = patience.saturating_sub(began.elapsed()).max(least);
+        if let Err(error) = Deadline::with_left(left).within(call()).await {
             return Some(error);
         }
     }

@@ -1,0 +1,33 @@
+# A verdict is advice, and only the end of progress fails a statement
+
+**Problem.** An overload that reaches some nodes first gets them called unwell, and statements then failed with 58000 ([833](bugs/833-an-uneven-overload.md)). [851](bugs/851-many-stalls-are-an-overload.md) shows that no judge
+can tell that from sickness within ten seconds. So we left the judge alone, and looked for every place where a verdict could end a statement.
+
+| Before, a verdict | Now |
+|---|---|
+| turned the node's own clients away after two seconds | One stall must have lasted 14 seconds. On a badly starved node, the statement must not have advanced for 12. |
+| failed each running attempt, once for each unwell node, and those failures used up the deadline | An attempt is dropped only if each of the node's shards has a better replica. That is a *move*: it goes around all unwell nodes at once, and never ends the statement. |
+| on all replicas of a shard was an outage, also for statements in the queue | The best of them is used. For the queue it is no outage while one makes progress. |
+| ended every copy, fetch and cut after two seconds | It still does, so that others are tried. If that leaves too few copies, or no source, the node is asked again with patience. |
+
+**What progress is.** An unwell node already sends its probes' waits to the leader every second. If its longest stall is shorter than in the last report, or gone, then the sync, read, write or task that it was stuck in has ended.
+The bulletin names those nodes. Each monitor counts from the last such word, so a lost bulletin or leader can only bring an error sooner, and never makes a hang.
+
+**A limit on moves.** In a load of 400 nodes, one verdict started 12 `COPY`s again, and six started 71. So a statement throws away more than four seconds of work only twice. The price: a third node that hangs under one long
+statement is left after 16 seconds, not 10.
+
+| Option (all reasoned) | Why not |
+|---|---|
+| Count each stage's rows, and send that up its tree | Messages for every long stage on every node, and a stage that waits for one node still moves rows on the others. |
+| Let whoever waits ask the node itself | Hundreds of nodes would call one that is overloaded already. |
+| Let the node hang up after 16 seconds, as it does without a verdict | That also ends its reports, and its own clients' statements that need no disk. It does not cover stuck threads. |
+| Go by the verdict's age | A verdict lasts until the probes have been prompt for ten seconds, so in waves it grows old while work gets done. |
+
+**What failed.**
+
+- At first a move was no failure at all, so the coordinator did not watch the catalog during the next attempt. With most disks hung, an error then took 30.2 seconds in the simulation. With the watch it took 29.2, since each of its calls
+  had all the time that was left when the attempt began. The many attempts of before had hidden that. Now that time shrinks.
+- On a node that hardly runs, a transaction now got as far as its `COMMIT`, which waited 12 seconds more: 33 in all. A commit there now gets the two seconds that other statements get.
+
+**What is left.** A commit that compares deleted rows still gives up after a stall of 6 seconds, since a test demands its error within 10. A query that is coordinated by a badly starved node gives up at 12 seconds, although it may
+be moving: only a `COPY` reports its rows. And a single call that takes 14 seconds ends its node's own statements, even while other syncs end.
