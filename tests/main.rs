@@ -18,6 +18,7 @@ mod copy;
 #[cfg(target_os = "linux")]
 mod damage;
 mod deadlocks;
+mod definitions;
 mod durability;
 mod faults;
 mod files;

@@ -159,7 +159,7 @@ impl AsyncDB for Database {
 fn without_distribution(sql: &str) -> String {
     let cut = |statement: &str| {
         let upper = statement.to_ascii_uppercase();
-        let at = upper.rfind("DISTRIBUTED BY").or(upper.rfind("DISTRIBUTED REPLICATED"));
+        let at = ["BY", "REPLICATED", "RANDOMLY"].iter().find_map(|how| upper.rfind(&format!("DISTRIBUTED {how}")));
         statement[..at.unwrap_or(statement.len())].to_owned()
     };
     sql.split(';').map(cut).collect::<Vec<_>>().join(";")

@@ -345,3 +345,13 @@ def test_a_query_stops_when_its_client_gives_up(cluster, cursor):
         canceller.join()
         eventually(lambda: not is_running())
     assert rows(cursor, "SELECT 1") == [(1,)]
+
+
+def test_ingest_fills_in_defaults_and_meets_constraints(cursor):
+    cursor.execute("CREATE TABLE t (id serial, gone int, x bigint CHECK (x > 0), note text DEFAULT 'none')")
+    cursor.execute("ALTER TABLE t DROP gone")
+    cursor.adbc_ingest("t", pa.table({"x": [7, 8]}), mode="append")
+    assert rows(cursor, "SELECT * FROM t ORDER BY x") == [(1, 7, "none"), (2, 8, "none")]
+    assert cursor.connection.adbc_get_table_schema("t").names == ["id", "x", "note"]
+    with pytest.raises(Error, match="t_x_check"):
+        cursor.adbc_ingest("t", pa.table({"x": [0]}), mode="append")

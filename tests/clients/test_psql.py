@@ -88,3 +88,16 @@ def test_ctrl_c_stops_the_query(shop, source):
     process.send_signal(signal.SIGINT)
     assert "canceling statement due to user request" in process.communicate()[1]
     assert psql(shop, state) == ["canceled"]
+
+
+def test_defaults_checks_comments_and_hints(shop):
+    define = """begin; create table ruled (id serial, gone int, n int default 5 check (n > 0));
+        alter table ruled drop gone; comment on column ruled.n is 'a count'; comment on table ruled is 'with rules';
+        comment on schema sales is 'of the shop'; create index on ruled (n);
+        set client_min_messages = warning; create index on ruled (id)"""
+    commands = [f"-c{command}" for command in [define, r"\d+ ruled", r"\dt+ ruled", r"\dn+ sales"]]
+    done = subprocess.run(["psql", "-XA", shop.dsn, *commands], capture_output=True, text=True)
+    assert done.stderr == "NOTICE:  no index is built: it is recorded as a hint\n"
+    for shown in ["\nn|integer|||5|plain|||a count\n", '"ruled_n_check" CHECK (n > 0)', "|with rules\n", "|of the shop\n"]:
+        assert shown in done.stdout
+    assert "dropped" not in done.stdout

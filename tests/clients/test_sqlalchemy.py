@@ -64,3 +64,27 @@ def test_pandas_writes_and_reads(engine, method):
     with engine.connect().execution_options(stream_results=True) as connection:
         chunks = list(pd.read_sql("select k from sales.frame order by k", connection, chunksize=70))
     assert [len(chunk) for chunk in chunks] == [70, 70, 70, 70, 20] and list(pd.concat(chunks).k) == list(frame.k)
+
+
+def test_pandas_with_its_defaults(engine):
+    frame = pd.DataFrame({"k": [3, 1, 2], "name": ["c", "a", None]})
+    assert frame.to_sql("plain", engine) is not None
+    frame.to_sql("plain", engine, if_exists="replace")
+    read = pd.read_sql("plain", engine).set_index("index").sort_index().rename_axis(None)
+    pd.testing.assert_frame_equal(read, frame, check_index_type=False)
+    assert list(pd.read_sql("select indexname from pg_indexes", engine).indexname) == ["ix_plain_index"]
+    sa.Table("plain", sa.MetaData()).drop(engine)
+
+
+def test_defaults_checks_and_comments_are_reflected(engine):
+    columns = [
+        sa.Column("id", sa.Integer, sa.Identity()),
+        sa.Column("n", sa.Integer, server_default=sa.text("5"), comment="a count"),
+        sa.CheckConstraint("n > 0", name="positive"),
+    ]
+    with engine.connect() as connection:
+        sa.Table("ruled", sa.MetaData(), *columns, comment="with rules").create(connection)
+        table = sa.Table("ruled", sa.MetaData(), autoload_with=connection)
+    assert (table.comment, table.c.n.comment, table.c.n.server_default.arg.text) == ("with rules", "a count", "5")
+    checks = [(it.name, it.sqltext.text) for it in table.constraints if isinstance(it, sa.CheckConstraint)]
+    assert checks == [("positive", "n > 0")]

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
+use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
 use crate::{IntentId, Segment, SegmentId, UserChange};
@@ -16,7 +16,7 @@ pub enum Change {
     CreateTable(Table),
     /// Changes nothing. The commit fails with 40001 unless the table is still defined like this.
     Expect(Arc<Table>),
-    /// Gives the table with this id other names, or more columns.
+    /// Gives the table with this id another definition, under which its segments read as before.
     AlterTable(Arc<Table>),
     /// Puts an empty table with a new id in the place of one whose rows the writer has copied at version `read`. If any
     /// were added or deleted since, the commit fails with 40001. So does any later write to the old id.
@@ -78,6 +78,16 @@ pub enum Change {
         premise: Premise,
         since: Version,
     },
+    CommentOnSchema {
+        name: String,
+        text: Option<String>,
+    },
+    /// For a sequence that the commit has made or restarted. It is passed over unless the table still has that.
+    CreateCounter {
+        origin: TableId,
+        counter: CounterId,
+        drawn: u64,
+    },
 }
 
 /// What a transaction counts on, where PostgreSQL would take a lock.
@@ -86,12 +96,16 @@ pub enum Premise {
     /// No client has added or removed rows of the table.
     NotWritten(TableId),
     NotTruncated(TableId),
-    /// The table and its columns have the names that they had. It may have gained columns.
+    /// The table takes the writes that were made for it then: see `Table::takes_writes_for`.
     NotRenamed(TableId),
     /// No view of this name has been made, replaced or dropped.
     SameView(FullName),
     /// No schema of this name has been made or dropped.
     SameSchema(String),
+    /// No column of the table with this origin has been dropped or given another type.
+    SameColumns(TableId),
+    /// No view that reads the table with this origin has been made or replaced.
+    SameReaders(TableId),
 }
 
 /// One step in moving or repairing replicas.

@@ -4,7 +4,7 @@
 //! leader or a voter may be the very member that cannot decode it. The version only rises, so a node's stale copy of
 //! the catalog errs on the safe side.
 
-use model::{ClusterVersion, Error, Result, Right, SqlState, TableColumn};
+use model::{ClusterVersion, Error, Result, Right, SqlState};
 
 use crate::{Change, Premise, Step, UserChange, state::Command};
 
@@ -39,7 +39,7 @@ impl Command {
             | Self::Collect(_) => V1,
             // These raise the version, so they cannot wait for it. The builds that lack them speak another wire format.
             Self::JoinWith { .. } | Self::ReturnWith { .. } => V1,
-            Self::Drain(_) => V2,
+            Self::Drain(_) | Self::Draw { .. } => V2,
         }
     }
 }
@@ -52,9 +52,7 @@ impl Change {
             | Self::AlterTable(table)
             | Self::ReplaceTable { new: table, .. }
             | Self::ExpectToDrop(table) => table.since(),
-            Self::CreateView { view, .. } | Self::ExpectView(view) => {
-                ClusterVersion::of_all(view.columns.iter().map(TableColumn::since))
-            }
+            Self::CreateView { view, .. } | Self::ExpectView(view) => view.since(),
             Self::User(change) => change.since(),
             Self::Require { premise, .. } => premise.since(),
             Self::CreateSchema(_)
@@ -70,6 +68,7 @@ impl Change {
             | Self::ConfirmedAt(_)
             | Self::Stage(_)
             | Self::PublishStage => V1,
+            Self::CommentOnSchema { .. } | Self::CreateCounter { .. } => V2,
         }
     }
 }
@@ -106,6 +105,7 @@ impl Premise {
             | Self::NotRenamed(_)
             | Self::SameView(_)
             | Self::SameSchema(_) => V1,
+            Self::SameColumns(_) | Self::SameReaders(_) => V2,
         }
     }
 }

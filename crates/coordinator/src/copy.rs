@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use crate::{Run, Wait, transaction::reserve_for};
+use crate::{Run, Wait, sequences::Drawer, transaction::reserve_for};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
@@ -48,20 +48,20 @@ impl CopyIn {
     pub fn start(
         mut run: Run,
         on_end: impl FnOnce(Option<&Error>) + Send + 'static,
-        table: Arc<Table>,
+        drawer: Drawer,
         columns: Vec<TableColumn>,
         options: CopyOptions,
         query: Query,
     ) -> Self {
         let (rows, received) = mpsc::channel(QUEUED_BATCHES);
-        let (target, deadline) = (table.clone(), Deadline::current());
+        let (table, deadline) = (drawer.table.clone(), Deadline::current());
         let ended = CancellationToken::new();
         let ends = ended.clone().drop_guard();
         // All of its work is under the watch of `guard`.
         let write = memory::spawn(TheNode, async move {
             let _ends = ends;
             let scope = run.scope.clone();
-            let work = deadline.within(write_in_rounds(&mut run, query, target, received));
+            let work = deadline.within(write_in_rounds(&mut run, query, Arc::new(drawer), received));
             let written = scope.guard(work).await;
             on_end(written.as_ref().err());
             written
@@ -102,7 +102,7 @@ impl CopyIn {
 async fn write_in_rounds(
     run: &mut Run,
     query: Query,
-    table: Arc<Table>,
+    drawer: Arc<Drawer>,
     received: mpsc::Receiver<RecordBatch>,
 ) -> Result<Written> {
     let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
@@ -121,7 +121,7 @@ async fn write_in_rounds(
         });
         let (started, rest) = (Instant::now(), one_round(rest, wanted_back, worked));
         let input = stream::iter([first]).chain(rest).map(Ok).boxed();
-        written.merge(run.write(query.clone(), table.clone(), Some(input)).await?);
+        written.merge(run.write(query.clone(), drawer.table.clone(), Some(drawer.clone().number(input))).await?);
         reserve_for(&mut memory, &written.segments)?;
         worked += started.elapsed();
         run.ticket.give_way();

@@ -17,8 +17,10 @@ mod replay;
 mod retry;
 mod run;
 mod scope;
+mod sequences;
 mod stages;
 mod statement;
+mod tables;
 mod tracker;
 mod transaction;
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use catalog::{Change, Premise, Snapshot};
-use model::{SegmentKind, Table, TableId};
+use model::{ClusterVersion, SegmentKind, Table, TableId};
 use shards::Written;
 
 /// `snapshot` is without the transaction's own changes.
@@ -12,6 +12,7 @@ use shards::Written;
 /// It would do the same if it began at its commit, so it comes after all writers, however busy they are.
 pub fn of(
     snapshot: &Snapshot,
+    cluster_version: ClusterVersion,
     changes: &[Change],
     writes: &[(Arc<Table>, Written)],
     written_after_read: &BTreeSet<TableId>,
@@ -20,13 +21,21 @@ pub fn of(
     let (mut premises, mut views) = (BTreeSet::new(), Vec::new());
     let is_old = |id| snapshot.table_by_id(id).is_some();
     for change in changes {
+        // A view that came meanwhile may use the column that is dropped or retyped.
+        if let Change::AlterTable(new) | Change::ReplaceTable { new, .. } = change
+            && snapshot.table_by_origin(new.origin).is_some_and(|old| !new.keeps_columns_of(&old))
+        {
+            premises.insert(Premise::SameReaders(new.origin));
+        }
         match change {
-            // Rows that came meanwhile would go, or move to another name, although the transaction never saw them.
+            // Rows that came meanwhile would go, move to another name or escape a constraint, although the transaction
+            // never saw them.
+            Change::ReplaceTable { old, .. } if is_old(*old) => drop(premises.insert(Premise::NotWritten(*old))),
             Change::Truncate(id) | Change::DropTable(id) if !stands_alone && is_old(*id) => {
                 premises.insert(Premise::NotWritten(*id));
             }
             Change::AlterTable(new)
-                if !stands_alone && snapshot.table_by_id(new.id).is_some_and(|old| !new.keeps_names_of(&old)) =>
+                if !stands_alone && snapshot.table_by_id(new.id).is_some_and(|old| !new.takes_writes_for(&old)) =>
             {
                 premises.insert(Premise::NotWritten(new.id));
             }
@@ -34,6 +43,10 @@ pub fn of(
             Change::DropView(name) => drop(premises.insert(Premise::SameView(name.clone()))),
             Change::CreateView { view, replace } => {
                 premises.extend(replace.then(|| Premise::SameView(view.name.clone())));
+                // Below that version, no column can be dropped or retyped.
+                let tables =
+                    view.sources.iter().filter_map(|it| it.table.filter(|_| cluster_version >= ClusterVersion::V2));
+                premises.extend(tables.map(Premise::SameColumns));
                 views.push(view.clone());
             }
             _ => {}

@@ -31,6 +31,8 @@ struct State {
     client: Batches,
     schema: SchemaRef,
     received: usize,
+    /// What came in the place of a batch. Every later attempt gets it too, or that one would go on without those rows.
+    failure: Option<Error>,
     /// Has one row for each batch. None once there was no room. The COPY goes on, but would not survive a failure.
     spool: Option<Spool>,
 }
@@ -41,6 +43,7 @@ impl Replay {
             client: client.fuse().boxed(),
             schema: schema_of([]),
             received: 0,
+            failure: None,
             spool: Some(Spool::new(account)),
         };
         Self { state: Arc::new(Mutex::new(state)), is_whole: Arc::new(true.into()), account: account.clone() }
@@ -72,7 +75,12 @@ impl Replay {
             };
             return kept.ok_or_else(no_room)?.and_then(|kept| unpack(&kept, &state.schema)).map(Some);
         }
-        let Some(batch) = state.client.try_next().await? else { return Ok(None) };
+        state.failure.clone().map_or(Ok(()), Err)?;
+        let next = state.client.try_next().await.inspect_err(|error| {
+            state.failure = Some(error.clone());
+            self.is_whole.store(false, Relaxed);
+        });
+        let Some(batch) = next? else { return Ok(None) };
         (state.received, state.schema) = (state.received + 1, batch.schema());
         let keep = |spool: &mut Spool| {
             spool.push(pack(&batch)?)?;
@@ -136,6 +144,18 @@ mod tests {
             assert_eq!((replay.is_whole(), governor.spill_bytes() > 0), (has_room, has_room));
             assert!(governor.used_bytes() < 10_000);
             assert_eq!(replay.read().try_collect::<Vec<_>>().await.ok(), has_room.then(|| batches.clone()));
+        }
+    }
+
+    #[tokio::test]
+    async fn no_attempt_reads_past_a_batch_that_failed() {
+        let dir = tempfile::tempdir().unwrap();
+        let account = Governor::new(1 << 24, dir.path().into()).unwrap().account();
+        let input =
+            [Err(Error::new(SqlState::NODE_UNAVAILABLE, "no leader")), Ok(RecordBatch::new_empty(schema_of([])))];
+        let replay = Replay::new(stream::iter(input).boxed(), &account);
+        for _ in 0..2 {
+            assert_eq!(replay.read().try_next().await.unwrap_err().state, SqlState::NODE_UNAVAILABLE);
         }
     }
 }

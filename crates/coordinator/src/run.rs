@@ -60,18 +60,25 @@ impl Run {
         }
     }
 
-    pub(crate) async fn answer(&mut self, mut query: Query) -> Result<Batches> {
+    pub(crate) async fn answer(&mut self, query: Query) -> Result<Batches> {
+        self.spool(query).await.map(|spooled| self.read(spooled))
+    }
+
+    pub(crate) async fn spool(&mut self, mut query: Query) -> Result<executor::Answer> {
         if let Some(part) = self.part {
             part::filter(&mut query, part)?;
         }
         self.fetch_statistics(&query).await;
         let answer = self.persist(Work::Query(query, Goal::Answer)).await?.answer;
-        let batches = answer.ok_or_else(|| Error::internal("the last stage gave no answer"))?.read();
+        answer.ok_or_else(|| Error::internal("the last stage gave no answer"))
+    }
+
+    pub(crate) fn read(&self, spooled: executor::Answer) -> Batches {
         // The threads that decode them may all be waiting for the disk.
         let next = |(node, mut batches): (Arc<Coordinator>, Batches)| async move {
             Ok(node.unless_unfit(batches.try_next()).await?.map(|batch| (batch, (node, batches))))
         };
-        Ok(stream::try_unfold((self.scope.node.clone(), batches), next).boxed())
+        stream::try_unfold((self.scope.node.clone(), spooled.read()), next).boxed()
     }
 
     /// Makes the rows durable. Nobody sees them before the transaction commits.

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use catalog::{Change, Member, MemberState};
 use futures::StreamExt;
-use model::{
-    Column, Distribution, Error, FullName, NodeId, Result, SqlState, Table, TableColumn, Type, logical::Query,
-};
+use model::{Column, Error, NodeId, Result, SqlState, Type, logical::Query};
 use planner::Goal;
-use sql::{Alteration, Statement};
+use sql::Statement;
 
-use crate::{Outcome, Run, Transaction, tables_read, text_columns, text_rows};
+use crate::{Outcome, Run, Transaction, tables, tables_read, text_columns, text_rows};
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -53,10 +51,11 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
 pub fn query_of(statement: Statement) -> Result<(Query, Goal)> {
     match statement {
         Statement::Query { query, .. } => Ok((query, Goal::Answer)),
-        Statement::Insert { table, query } | Statement::Modify { table, query, .. } => Ok((query, Goal::Write(table))),
-        Statement::CreateTable { name, columns, distribution, query: Some(query), .. } => {
-            Ok((query, Goal::Write(Arc::new(Table::new(Default::default(), name, columns, distribution)))))
+        Statement::Insert { numbering: Some(numbering), .. } => Ok((*numbering.source, Goal::Answer)),
+        Statement::Insert { table, query, .. } | Statement::Modify { table, query, .. } => {
+            Ok((query, Goal::Write(table)))
         }
+        Statement::CreateTable { table, query: Some(query), .. } => Ok((query, Goal::Write(Arc::new(table)))),
         Statement::Explain { statement, .. } => query_of(*statement),
         _ => Err(Error::unsupported("EXPLAIN of this statement")),
     }
@@ -75,8 +74,8 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             let batches = run.answer(query).await?.map(move |batch| as_described(batch?, &changes));
             Ok(Outcome::Rows { columns, batches: batches.boxed() })
         }
-        Statement::Insert { table, query } => {
-            let written = run.write(query, table.clone(), None).await?;
+        Statement::Insert { table, query, numbering } => {
+            let written = tables::write(run, transaction, &table, query, numbering).await?;
             transaction.note_read(&run.tables);
             Ok(Outcome::Done { tag: "INSERT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
         }
@@ -86,31 +85,42 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             transaction.add_rows(&run.scope.node, table, written)?;
             Ok(Outcome::Done { tag, rows })
         }
-        Statement::CreateTable { name, if_not_exists: true, .. }
-            if run.view.snapshot.table(&name).is_some() || run.view.snapshot.view(&name).is_some() =>
-        {
-            Ok(Outcome::done("CREATE TABLE"))
+        Statement::CreateTable { table, if_not_exists, query } => {
+            let (snapshot, name) = (&run.view.snapshot, table.full_name());
+            match if_not_exists && (snapshot.table(&name).is_some() || snapshot.view(&name).is_some()) {
+                true => Ok(Outcome::done("CREATE TABLE")),
+                false => tables::create(run, transaction, table, query).await,
+            }
         }
-        Statement::CreateTable { name, columns, distribution, query, .. } => {
-            create_table(run, transaction, name, columns, distribution, query).await
+        Statement::Annotate { tag, tables } => {
+            for (old, new) in tables {
+                transaction.annotate(Change::Expect(old), Change::AlterTable(Arc::new(new)));
+            }
+            Ok(Outcome::done(tag))
+        }
+        Statement::CommentOnView { old, new } => {
+            transaction.annotate(Change::ExpectView(old), Change::CreateView { view: new, replace: true });
+            Ok(Outcome::done("COMMENT"))
+        }
+        Statement::CommentOnSchema { name, text } => {
+            change_all(vec![Change::CommentOnSchema { name, text }], "COMMENT")
         }
         Statement::AlterTable(None) => Ok(Outcome::done("ALTER TABLE")),
         Statement::AlterTable(Some(alteration)) => {
-            alter_table(run, transaction, alteration).await.map(|()| Outcome::done("ALTER TABLE"))
+            tables::alter(run, transaction, *alteration).await.map(|()| Outcome::done("ALTER TABLE"))
         }
         Statement::CreateSchema { name, if_not_exists: true } if run.view.snapshot.has_schema(&name) => {
             Ok(Outcome::done("CREATE SCHEMA"))
         }
         Statement::CreateSchema { name, .. } => change_all(vec![Change::CreateSchema(name)], "CREATE SCHEMA"),
-        // A table that has been renamed meanwhile is no longer the one that the client means to empty.
+        // A table that has been renamed meanwhile is no longer the one that the client means to drop.
         Statement::Drop { tag, views, tables, schemas } => {
             let tables = tables.into_iter().flat_map(|it| [Change::ExpectToDrop(it.clone()), Change::DropTable(it.id)]);
             let views = views.into_iter().map(Change::DropView);
             change_all(views.chain(tables).chain(schemas.into_iter().map(Change::DropSchema)).collect(), tag)
         }
-        Statement::Truncate { tables } => {
-            let changes = tables.into_iter().flat_map(|it| [Change::Expect(it.clone()), Change::Truncate(it.id)]);
-            change_all(changes.collect(), "TRUNCATE TABLE")
+        Statement::Truncate { tables, restarts } => {
+            tables::truncate(run, transaction, tables, restarts).await.map(|()| Outcome::done("TRUNCATE TABLE"))
         }
         Statement::CreateView { view, or_replace } => {
             change_all(vec![Change::CreateView { view, replace: or_replace }], "CREATE VIEW")
@@ -164,39 +174,6 @@ fn node_named(members: &[Member], name: &str, id: Option<NodeId>) -> Result<Node
         let with_id = id.map(|id| format!(" with id {}", id.0)).unwrap_or_default();
         Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\"{with_id} does not exist"))
     })
-}
-
-async fn create_table(
-    run: &mut Run,
-    transaction: &mut Transaction,
-    name: FullName,
-    columns: Vec<TableColumn>,
-    distribution: Distribution,
-    query: Option<Query>,
-) -> Result<Outcome> {
-    let id = run.scope.node.catalog.reserve_table_id().await?;
-    let table = Arc::new(Table::new(id, name, columns, distribution));
-    transaction.change(Change::CreateTable(Table::clone(&table)));
-    // Fails if the name is taken, before any row is computed.
-    run.view = transaction.peek(&run.scope.node).await?;
-    let Some(query) = query else { return Ok(Outcome::done("CREATE TABLE")) };
-    let written = run.write(query, table.clone(), None).await?;
-    Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
-}
-
-/// A table whose distribution changes is written anew, beside the old one, which older snapshots go on reading.
-async fn alter_table(run: &mut Run, transaction: &mut Transaction, alteration: Alteration) -> Result<()> {
-    let Alteration { old, new, rows } = alteration;
-    transaction.change(Change::Expect(old.clone()));
-    let Some(rows) = rows else {
-        transaction.change(Change::AlterTable(Arc::new(new)));
-        return transaction.peek(&run.scope.node).await.map(drop);
-    };
-    let new = Arc::new(Table { id: run.scope.node.catalog.reserve_table_id().await?, ..new });
-    let written = run.write(rows, new.clone(), None).await?;
-    transaction.change(Change::ReplaceTable { old: old.id, new: new.clone(), read: run.view.snapshot.version() });
-    transaction.add_rows(&run.scope.node, new, written)?;
-    Ok(())
 }
 
 /// `changes` has a type for each column that the client gets as the other kind of numeric.

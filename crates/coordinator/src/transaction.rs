@@ -2,12 +2,12 @@ use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use catalog::{Change, Intent, IntentId, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
-use model::{Error, NodeId, Result, SegmentKind, SqlState, Table, TableColumn, TableId, interrupt};
+use model::{Error, NodeId, Properties, Result, SegmentKind, SqlState, Table, TableColumn, TableId, interrupt};
 use scheduler::{ClientMemory, Held};
 use shards::Written;
 use timeouts::Deadline;
 
-use crate::{Coordinator, Scope, premises};
+use crate::{Coordinator, Scope, premises, sequences::NewCounters};
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
@@ -47,6 +47,7 @@ pub struct Transaction {
     memory: Option<Reservation>,
     statistics_memory: Option<Reservation>,
     numbered_rows: u64,
+    pub counters: NewCounters,
     /// The tables that its statements have scanned.
     read: BTreeSet<TableId>,
     /// Those of them that it has written to afterwards.
@@ -60,12 +61,15 @@ pub struct Transaction {
 pub struct Mark {
     read_only: Option<bool>,
     changes: usize,
+    /// The last of them, if `annotate` may replace it.
+    last: Option<Change>,
     writes: Vec<(Arc<Table>, Written)>,
 }
 
 impl Mark {
     pub fn memory_bytes(&self) -> usize {
-        self.writes.iter().map(|(_, written)| written.segments.len() * size_of::<Segment>()).sum()
+        let segments = self.writes.iter().map(|(_, written)| written.segments.len() * size_of::<Segment>());
+        segments.chain(self.last.iter().map(change_bytes)).sum()
     }
 }
 
@@ -100,6 +104,7 @@ impl View {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
             Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
+            Change::CommentOnSchema { .. } | Change::CreateCounter { .. } => false,
             _ => !tables.is_empty(),
         };
         let mut changes: Vec<_> = self.uncommitted.iter().filter(matters).cloned().collect();
@@ -154,7 +159,7 @@ impl Transaction {
             None => Arc::new(Deadline::current().within(node.catalog.pin()).await?),
         };
         let added = self.writes.iter().map(|(_, written)| Change::AddSegments(written.segments.clone()));
-        let uncommitted: Vec<_> = self.changes.iter().cloned().chain(added).collect();
+        let uncommitted: Vec<_> = self.changes.iter().cloned().chain(self.counters.changes()).chain(added).collect();
         let snapshot = pin.snapshot().with_uncommitted(&uncommitted)?;
         Ok(View { snapshot, uncommitted, intent: self.intent.as_ref().map(Intent::id), pin })
     }
@@ -174,6 +179,21 @@ impl Transaction {
             _ => {}
         }
         self.changes.push(change);
+    }
+
+    /// Makes `change` to the definition that `expected` names. Each change holds a whole definition, and tools comment on
+    /// hundreds of columns in a row. So if the last change made that definition, this one takes its place.
+    pub fn annotate(&mut self, expected: Change, change: Change) {
+        let follows = |last: &mut Change| match (last, &expected) {
+            (Change::AlterTable(made), Change::Expect(old)) => made == old,
+            (Change::CreateView { view: made, replace: true }, Change::ExpectView(old)) => made == old,
+            _ => false,
+        };
+        match self.changes.pop_if(follows) {
+            Some(_) => self.held.truncate(self.changes.len()),
+            None => self.change(expected),
+        }
+        self.change(change);
     }
 
     /// At the end of a statement. If it fails, the statement's changes are gone, and the transaction must be undone.
@@ -220,7 +240,8 @@ impl Transaction {
         let bare =
             |written: &Written| Written { rows: written.rows, segments: written.segments.clone(), statistics: None };
         let writes = self.writes.iter().map(|(table, written)| (table.clone(), bare(written))).collect();
-        Mark { read_only: self.read_only, changes: self.changes.len(), writes }
+        let last = self.changes.last().filter(|it| matches!(it, Change::AlterTable(_) | Change::CreateView { .. }));
+        Mark { read_only: self.read_only, changes: self.changes.len(), last: last.cloned(), writes }
     }
 
     /// The snapshot stays, and no row's id is given out again. Files that no commit names are collected as ever.
@@ -231,8 +252,10 @@ impl Transaction {
             kept.statistics = now.and_then(|(_, now)| now.statistics.take());
         }
         (self.read_only, self.writes) = (mark.read_only, mark.writes);
-        self.changes.truncate(mark.changes);
-        self.held.truncate(mark.changes);
+        let replaced = mark.last.filter(|last| self.changes.get(mark.changes - 1) != Some(last));
+        self.changes.truncate(mark.changes - replaced.iter().len());
+        self.held.truncate(self.changes.len());
+        self.changes.extend(replaced);
     }
 
     /// Whether `commit` has anything to ask of the catalog.
@@ -263,29 +286,38 @@ impl Transaction {
         };
         // If this call is dropped, the stage ends with it, and no later piece can commit.
         let Some(stage) = self.stage.take_if(is_full) else { return Ok(()) };
-        let (read_only, started_micros, changes) =
-            (self.read_only, self.started_micros, vec![Change::Stage(stage.id())]);
+        let (read_only, started_micros) = (self.read_only, self.started_micros);
+        let changes = self.with_unstaged_changes(Change::Stage(stage.id()));
         let next = Self { read_only, started_micros, changes, ..Self::default() };
         std::mem::replace(self, next).commit_changes(scope).await?;
         self.stage = Some(stage);
         Ok(())
     }
 
+    /// `first`, and then the changes that no piece may have, which it takes out. A comment may be on a schema that
+    /// others see already, so it waits for the commit that publishes the stage.
+    fn with_unstaged_changes(&mut self, first: Change) -> Vec<Change> {
+        let comments = self.changes.extract_if(.., |change| matches!(change, Change::CommentOnSchema { .. }));
+        [first].into_iter().chain(comments).collect()
+    }
+
     /// It heeds a cancel and the timeout itself, wherever it can still make sure that nothing is saved.
     pub async fn commit(mut self, scope: &Scope) -> Result<()> {
-        let stage = self.stage.take();
+        let Some(stage) = self.stage.take() else { return self.commit_changes(scope).await };
+        let last_changes = self.with_unstaged_changes(Change::PublishStage);
         self.commit_changes(scope).await?;
-        let Some(stage) = stage else { return Ok(()) };
-        let publish = scope.node.catalog.commit(&stage, vec![Change::PublishStage]);
+        let publish = scope.node.catalog.commit(&stage, last_changes);
         unless_starved(scope, Deadline::default().within(publish)).await.map(drop)
     }
 
     async fn commit_changes(self, scope: &Scope) -> Result<()> {
         let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
         let (Scope { node, canceller, deadline, .. }, read) = (scope, &self.written_after_read);
-        let premises = || Ok(premises::of(pin.snapshot(), &self.changes, &self.writes, read, !self.is_interactive));
+        let version = node.catalog.latest().cluster_version();
+        let premises =
+            || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, !self.is_interactive));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
-        changes.extend(self.changes);
+        changes.extend(self.changes.into_iter().chain(self.counters.changes()));
         let stop = || canceller.stopped(*deadline);
         let commit = node.shards.commit_unless(intent, pin.snapshot().version(), self.writes, changes, stop);
         let committed = unless_starved(scope, Deadline::current().within(commit)).await;
@@ -320,16 +352,19 @@ pub fn reserve_for<'a>(memory: &mut Reservation, segments: impl IntoIterator<Ite
 fn change_bytes(change: &Change) -> usize {
     let name = |name: &String| 2 * size_of::<String>() + name.len();
     let columns = |columns: &[TableColumn]| columns.iter().map(|column| name(&column.name)).sum::<usize>();
+    // In memory, a property takes about twice its stored form.
+    let properties = |properties: &Properties| 2 * model::encoded_len(properties);
     let bytes = match change {
-        Change::CreateTable(table) => columns(&table.columns),
+        Change::CommentOnSchema { text, .. } => text.as_ref().map_or(0, String::len),
+        Change::CreateTable(table) => columns(&table.columns) + properties(&table.properties),
         Change::AlterTable(table)
         | Change::ReplaceTable { new: table, .. }
         | Change::Expect(table)
-        | Change::ExpectToDrop(table) => columns(&table.columns),
+        | Change::ExpectToDrop(table) => columns(&table.columns) + properties(&table.properties),
         Change::CreateView { view, .. } | Change::ExpectView(view) => {
             let sources =
                 view.sources.iter().map(|source| CHANGE_BYTES + source.columns.iter().map(name).sum::<usize>());
-            view.sql.len() + columns(&view.columns) + sources.sum::<usize>()
+            view.sql.len() + columns(&view.columns) + properties(&view.properties) + sources.sum::<usize>()
         }
         _ => 0,
     };

@@ -28,6 +28,7 @@ const WHOLE_FRAMES_DIVISOR: usize = 16;
 const HANDED_OVER_BYTES: usize = 4 << 10;
 
 /// Frames from other nodes stay as they came until the client wants their rows. They are about a quarter of the size.
+#[derive(Clone)]
 pub struct Answer {
     pieces: Arc<Spooled>,
     /// A batch for each, of one value.

@@ -32,7 +32,7 @@ mod typing;
 mod unicode;
 mod zone;
 
-pub use builtins::{function_signatures, key_bucket, key_range, signatures};
+pub use builtins::{Constraint, checked, function_signatures, key_bucket, key_range, signatures};
 pub use display::display;
 pub use environment::{Environment, LiteralClock};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};

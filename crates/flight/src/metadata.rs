@@ -67,7 +67,7 @@ impl Call<'_> {
             let [schema, name, kind] = [1, 2, 3].map(|column| names.column(column).as_string::<i32>().value(row));
             let full = FullName::new(schema, name);
             let of_view = || snapshot.view(&full).map(|view| view.columns.clone());
-            let of_either = || snapshot.table(&full).map(|table| table.columns.clone()).or_else(of_view);
+            let of_either = || snapshot.table(&full).map(|table| table.visible_columns()).or_else(of_view);
             let mut columns = interrupt::caught(of_either)?.unwrap_or_default();
             if kind == VIEW && columns.iter().any(|column| column.ty == Type::LongNumeric) {
                 self.use_answer_types(&full, &mut columns).await?;

@@ -1,4 +1,6 @@
-use model::{Distribution, Right, TableColumn, TableId};
+use std::collections::BTreeMap;
+
+use model::{Distribution, Properties, Right, TableColumn, TableId};
 use serde::{Deserialize, Serialize};
 
 /// All that the clerk is told of a snapshot and a session.
@@ -17,6 +19,7 @@ pub struct Inventory {
     /// Only schemas that exist.
     pub search_path: Vec<String>,
     pub schemas: Vec<String>,
+    pub schema_comments: BTreeMap<String, String>,
     pub roles: Vec<Role>,
     pub relations: Vec<Relation>,
 }
@@ -32,6 +35,7 @@ pub struct Relation {
     pub schema: String,
     pub name: String,
     pub columns: Vec<TableColumn>,
+    pub properties: Properties,
     pub kind: Kind,
 }
 

@@ -91,11 +91,14 @@ async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Mani
     let mut manifest = Manifest { format: FORMAT.version, taken_at, schemas, tables, views, checksum: None };
     for (kind, full_name) in &objects.names {
         let FullName { schema, name } = full_name.clone();
-        let sql =
-            format!("SELECT statement FROM shardline.definition_of({})", literal(&sql::quote_full_name(full_name)));
+        let described = match kind.as_str() {
+            "schema" => format!("{}, 'schema'", literal(&sql::quote(&schema))),
+            _ => literal(&sql::quote_full_name(full_name)),
+        };
+        let sql = format!("SELECT statement FROM shardline.definition_of({described})");
         let statement = async || connection.value(&sql).await.with_context(|| format!("cannot save {full_name}"));
         match kind.as_str() {
-            "schema" => manifest.schemas.push(sql::schema_definition(&schema)),
+            "schema" => manifest.schemas.push(statement().await?),
             "view" => manifest.views.push(statement().await?),
             "table" => {
                 let (folder, statement) = (folder(manifest.tables.len() + 1, full_name), statement().await?);

@@ -16,6 +16,8 @@ pub struct Connection {
 pub struct Relation {
     pub name: FullName,
     pub columns: Vec<TableColumn>,
+    /// The positions of the columns that have a default or a sequence.
+    pub defaulted: Vec<usize>,
 }
 
 impl Connection {
@@ -73,7 +75,10 @@ impl Connection {
         for (column, [.., not_null]) in columns.iter_mut().zip(&rows) {
             column.not_null = not_null == "t";
         }
-        Ok(Some(Relation { name, columns }))
+        let sql = format!("SELECT statement FROM shardline.definition_of({})", literal(&sql::quote_full_name(&name)));
+        let [definition] = self.rows(&sql).await?.pop().unwrap_or_default();
+        let defaulted = sql::defaulted_columns(&definition).map_err(crate::explained)?;
+        Ok(Some(Relation { name, columns, defaulted }))
     }
 
     /// Those of a query's answer. It is not run.

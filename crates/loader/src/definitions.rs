@@ -98,14 +98,16 @@ struct Made {
 
 impl Made {
     fn add(&mut self, statement: &str, environment: &Environment) -> Result<()> {
-        let [parsed] = &sql::parse(statement).map_err(explained)?[..] else { bail!("it is not one statement") };
+        let parts = sql::parse(statement).map_err(explained)?;
+        let (parsed, additions) = parts.split_first().context("it is not a statement")?;
         self.needs_a_node.set(false);
         match sql::bind(parsed, self, environment, Parameters::NONE).map(|bound| bound.statement) {
             Ok(Statement::CreateSchema { name, .. }) => drop(self.schemas.insert(name)),
-            Ok(Statement::CreateTable { name, columns, distribution, query: None, .. }) => {
-                self.check_free(&name)?;
-                self.positions.insert(name.clone(), self.tables.len());
-                self.tables.push(Arc::new(Table::new(TableId(self.tables.len() as u32), name, columns, distribution)));
+            Ok(Statement::CreateTable { table, query: None, .. }) => {
+                self.check_free(&table.full_name())?;
+                self.positions.insert(table.full_name(), self.tables.len());
+                let id = TableId(self.tables.len() as u32);
+                self.tables.push(Arc::new(Table { id, origin: id, ..table }));
             }
             Ok(Statement::CreateView { view, .. }) => {
                 self.check_free(&view.name)?;
@@ -114,6 +116,15 @@ impl Made {
             Ok(_) => bail!("it makes no schema, table or view"),
             Err(_) if self.needs_a_node.get() => self.unbound.extend(made_by(statement).map(String::from)),
             Err(error) => return Err(explained(error)),
+        }
+        // No other definition depends on what these add.
+        for parsed in additions.iter().filter(|_| !self.needs_a_node.get()) {
+            use Statement::{AlterTable, Annotate, CommentOnSchema, CommentOnView};
+            let addition = sql::bind(parsed, self, environment, Parameters::NONE).map_err(explained)?.statement;
+            ensure!(
+                matches!(addition, AlterTable(_) | Annotate { .. } | CommentOnSchema { .. } | CommentOnView { .. }),
+                "it is more than one definition"
+            );
         }
         Ok(())
     }

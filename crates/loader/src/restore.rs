@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use model::Table;
+use model::{FullName, TableColumn};
 use tokio_postgres::error::SqlState;
 
 use crate::{
@@ -85,8 +85,7 @@ impl Restore {
         let (tables, files) = (definitions::check(manifest)?, checked_files(root, manifest).await?);
         let progress = byte_bar("reading".into(), manifest.bytes());
         for ((saved, table), files) in manifest.tables.iter().zip(tables).zip(files) {
-            let Table { columns, .. } = Table::clone(&table);
-            let rows = sender(Relation { name: table.full_name(), columns }, &progress).count(files).await;
+            let rows = sender(table.full_name(), table.visible_columns(), &progress).count(files).await;
             rows.and_then(|rows| check_count(saved, rows)).with_context(|| cannot_restore(&saved.statement))?;
         }
         Ok(())
@@ -136,8 +135,10 @@ async fn begin_and_create<'a>(
 ) -> Result<Option<(&'a str, tokio_postgres::Error)>> {
     connection.run("BEGIN STAGED").await?;
     for statement in manifest.statements() {
-        if let Err(error) = connection.client.execute(statement, &[]).await {
-            return Ok(Some((statement, error)));
+        for part in sql::statements_in(statement) {
+            if let Err(error) = connection.client.execute(part, &[]).await {
+                return Ok(Some((statement, error)));
+            }
         }
     }
     Ok(None)
@@ -151,11 +152,12 @@ async fn fill(
 ) -> Result<()> {
     let (name, quoted) = (saved.full_name(), sql::quote_full_name(&saved.full_name()));
     let columns = connection.columns(&format!("SELECT * FROM {quoted}")).await?;
-    sender(Relation { name, columns }, progress).send(connection, files).await?;
+    sender(name, columns, progress).send(connection, files).await?;
     check_count(saved, connection.value(&format!("SELECT count(*) FROM {quoted}")).await?.parse()?)
 }
 
-fn sender(table: Relation, progress: &ProgressBar) -> Sender {
+fn sender(name: FullName, columns: Vec<TableColumn>, progress: &ProgressBar) -> Sender {
+    let table = Relation { name, columns, defaulted: Vec::new() };
     let (table, (reading, conversion)) = (Arc::new(table), Default::default());
     Sender { table, reading, conversion, jobs: default_jobs().into(), are_plain: true, progress: progress.clone() }
 }

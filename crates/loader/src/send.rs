@@ -51,9 +51,15 @@ const MESSAGE_BYTES: usize = 64 << 10;
 type Piece = Box<dyn FnOnce() -> Result<Converted> + Send>;
 
 struct Converted {
-    /// In COPY's binary format, with every column of the table.
-    tuples: Vec<u8>,
+    tuples: Tuples,
     place: Place,
+}
+
+/// Rows in COPY's binary format.
+struct Tuples {
+    /// The positions of the table's columns that they have.
+    columns: Vec<usize>,
+    bytes: Vec<u8>,
 }
 
 /// Where some rows came from.
@@ -81,26 +87,29 @@ pub struct Sender {
 impl Sender {
     /// Gives the number of rows. They are part of the connection's open transaction.
     pub async fn send(self, connection: &Connection, files: Vec<(File, Format)>) -> Result<u64> {
-        let names: Vec<_> = self.table.columns.iter().map(|column| sql::quote(&column.name)).collect();
-        let table = sql::quote_full_name(&self.table.name);
-        let sql = format!("COPY {table} ({}) FROM STDIN (FORMAT binary)", names.join(", "));
+        let table = self.table.clone();
         let (pieces, starting) = self.convert(files);
-        let mut pieces = pin!(pieces);
+        let mut pieces = pin!(pieces.peekable());
 
         let mut rows = 0;
         while let Some(first) = pieces.try_next().await? {
+            let columns = first.tuples.columns.clone();
+            let names: Vec<_> = columns.iter().map(|&at| sql::quote(&table.columns[at].name)).collect();
+            let sql =
+                format!("COPY {} ({}) FROM STDIN (FORMAT binary)", sql::quote_full_name(&table.name), names.join(", "));
             let mut copy = pin!(connection.client.copy_in(&sql).await.map_err(refusal)?);
             copy.feed(Bytes::from_static(BINARY_HEADER)).await?;
             let (mut next, mut places, mut bytes) = (Some(first), Vec::new(), 0);
             while let Some(Converted { tuples, place }) = next {
-                let mut tuples = Bytes::from(tuples);
+                let mut tuples = Bytes::from(tuples.bytes);
                 bytes += tuples.len();
                 places.push(place);
                 while !tuples.is_empty() {
                     let message = tuples.split_to(tuples.len().min(MESSAGE_BYTES));
                     copy.feed(message).await.context("the connection to the cluster was lost")?;
                 }
-                next = if bytes < COPY_BYTES { pieces.try_next().await? } else { None };
+                let fits = |piece: &Converted| bytes < COPY_BYTES && piece.tuples.columns == columns;
+                next = pieces.as_mut().next_if(|piece| piece.as_ref().map_or(true, fits)).await.transpose()?;
             }
             let taken = copy.finish().await.map_err(|error| placed(error, &places))?;
             let sent: u64 = places.iter().map(|place| place.rows).sum();
@@ -182,7 +191,7 @@ impl Sender {
                 let (first, rows) = (lines.first().copied().unwrap_or(0), lines.len() as u64);
                 let is_exact = lines.last().is_none_or(|last| last + 1 == first + rows);
                 let place = Place { file: file.clone(), unit: "line", first, rows, is_exact };
-                Ok(Converted { tuples: tuples(&table.columns, targets, &arrays), place })
+                Ok(Converted { tuples: tuples(table, targets, &arrays), place })
             })?;
         }
         Ok(())
@@ -211,7 +220,7 @@ impl Sender {
 
     /// The table's column for each of a file's: the one of that name, or else of that name in any case.
     fn targets(&self, file: &File, names: &[String]) -> Result<Vec<usize>> {
-        let (Relation { name: table, columns }, place) = (&*self.table, &file.location);
+        let (Relation { name: table, columns, defaulted }, place) = (&*self.table, &file.location);
         let mut targets = Vec::new();
         for name in names {
             let alike = || columns.iter().position(|column| column.name.to_lowercase() == name.to_lowercase());
@@ -224,7 +233,8 @@ impl Sender {
         let absent: Vec<_> =
             columns.iter().enumerate().filter(|(at, _)| !targets.contains(at)).map(|(_, it)| it).collect();
         check_folders(file, names, &absent)?;
-        for absent in absent {
+        for (_, absent) in columns.iter().enumerate().filter(|(at, _)| !targets.contains(at) && !defaulted.contains(at))
+        {
             ensure!(!absent.not_null, "{place} has no column \"{}\", which is NOT NULL", absent.name);
         }
         Ok(targets)
@@ -309,7 +319,7 @@ impl Converter {
         })?;
         let place =
             Place { file: self.name.clone(), unit: "row", first, rows: batch.num_rows() as u64, is_exact: true };
-        Ok(Converted { tuples: tuples(&self.table.columns, &self.targets, &arrays), place })
+        Ok(Converted { tuples: tuples(&self.table, &self.targets, &arrays), place })
     }
 
     fn arrays(&self, batch: &RecordBatch) -> model::Result<Vec<ArrayRef>> {
@@ -319,17 +329,21 @@ impl Converter {
     }
 }
 
-/// `arrays` are the columns at `targets`, and the others are NULL.
-fn tuples(columns: &[TableColumn], targets: &[usize], arrays: &[ArrayRef]) -> Vec<u8> {
+/// `arrays` are the columns at `targets`. Another is left out if it has a default. Else it is NULL, so that files with
+/// different columns can share a COPY.
+fn tuples(table: &Relation, targets: &[usize], arrays: &[ArrayRef]) -> Tuples {
+    let columns =
+        Vec::from_iter((0..table.columns.len()).filter(|at| targets.contains(at) || !table.defaulted.contains(at)));
     let rows = arrays.first().map_or(0, |array| array.len());
-    let writer = |(at, column): (usize, &TableColumn)| {
+    let writer = |&at: &usize| {
+        let column = &table.columns[at];
         let array = targets.iter().position(|&target| target == at).map(|found| arrays[found].clone());
         let array = array.unwrap_or_else(|| new_null_array(&column.ty.arrow(), rows));
         ColumnWriter::new(&array, column.ty, TimeZone::default())
     };
-    let (writers, mut out): (Vec<_>, _) = (columns.iter().enumerate().map(writer).collect(), Vec::new());
+    let (writers, mut out): (Vec<_>, _) = (columns.iter().map(writer).collect(), Vec::new());
     (0..rows).for_each(|row| write_tuple(&writers, row, &mut out));
-    out
+    Tuples { columns, bytes: out }
 }
 
 /// A node may refuse a row that we took, such as one that is too long for its budget. It counts from the COPY's start.
@@ -401,7 +415,7 @@ mod tests {
 
         let columns = vec![TableColumn { name: "a".into(), ty: Type::Text, not_null: false }];
         let (table, (reading, conversion)) =
-            (Arc::new(Relation { name: FullName::public("t"), columns }), Default::default());
+            (Arc::new(Relation { name: FullName::public("t"), columns, defaulted: Vec::new() }), Default::default());
         let sender = Sender { table, reading, conversion, jobs: 2, are_plain: false, progress: ProgressBar::hidden() };
         let file = Location::parse(path.to_str().unwrap()).unwrap().file().await.unwrap().unwrap();
         assert_eq!(sender.count(vec![(file, Format::Parquet)]).await.unwrap(), rows as u64);

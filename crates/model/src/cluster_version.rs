@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Distribution, Table, TableColumn, Type};
+use crate::{Distribution, Table, TableColumn, Type, View};
 
 /// The newest set of formats and meanings that every member's build has. The catalog keeps it, and it never falls.
 ///
@@ -76,6 +76,14 @@ impl Table {
         let distribution = match self.distribution {
             Distribution::Hashed(_) | Distribution::Replicated => ClusterVersion::V1,
         };
-        ClusterVersion::of_all(self.columns.iter().map(TableColumn::since)).max(distribution)
+        ClusterVersion::of_all(self.columns.iter().map(TableColumn::since))
+            .max(distribution)
+            .max(self.properties.since())
+    }
+}
+
+impl View {
+    pub fn since(&self) -> ClusterVersion {
+        ClusterVersion::of_all(self.columns.iter().map(TableColumn::since)).max(self.properties.since())
     }
 }

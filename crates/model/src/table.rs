@@ -2,7 +2,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{TableId, Type};
+use crate::{
+    Properties, TableId, Type,
+    stored::{StoredTable, StoredView},
+};
 
 /// The schema that every cluster has.
 pub const PUBLIC: &str = "public";
@@ -11,16 +14,18 @@ pub const PUBLIC: &str = "public";
 pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "shardline"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredTable", into = "StoredTable")]
 pub struct Table {
-    /// Its segments and statistics go by this. A change of its distribution writes them anew, under another id.
+    /// Its segments and statistics go by this. A change of its distribution or of a stored type writes them anew, under another id.
     pub id: TableId,
     /// The id that it was created with, by which views know it.
     pub origin: TableId,
     pub schema: String,
     pub name: String,
-    /// Columns are only ever added at the end, so an older segment holds the first few.
+    /// Columns are only ever added at the end, so an older segment holds the first few. Some may be hidden.
     pub columns: Vec<TableColumn>,
     pub distribution: Distribution,
+    pub properties: Properties,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +51,7 @@ pub struct FullName {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredView", into = "StoredView")]
 pub struct View {
     pub name: FullName,
     /// The query as it was written. Its names mean what `sources` says, and not what they would mean now.
@@ -54,6 +60,7 @@ pub struct View {
     pub sources: Vec<ViewSource>,
     /// There if its text has a literal whose value depends on it, such as `'now'` or a `timestamptz`.
     pub written: Option<ViewClock>,
+    pub properties: Properties,
 }
 
 /// When a view was created, and under what time zone.
@@ -78,7 +85,15 @@ pub struct ViewSource {
 
 impl Table {
     pub fn new(id: TableId, name: FullName, columns: Vec<TableColumn>, distribution: Distribution) -> Self {
-        Self { id, origin: id, schema: name.schema, name: name.name, columns, distribution }
+        Self {
+            id,
+            origin: id,
+            schema: name.schema,
+            name: name.name,
+            columns,
+            distribution,
+            properties: Properties::default(),
+        }
     }
 
     pub fn full_name(&self) -> FullName {
@@ -89,9 +104,49 @@ impl Table {
         self.name == name.name && self.schema == name.schema
     }
 
-    /// Whether it is called what `earlier` was, and so are the columns that it had then.
-    pub fn keeps_names_of(&self, earlier: &Self) -> bool {
-        self.is_called(&earlier.full_name()) && self.columns.starts_with(&earlier.columns)
+    /// The columns that statements can name, with their positions.
+    pub fn visible(&self) -> impl Iterator<Item = (usize, &TableColumn)> {
+        self.columns.iter().enumerate().filter(|(at, _)| !self.properties.hidden.contains(at))
+    }
+
+    /// What `SELECT *` gives.
+    pub fn visible_columns(&self) -> Vec<TableColumn> {
+        self.visible().map(|(_, column)| column.clone()).collect()
+    }
+
+    pub fn position(&self, name: &str) -> Option<usize> {
+        self.visible().find(|(_, column)| column.name == name).map(|(at, _)| at)
+    }
+
+    /// The positions of its distribution key. A replicated table has none.
+    pub fn key(&self) -> &[usize] {
+        match &self.distribution {
+            Distribution::Hashed(positions) => positions,
+            Distribution::Replicated => &[],
+        }
+    }
+
+    /// If it is DISTRIBUTED RANDOMLY, the hidden column of random numbers that is its key.
+    pub fn random_key(&self) -> Option<usize> {
+        self.key().first().copied().filter(|at| self.properties.hidden.contains(at))
+    }
+
+    /// Whether a write that was made for `earlier` is still the one that its statement means, and still valid. It is not
+    /// after a change of a name, a column or a sequence, nor under a constraint that it was never tested against.
+    pub fn takes_writes_for(&self, earlier: &Self) -> bool {
+        let (now, then) = (&self.properties, &earlier.properties);
+        let added = self.columns.strip_prefix(&earlier.columns[..]);
+        self.is_called(&earlier.full_name())
+            && added.is_some_and(|added| added.iter().all(|column| !column.not_null))
+            && now.checks.iter().all(|(name, check)| then.checks.get(name) == Some(check))
+            && now.sequences == then.sequences
+    }
+
+    /// Whether each column of `earlier` is still there with its type, whatever it is called.
+    pub fn keeps_columns_of(&self, earlier: &Self) -> bool {
+        earlier.visible().all(|(at, old)| {
+            !self.properties.hidden.contains(&at) && self.columns.get(at).is_some_and(|new| new.ty == old.ty)
+        })
     }
 }
 

@@ -153,7 +153,6 @@ const SETTINGS: &[Setting] = &[
         apply: |_, value| one_of(value, &["1", "2", "3"], value),
     },
     Setting { name: "application_name", default: "", expected: "any text", apply: |_, value| Some(value.into()) },
-    // We send no notices, so every level is honoured.
     Setting {
         name: "client_min_messages",
         default: "notice",

@@ -89,9 +89,10 @@ impl Request {
         run.part = parsed.part();
         let is_fingerprinted = !matches!(statement, Statement::AlterTable(_)) && run.part.is_none();
         let span = tracing::warn_span!("statement", query = %record.id());
-        if let Statement::Copy { table, columns, options, query } = statement {
+        if let Statement::Copy { table, columns, options, query, draws } = statement {
+            let drawer = transaction.work.counters.drawer(&scope.node, &table, draws);
             let on_end = move |error: Option<&Error>| record.end(error);
-            return Ok(Outcome::CopyIn(CopyIn::start(run, on_end, table, columns, options, query)));
+            return Ok(Outcome::CopyIn(CopyIn::start(run, on_end, drawer, columns, options, query)));
         }
         let outcome = Box::pin(self.perform(&mut run, transaction, statement)).instrument(span).await;
         record.end(outcome.as_ref().err());

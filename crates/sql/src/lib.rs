@@ -18,15 +18,15 @@ pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, sign
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{
-    MAX_NAME_BYTES, Parsed, controls_transaction, has_begin, identifier, memory_needed, names_in_list, parse,
-    quote_name, sql_type,
+    MAX_NAME_BYTES, Parsed, controls_transaction, defaulted_columns, has_begin, identifier, memory_needed,
+    names_in_list, parse, quote_name, sql_type, statements_in,
 };
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use script::{
-    check_restorable, create_table, create_view, declaration, distribution_text, quote, quote_full_name,
-    schema_definition, table_definition, view_definition,
+    check_restorable, create_table, create_view, declaration, distribution_text, index_definition, quote,
+    quote_full_name, schema_definition, table_definition, view_definition,
 };
 pub use statement::{
-    Alteration, Bound, CopyFormat, CopyOptions, Declaration, ForceQuote, Isolation, Motion, Parameters, Part, Password,
-    SessionCommand, Statement, TransactionModes, UserCommand,
+    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, Motion, Numbering, OldRows,
+    Parameters, Part, Password, SessionCommand, Statement, TransactionModes, UserCommand,
 };

@@ -1,7 +1,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use expression::Environment;
-use model::{Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, View};
+use model::{CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, View};
 
 use crate::{Parameters, Statement, bind, parse};
 
@@ -27,7 +27,16 @@ pub trait Schema {
         self.views().find(|view| view.name == *name)
     }
 
-    /// Whether the views that are made come from a backup, and so were accepted once.
+    fn schema_comment(&self, _name: &str) -> Option<String> {
+        None
+    }
+
+    /// How many values a sequence has given out.
+    fn drawn(&self, _counter: CounterId) -> u64 {
+        0
+    }
+
+    /// Whether the definitions and the rows come from a backup, and so were accepted once.
     fn is_being_restored(&self) -> bool {
         false
     }
@@ -60,9 +69,9 @@ impl MemorySchema {
         let mut schema = Self::default();
         for parsed in parse(definitions)? {
             match bind(&parsed, &schema, environment, Parameters::NONE)?.statement {
-                Statement::CreateTable { name, columns, distribution, .. } => {
+                Statement::CreateTable { table, .. } => {
                     let id = TableId(schema.tables.len() as u32 + 1);
-                    schema.tables.insert(name.name.clone(), Arc::new(Table::new(id, name, columns, distribution)));
+                    schema.tables.insert(table.name.clone(), Arc::new(Table { id, origin: id, ..table }));
                 }
                 Statement::CreateView { view, .. } => drop(schema.views.insert(view.name.name.clone(), view)),
                 _ => return Err(Error::unsupported("a statement that defines neither a table nor a view")),

@@ -3,8 +3,8 @@
 use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
-    Distribution, Error, FullName, PUBLIC, Result, SqlState, Table, TableColumn, Type, Value, View, ViewClock,
-    ViewSource,
+    CounterId, Distribution, Error, Formula, FullName, Generated, IndexHint, IndexOrder, PUBLIC, Properties, Result,
+    Sequence, SqlState, Table, TableColumn, Type, Value, View, ViewClock, ViewSource,
 };
 
 use crate::{
@@ -13,62 +13,171 @@ use crate::{
     parse::MAX_NAME_BYTES,
 };
 
-pub fn schema_definition(name: &str) -> String {
-    format!("CREATE SCHEMA IF NOT EXISTS {}", quote(name))
+pub fn schema_definition(name: &str, schema: &dyn Schema) -> String {
+    let comment = schema.schema_comment(name).map(|text| comment("SCHEMA", &quote(name), &text));
+    [format!("CREATE SCHEMA IF NOT EXISTS {}", quote(name))].into_iter().chain(comment).join(";\n")
 }
 
-pub fn table_definition(table: &Table) -> String {
-    create_table(&quote_full_name(&table.full_name()), &table.columns, &distribution_text(table))
+pub fn table_definition(table: &Table, schema: &dyn Schema) -> String {
+    table_statements(table, |counter| schema.drawn(counter)).join(";\n")
+}
+
+/// CREATE TABLE, and then what that cannot say.
+fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<String> {
+    let (name, properties) = (quote_full_name(&table.full_name()), &table.properties);
+    let (mut elements, mut later) = (Vec::new(), Vec::new());
+    for (at, column) in table.visible() {
+        let mut alter =
+            |change| later.push(format!("ALTER TABLE {name} ALTER COLUMN {} {change}", quote(&column.name)));
+        let sequence = properties.sequences.get(&at);
+        elements.push(match (sequence, properties.defaults.get(&at)) {
+            (Some(Sequence { generated: Generated::Serial, .. }), _) => {
+                if !column.not_null {
+                    alter("DROP NOT NULL".into());
+                }
+                format!("{} serial{}", quote(&column.name), expression::oids::length(column.ty))
+            }
+            (Some(sequence), _) => format!("{} {}", column_text(column), identity_text(sequence)),
+            (_, Some(default)) => format!("{} DEFAULT {}{}", column_text(column), default.sql, clock_text(default)),
+            (None, None) => column_text(column),
+        });
+        let next = |sequence: &Sequence| sequence.value(sequence.counter.map_or(0, &drawn));
+        if let Some(sequence) = sequence.filter(|sequence| next(sequence) != sequence.start.into()) {
+            alter(format!("RESTART WITH {}", next(sequence)));
+        }
+    }
+    for (name, check) in &properties.checks {
+        let condition = &check.condition;
+        elements.push(format!("CONSTRAINT {} CHECK ({}){}", quote(name), condition.sql, clock_text(condition)));
+    }
+    let indexes = properties.indexes.iter();
+    later.extend(indexes.map(|(own, index)| index_definition(own, index, &table.full_name(), &table.columns, quote)));
+    later.extend(comments("TABLE", &name, &table.columns, properties));
+    [create_table_of(&name, elements, &distribution_text(table))].into_iter().chain(later).collect()
+}
+
+fn identity_text(Sequence { generated, start, increment, min, max, .. }: &Sequence) -> String {
+    let when = if *generated == Generated::Always { "ALWAYS" } else { "BY DEFAULT" };
+    let limit = |word, value: &Option<i64>| value.map(|value| format!(" {word} {value}")).unwrap_or_default();
+    let limits = limit("MINVALUE", min) + &limit("MAXVALUE", max);
+    format!("GENERATED {when} AS IDENTITY (START WITH {start} INCREMENT BY {increment}{limits})")
+}
+
+fn clock_text(formula: &Formula) -> String {
+    formula.written.as_ref().map(written_at).unwrap_or_default()
+}
+
+/// As PostgreSQL's `pg_indexes` has it, if `quote` is its `quote_ident`.
+pub fn index_definition(
+    name: &str,
+    IndexHint { method, keys }: &IndexHint,
+    table: &FullName,
+    columns: &[TableColumn],
+    quote: impl Fn(&str) -> String,
+) -> String {
+    let key = |&(at, IndexOrder { descending, nulls_first }): &(usize, _)| {
+        let order = match (descending, nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, false) => " DESC NULLS LAST",
+            (true, true) => " DESC",
+        };
+        quote(&columns[at].name) + order
+    };
+    let (name, schema, table) = (quote(name), quote(&table.schema), quote(&table.name));
+    format!("CREATE INDEX {name} ON {schema}.{table} USING {method} ({})", keys.iter().map(key).join(", "))
+}
+
+/// `name` is SQL already.
+fn comments(kind: &str, name: &str, columns: &[TableColumn], properties: &Properties) -> Vec<String> {
+    let statement = |(column, text): (&Option<usize>, &String)| match column {
+        None => comment(kind, name, text),
+        Some(at) => comment("COLUMN", &format!("{name}.{}", quote(&columns[*at].name)), text),
+    };
+    properties.comments.iter().map(statement).collect()
+}
+
+fn comment(kind: &str, name: &str, text: &str) -> String {
+    format!("COMMENT ON {kind} {name} IS '{}'", text.replace('\'', "''"))
 }
 
 pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
-    let names = |columns: &[TableColumn]| columns.iter().map(|column| column.name.clone()).collect();
-    create_view(view, |source| match source.table {
-        Some(origin) => schema.table_by_origin(origin).map(|table| (table.full_name(), names(&table.columns))),
-        None => {
-            let columns = schema.view(&source.name).map_or_else(|| source.columns.clone(), |view| names(&view.columns));
-            Some((source.name.clone(), columns))
+    let table_of = |source: &ViewSource| schema.table_by_origin(source.table?);
+    // The tables' own statements leave their hidden columns out.
+    let mut view = view.clone();
+    for source in &mut view.sources {
+        if let Some(table) = table_of(source) {
+            source.columns = table.visible().filter_map(|(at, _)| source.columns.get(at).cloned()).collect();
         }
-    })
+    }
+    let create = create_view(&view, |source| match source.table {
+        Some(_) => table_of(source).map(|it| (it.full_name(), it.visible().map(|(_, own)| own.name.clone()).collect())),
+        None => {
+            let names = |view: std::sync::Arc<View>| view.columns.iter().map(|column| column.name.clone()).collect();
+            Some((source.name.clone(), schema.view(&source.name).map_or_else(|| source.columns.clone(), names)))
+        }
+    });
+    let comments = comments("VIEW", &quote_full_name(&view.name), &view.columns, &view.properties);
+    // The view's text may end in a comment that runs to the end of its line.
+    [create].into_iter().chain(comments).join("\n;\n")
 }
 
 /// Refuses to make a table or view that a backup could not bring back, on a node whose statements may take `most_bytes`.
 /// A view's statement grows when the view or its sources are altered, so it counts as the longest that it can become.
 pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> {
-    let (text, longest_bytes) = match statement {
-        Statement::Explain { statement, .. } => return check_restorable(statement, most_bytes),
-        Statement::CreateTable { name, columns, distribution, .. } => {
-            let table = Table::new(Default::default(), name.clone(), columns.clone(), distribution.clone());
-            (table_definition(&table), MAX_PIECE_BYTES)
+    let check = |statements: Vec<String>, first_bytes: usize| {
+        let limits = [first_bytes].into_iter().chain(std::iter::repeat(MAX_PIECE_BYTES));
+        let is_long = |(text, limit): (&String, usize)| text.len() > limit || crate::memory_needed(text) > most_bytes;
+        if statements.iter().zip(limits).any(is_long)
+            || statements.join("\n;\n").len() > expression::value_limit_bytes()
+        {
+            return Err(Error::new(
+                SqlState::STATEMENT_TOO_COMPLEX,
+                "the definition is too long for a backup to restore",
+            )
+            .with_hint("Use fewer or shorter names, or give the nodes more memory."));
         }
-        Statement::AlterTable(Some(alteration)) => (table_definition(&alteration.new), MAX_PIECE_BYTES),
-        Statement::CreateView { view, .. } => {
+        Ok(())
+    };
+    let check_table = |table| check(table_statements(table, |_| u64::MAX), MAX_PIECE_BYTES);
+    match statement {
+        Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),
+        Statement::CreateTable { table, .. } => check_table(table),
+        Statement::AlterTable(Some(alteration)) => check_table(&alteration.new),
+        Statement::Annotate { tables, .. } => tables.iter().try_for_each(|(_, new)| check_table(new)),
+        Statement::CommentOnSchema { name, text: Some(text) } => {
+            check(vec![comment("SCHEMA", &quote(name), text)], MAX_PIECE_BYTES)
+        }
+        Statement::CreateView { view, .. } | Statement::CommentOnView { new: view, .. } => {
             let word = "\"".repeat(MAX_NAME_BYTES);
             let name = FullName::new(&word, &word);
             let renamed = View { name: name.clone(), ..View::clone(view) };
-            (create_view(&renamed, |_| Some((name.clone(), Vec::new()))), MAX_TEXT_BYTES)
+            let create = create_view(&renamed, |_| Some((name.clone(), Vec::new())));
+            let comments = comments("VIEW", &quote_full_name(&name), &view.columns, &view.properties);
+            check([vec![create], comments].concat(), MAX_TEXT_BYTES)
         }
-        _ => return Ok(()),
-    };
-    if text.len() > longest_bytes.min(expression::value_limit_bytes()) || crate::memory_needed(&text) > most_bytes {
-        return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "the definition is too long for a backup to restore")
-            .with_hint("Use fewer or shorter names, or give the nodes more memory."));
+        _ => Ok(()),
     }
-    Ok(())
 }
 
 /// `name` and `distribution` are SQL already.
 pub fn create_table(name: &str, columns: &[TableColumn], distribution: &str) -> String {
-    let column = |column: &TableColumn| {
-        let not_null = if column.not_null { " NOT NULL" } else { "" };
-        format!("\n    {} {}{not_null}", quote(&column.name), declaration(column.ty))
-    };
-    format!("CREATE TABLE {name} ({}\n) DISTRIBUTED {distribution}", columns.iter().map(column).join(","))
+    create_table_of(name, columns.iter().map(column_text).collect(), distribution)
+}
+
+fn create_table_of(name: &str, elements: Vec<String>, distribution: &str) -> String {
+    format!("CREATE TABLE {name} (\n    {}\n) DISTRIBUTED {distribution}", elements.join(",\n    "))
+}
+
+fn column_text(column: &TableColumn) -> String {
+    let not_null = if column.not_null { " NOT NULL" } else { "" };
+    format!("{} {}{not_null}", quote(&column.name), declaration(column.ty))
 }
 
 /// What follows DISTRIBUTED.
 pub fn distribution_text(table: &Table) -> String {
     match &table.distribution {
+        _ if table.random_key().is_some() => "RANDOMLY".into(),
         Distribution::Hashed(key) => {
             format!("BY ({})", key.iter().map(|&at| quote(&table.columns[at].name)).join(", "))
         }

@@ -1,6 +1,6 @@
 use std::{fmt, sync::Arc};
 
-use model::{Distribution, FullName, NodeId, QueryId, Right, Table, TableColumn, Type, Value, View, logical::Query};
+use model::{FullName, NodeId, QueryId, Right, Table, TableColumn, Type, Value, View, logical::Query};
 
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
@@ -10,10 +10,11 @@ pub enum Statement {
         query: Query,
         columns: Vec<(String, Type)>,
     },
-    /// The query delivers all of the table's columns, cast and in order. NOT NULL is left to the writer.
+    /// The query delivers all of the table's columns, cast, checked and in order. NOT NULL is left to the writer.
     Insert {
         table: Arc<Table>,
         query: Query,
+        numbering: Option<Numbering>,
     },
     /// DELETE or UPDATE. The query delivers changes: the table's columns, the `RowId` to delete or NULLs, and whether to
     /// add the row. A change that only deletes has the old row's key. No id comes twice.
@@ -23,22 +24,35 @@ pub enum Statement {
         query: Query,
     },
     /// As `Insert`, with a query that reads `Logical::Input`. The client sends `columns`, in that order.
+    /// The input has one more column for each of `draws`.
     Copy {
         table: Arc<Table>,
         columns: Vec<TableColumn>,
         options: CopyOptions,
         query: Query,
+        draws: Vec<Draw>,
     },
-    /// Whether the name is taken is left to the catalog. The query delivers `columns`.
+    /// Whether the name is taken is left to the catalog. The table has no id yet. The query delivers its columns.
     CreateTable {
-        name: FullName,
-        columns: Vec<TableColumn>,
-        distribution: Distribution,
+        table: Table,
         if_not_exists: bool,
         query: Option<Query>,
     },
     /// The names that it takes are left to the catalog. With IF EXISTS there may be no table.
-    AlterTable(Option<Alteration>),
+    AlterTable(Option<Box<Alteration>>),
+    /// Tables before and after a change of their comments or index hints.
+    Annotate {
+        tag: &'static str,
+        tables: Vec<(Arc<Table>, Table)>,
+    },
+    CommentOnView {
+        old: Arc<View>,
+        new: Arc<View>,
+    },
+    CommentOnSchema {
+        name: String,
+        text: Option<String>,
+    },
     CreateSchema {
         name: String,
         if_not_exists: bool,
@@ -52,6 +66,8 @@ pub enum Statement {
     },
     Truncate {
         tables: Vec<Arc<Table>>,
+        /// Whether their sequences begin again.
+        restarts: bool,
     },
     CreateView {
         view: Arc<View>,
@@ -101,8 +117,36 @@ impl fmt::Debug for Password {
 pub struct Alteration {
     pub old: Arc<Table>,
     pub new: Table,
-    /// If the distribution changes: the rows of `old`, with the columns of `new`.
-    pub rows: Option<Query>,
+    pub rows: OldRows,
+    /// Those that depend on a column that is dropped.
+    pub dropped_views: Vec<FullName>,
+}
+
+/// What an ALTER TABLE does with the rows that the table has.
+#[derive(Clone, Debug)]
+pub enum OldRows {
+    Keep,
+    /// The query has no rows. It fails if one of the table's breaks a new constraint.
+    Validate(Query),
+    /// They are written under a new id, as by an `Insert`.
+    Rewrite(Query, Option<Numbering>),
+}
+
+/// Only the coordinator draws from sequences. So it takes the answer of `source`, adds a column for each of `draws`, and
+/// gives those rows to the write as its `Logical::Input`.
+#[derive(Clone, Debug)]
+pub struct Numbering {
+    pub source: Box<Query>,
+    pub draws: Vec<Draw>,
+}
+
+/// A column of bigints from a sequence.
+#[derive(Clone, Copy, Debug)]
+pub struct Draw {
+    /// That of the table's column whose sequence it is.
+    pub position: usize,
+    /// A boolean column of the input. Rows in which it is false get NULL, and use up no value.
+    pub only_where: Option<usize>,
 }
 
 /// A statement that concerns the session alone. Names of settings are in lower case.

@@ -114,7 +114,7 @@ fn what_we_lack_is_refused() {
         "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY k) FROM a",
         "SELECT count(generate_series(1, 2))",
         "CREATE TABLE c (k integer PRIMARY KEY)",
-        "CREATE TABLE c (k integer DEFAULT 1)",
+        "CREATE TABLE c (k integer UNIQUE)",
         "CREATE TEMP TABLE c (k integer)",
         "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING",
         "COPY a FROM STDIN WHERE k > 1",

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use catalog::Ticket;
 use coordinator::View;
-use model::{FullName, Result, Table, TableId};
+use model::{CounterId, FullName, Result, Table, TableId};
 use parking_lot::Mutex;
 use scheduler::Reading;
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
@@ -108,6 +108,14 @@ impl Schema for Visible<'_> {
 
     fn has_schema(&self, name: &str) -> bool {
         self.facts.view.snapshot.has_schema(name)
+    }
+
+    fn schema_comment(&self, name: &str) -> Option<String> {
+        self.facts.view.snapshot.schema_comment(name)
+    }
+
+    fn drawn(&self, counter: CounterId) -> u64 {
+        self.facts.view.snapshot.drawn(counter)
     }
 
     fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {

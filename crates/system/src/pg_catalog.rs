@@ -47,6 +47,7 @@ fn inventory(caller: &Caller, session: &SessionState, view: &View, limit_bytes: 
         schema: table.schema.clone(),
         name: table.name.clone(),
         columns: table.columns.clone(),
+        properties: table.properties.clone(),
         kind: Kind::Table {
             id: table.origin,
             distribution: table.distribution.clone(),
@@ -62,22 +63,30 @@ fn inventory(caller: &Caller, session: &SessionState, view: &View, limit_bytes: 
         schema: defined.name.schema.clone(),
         name: defined.name.name.clone(),
         columns: defined.columns.clone(),
+        properties: defined.properties.clone(),
         kind: Kind::View {
             text: definition(caller, view, &defined),
             reads: defined.sources.iter().map(present_name).collect(),
         },
     });
     let (mut relations, mut bytes) = (Vec::new(), 0);
-    for relation in tables.chain(views) {
-        bytes += size_of::<Relation>() + size_of_val(&relation.columns[..]) + model::encoded_len(&relation);
+    let mut count = |more| {
+        bytes += more;
         if bytes > limit_bytes {
             let message = "the catalog is too large for this node to answer queries on it";
             return Err(Error::new(SqlState::OUT_OF_MEMORY, message)
                 .with_detail(format!("With this node's memory, the definitions may take {limit_bytes} bytes."))
                 .with_hint("shardline.tables lists the tables. For more, give the node more memory."));
         }
+        Ok(())
+    };
+    for relation in tables.chain(views) {
+        count(size_of::<Relation>() + size_of_val(&relation.columns[..]) + model::encoded_len(&relation))?;
         relations.push(relation);
     }
+    let comments = snapshot.schemas().filter_map(|name| Some((snapshot.schema_comment(&name)?, name)));
+    let schema_comments =
+        comments.map(|(text, name)| count(text.len()).map(|()| (name, text))).collect::<Result<_>>()?;
     let role = |name: &str, right| Role { name: name.into(), right };
     let mut roles: Vec<_> = snapshot.users().map(|user| role(&user.name, user.right)).collect();
     // A cluster without users lets anybody do anything.
@@ -99,5 +108,6 @@ fn inventory(caller: &Caller, session: &SessionState, view: &View, limit_bytes: 
         roles,
         relations,
         schemas,
+        schema_comments,
     })
 }

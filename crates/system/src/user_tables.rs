@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use catalog::Snapshot;
-use model::{FullName, Table, TableId};
+use model::{CounterId, FullName, Table, TableId};
 use sql::{Schema, SystemTable};
 
 /// A snapshot's names, without the schema `shardline`.
@@ -10,6 +10,14 @@ pub struct UserTables<'a>(pub &'a Snapshot);
 impl Schema for UserTables<'_> {
     fn has_schema(&self, name: &str) -> bool {
         self.0.has_schema(name)
+    }
+
+    fn schema_comment(&self, name: &str) -> Option<String> {
+        self.0.schema_comment(name)
+    }
+
+    fn drawn(&self, counter: CounterId) -> u64 {
+        self.0.drawn(counter)
     }
 
     fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {

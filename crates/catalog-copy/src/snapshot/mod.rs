@@ -20,8 +20,8 @@ use catalog_state::{
     user::Users,
 };
 use model::{
-    ClusterVersion, FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version, View,
-    hash::remix,
+    ClusterVersion, CounterId, FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version,
+    View, hash::remix,
 };
 
 use crate::store::{Reader, Store, or_stop};
@@ -163,7 +163,18 @@ impl Snapshot {
     }
 
     pub fn table_by_origin(&self, origin: TableId) -> Option<Arc<Table>> {
-        self.table_by_id(self.read(|objects| objects.table_id(&ObjectKey::TableOrigin(origin)))?)
+        self.read(|objects| objects.table_by_origin(origin))
+    }
+
+    pub fn schema_comment(&self, name: &str) -> Option<String> {
+        let found = self.read(|objects| objects.get(&ObjectKey::SchemaComment(name.into())));
+        if let Some(Object::Comment(text)) = found { Some(text) } else { None }
+    }
+
+    /// How many values a sequence had given out. That covers all rows of this snapshot.
+    pub fn drawn(&self, counter: CounterId) -> u64 {
+        let found = self.read(|objects| objects.get(&ObjectKey::Counter(counter)));
+        if let Some(Object::Count(drawn)) = found { drawn } else { 0 }
     }
 
     /// In the order of their ids.

@@ -37,7 +37,14 @@ impl Snapshot {
             Change::CreateSchema(name) if self.has_schema(name) => return Err(schema_taken(name)),
             Change::CreateSchema(name) => self.overlay.put(ObjectKey::Schema(name.clone()), Object::Schema),
             Change::DropSchema(name) if !self.has_schema(name) => return Err(no_such_schema(name)),
-            Change::DropSchema(name) => self.overlay.remove(ObjectKey::Schema(name.clone())),
+            Change::DropSchema(name) => {
+                self.overlay.comment_on_schema(name.clone(), None);
+                self.overlay.remove(ObjectKey::Schema(name.clone()));
+            }
+            Change::CommentOnSchema { name, text } => self.overlay.comment_on_schema(name.clone(), text.clone()),
+            Change::CreateCounter { counter, drawn, .. } => {
+                self.overlay.put(ObjectKey::Counter(*counter), Object::Count(*drawn))
+            }
             Change::CreateTable(table) => {
                 self.claim_name(&table.full_name(), false)?;
                 self.overlay.create_table(Arc::new(table.clone()));

@@ -12,7 +12,14 @@ use super::*;
 fn create_view(name: &str, text_bytes: usize) -> Change {
     let (name, sql) = (FullName::new("public", name), "x".repeat(text_bytes));
     Change::CreateView {
-        view: Arc::new(View { name, sql, columns: Vec::new(), sources: Vec::new(), written: None }),
+        view: Arc::new(View {
+            name,
+            sql,
+            columns: Vec::new(),
+            sources: Vec::new(),
+            written: None,
+            properties: Default::default(),
+        }),
         replace: true,
     }
 }

@@ -258,6 +258,7 @@ fn a_refused_commit_changes_nothing_and_stays_refused() {
         columns: vec![],
         sources: vec![],
         written: None,
+        properties: Default::default(),
     };
     changes.push(Change::CreateView { view: view.into(), replace: true });
     assert_eq!(refusal(bench.commit(intent, changes.clone())), SqlState::DUPLICATE_TABLE);

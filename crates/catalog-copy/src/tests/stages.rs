@@ -45,3 +45,27 @@ fn a_piece_changes_nothing_that_others_see() {
         assert_eq!(refused.unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
     }
 }
+
+#[test]
+fn a_counter_lasts_as_long_as_its_sequence() {
+    let mut bench = Bench::new(3);
+    let (stage, origin, counter) = (bench.begin(), TableId(100), model::CounterId(101));
+    let mut numbered = table(origin, "numbered");
+    let sequence = model::Sequence { counter: Some(counter), ..model::Sequence::new(model::Generated::Serial) };
+    numbered.properties.sequences.insert(0, sequence);
+    let create = [Change::CreateTable(numbered.clone()), Change::CreateCounter { origin, counter, drawn: 5 }];
+    let draw = |bench: &mut Bench| bench.apply(Command::Draw { counter, count: 2 }).ok();
+
+    bench.write(|_| [&[Change::Stage(stage)], &create[..]].concat()).unwrap();
+    assert_eq!(draw(&mut bench), Some(5));
+    bench.apply(Command::Abort(vec![stage])).unwrap();
+    assert_eq!(draw(&mut bench), None);
+
+    bench.write(|_| create.to_vec()).unwrap();
+    assert_eq!(draw(&mut bench), Some(5));
+    let (new, read) = (Arc::new(Table { id: TableId(102), ..numbered }), bench.state.records.version);
+    bench.write(|_| vec![Change::ReplaceTable { old: origin, new, read }]).unwrap();
+    assert_eq!(draw(&mut bench), Some(7));
+    bench.write(|_| vec![Change::DropTable(TableId(102))]).unwrap();
+    assert_eq!(draw(&mut bench), None);
+}

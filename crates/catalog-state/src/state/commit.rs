@@ -7,7 +7,7 @@ use std::{
 use model::{Error, FullName, Replica, Result, ShardId, SqlState, Table, TableId, Version};
 
 use super::{
-    Changes, Fault, definitions,
+    Changes, Fault, counters, definitions,
     draft::Draft,
     feed::too_old,
     manifests::{self, Edit},
@@ -97,6 +97,7 @@ impl<'base> Commit<'base> {
             }
             self.draft.edits.drain(..).try_for_each(|edit| write(rows, edit))?;
         }
+        counters::drop_unused(rows, &mut self.draft.objects)?;
         stages::mark(rows, &mut self.draft, self.stage)
     }
 
@@ -106,6 +107,12 @@ impl<'base> Commit<'base> {
             Change::CreateSchema(name) => definitions::create_schema(rows, &mut self.draft.objects, name)?,
             Change::DropSchema(name) => definitions::drop_schema(rows, &mut self.draft.objects, name)?,
             Change::CreateTable(table) => definitions::create_table(rows, &mut self.draft.objects, Arc::new(table))?,
+            Change::CommentOnSchema { name, text } => {
+                definitions::comment_on_schema(rows, &mut self.draft.objects, name, text)?
+            }
+            Change::CreateCounter { origin, counter, drawn } => {
+                counters::create(rows, &mut self.draft.objects, origin, counter, drawn)?
+            }
             Change::Expect(table) if self.table(rows, table.id)? != table => return Err(altered(&table).into()),
             Change::Expect(_) => {}
             Change::ExpectToDrop(table) if self.objects(rows).table(table.id)?.is_none() => {

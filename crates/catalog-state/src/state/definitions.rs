@@ -34,7 +34,23 @@ pub(super) fn drop_schema(rows: &Rows, draft: &mut Overlay, name: String) -> Res
     if is_used {
         return Err(conflict(&format!("another statement has put something in schema \"{name}\"")).into());
     }
+    if objects.get(&ObjectKey::SchemaComment(name.clone()))?.is_some() {
+        draft.comment_on_schema(name.clone(), None);
+    }
     draft.remove(ObjectKey::Schema(name));
+    Ok(())
+}
+
+pub(super) fn comment_on_schema(
+    rows: &Rows,
+    draft: &mut Overlay,
+    name: String,
+    text: Option<String>,
+) -> Result<(), Fault> {
+    if !draft.over(rows, NEWEST).has_schema(&name)? {
+        return Err(dropped_meanwhile("schema", name).into());
+    }
+    draft.comment_on_schema(name, text);
     Ok(())
 }
 

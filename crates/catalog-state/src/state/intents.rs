@@ -110,7 +110,8 @@ impl State {
                 }
                 commit.draft.objects.remove(mark.clone());
             }
-            let draft = commit.draft;
+            let mut draft = commit.draft;
+            super::counters::drop_unused(rows, &mut draft.objects)?;
             self.ledger.usage =
                 self.ledger.usage.after(rows, &draft.objects, self.limits)?.map_err(io::Error::other)?;
             self.publish(rows, draft)?;

@@ -4,6 +4,7 @@
 
 pub mod builds;
 mod commit;
+mod counters;
 mod definitions;
 mod draft;
 pub mod ended;
@@ -27,7 +28,7 @@ mod users;
 
 use std::{collections::BTreeSet, fmt, io};
 
-use model::{ClusterVersion, Incarnation, NodeId, Result, ShardId, Version};
+use model::{ClusterVersion, CounterId, Incarnation, NodeId, Result, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -120,6 +121,11 @@ pub enum Command {
     },
     /// Marks a member, living or dead, as one that should lose its replicas and its vote. It is never active again.
     Drain(NodeId),
+    /// Takes the next values of a sequence, and answers with how many it had given out before.
+    Draw {
+        counter: CounterId,
+        count: u32,
+    },
 }
 
 /// All of one commit's changes.
@@ -176,6 +182,7 @@ impl State {
                 self.ledger.last_table += 1;
                 return Ok(self.ledger.last_table.into());
             }
+            Command::Draw { counter, count } => return self.draw(rows, counter, count),
             Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
             Command::Commit { intent, changes } => return self.commit(rows, intent, &changes),
             Command::KeepPart(part) => self.keep_part(rows, part)?,

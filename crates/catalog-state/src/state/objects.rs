@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
-use model::{FullName, PUBLIC, Table, TableId, Version, View};
+use model::{CounterId, FullName, PUBLIC, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space, successor};
@@ -34,6 +34,8 @@ pub enum ObjectKey {
     Staged(String, Option<String>),
     /// There while the stage has marked anything.
     Stage(IntentId),
+    SchemaComment(String),
+    Counter(CounterId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,8 @@ pub enum Object {
     Schema,
     Id(TableId),
     Stage(IntentId),
+    Comment(String),
+    Count(u64),
 }
 
 /// From this version on, the key has this object, or none.
@@ -65,6 +69,8 @@ pub enum Kind {
     TableOrigin = 6,
     Staged = 7,
     Stage = 8,
+    SchemaComment = 9,
+    Counter = 10,
 }
 
 impl ObjectKey {
@@ -87,6 +93,8 @@ impl ObjectKey {
             Self::Staged(schema, None) => [with_names(Kind::Staged, &[schema]), vec![0]].concat(),
             Self::Staged(schema, Some(name)) => with_names(Kind::Staged, &[schema, &format!(".{name}")]),
             Self::Stage(stage) => [&[Kind::Stage as u8][..], &stage.0.to_be_bytes()].concat(),
+            Self::SchemaComment(name) => with_names(Kind::SchemaComment, &[name]),
+            Self::Counter(id) => [&[Kind::Counter as u8][..], &id.0.to_be_bytes()].concat(),
         }
     }
 
@@ -193,6 +201,11 @@ impl Overlay {
         self.remove(ObjectKey::Size(table.id));
     }
 
+    pub fn comment_on_schema(&mut self, name: String, text: Option<String>) {
+        let key = ObjectKey::SchemaComment(name);
+        self.0.insert(key.encoded(), (key, text.map(Object::Comment)));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -232,6 +245,10 @@ impl<R: ReadRows> Objects<'_, R> {
     /// Looks a table up in one of the indexes.
     pub fn table_id(&self, index: &ObjectKey) -> io::Result<Option<TableId>> {
         Ok(if let Some(Object::Id(id)) = self.get(index)? { Some(id) } else { None })
+    }
+
+    pub fn table_by_origin(&self, origin: TableId) -> io::Result<Option<Arc<Table>>> {
+        self.table_id(&ObjectKey::TableOrigin(origin))?.map_or(Ok(None), |id| self.table(id))
     }
 
     pub fn view(&self, name: &FullName) -> io::Result<Option<Arc<View>>> {

@@ -1,10 +1,10 @@
 //! Whether what a transaction counted on is still so at its commit.
 
-use model::Version;
+use model::{Table, TableId, Version};
 
 use super::{
     Fault,
-    objects::{self, NEWEST, Object, ObjectKey},
+    objects::{self, Kind, NEWEST, Object, ObjectKey, Overlay},
     rows::Rows,
 };
 use crate::{Premise, change::conflict};
@@ -16,6 +16,8 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         Premise::NotRenamed(id) => ObjectKey::Table(*id),
         Premise::SameView(name) => ObjectKey::View(name.clone()),
         Premise::SameSchema(name) => ObjectKey::Schema(name.clone()),
+        Premise::SameColumns(origin) => return check_columns(rows, *origin, since),
+        Premise::SameReaders(origin) => return check_readers(rows, *origin, since),
     };
     let Some((.., now)) = objects::entry(rows, &key, NEWEST)?.filter(|(_, made, _)| *made > since) else {
         return Ok(());
@@ -34,13 +36,40 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         (Premise::NotWritten(_) | Premise::NotTruncated(_), _) | (Premise::NotRenamed(_), None) => return Ok(()),
         (Premise::NotRenamed(id), Some(now)) => {
             let then = objects::entry(rows, &key, since)?.and_then(|(.., object)| object?.into_table());
-            if now.into_table().zip(then).is_some_and(|(now, then)| now.keeps_names_of(&then)) {
-                return Ok(());
+            match now.into_table().zip(then) {
+                Some((now, then)) if now.takes_writes_for(&then) => return Ok(()),
+                Some((now, then)) if has_same_names(&now, &then) => format!("{} was altered", table(*id)?),
+                _ => format!("{} or one of its columns was renamed", table(*id)?),
             }
-            format!("{} or one of its columns was renamed", table(*id)?)
         }
         (Premise::SameView(name), _) => format!("view \"{name}\" was made, replaced or dropped"),
         (Premise::SameSchema(name), _) => format!("schema \"{name}\" was dropped or made anew"),
+        (Premise::SameColumns(_) | Premise::SameReaders(_), _) => unreachable!("these have no one key"),
     };
     Err(conflict(&format!("{broken} by another statement")).into())
+}
+
+fn has_same_names(now: &Table, then: &Table) -> bool {
+    now.is_called(&then.full_name())
+        && now.visible().all(|(at, column)| then.columns.get(at).is_none_or(|old| old.name == column.name))
+}
+
+fn check_columns(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fault> {
+    let at = |version| Overlay::default().over(rows, version).table_by_origin(origin);
+    match at(NEWEST)? {
+        Some(now) if at(since)?.is_none_or(|then| !now.keeps_columns_of(&then)) => {
+            let name = now.full_name();
+            Err(conflict(&format!("a column of table \"{name}\" was dropped or retyped by another statement")).into())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_readers(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fault> {
+    for found in Overlay::default().over(rows, NEWEST).all(Kind::View) {
+        if let Some(view) = found?.1.into_view().filter(|view| view.sources.iter().any(|it| it.table == Some(origin))) {
+            check(rows, &Premise::SameView(view.name.clone()), since)?;
+        }
+    }
+    Ok(())
 }

@@ -25,7 +25,10 @@ impl Usage {
     pub fn after(self, rows: &impl ReadRows, changes: &Overlay, limits: &Limits) -> io::Result<Result<Self>> {
         let mut after = self;
         for (key, new) in changes.changes() {
-            if matches!(key, ObjectKey::Table(_) | ObjectKey::View(_) | ObjectKey::Schema(_)) {
+            if matches!(
+                key,
+                ObjectKey::Table(_) | ObjectKey::View(_) | ObjectKey::Schema(_) | ObjectKey::SchemaComment(_)
+            ) {
                 after.count(key, objects::entry(rows, key, NEWEST)?.and_then(|(.., old)| old).as_ref(), -1);
                 after.count(key, new.as_ref(), 1);
             }

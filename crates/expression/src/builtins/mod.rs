@@ -6,6 +6,7 @@
 mod alphabet;
 mod bytes;
 mod case;
+mod constraints;
 mod fields;
 mod groups;
 mod kinds;
@@ -29,6 +30,7 @@ use arrow::array::ArrayRef;
 use model::{Error, Expr, Function, FunctionId, Result, SqlState, Type};
 
 pub use self::{
+    constraints::{Constraint, checked},
     pattern::IN_C_LOCALE,
     polymorphic::{key_bucket, key_range},
     regex::Regexes,

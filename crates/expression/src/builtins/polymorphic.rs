@@ -45,6 +45,8 @@ pub const ALL: &[Builtin] = &[
         PowerSums::from_bytes(sums).at_scale(scale as usize).spread(of_sample, root)?),
     fallible!("spread_from_long_power_sums", (sums: Bytea, of_sample: Bool, root: Bool) -> Numeric,
         LongPowerSums::from_bytes(sums).spread(of_sample, root)?),
+    super::constraints::CHECKED,
+    super::constraints::CHECKED_NOT_NULL,
     Builtin::new("key_bucket", &[], |call| ranges(call, |hash| remix(hash, BUCKET_SEED))).seeing_nulls(),
     Builtin::new("key_range", &[], |call| ranges(call, |hash| hash)).seeing_nulls(),
 ];

@@ -31,6 +31,9 @@ pub struct Directory {
     pub schemas: BTreeMap<i32, String>,
     pub roles: BTreeMap<i32, Role>,
     pub relations: BTreeMap<i32, Relation>,
+    pub schema_comments: BTreeMap<String, String>,
+    /// The table and the name of each.
+    pub constraints: BTreeMap<i32, (i32, String)>,
     /// As `pg_type` names them.
     pub types: BTreeMap<i32, String>,
     by_name: HashMap<(String, String), i32>,
@@ -40,7 +43,7 @@ pub struct Directory {
 
 impl Directory {
     pub fn new(inventory: Inventory, library: &Library) -> Self {
-        let Inventory { user, database, settings, cursors, search_path, .. } = inventory;
+        let Inventory { user, database, settings, cursors, search_path, schema_comments, .. } = inventory;
         let mut schemas = BTreeMap::from(FIXED_SCHEMAS.map(|(oid, name)| (oid, name.to_owned())));
         for name in inventory.schemas.into_iter().filter(|name| FIXED_SCHEMAS.iter().all(|(_, fixed)| fixed != name)) {
             schemas.insert(free_oid(&schemas, &name), name);
@@ -49,13 +52,16 @@ impl Directory {
         for role in inventory.roles {
             roles.insert(free_oid(&roles, &role.name), role);
         }
-        let (mut relations, mut by_name) = (BTreeMap::new(), HashMap::new());
+        let (mut relations, mut by_name, mut constraints) = (BTreeMap::new(), HashMap::new(), BTreeMap::new());
         for relation in inventory.relations {
             let oid = match relation.kind {
                 Kind::Table { id, .. } => FIRST_TABLE_OID + id.0 as i32,
                 Kind::View { .. } => free_oid(&relations, &format!("{}.{}", relation.schema, relation.name)),
             };
             by_name.insert((relation.schema.clone(), relation.name.clone()), oid);
+            for name in relation.properties.checks.keys() {
+                constraints.insert(free_oid(&constraints, &format!("{oid}.{name}")), (oid, name.clone()));
+            }
             relations.insert(oid, relation);
         }
         let (pg_type, keywords) = (&library.tables["pg_type"], &library.keywords);
@@ -64,7 +70,21 @@ impl Directory {
             keywords.filter(|(_, kind)| *kind != Some("U")).filter_map(|(word, _)| Some(word?.into())).collect();
         let names = pg_type["typname"].as_string::<i32>().iter().map(|name| name.unwrap_or_default().to_owned());
         let types = pg_type["oid"].as_primitive::<Int32Type>().values().iter().copied().zip(names).collect();
-        Self { user, database, settings, cursors, search_path, schemas, roles, relations, types, by_name, reserved }
+        Self {
+            user,
+            database,
+            settings,
+            cursors,
+            search_path,
+            schemas,
+            roles,
+            relations,
+            schema_comments,
+            constraints,
+            types,
+            by_name,
+            reserved,
+        }
     }
 
     /// As PostgreSQL's `quote_ident`.

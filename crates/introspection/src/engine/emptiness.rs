@@ -1,18 +1,19 @@
 //! Cuts out the parts of a query that can have no rows.
 //!
-//! We have no indexes, constraints, defaults, triggers or policies, and it is about those that tools ask in the most
-//! exotic SQL. A SELECT that needs a row of a relation that is always empty has no rows, whatever else it says.
+//! We have no indexes, keys, triggers or policies, and it is about those that tools ask in the most exotic SQL. A SELECT
+//! that needs a row of a relation that is empty has no rows, whatever else it says.
 
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    Expr, FunctionArguments, GroupByExpr, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator, TableFactor,
-    TableWithJoins, Value, VisitMut, VisitorMut,
+    BinaryOperator, Expr, FunctionArguments, GroupByExpr, JoinOperator, Query, Select, SelectItem, SetExpr,
+    SetOperator, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
 
 use super::{
+    directory::Directory,
     library::Library,
-    relations::is_always_empty,
+    relations,
     syntax::{self, call, last_part, null, parts, quoted, selects},
 };
 
@@ -23,13 +24,14 @@ pub enum Reach {
     Everywhere,
 }
 
-pub fn cut(query: &mut Query, reach: Reach, library: &Library) {
-    let _ = query.visit(&mut Cutter { reach, library, with_queries: Vec::new() });
+pub fn cut(query: &mut Query, reach: Reach, library: &Library, directory: &Directory) {
+    let _ = query.visit(&mut Cutter { reach, library, directory, with_queries: Vec::new() });
 }
 
 struct Cutter<'a> {
     reach: Reach,
     library: &'a Library,
+    directory: &'a Directory,
     /// Those that are visible, outermost first, and whether each is empty.
     with_queries: Vec<(String, bool)>,
 }
@@ -105,9 +107,25 @@ impl Cutter<'_> {
 
     fn select_is_empty(&self, select: &Select) -> bool {
         let is_false = |condition: &Expr| matches!(condition, Expr::Value(v) if v.value == Value::Boolean(false));
-        let reads_nothing =
-            select.from.iter().any(|from| self.join_is_empty(from)) || select.selection.iter().any(is_false);
+        let reads_nothing = select.from.iter().any(|from| self.join_is_empty(from))
+            || select.selection.iter().any(is_false)
+            || self.wants_only_keys(select);
         reads_nothing && !self.makes_a_row_of_nothing(select)
+    }
+
+    /// Whether its WHERE asks for a row of `pg_constraint` that is not a CHECK.
+    fn wants_only_keys(&self, select: &Select) -> bool {
+        let joined = select.from.iter().flat_map(|from| from.joins.iter().map(|join| &join.relation));
+        let label = |factor: &TableFactor| match factor {
+            TableFactor::Table { name, alias, .. } if last_part(name) == "pg_constraint" => match alias {
+                Some(alias) => alias.columns.is_empty().then(|| sql::identifier(&alias.name)),
+                None => Some(last_part(name)),
+            },
+            _ => None,
+        };
+        let mut labels = select.from.iter().map(|from| &from.relation).chain(joined).filter_map(label);
+        self.with_queries.iter().all(|(name, _)| name != "pg_constraint")
+            && labels.any(|label| select.selection.iter().any(|condition| excludes_checks(condition, &label)))
     }
 
     /// `SELECT count(*)` does, and so may grouping sets.
@@ -139,12 +157,32 @@ impl Cutter<'_> {
             TableFactor::Table { name, args: None, .. } => {
                 let name = parts(name);
                 let with_query = self.with_queries.iter().rfind(|(named, _)| std::slice::from_ref(named) == name);
-                with_query.map_or_else(|| is_always_empty(&name, self.library), |(_, is_empty)| *is_empty)
+                with_query
+                    .map_or_else(|| relations::is_empty(&name, self.library, self.directory), |(_, is_empty)| *is_empty)
             }
             TableFactor::Derived { subquery, .. } => self.query_is_empty(subquery),
             TableFactor::NestedJoin { table_with_joins, .. } => self.join_is_empty(table_with_joins),
             _ => false,
         }
+    }
+}
+
+/// `label` is what the query calls `pg_constraint`.
+fn excludes_checks(condition: &Expr, label: &str) -> bool {
+    let is_kind = |expr: &Expr| match expr {
+        Expr::Identifier(name) => sql::identifier(name) == "contype",
+        Expr::CompoundIdentifier(parts) => parts.iter().map(sql::identifier).eq([label, "contype"]),
+        _ => false,
+    };
+    let is_other = |expr: &Expr| matches!(expr, Expr::Value(it) if matches!(&it.value, Value::SingleQuotedString(kind) if !kind.starts_with('c')));
+    match condition {
+        Expr::Nested(inner) => excludes_checks(inner, label),
+        Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+            excludes_checks(left, label) || excludes_checks(right, label)
+        }
+        Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => is_kind(left) && is_other(right),
+        Expr::InList { expr, list, negated: false } => is_kind(expr) && list.iter().all(is_other),
+        _ => false,
     }
 }
 

@@ -28,8 +28,10 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
     ("current_schemas", Body::Texts(current_schemas)),
     ("current_setting", Body::Text(current_setting)),
     ("format_type", Body::Text(format_type)),
-    ("obj_description", Body::Text(table_description)),
+    ("obj_description", Body::Text(object_description)),
     ("col_description", Body::Text(column_description)),
+    ("pg_get_expr", Body::Text(|call| Ok(call.text(0)))),
+    ("pg_get_constraintdef", Body::Text(constraint_text)),
     ("pg_get_viewdef", Body::Text(view_text)),
     ("pg_get_userbyid", Body::Text(user_name)),
     ("pg_encoding_to_char getdatabaseencoding", Body::Text(|_| Ok(Some("UTF8".into())))),
@@ -51,7 +53,7 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
     ),
     // There is nothing that these could describe.
     (
-        "pg_get_expr pg_get_constraintdef pg_get_indexdef pg_get_triggerdef pg_get_ruledef pg_get_partkeydef \
+        "pg_get_indexdef pg_get_triggerdef pg_get_ruledef pg_get_partkeydef \
          pg_get_serial_sequence pg_get_statisticsobjdef_columns pg_get_function_result \
          pg_get_function_arguments pg_get_function_identity_arguments pg_tablespace_location shobj_description",
         Body::Text(|_| Ok(None)),
@@ -187,12 +189,30 @@ fn view_text(call: &Call) -> Result<Option<String>> {
     }))
 }
 
-/// There are no comments, so the place where psql shows them tells how a table is distributed.
-fn table_description(call: &Call) -> Result<Option<String>> {
-    let relation = call.relation()?.filter(|_| call.text(1).is_none_or(|catalog| catalog == "pg_class"));
-    let Some(Relation { kind: Kind::Table { distribution, .. }, columns, .. }) = relation else { return Ok(None) };
+fn constraint_text(call: &Call) -> Result<Option<String>> {
+    let Some((table, name)) = call.oid(0).and_then(|oid| call.directory.constraints.get(&oid)) else { return Ok(None) };
+    let condition = &call.directory.relations[table].properties.checks[name].condition.sql;
+    let is_pretty = matches!(call.text(1).as_deref(), Some("true" | "t"));
+    Ok(Some(if is_pretty { format!("CHECK ({condition})") } else { format!("CHECK (({condition}))") }))
+}
+
+/// Where there is no comment, the place in which psql would show one tells how a table is distributed.
+fn object_description(call: &Call) -> Result<Option<String>> {
+    let is_in = |wanted: &str| call.text(1).is_none_or(|catalog| catalog == wanted);
+    if let Some(schema) = call.oid(0).and_then(|oid| call.directory.schemas.get(&oid)).filter(|_| is_in("pg_namespace"))
+    {
+        return Ok(call.directory.schema_comments.get(schema).cloned());
+    }
+    let relation = call.relation()?.filter(|_| is_in("pg_class"));
+    if let Some(comment) = relation.and_then(|relation| relation.properties.comments.get(&None)) {
+        return Ok(Some(comment.clone()));
+    }
+    let Some(Relation { kind: Kind::Table { distribution, .. }, columns, properties, .. }) = relation else {
+        return Ok(None);
+    };
     Ok(Some(match distribution {
         Distribution::Replicated => "distributed replicated".into(),
+        Distribution::Hashed(key) if properties.hidden.contains(&key[0]) => "distributed randomly".into(),
         Distribution::Hashed(key) => {
             let names: Vec<_> = key.iter().map(|&at| call.directory.quote(&columns[at].name)).collect();
             format!("distributed by ({})", names.join(", "))
@@ -201,11 +221,13 @@ fn table_description(call: &Call) -> Result<Option<String>> {
 }
 
 fn column_description(call: &Call) -> Result<Option<String>> {
-    let Some(Relation { kind: Kind::Table { distribution: Distribution::Hashed(key), .. }, .. }) = call.relation()?
-    else {
-        return Ok(None);
+    let position = call.number(1).and_then(|number| usize::try_from(number).ok()?.checked_sub(1));
+    let Some((Relation { kind, properties, .. }, position)) = call.relation()?.zip(position) else { return Ok(None) };
+    let comment = properties.comments.get(&Some(position));
+    let (None, Kind::Table { distribution: Distribution::Hashed(key), .. }) = (comment, kind) else {
+        return Ok(comment.cloned());
     };
-    let place = key.iter().position(|&at| call.number(1) == Some(at as i64 + 1));
+    let place = key.iter().position(|&at| at == position && !properties.hidden.contains(&at));
     Ok(place.map(|place| match key.len() {
         1 => "distribution key".into(),
         columns => format!("distribution key, {} of {columns}", place + 1),

@@ -15,6 +15,7 @@ mod library;
 mod numerics;
 mod output;
 mod planning;
+mod properties;
 mod refusals;
 mod relations;
 mod rewrite;

@@ -96,7 +96,7 @@ impl<'a> Planner<'a> {
 
     fn logical(&self, mut query: Query, reach: Reach) -> Result<LogicalPlan> {
         rewrite::name_columns(&mut query);
-        emptiness::cut(&mut query, reach, self.library);
+        emptiness::cut(&mut query, reach, self.library, &self.directory);
         refusals::check_syntax(&query)?;
         constructs::translate(&mut query)?;
         SqlToRel::new(self).sql_statement_to_plan(Statement::Query(Box::new(query)))

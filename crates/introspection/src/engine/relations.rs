@@ -3,24 +3,24 @@
 //! The library has its own `pg_class` and `pg_attribute`, but they know no sizes or type modifiers, and number tables
 //! in the order in which one process meets them. So we fill in what describes our cluster, with PostgreSQL 15's columns.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use datafusion::{
     arrow::{
-        array::{ArrayRef, RecordBatch, new_empty_array},
-        datatypes::DataType,
+        array::{ArrayRef, ListArray, RecordBatch, new_empty_array},
+        datatypes::{DataType, Int16Type},
     },
     common::ScalarValue,
     error::Result,
 };
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use expression::oids;
-use model::{Right, TableColumn, Type};
+use model::{Generated, Right, TableColumn, Type};
 
 use super::{
     directory::{DATABASE_OID, Directory, OWNER, hashed_oid},
     library::Library,
-    types,
+    properties, types,
 };
 use crate::{Kind, Relation};
 
@@ -29,12 +29,16 @@ const VIEWS: &str = include_str!("views.sql");
 
 type Fill = fn(&Directory) -> Result<RecordBatch>;
 
-const FILLED: [(&str, Fill); 9] = [
+const FILLED: [(&str, Fill); 13] = [
+    ("pg_attrdef", properties::pg_attrdef),
     ("pg_attribute", pg_attribute),
     ("pg_class", pg_class),
+    ("pg_constraint", properties::pg_constraint),
     ("pg_cursors", pg_cursors),
     ("pg_database", pg_database),
     ("pg_depend", pg_depend),
+    ("pg_description", properties::pg_description),
+    ("pg_indexes", properties::pg_indexes),
     ("pg_namespace", pg_namespace),
     ("pg_rewrite", pg_rewrite),
     ("pg_roles", pg_roles),
@@ -84,11 +88,11 @@ pub fn is_provided(name: &[String]) -> bool {
     schema == "pg_catalog" && catalog_relations().any(|known| known == name) || view(schema, name).is_some()
 }
 
-pub fn is_always_empty(name: &[String], library: &Library) -> bool {
+pub fn is_empty(name: &[String], library: &Library, directory: &Directory) -> bool {
     let (schema, name) = schema_and_name(name);
     schema == "pg_catalog"
         && library.tables.get(name).is_some_and(|rows| rows.num_rows() == 0)
-        && FILLED.iter().all(|(filled, _)| *filled != name)
+        && (FILLED.iter().all(|(filled, _)| *filled != name) || properties::has_no_rows(name, directory))
         && view(schema, name).is_none()
 }
 
@@ -133,7 +137,7 @@ fn pg_class(directory: &Directory) -> Result<RecordBatch> {
         .all("relpersistence", "p")
         .each("relkind", |(_, relation)| if is_view(relation) { "v" } else { "r" })
         .each("relnatts", |(_, relation)| relation.columns.len() as i16)
-        .all("relchecks", 0_i16)
+        .each("relchecks", |(_, relation)| relation.properties.checks.len() as i16)
         .all("relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity", false)
         .all("relispopulated", true)
         .each("relreplident", |(_, relation)| if is_view(relation) { "n" } else { "d" })
@@ -169,10 +173,19 @@ fn pg_attribute(directory: &Directory) -> Result<RecordBatch> {
         }
     }
     let is_text = |column: &TableColumn| matches!(column.ty, Type::Text | Type::Varchar(_));
+    let own =
+        |&(oid, number, _): &Row| Some((&directory.relations[&oid].properties, usize::try_from(number - 1).ok()?));
+    let is_hidden = |row: &Row| own(row).is_some_and(|(properties, at)| properties.hidden.contains(&at));
+    let identity =
+        |row: &Row| match own(row).and_then(|(properties, at)| Some(properties.sequences.get(&at)?.generated)) {
+            Some(Generated::Always) => "a",
+            Some(Generated::ByDefault) => "d",
+            Some(Generated::Serial) | None => "",
+        };
     Columns::of(columns)
         .each("attrelid", |(oid, ..)| *oid)
         .each("attname", |row| storage(row).0)
-        .each("atttypid", |row| storage(row).1)
+        .each("atttypid", |row| if is_hidden(row) { 0 } else { storage(row).1 })
         .each("attstattarget", |(.., column)| column.map_or(0, |_| -1))
         .each("attlen", |row| storage(row).2)
         .each("attnum", |(_, number, _)| *number)
@@ -184,9 +197,11 @@ fn pg_attribute(directory: &Directory) -> Result<RecordBatch> {
         .each("attstorage", |row| if storage(row).2 < 0 { "x" } else { "p" })
         .all("attcompression", "")
         .each("attnotnull", |(.., column)| column.is_none_or(|column| column.not_null))
-        .all("atthasdef atthasmissing", false)
-        .all("attidentity attgenerated", "")
-        .all("attisdropped", false)
+        .each("atthasdef", |row| own(row).is_some_and(|(it, at)| it.fills(at)) && identity(row).is_empty())
+        .all("atthasmissing", false)
+        .each("attidentity", identity)
+        .all("attgenerated", "")
+        .each("attisdropped", is_hidden)
         .all("attislocal", true)
         .all("attinhcount", 0)
         .each("attcollation", |(.., column)| if column.is_some_and(is_text) { DEFAULT_COLLATION } else { 0 })
@@ -286,24 +301,24 @@ fn pg_cursors(directory: &Directory) -> Result<RecordBatch> {
         .finish()
 }
 
-const NO_TEXT: Option<&str> = None;
+pub const NO_TEXT: Option<&str> = None;
 
 fn no_list() -> ScalarValue {
     ScalarValue::new_null_list(DataType::Utf8, true, 1)
 }
 
 /// A relation in the making, with a row for each `T`.
-struct Columns<T> {
+pub struct Columns<T> {
     rows: Vec<T>,
     columns: Vec<(&'static str, Result<ArrayRef>)>,
 }
 
 impl<T> Columns<T> {
-    fn of(rows: impl IntoIterator<Item = T>) -> Self {
+    pub fn of(rows: impl IntoIterator<Item = T>) -> Self {
         Self { rows: rows.into_iter().collect(), columns: Vec::new() }
     }
 
-    fn each<V: Default + Into<ScalarValue>>(mut self, name: &'static str, value: impl Fn(&T) -> V) -> Self {
+    pub fn each<V: Default + Into<ScalarValue>>(mut self, name: &'static str, value: impl Fn(&T) -> V) -> Self {
         let array = match self.rows.is_empty() {
             true => Ok(new_empty_array(&V::default().into().data_type())),
             false => ScalarValue::iter_to_array(self.rows.iter().map(|row| value(row).into())),
@@ -312,14 +327,21 @@ impl<T> Columns<T> {
         self
     }
 
+    /// An array of `attnum`s, from positions.
+    pub fn column_numbers(mut self, name: &'static str, positions: impl Fn(&T) -> &Vec<usize>) -> Self {
+        let lists = self.rows.iter().map(|row| Some(positions(row).iter().map(|&at| Some(at as i16 + 1))));
+        self.columns.push((name, Ok(Arc::new(ListArray::from_iter_primitive::<Int16Type, _, _>(lists)))));
+        self
+    }
+
     /// Columns, with spaces between their names, that have one value in all rows.
-    fn all(mut self, names: &'static str, value: impl Into<ScalarValue>) -> Self {
+    pub fn all(mut self, names: &'static str, value: impl Into<ScalarValue>) -> Self {
         let value = value.into();
         self.columns.extend(names.split(' ').map(|name| (name, value.to_array_of_size(self.rows.len()))));
         self
     }
 
-    fn finish(self) -> Result<RecordBatch> {
+    pub fn finish(self) -> Result<RecordBatch> {
         let columns = self.columns.into_iter().map(|(name, array)| Ok((name, array?, true)));
         Ok(RecordBatch::try_from_iter_with_nullable(columns.collect::<Result<Vec<_>>>()?)?)
     }

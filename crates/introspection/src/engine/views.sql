@@ -14,9 +14,6 @@ CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT c.oid AS relid, nspname AS schemaname, relname, reltuples::bigint AS n_live_tup
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
 
-CREATE VIEW pg_catalog.pg_indexes AS
-SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS tablespace, '' AS indexdef WHERE false;
-
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolreplication AS userepl,
     rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
@@ -43,7 +40,7 @@ FROM pg_views;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
-    attnum::int AS ordinal_position, NULL::text AS column_default,
+    attnum::int AS ordinal_position, adbin AS column_default,
     CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, -1) AS data_type,
     (CASE WHEN typname = 'varchar' AND atttypmod >= 0 THEN atttypmod - 4 END)::int AS character_maximum_length,
     (CASE WHEN typname = 'varchar' AND atttypmod >= 0 THEN (atttypmod - 4) * 4
@@ -58,22 +55,34 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
     NULL::text AS domain_schema, NULL::text AS domain_name,
     current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name,
-    'NO' AS is_identity, NULL::text AS identity_generation, 'NEVER' AS is_generated, NULL::text AS generation_expression,
+    CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
+    CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation,
+    'NEVER' AS is_generated, NULL::text AS generation_expression,
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
-    JOIN pg_type t ON t.oid = atttypid;
+    JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum;
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog, '' AS table_schema,
-    '' AS table_name, '' AS constraint_type, '' AS is_deferrable, '' AS initially_deferred, '' AS enforced WHERE false;
+SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
+    current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, 'CHECK' AS constraint_type,
+    'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace;
+
+CREATE VIEW information_schema.check_constraints AS
+SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
+    '(' || conbin || ')' AS check_clause
+FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace;
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog, '' AS table_schema,
     '' AS table_name, '' AS column_name, 0::int AS ordinal_position, 0::int AS position_in_unique_constraint WHERE false;
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS column_name, '' AS constraint_catalog,
-    '' AS constraint_schema, '' AS constraint_name WHERE false;
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
+    current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace
+    JOIN pg_attribute ON attrelid = conrelid
+WHERE attnum = ANY (conkey);
 
 CREATE VIEW information_schema.referential_constraints AS
 SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS unique_constraint_catalog,

@@ -3,7 +3,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
     PgWireFrontendMessage as Request,
-    response::{self, CommandComplete, EmptyQueryResponse, ReadyForQuery},
+    response::{self, CommandComplete, EmptyQueryResponse, NoticeResponse, ReadyForQuery},
     startup::ParameterStatus,
 };
 use session::{Held, Outcome, Session, StatementMemory, TransactionStatus};
@@ -303,6 +303,12 @@ impl Connection {
         self.session.start_batch();
         let deadline = self.session.times_out_at();
         let outcome = self.wire.while_connected(self.session.execute(statement, parameters)).await?;
+        if let Some(notice) = statement.notice()
+            && !["warning", "error"].contains(&self.session.show("client_min_messages")?.to_lowercase().as_str())
+        {
+            let fields = [(b'S', "NOTICE"), (b'V', "NOTICE"), (b'C', "00000"), (b'M', notice)];
+            self.wire.send(NoticeResponse::new(fields.map(|(code, text)| (code, text.into())).into()))?;
+        }
         let time_zone = self.session.environment().time_zone;
         let tag = match outcome {
             Outcome::Rows { columns, batches } if let Some(options) = statement.copy_to() => {

@@ -2,21 +2,41 @@
 
 use std::sync::Arc;
 
+use expression::Constraint;
 use itertools::Itertools;
 use model::{
-    Error, Expr, FullName, Result, SqlState, Table, View,
-    logical::{Logical, Query, Source},
+    Column, Error, Expr, FullName, Result, SqlState, Table, View,
+    logical::{Logical, Source},
 };
 
 use super::{
-    Binder, fail,
+    Binder,
+    create_table::{check_columns, distribute},
+    fail,
+    formulas::{duplicate_constraint, rename_in_checks},
     relations::Named,
-    statements::{check_width, distribution},
+    writes::{Given, Values, position},
 };
 use crate::{
-    Alteration, Statement,
-    parse::{Action, Name},
+    Alteration, OldRows, Statement,
+    lower::tree,
+    parse::{Action, CheckDefinition, ColumnChange, Distributed, Name},
 };
+
+/// An ALTER TABLE, some of whose actions have been applied.
+pub struct Altering<'a> {
+    pub old: Arc<Table>,
+    pub new: Table,
+    /// What a scan of `old` delivers.
+    pub row: Vec<Column>,
+    /// What such a row has in the visible columns of `new`, but for those that it is to draw from a sequence.
+    pub values: Values,
+    /// Whether the segments of `old` would not read as `values`.
+    pub rewrites: bool,
+    pub dropped_views: Vec<FullName>,
+    /// They are added last, since each may name any new column.
+    checks: Vec<&'a CheckDefinition>,
+}
 
 impl Binder<'_> {
     pub fn alter_table(
@@ -37,10 +57,25 @@ impl Binder<'_> {
         if only_view {
             return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
         }
-        let mut new = Table::clone(&old);
-        actions.iter().try_for_each(|action| self.apply(action, &mut new))?;
-        let rows = (new.distribution != old.distribution).then(|| self.all_rows(&old, &new)).transpose()?;
-        Ok(Statement::AlterTable(Some(Alteration { old, new, rows })))
+        let (new, row) = (Table::clone(&old), self.row_of(&old, &old.name));
+        let values = old.visible().map(|(at, _)| (at, row[at].into())).collect();
+        let mut altering = Altering { old, new, row, values, rewrites: false, dropped_views: vec![], checks: vec![] };
+        actions.iter().sorted_by_key(|action| pass(action)).try_for_each(|action| self.apply(action, &mut altering))?;
+        altering.checks.iter().try_for_each(|check| self.add_check(&mut altering.new, check))?;
+        distribute(&mut altering.new, &Distributed::Unsaid)?;
+        check_columns(&altering.new)?;
+        let only_renames = matches!(actions, [Action::RenameColumn { .. } | Action::RenameConstraint { .. }]);
+        let rows = if only_renames { OldRows::Keep } else { self.old_rows(&altering)? };
+        let mut dropped_views = altering.dropped_views.into_iter().unique().collect();
+        if actions.iter().any(|action| matches!(action, Action::DropColumn { cascade: true, .. })) {
+            self.add_dependents(&[], &mut dropped_views);
+        }
+        Ok(Statement::AlterTable(Some(Box::new(Alteration {
+            old: altering.old,
+            new: altering.new,
+            rows,
+            dropped_views,
+        }))))
     }
 
     fn rename_view(&self, old: Arc<View>, actions: &[Action]) -> Result<Statement> {
@@ -58,11 +93,15 @@ impl Binder<'_> {
         Ok(Statement::RenameView { new: Arc::new(View { name, ..View::clone(&old) }), old })
     }
 
-    fn apply(&self, action: &Action, table: &mut Table) -> Result<()> {
-        let position = |name: &String| table.columns.iter().position(|column| column.name == *name);
-        let taken = |name: &String| {
+    fn apply<'a>(&mut self, action: &'a Action, altering: &mut Altering<'a>) -> Result<()> {
+        let table = &mut altering.new;
+        let taken = |name: &String, table: &Table| {
             let message = format!("column \"{name}\" of relation \"{}\" already exists", table.name);
             fail(SqlState::DUPLICATE_COLUMN, message)
+        };
+        let no_constraint = |name: &String, table: &Table| {
+            let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
+            fail(SqlState::UNDEFINED_OBJECT, message)
         };
         match action {
             Action::Rename(name) if *name == table.name => {
@@ -73,31 +112,98 @@ impl Binder<'_> {
                 self.check_schema(schema)?;
                 table.schema.clone_from(schema);
             }
-            Action::RenameColumn { old, new } => match (position(old), position(new)) {
+            Action::RenameColumn { old, new } => match (table.position(old), table.position(new)) {
                 (None, _) => return fail(SqlState::UNDEFINED_COLUMN, format!("column \"{old}\" does not exist")),
-                (_, Some(_)) => return taken(new),
-                (Some(at), None) => table.columns[at].name.clone_from(new),
+                (_, Some(_)) => return taken(new, table),
+                (Some(at), None) => {
+                    table.columns[at].name.clone_from(new);
+                    rename_in_checks(table, old, new)?;
+                }
             },
-            Action::AddColumn { column, if_not_exists } => match position(&column.name) {
+            Action::RenameConstraint { new, .. } if table.properties.checks.contains_key(new) => {
+                return duplicate_constraint(new, table);
+            }
+            Action::RenameConstraint { old, new } => match table.properties.checks.remove(old) {
+                Some(check) => drop(table.properties.checks.insert(new.clone(), check)),
+                None => return no_constraint(old, table),
+            },
+            Action::AddColumn { definition, if_not_exists } => match table.position(&definition.column.name) {
                 Some(_) if *if_not_exists => {}
-                Some(_) => return taken(&column.name),
-                None => table.columns.push(column.clone()),
+                Some(_) => return taken(&definition.column.name, table),
+                None => {
+                    let at = table.columns.len();
+                    self.add_column(table, definition)?;
+                    if definition.sequence.is_none() {
+                        altering.values.insert(at, self.default_of(table, at)?);
+                    }
+                    // A segment that lacks a column reads as NULL in it.
+                    altering.rewrites |= table.properties.fills(at);
+                    altering.checks.extend(&definition.checks);
+                }
             },
-            Action::Distribute(distributed) => table.distribution = distribution(&table.columns, distributed)?,
+            Action::DropColumn { name, if_exists: true, .. } if table.position(name).is_none() => {}
+            Action::DropColumn { name, cascade, .. } => {
+                let at = position(table, name)?;
+                self.drop_column(altering, at, *cascade)?;
+            }
+            Action::AlterColumn { name, change } => {
+                let at = position(table, name)?;
+                self.alter_column(altering, at, change)?;
+            }
+            Action::AddCheck(check) => altering.checks.push(check),
+            Action::DropConstraint { name, if_exists } => {
+                if table.properties.checks.remove(name).is_none() && !if_exists {
+                    return no_constraint(name, table);
+                }
+            }
+            Action::Distribute(distributed) => distribute(table, distributed)?,
         }
-        check_width(&table.columns)
+        Ok(())
     }
 
-    fn all_rows(&mut self, old: &Arc<Table>, new: &Table) -> Result<Query> {
-        let kept = new.columns.iter().take(old.columns.len()).collect_vec();
-        let columns = kept.iter().map(|own| self.builder.names.column(&own.name, own.ty)).collect_vec();
-        let values = columns.iter().copied().map(Expr::from).collect();
-        let columns = columns.into_iter().enumerate().collect();
-        self.whole_rows(
-            new,
-            Logical::Scan { source: Source::Table(old.clone()), alias: old.name.clone(), columns },
-            &kept,
-            values,
-        )
+    fn old_rows(&mut self, Altering { old, new, row, values, rewrites, .. }: &Altering) -> Result<OldRows> {
+        let columns = old.visible().map(|(at, _)| (at, row[at])).collect();
+        let mut plan = Logical::Scan { source: Source::Table(old.clone()), alias: old.name.clone(), columns };
+        if *rewrites || new.distribution != old.distribution {
+            let given = Given { plan, values: values.clone(), draws_where: Values::new(), order: Vec::new() };
+            return self.numbered_rows(new, given).map(|(query, numbering)| OldRows::Rewrite(query, numbering));
+        }
+        let value = |at: usize| values.get(&at).cloned().unwrap_or_else(|| tree::null(new.columns[at].ty));
+        let row = self.compute(&mut plan, (0..new.columns.len()).map(value).collect())?;
+        let (mut not_null, mut checks) = (Vec::new(), Vec::new());
+        for (at, column) in new.visible().filter(|(_, column)| column.not_null) {
+            if old.columns.get(at).is_none_or(|old| !old.not_null) {
+                let message = format!("column \"{}\" of relation \"{}\" contains null values", column.name, new.name);
+                not_null.push((tree::not(tree::is_null(row[at].into())), message));
+            }
+        }
+        let is_retyped = |&at: &usize| old.columns.get(at).is_none_or(|old| old.ty != new.columns[at].ty);
+        for (name, check) in &new.properties.checks {
+            if old.properties.checks.get(name) != Some(check) || check.columns.iter().any(is_retyped) {
+                let message =
+                    format!("check constraint \"{name}\" of relation \"{}\" is violated by some row", new.name);
+                checks.push((self.check(&check.condition, new, &row)?.0, message));
+            }
+        }
+        if not_null.is_empty() && checks.is_empty() {
+            return Ok(OldRows::Keep);
+        }
+        let never = expression::checked(Expr::FALSE, Constraint::NotNull, not_null);
+        let never = self.compute(&mut plan, vec![expression::checked(never, Constraint::Check, checks)])?;
+        self.builder.finish(tree::filter(plan, [never[0].into()]), never, Vec::new()).map(OldRows::Validate)
+    }
+}
+
+/// PostgreSQL does the actions of one statement in this order, and not in the one in which they are written.
+fn pass(action: &Action) -> u8 {
+    use ColumnChange::{Default, DropIdentity, NotNull, Type};
+    match action {
+        Action::DropColumn { .. }
+        | Action::DropConstraint { .. }
+        | Action::AlterColumn { change: Default(None) | NotNull(false) | DropIdentity { .. }, .. } => 0,
+        Action::AlterColumn { change: Type { .. }, .. } => 1,
+        Action::AddColumn { .. } => 2,
+        Action::AlterColumn { change: NotNull(true), .. } => 3,
+        _ => 4,
     }
 }

@@ -5,7 +5,7 @@
 use model::{Error, Expr, FullName, Result, Type, Value, logical::Logical};
 
 use super::{Binder, relations::Named, scope::Field};
-use crate::parse::relation_name;
+use crate::parse::{Name, relation_name};
 
 const FIELDS: [(&str, Type); 6] = [
     ("schema", Type::Text),
@@ -21,11 +21,11 @@ impl Binder<'_> {
     pub fn columns_of(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
         let mut rows = Vec::new();
         if let Some((found, named)) = self.described("shardline.columns_of", args)? {
-            for (column, position) in named.columns().iter().zip(1..) {
+            for (at, column) in named.visible_columns() {
                 rows.push(vec![
                     Value::Text(found.schema.clone()),
                     Value::Text(found.name.clone()),
-                    Value::Int(position),
+                    Value::Int(at as i64 + 1),
                     Value::Text(column.name.clone()),
                     Value::Text(crate::declaration(column.ty)),
                     Value::Boolean(column.not_null),
@@ -35,12 +35,19 @@ impl Binder<'_> {
         Ok(self.description(label, &FIELDS, rows))
     }
 
-    /// The statement of `shardline.definitions`, or no row.
+    /// The statement of `shardline.definitions`, or no row. With `'schema'` as a second argument, the name is a schema's.
     pub fn definition_of(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
-        let statement = match self.described("shardline.definition_of", args)? {
-            Some((_, Named::Table(table))) => Some(crate::table_definition(&table)),
-            Some((_, Named::View(view))) => Some(crate::view_definition(&view, self.schema)),
-            _ => None,
+        let statement = match args {
+            [name, Expr::Literal(Value::Text(kind), _)] if kind == "schema" => {
+                let name = self.name_given("shardline.definition_of", std::slice::from_ref(name))?;
+                let exists = name.schema.is_none() && self.schema.has_schema(&name.name);
+                exists.then(|| crate::schema_definition(&name.name, self.schema))
+            }
+            _ => match self.described("shardline.definition_of", args)? {
+                Some((_, Named::Table(table))) => Some(crate::table_definition(&table, self.schema)),
+                Some((_, Named::View(view))) => Some(crate::view_definition(&view, self.schema)),
+                _ => None,
+            },
         };
         let rows = statement.into_iter().map(|statement| vec![Value::Text(statement)]).collect();
         Ok(self.description(label, &[("statement", Type::Text)], rows))
@@ -61,14 +68,17 @@ impl Binder<'_> {
     }
 
     fn described(&self, function: &str, args: &[Expr]) -> Result<Option<(FullName, Named)>> {
+        Ok(self.look_up(&self.name_given(function, args)?))
+    }
+
+    fn name_given(&self, function: &str, args: &[Expr]) -> Result<Name> {
         let [Expr::Literal(Value::Text(written), _)] = args else {
             return Err(Error::unsupported(format!("{function} with anything but one quoted name")));
         };
         // The name would be looked up in the search path of whoever reads the view.
         super::refuse(&[(self.defined_view.is_some(), &format!("{function} in a view"))])?;
         let name = relation_name(written)?;
-        self.check_database(&name)?;
-        Ok(self.look_up(&name))
+        self.check_database(&name).map(|()| name)
     }
 
     fn description(&mut self, label: &str, fields: &[(&str, Type)], rows: Vec<Vec<Value>>) -> (Logical, Vec<Field>) {

@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use expression::Environment;
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use model::{FullName, PUBLIC, Result, View, ViewSource};
 use sqlparser::{
     ast::{self, Spanned},
-    tokenizer::{Location, Span},
+    tokenizer::Span,
 };
 
 use super::{Binder, relations::Named};
-use crate::{Parameters, Schema, limits::on_large_stack, parse::quote_name};
+use crate::{
+    Parameters, Schema,
+    limits::on_large_stack,
+    parse::{quote_name, respelled},
+};
 
 /// Text that means what the view means, if `search_path` is `public`. It is what was written, unless that would not.
 pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environment) -> Result<String> {
@@ -23,11 +27,7 @@ pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environme
         }
         binder.respellings = Some(Vec::new());
         binder.view(view.clone())?;
-        let mut text = view.sql.clone();
-        for (span, new) in binder.respellings.into_iter().flatten().sorted().rev().dedup() {
-            text.replace_range(offset(&view.sql, span.start)..offset(&view.sql, span.end), &new);
-        }
-        Ok(text)
+        Ok(respelled(&view.sql, binder.respellings.into_iter().flatten().sorted().dedup()))
     })
 }
 
@@ -57,13 +57,9 @@ fn today(source: &ViewSource, named: &Named, has_alias: bool) -> Option<String> 
             true => quote_name(old),
             false => format!("{} AS {}", quote_name(&new.name), quote_name(old)),
         };
-        item = format!("(SELECT {} FROM {item})", izip!(&source.columns, named.columns()).map(column).join(", "));
+        let known = named.visible_columns().into_iter().filter_map(|(at, new)| Some((source.columns.get(at)?, new)));
+        item = format!("(SELECT {} FROM {item})", known.map(column).join(", "));
     }
     let needs_alias = !has_alias && (!has_same_columns || name != source.name.name);
     Some(if needs_alias { format!("{item} AS {}", quote_name(&source.name.name)) } else { item })
-}
-
-fn offset(text: &str, Location { line, column }: Location) -> usize {
-    let start: usize = text.split_inclusive('\n').take((line as usize).saturating_sub(1)).map(str::len).sum();
-    start + text[start..].chars().take((column as usize).saturating_sub(1)).map(char::len_utf8).sum::<usize>()
 }

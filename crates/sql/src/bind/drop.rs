@@ -61,7 +61,7 @@ impl Binder<'_> {
     }
 
     /// Adds the views that read any of these, directly or not.
-    fn add_dependents(&self, tables: &[Arc<Table>], views: &mut Vec<FullName>) {
+    pub fn add_dependents(&self, tables: &[Arc<Table>], views: &mut Vec<FullName>) {
         loop {
             let goes = |source: &ViewSource| match source.table {
                 Some(origin) => tables.iter().any(|table| table.origin == origin),
@@ -77,7 +77,7 @@ impl Binder<'_> {
     }
 }
 
-fn depended_on(kind: &str, names: &str, dependent: &FullName) -> Error {
+pub fn depended_on(kind: &str, names: &str, dependent: &FullName) -> Error {
     let message = format!("cannot drop {kind} {names} because other objects depend on it");
     Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
         .with_detail(format!("{dependent} depends on it."))

@@ -351,7 +351,7 @@ pub fn signed_number(expr: &ast::Expr) -> Option<String> {
     }
 }
 
-fn string(value: &ast::Value) -> Result<&str> {
+pub fn string(value: &ast::Value) -> Result<&str> {
     match value {
         ast::Value::SingleQuotedString(text)
         | ast::Value::EscapedStringLiteral(text)

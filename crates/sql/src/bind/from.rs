@@ -116,9 +116,11 @@ impl Binder<'_> {
         };
         let mut relation = match named {
             Named::Table(table) => {
-                let fields = fields_for(&table.columns);
+                let fields = fields_for(&table.columns).into_iter().enumerate();
+                let fields = fields.filter(|(at, _)| !table.properties.hidden.contains(at));
+                let (columns, fields): (Vec<_>, Vec<_>) = fields.map(|(at, field)| ((at, field.column), field)).unzip();
                 self.note_declared(fields.iter().map(|field| field.column));
-                let columns = fields.iter().map(|field| field.column).enumerate().collect();
+                self.note_scan(&table, &columns);
                 self.labelled(
                     Logical::Scan { source: Source::Table(table), alias: label.clone(), columns },
                     fields,
@@ -192,7 +194,7 @@ impl Binder<'_> {
     }
 
     fn labelled(
-        &self,
+        &mut self,
         plan: Logical,
         mut fields: Vec<Field>,
         label: String,
@@ -202,7 +204,7 @@ impl Binder<'_> {
         Ok(Relation { plan, scope: Scope::of_table(label, fields), order: RowOrder::default() })
     }
 
-    pub fn apply_column_aliases(&self, fields: &mut [Field], alias: &ast::TableAlias) -> Result<()> {
+    pub fn apply_column_aliases(&mut self, fields: &mut [Field], alias: &ast::TableAlias) -> Result<()> {
         let ast::TableAlias { explicit: _, name, columns, at } = alias;
         let typed = columns.iter().any(|column| column.data_type.is_some());
         refuse(&[(at.is_some(), "AT in an alias"), (typed, "a type in an alias")])?;
@@ -212,6 +214,7 @@ impl Binder<'_> {
                 format!("table \"{name}\" has {available} columns available but {specified} columns specified");
             return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
         }
+        self.note_use(fields.iter().take(columns.len()).map(|field| field.column));
         fields.iter_mut().zip(columns).for_each(|(field, column)| field.name = identifier(&column.name));
         Ok(())
     }

@@ -139,6 +139,7 @@ impl Binder<'_> {
                 }
             };
             let (left, right) = (find(sides[0], "left")?, find(sides[1], "right")?);
+            self.note_use([&left, &right].into_iter().flat_map(Expr::columns));
             let ty = expression::common_type(&[left.ty(), right.ty()])?;
             on.push(self.call("=", vec![left.clone(), right.clone()])?);
             let values = [self.cast(left, ty, Coercion::Implicit)?, self.cast(right, ty, Coercion::Implicit)?];

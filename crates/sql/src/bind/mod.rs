@@ -2,14 +2,19 @@
 
 mod aggregate;
 mod alter;
+mod alter_column;
+mod annotations;
+mod column_uses;
 mod columns_of;
 mod comparison;
 mod constant_keys;
+mod create_table;
 mod decimals;
 mod deferred;
 mod definition;
 mod drop;
 mod expr;
+mod formulas;
 mod from;
 mod function;
 mod group_by;
@@ -83,6 +88,8 @@ struct Binder<'a> {
     defined_view: Option<(FullName, Vec<ViewSource>)>,
     /// If a view is being bound for its `definition`.
     respellings: Option<Vec<definition::Respelling>>,
+    /// If a view is being bound to learn whether it depends on a column.
+    column_uses: Option<column_uses::ColumnUses>,
     /// What its definition says that names in that text mean.
     listed_sources: Vec<ListedSource>,
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
@@ -116,6 +123,7 @@ impl<'a> Binder<'a> {
             open_views: Vec::new(),
             defined_view: None,
             respellings: None,
+            column_uses: None,
             listed_sources: Vec::new(),
             is_outlining: false,
             deferred: HashMap::new(),

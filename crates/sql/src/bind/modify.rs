@@ -2,14 +2,15 @@
 
 use itertools::{Itertools, izip};
 use model::{
-    Column, Distribution, Expr, Result, SqlState, Table, Type, Value,
+    Column, Error, Expr, Generated, Result, SqlState, Table, Type, Value,
     logical::{JoinKind, Logical, Source},
 };
 
 use super::{
     Binder, fail,
-    scope::{Clause, Field, Scope},
-    writes::targets,
+    formulas::scope_of,
+    scope::Clause,
+    writes::{generated_always, targets},
 };
 use crate::{
     Statement,
@@ -29,12 +30,10 @@ impl Binder<'_> {
         modify.with.iter().try_for_each(|with| self.with(with))?;
         let table = self.table(&modify.table)?;
         let alias = modify.alias.clone().unwrap_or_else(|| table.name.clone());
-        let mut column = |name: &str, ty| self.builder.names.column(format!("{alias}.{name}"), ty);
-        let columns = table.columns.iter().map(|own| column(&own.name, own.ty)).collect_vec();
-        let id = [column("row_write", Type::BigInt), column("row_number", Type::BigInt)];
-        let fields = izip!(&table.columns, &columns).map(|(own, &column)| Field { name: own.name.clone(), column });
-        let mut scope = Scope::of_table(alias.clone(), fields.collect());
-        scope.tables[0].schema = modify.alias.is_none().then(|| table.schema.clone());
+        let columns = self.row_of(&table, &alias);
+        let id =
+            ["row_write", "row_number"].map(|name| self.builder.names.column(format!("{alias}.{name}"), Type::BigInt));
+        let mut scope = scope_of(&table, modify.alias.as_ref(), &columns);
         let scanned = columns.iter().copied().chain(id).enumerate().collect();
         let scan = Logical::Scan { source: Source::Table(table.clone()), alias, columns: scanned };
 
@@ -49,7 +48,7 @@ impl Binder<'_> {
             }
             if !modify.others.is_empty() {
                 // A row with several partners takes any one. With the key among these columns, no row has to move.
-                let same_row = id.into_iter().chain(key(&table).iter().map(|&at| columns[at])).collect();
+                let same_row = id.into_iter().chain(table.key().iter().map(|&at| columns[at])).collect();
                 plan = binder.builder.limit_each(plan, same_row, Vec::new(), 0, Some(1));
             }
             let mut chosen = Chosen { plan, columns, id };
@@ -68,14 +67,24 @@ impl Binder<'_> {
             return fail(SqlState::SYNTAX_ERROR, format!("multiple assignments to same column \"{name}\""));
         }
         let names = assignments.iter().map(|(name, _)| name.clone()).collect_vec();
-        let mut values = chosen.columns.iter().copied().map(Expr::from).collect_vec();
-        for (target, (_, cell)) in izip!(targets(table, Some(&names))?, assignments) {
-            let position = table.columns.iter().position(|column| column == target).expect("it is one of them");
-            values[position] = self.cell(cell, target)?;
+        let kept = |(at, &column): (usize, &Column)| {
+            let is_dropped = table.properties.hidden.contains(&at) && table.random_key() != Some(at);
+            if is_dropped { tree::null(column.ty) } else { column.into() }
+        };
+        let mut values = chosen.columns.iter().enumerate().map(kept).collect_vec();
+        for (position, (_, cell)) in izip!(targets(table, Some(&names))?, assignments) {
+            match (cell, table.properties.sequences.get(&position)) {
+                (Cell::Default, Some(_)) => return Err(Error::unsupported("an UPDATE that draws from a sequence")),
+                (_, Some(sequence)) if sequence.generated == Generated::Always => {
+                    return Err(generated_always("cannot update", &table.columns[position].name));
+                }
+                _ => values[position] = self.cell(cell, table, position)?,
+            }
         }
         let new = self.compute(&mut chosen.plan, values)?;
-        if key(table).iter().all(|&at| new[at] == chosen.columns[at]) {
-            return Ok(new.into_iter().chain(chosen.id).map(Expr::from).chain([Expr::TRUE]).collect());
+        let is_added = self.checked(Expr::TRUE, table, &new)?;
+        if table.key().iter().all(|&at| new[at] == chosen.columns[at]) {
+            return Ok(new.into_iter().chain(chosen.id).map(Expr::from).chain([is_added]).collect());
         }
         // The old row and the new one may belong to different shards, so they travel as two changes.
         let adds = self.builder.names.column("adds", Type::Boolean);
@@ -83,23 +92,16 @@ impl Binder<'_> {
             Logical::Values { columns: vec![adds], rows: [false, true].map(|it| vec![Value::Boolean(it)]).into() };
         chosen.plan = tree::join(JoinKind::Inner, tree::take(&mut chosen.plan), both, []);
         let no_id = chosen.id.map(|column| tree::null(column.ty));
-        let additions = new.into_iter().map(Expr::from).chain(no_id).chain([Expr::TRUE]);
+        let additions = new.into_iter().map(Expr::from).chain(no_id).chain([is_added]);
         Ok(izip!(additions, deletions(table, chosen)).map(|(new, old)| tree::choose(adds.into(), new, old)).collect())
     }
 }
 
 /// Of a deleted row's values only the key is needed, to find its shard.
 fn deletions(table: &Table, chosen: &Chosen) -> Vec<Expr> {
-    let value = |(at, &column): (usize, &Column)| match key(table).contains(&at) {
+    let value = |(at, &column): (usize, &Column)| match table.key().contains(&at) {
         true => column.into(),
         false => tree::null(column.ty),
     };
     chosen.columns.iter().enumerate().map(value).chain(chosen.id.map(Expr::from)).chain([Expr::FALSE]).collect()
-}
-
-fn key(table: &Table) -> &[usize] {
-    match &table.distribution {
-        Distribution::Hashed(positions) => positions,
-        Distribution::Replicated => &[],
-    }
 }

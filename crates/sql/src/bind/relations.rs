@@ -1,8 +1,8 @@
 //! What the name of a table or a view means: by its schema, by the search path, or by the view that it stands in.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
-use model::{Error, FullName, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, View, ViewSource};
+use model::{Error, FullName, Properties, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, View, ViewSource};
 
 use super::{Binder, fail};
 use crate::{SystemTable, parse::Name};
@@ -19,6 +19,22 @@ impl Named {
             Self::Table(table) => &table.columns,
             Self::View(view) => &view.columns,
             Self::System(table) => &table.columns,
+        }
+    }
+
+    /// With their positions.
+    pub fn visible_columns(&self) -> Vec<(usize, &TableColumn)> {
+        match self {
+            Self::Table(table) => table.visible().collect(),
+            other => other.columns().iter().enumerate().collect(),
+        }
+    }
+
+    pub fn properties(&self) -> Cow<'_, Properties> {
+        match self {
+            Self::Table(table) => Cow::Borrowed(&table.properties),
+            Self::View(view) => Cow::Borrowed(&view.properties),
+            Self::System(_) => Cow::default(),
         }
     }
 }
@@ -83,11 +99,14 @@ impl Binder<'_> {
             columns: named.columns().iter().map(|column| column.name.clone()).collect(),
         };
         if let Some(listed) = listed {
+            let visible = named.visible_columns();
             // Only a table is found again by something other than its name.
-            if listed.columns.len() > source.columns.len() || (source.table.is_none() && listed.name != source.name) {
+            if listed.columns.len() > visible.len() || (source.table.is_none() && listed.name != source.name) {
                 return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("{name} cannot stand for {meant}"));
             }
-            (source.name, source.columns) = (listed.name.clone(), listed.columns.clone());
+            source.name = listed.name.clone();
+            visible.iter().zip(&listed.columns).for_each(|((at, _), name)| source.columns[*at].clone_from(name));
+            source.columns.truncate(visible.get(listed.columns.len()).map_or(usize::MAX, |(unlisted, _)| *unlisted));
         }
         if let Some((_, sources)) = self.defined_view.as_mut().filter(|(_, sources)| !sources.contains(&source)) {
             sources.push(source.clone());

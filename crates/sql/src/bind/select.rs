@@ -237,6 +237,7 @@ impl Binder<'_> {
                 }
                 other => return fail(SqlState::SYNTAX_ERROR, format!("syntax error in \"{other}\"")),
             }
+            self.note_use(outputs[scales.len()..].iter().flat_map(|(_, bound)| bound.columns()));
             scales.extend(outputs[scales.len()..].iter().map(|(_, bound)| match item {
                 UnnamedExpr(expr) | ExprWithAlias { expr, .. } => self.written_scale(expr, bound),
                 _ => self.scale_of(bound),

@@ -1,13 +1,10 @@
-//! Whole statements, and the rules for defining tables.
+//! Whole statements.
 
 use std::sync::Arc;
 
 use expression::Coercion;
 use itertools::Itertools;
-use model::{
-    Distribution, Error, Expr, QueryId, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, Type, Value,
-    logical::Query,
-};
+use model::{Error, Expr, QueryId, Result, SYSTEM_SCHEMAS, SqlState, Table, Type, Value, logical::Query};
 use sqlparser::ast;
 
 use super::{
@@ -19,9 +16,7 @@ use super::{
 };
 use crate::{
     Statement,
-    limits::MAX_COLUMNS,
-    lower::tree,
-    parse::{Contents, Distributed, Name, Syntax},
+    parse::{Name, Syntax},
 };
 
 impl Binder<'_> {
@@ -37,17 +32,16 @@ impl Binder<'_> {
                 };
                 Ok(Statement::Query { query, columns: names.into_iter().zip(types).collect() })
             }
-            Syntax::Insert { table, columns, source } => self.insert(self.table(table)?, columns.as_deref(), source),
+            Syntax::Insert { table, columns, overriding, source } => {
+                self.insert(self.table(table)?, columns.as_deref(), *overriding, source)
+            }
             Syntax::Modify(modify) => self.modify(modify),
             Syntax::Copy { table, columns, options } => {
                 self.copy(self.table(table)?, columns.as_deref(), options.clone())
             }
             Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => self.statement(query),
             Syntax::CreateTable { name, if_not_exists, contents, distributed } => {
-                let name = self.new_name(name)?;
-                let (columns, query) = self.table_contents(contents)?;
-                let distribution = distribution(&columns, distributed)?;
-                Ok(Statement::CreateTable { name, columns, distribution, if_not_exists: *if_not_exists, query })
+                self.create_table(self.new_name(name)?, *if_not_exists, contents, distributed)
             }
             Syntax::CreateView(definition) => self.create_view(definition),
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
@@ -61,7 +55,12 @@ impl Binder<'_> {
                 Ok(Statement::CreateSchema { name: name.clone(), if_not_exists: *if_not_exists })
             }
             Syntax::DropSchema { names, if_exists, cascade } => self.drop_schemas(names, *if_exists, *cascade),
-            Syntax::Truncate(names) => Ok(Statement::Truncate { tables: self.named_tables(names)? }),
+            Syntax::CreateIndex(definition) => self.create_index(definition),
+            Syntax::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists),
+            Syntax::Comment { on, text } => self.comment(on, text),
+            Syntax::Truncate { names, restarts } => {
+                Ok(Statement::Truncate { tables: self.named_tables(names)?, restarts: *restarts })
+            }
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
@@ -92,48 +91,6 @@ impl Binder<'_> {
     fn named_tables(&self, names: &[Name]) -> Result<Vec<Arc<Table>>> {
         names.iter().map(|name| self.table(name)).process_results(|tables| tables.unique_by(|it| it.id).collect())
     }
-
-    fn table_contents(&mut self, contents: &Contents) -> Result<(Vec<TableColumn>, Option<Query>)> {
-        let (columns, query) = match contents {
-            Contents::Columns(columns) => (columns.clone(), None),
-            Contents::Query { names, query, with_data } => {
-                let mut rows = self.query_to_store(query)?;
-                rename_outputs(&mut rows, names)?;
-                rows.order = Default::default();
-                if !with_data {
-                    rows.plan = tree::filter(rows.plan, [Expr::FALSE]);
-                }
-                let (query, names) = self.finish(rows)?;
-                let column = |(name, column): (_, &model::Column)| TableColumn { name, ty: column.ty, not_null: false };
-                (names.into_iter().zip(&query.output).map(column).collect(), Some(query))
-            }
-        };
-        check_unique(columns.iter().map(|column| &column.name))?;
-        check_width(&columns)?;
-        Ok((columns, query))
-    }
-}
-
-pub fn check_width(columns: &[TableColumn]) -> Result<()> {
-    match columns.len() {
-        0 => Err(Error::unsupported("a table with no columns")),
-        1..=MAX_COLUMNS => Ok(()),
-        _ => fail(SqlState::TOO_MANY_COLUMNS, format!("tables can have at most {MAX_COLUMNS} columns")),
-    }
-}
-
-pub fn distribution(columns: &[TableColumn], distributed: &Distributed) -> Result<Distribution> {
-    let names = match distributed {
-        Distributed::ByFirstColumn => return Ok(Distribution::Hashed(vec![0])),
-        Distributed::Replicated => return Ok(Distribution::Replicated),
-        Distributed::By(names) => names,
-    };
-    check_unique(names.iter())?;
-    let position = |name: &String| match columns.iter().position(|column| column.name == *name) {
-        Some(at) => Ok(at),
-        None => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" named in DISTRIBUTED BY does not exist")),
-    };
-    Ok(Distribution::Hashed(names.iter().map(position).collect::<Result<_>>()?))
 }
 
 pub fn rename_outputs(rows: &mut Rows, names: &[String]) -> Result<()> {

@@ -36,10 +36,7 @@ impl Binder<'_> {
         binder.defined_view = Some((name.clone(), Vec::new()));
         binder.is_outlining = is_outlining;
         binder.listed_sources.clone_from(&definition.sources);
-        let written = definition.written.clone().unwrap_or_else(|| ViewClock {
-            now: self.environment.now,
-            time_zone: self.environment.time_zone.to_string(),
-        });
+        let written = definition.written.clone().unwrap_or_else(|| self.clock());
         let clock = literal_clock(&written)?;
         // A restore makes the view as of its first day. On another, a constant such as a series up to now() may fail.
         let (now, time_zone, literal_clock) = (clock.now, clock.time_zone, Some(clock.clone()));
@@ -74,7 +71,15 @@ impl Binder<'_> {
         if !listed.is_empty() {
             parse(&sql)?;
         }
-        Ok(Statement::CreateView { view: Arc::new(View { name, sql, columns, sources, written }), or_replace })
+        let properties = self.schema.view(&name).map(|replaced| replaced.properties.clone()).unwrap_or_default();
+        Ok(Statement::CreateView {
+            view: Arc::new(View { name, sql, columns, sources, written, properties }),
+            or_replace,
+        })
+    }
+
+    pub fn clock(&self) -> ViewClock {
+        ViewClock { now: self.environment.now, time_zone: self.environment.time_zone.to_string() }
     }
 
     /// A view sees none of the names of the query that uses it.
@@ -104,6 +109,6 @@ impl Binder<'_> {
     }
 }
 
-fn literal_clock(ViewClock { now, time_zone }: &ViewClock) -> Result<Arc<LiteralClock>> {
+pub fn literal_clock(ViewClock { now, time_zone }: &ViewClock) -> Result<Arc<LiteralClock>> {
     Ok(Arc::new(LiteralClock { now: *now, time_zone: TimeZone::parse(time_zone)?, was_read: false.into() }))
 }

@@ -1,17 +1,33 @@
 //! The grammar of ALTER TABLE and ALTER VIEW.
 
-use model::{Error, Result, TableColumn};
-use sqlparser::tokenizer::Token;
+use model::{Error, Formula, Generated, Result, Sequence, Type};
+use sqlparser::{ast, tokenizer::Token};
 
-use super::{Distributed, Syntax, reader::Reader};
+use super::{CheckDefinition, ColumnDefinition, Distributed, Syntax, reader::Reader, sql_type};
 
 #[derive(Debug)]
 pub enum Action {
     Rename(String),
     RenameColumn { old: String, new: String },
     SetSchema(String),
-    AddColumn { column: TableColumn, if_not_exists: bool },
+    RenameConstraint { old: String, new: String },
+    AddColumn { definition: Box<ColumnDefinition>, if_not_exists: bool },
+    DropColumn { name: String, if_exists: bool, cascade: bool },
+    AlterColumn { name: String, change: ColumnChange },
+    AddCheck(CheckDefinition),
+    DropConstraint { name: String, if_exists: bool },
     Distribute(Distributed),
+}
+
+#[derive(Debug)]
+pub enum ColumnChange {
+    Default(Option<Formula>),
+    NotNull(bool),
+    Type { ty: Type, using: Option<Box<ast::Expr>> },
+    AddIdentity(Sequence),
+    DropIdentity { if_exists: bool },
+    Generated(Generated),
+    Restart(Option<i128>),
 }
 
 impl Reader<'_> {
@@ -24,13 +40,16 @@ impl Reader<'_> {
         let if_exists = self.eat("if exists");
         self.eat("only");
         let name = self.name()?;
-        self.refuse(&["rename constraint"], "ALTER TABLE")?;
         let actions = if self.eat("rename to") {
             vec![Action::Rename(self.word()?)]
-        } else if self.eat_any(&["rename column", "rename"]).is_some() {
+        } else if let Some(phrase) = self.eat_any(&["rename constraint", "rename column", "rename"]) {
             let old = self.word()?;
             self.expect("to")?;
-            vec![Action::RenameColumn { old, new: self.word()? }]
+            let new = self.word()?;
+            vec![match phrase {
+                "rename constraint" => Action::RenameConstraint { old, new },
+                _ => Action::RenameColumn { old, new },
+            }]
         } else if self.eat("set schema") {
             vec![Action::SetSchema(self.word()?)]
         } else {
@@ -41,19 +60,54 @@ impl Reader<'_> {
 
     /// One of those that may come in a list.
     fn action(&mut self) -> Result<Action> {
-        if self.eat_any(&["add column", "add"]).is_some() {
-            let if_not_exists = self.eat("if not exists");
-            let column = self.column_definition("ALTER TABLE")?;
-            if column.not_null {
-                return Err(Error::unsupported("adding a column that is NOT NULL")
-                    .with_detail("There are no defaults, so the rows that exist have NULL in it."));
+        let cascade = |reader: &mut Self| reader.eat_any(&["cascade", "restrict"]) == Some("cascade");
+        if self.eat("add") {
+            if let Some(check) = self.table_constraint("ALTER TABLE")? {
+                return Ok(Action::AddCheck(check));
             }
-            Ok(Action::AddColumn { column, if_not_exists })
+            self.eat("column");
+            let if_not_exists = self.eat("if not exists");
+            Ok(Action::AddColumn { definition: Box::new(self.column_definition("ALTER TABLE")?), if_not_exists })
+        } else if self.eat("drop constraint") {
+            let (if_exists, name) = (self.eat("if exists"), self.word()?);
+            // Nothing depends on a constraint.
+            cascade(self);
+            Ok(Action::DropConstraint { name, if_exists })
+        } else if self.eat_any(&["drop column", "drop"]).is_some() {
+            Ok(Action::DropColumn { if_exists: self.eat("if exists"), name: self.word()?, cascade: cascade(self) })
+        } else if self.eat_any(&["alter column", "alter"]).is_some() {
+            Ok(Action::AlterColumn { name: self.word()?, change: self.column_change()? })
         } else if self.at_any(&["set"]) && *self.peek(1) == Token::SemiColon {
             self.advance();
             self.distributed().map(Action::Distribute)
         } else {
             Err(Error::unsupported(format!("this form of ALTER TABLE .. {}", self.word()?.to_uppercase())))
         }
+    }
+
+    fn column_change(&mut self) -> Result<ColumnChange> {
+        Ok(if self.eat("set default") {
+            ColumnChange::Default(Some(self.default_value()?))
+        } else if self.eat("drop default") {
+            ColumnChange::Default(None)
+        } else if let Some(phrase) = self.eat_any(&["set not null", "drop not null"]) {
+            ColumnChange::NotNull(phrase == "set not null")
+        } else if self.eat_any(&["set data type", "type"]).is_some() {
+            let ty = sql_type(&self.data_type()?)?;
+            self.refuse(&["collate"], "ALTER TABLE")?;
+            ColumnChange::Type { ty, using: self.eat("using").then(|| self.expr().map(Box::new)).transpose()? }
+        } else if self.eat("add generated") {
+            ColumnChange::AddIdentity(self.identity()?)
+        } else if self.eat("drop identity") {
+            ColumnChange::DropIdentity { if_exists: self.eat("if exists") }
+        } else if self.eat("set generated") {
+            ColumnChange::Generated(self.generated()?)
+        } else if self.eat("restart") {
+            let has_value = self.eat("with") || matches!(self.peek(0), Token::Number(..) | Token::Minus);
+            ColumnChange::Restart(has_value.then(|| self.whole_number()).transpose()?)
+        } else {
+            let words = [self.word()?, self.word().unwrap_or_default()].join(" ").to_uppercase();
+            return Err(Error::unsupported(format!("ALTER COLUMN .. {}", words.trim_end())));
+        })
     }
 }

@@ -2,6 +2,7 @@
 //! here, because it lacks ours, and accepts many dialects' clauses that we would have to find and refuse one by one.
 
 mod alter;
+mod annotations;
 mod copy;
 mod cursors;
 mod depth;
@@ -9,10 +10,12 @@ mod dialect;
 mod escapes;
 mod modify;
 mod names;
+mod offsets;
 mod reader;
 mod session;
 mod split;
 mod statements;
+mod table;
 mod tokens;
 mod types;
 mod users;
@@ -20,14 +23,18 @@ mod view;
 
 use std::sync::Arc;
 
-pub use alter::Action;
+pub use alter::{Action, ColumnChange};
+pub use annotations::{Commented, IndexDefinition};
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
-use model::{Error, NodeId, Result, Right, TableColumn};
+use itertools::Itertools;
+use model::{Error, NodeId, Result, Right};
 pub use modify::Modify;
 pub use names::{names_in_list, quote_name, relation_name};
-pub use reader::{MAX_NAME_BYTES, Name, identifier};
+pub use offsets::respelled;
+pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
+pub use table::{CheckDefinition, ColumnDefinition, Element, Including};
 pub use types::{cast_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
@@ -45,6 +52,24 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     without_panics(|| {
         let statements = split::split(text).into_iter();
         statements.map(|text| Ok(Parsed::new(text.whole, statements::read(&text)?))).collect()
+    })
+}
+
+/// The statements of `text`, each as it was written.
+pub fn statements_in(text: &str) -> impl Iterator<Item = &str> {
+    split::split(text).into_iter().map(|statement| statement.whole)
+}
+
+/// The places of the columns that have a default or a sequence, in a definition from `shardline.definitions`.
+pub fn defaulted_columns(definition: &str) -> Result<Vec<usize>> {
+    let create = statements_in(definition).next().filter(|first| first.starts_with("CREATE TABLE")).unwrap_or_default();
+    let is_defaulted =
+        |element: &Element| matches!(element, Element::Column(it) if it.default.is_some() || it.sequence.is_some());
+    Ok(match parse(create)?.first().map(Parsed::syntax) {
+        Some(Syntax::CreateTable { contents: Contents::Columns(elements), .. }) => {
+            elements.iter().positions(is_defaulted).collect()
+        }
+        _ => Vec::new(),
     })
 }
 
@@ -100,6 +125,11 @@ impl Parsed {
         }
     }
 
+    /// What its client is to be told if it succeeds.
+    pub fn notice(&self) -> Option<&'static str> {
+        matches!(self.syntax(), Syntax::CreateIndex(_)).then_some("no index is built: it is recorded as a hint")
+    }
+
     /// Whether it is a query and nothing more.
     pub fn is_query(&self) -> bool {
         matches!(self.syntax(), Syntax::Query(_))
@@ -150,7 +180,7 @@ impl Parsed {
 #[derive(Debug)]
 pub enum Syntax {
     Query(Box<ast::Query>),
-    Insert { table: Name, columns: Option<Vec<String>>, source: Source },
+    Insert { table: Name, columns: Option<Vec<String>>, overriding: Overriding, source: Source },
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
@@ -161,7 +191,10 @@ pub enum Syntax {
     AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },
     CreateSchema { name: String, if_not_exists: bool },
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
-    Truncate(Vec<Name>),
+    CreateIndex(IndexDefinition),
+    DropIndex { names: Vec<Name>, if_exists: bool },
+    Comment { on: Commented, text: Option<String> },
+    Truncate { names: Vec<Name>, restarts: bool },
     DrainNode(String, Option<NodeId>),
     CancelQuery(Box<ast::Expr>),
     Analyze(Vec<Name>),
@@ -176,10 +209,18 @@ pub enum Source {
     Query(Box<ast::Query>),
 }
 
+/// Whose value an identity column does not get, where an INSERT gives it one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Overriding {
+    Nothing,
+    SystemValue,
+    UserValue,
+}
+
 /// One value of an INSERT. Most are literals, which take a tenth of the room of a syntax tree's node.
 #[derive(Debug)]
 pub enum Cell {
-    /// Also DEFAULT, since no column has another.
+    Default,
     Null,
     Number(Box<str>),
     Text(Box<str>),
@@ -188,13 +229,14 @@ pub enum Cell {
 
 #[derive(Debug)]
 pub enum Contents {
-    Columns(Vec<TableColumn>),
+    Columns(Vec<Element>),
     Query { names: Vec<String>, query: Box<ast::Query>, with_data: bool },
 }
 
 #[derive(Debug)]
 pub enum Distributed {
-    ByFirstColumn,
+    Unsaid,
+    Randomly,
     By(Vec<String>),
     Replicated,
 }

@@ -62,7 +62,7 @@ impl Reader<'_> {
         let Some(names) = self.column_names()? else {
             let name = self.word()?;
             self.expect_token(Token::Eq)?;
-            let value = if self.eat("default") { Cell::Null } else { Cell::Expr(Box::new(self.expr()?)) };
+            let value = if self.eat("default") { Cell::Default } else { Cell::Expr(Box::new(self.expr()?)) };
             return Ok(vec![(name, value)]);
         };
         self.expect_token(Token::Eq)?;

@@ -7,7 +7,7 @@ use sqlparser::{
     tokenizer::Token,
 };
 
-use super::{dialect::Postgres, tokens};
+use super::{dialect::Postgres, offsets::Offsets, tokens};
 use crate::limits::{MAX_DEPTH, too_complex};
 
 /// PostgreSQL cuts names to this length.
@@ -16,7 +16,7 @@ pub const MAX_NAME_BYTES: usize = 63;
 /// A cursor over the tokens of one statement.
 pub struct Reader<'a> {
     parser: Parser<'a>,
-    text: &'a str,
+    offsets: Offsets<'a>,
 }
 
 /// Runs `read`, which must consume all of `text`.
@@ -25,7 +25,7 @@ pub fn read_all<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> R
     let tokens = tokens::tokenize(text)?;
     let dialect = Postgres::for_tokens(&tokens);
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_DEPTH).with_tokens_with_locations(tokens);
-    let mut reader = Reader { parser, text };
+    let mut reader = Reader { parser, offsets: Offsets::new(text) };
     let result = read(&mut reader)?;
     if reader.at_end() { Ok(result) } else { Err(reader.unexpected()) }
 }
@@ -192,11 +192,34 @@ impl Reader<'_> {
     }
 
     /// The text from the next token on.
-    pub fn rest(&self) -> String {
-        let start = self.parser.peek_token_ref().span.start;
-        let lines = self.text.split_inclusive('\n').skip((start.line as usize).saturating_sub(1));
-        lines.flat_map(str::chars).skip((start.column as usize).saturating_sub(1)).collect()
+    pub fn rest(&mut self) -> String {
+        self.offsets.text[self.offsets.of(self.parser.peek_token_ref().span.start)..].into()
     }
+
+    /// Reads an expression, and gives it as it was written.
+    pub fn expr_text(&mut self) -> Result<String> {
+        let start = self.offsets.of(self.parser.peek_token_ref().span.start);
+        self.expr()?;
+        // In `DEFAULT 0 NOT NULL`, the parser takes the constraint for a test of the value.
+        let is = |back, word| tokens::is_any(self.peek_back(back), &[word]);
+        if is(1, "null")
+            && is(2, "not")
+            && !["is", "default", "and", "or"].iter().any(|word| is(3, word))
+            && *self.peek_back(3) != Token::LParen
+        {
+            (0..2).for_each(|_| self.parser.prev_token());
+        }
+        Ok(self.offsets.text[start..self.offsets.of(self.parser.get_current_token().span.end)].into())
+    }
+
+    fn peek_back(&self, behind: usize) -> &Token {
+        &self.parser.token_at(self.parser.index().saturating_sub(behind)).token
+    }
+}
+
+/// Reads a stored default or condition.
+pub fn expr_in(text: &str) -> Result<ast::Expr> {
+    read_all(text, |reader| reader.expr())
 }
 
 fn parser_error(error: ParserError) -> Error {
@@ -246,7 +269,7 @@ impl Name {
         Self::from_parts(parts.ok_or_else(|| Error::unsupported(format!("the name {name}")))?)
     }
 
-    fn from_parts(mut parts: Vec<String>) -> Result<Self> {
+    pub fn from_parts(mut parts: Vec<String>) -> Result<Self> {
         if parts.len() > 3 {
             let message = format!("improper qualified name (too many dotted names): {}", parts.join("."));
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));

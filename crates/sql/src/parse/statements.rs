@@ -1,19 +1,19 @@
 //! The grammar of the statements that define, fill and read tables.
 
-use model::{Error, NodeId, Result, SqlState, TableColumn};
+use model::{Error, NodeId, Result, SqlState};
 use sqlparser::tokenizer::Token;
 
 use super::{
-    Cell, Contents, Distributed, Source, Syntax,
+    Cell, Contents, Overriding, Source, Syntax,
     reader::{Reader, read_all, switch},
     split::{StatementText, view_text},
-    sql_type, tokens, view,
+    tokens, view,
 };
 
 /// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
-    "call", "checkpoint", "cluster", "comment", "do", "execute", "grant", "import", "listen", "load", "lock", "merge",
+    "call", "checkpoint", "cluster", "do", "execute", "grant", "import", "listen", "load", "lock", "merge",
     "notify", "prepare", "reassign", "refresh", "reindex", "revoke", "security", "vacuum",
 ];
 
@@ -21,7 +21,7 @@ const OTHER_STATEMENTS: &[&str] = &[
 fn refusal(statement: String) -> Error {
     let error = Error::unsupported(&statement);
     error.with_hint(match statement.as_str() {
-        "CREATE INDEX" => "There are no indexes. With pandas' to_sql, pass index=False.",
+        "CREATE UNIQUE INDEX" => "Nothing would enforce it. A plain CREATE INDEX is accepted, as a hint.",
         "CREATE TEMP TABLE" | "CREATE TEMPORARY TABLE" => "Use WITH, or an ordinary table that you drop afterwards.",
         "CREATE MATERIALIZED VIEW" => "Use CREATE TABLE .. AS.",
         "CREATE DATABASE" => "A cluster has one database. Use CREATE SCHEMA.",
@@ -37,7 +37,7 @@ pub fn read(text: &StatementText) -> Result<Syntax> {
         return view::read(parts).map(Syntax::CreateView);
     } else if let [first, rest @ ..] = &text.pieces[..]
         && !rest.is_empty()
-        && let Ok(Syntax::Insert { table, columns, source: Source::Rows(mut rows) }) =
+        && let Ok(Syntax::Insert { table, columns, overriding, source: Source::Rows(mut rows) }) =
             read_all(first, |reader| reader.statement())
     {
         let mut read_rows = |piece| {
@@ -47,7 +47,7 @@ pub fn read(text: &StatementText) -> Result<Syntax> {
             })
         };
         rest.iter().copied().try_for_each(&mut read_rows)?;
-        return Ok(Syntax::Insert { table, columns, source: Source::Rows(rows) });
+        return Ok(Syntax::Insert { table, columns, overriding, source: Source::Rows(rows) });
     }
     read_all(text.whole, |reader| reader.statement())
 }
@@ -70,6 +70,8 @@ impl Reader<'_> {
             self.create()
         } else if self.eat("alter") {
             self.alter()
+        } else if self.eat("comment") {
+            self.comment()
         } else if self.eat("drop") {
             self.drop()
         } else if self.eat("truncate") {
@@ -81,10 +83,10 @@ impl Reader<'_> {
                 }
                 reader.name()
             })?;
-            // With no sequences and no foreign keys, these have nothing to act on.
-            self.eat_any(&["restart identity", "continue identity"]);
+            let restarts = self.eat_any(&["restart identity", "continue identity"]) == Some("restart identity");
+            // With no foreign keys, these have nothing to act on.
             self.eat_any(&["cascade", "restrict"]);
-            Ok(Syntax::Truncate(names))
+            Ok(Syntax::Truncate { names, restarts })
         } else if self.eat_any(&["analyze", "analyse"]).is_some() {
             self.refuse(&["verbose"], "ANALYZE")?;
             let names = if matches!(self.peek(0), Token::Word(_)) { self.list(Self::name)? } else { Vec::new() };
@@ -138,6 +140,7 @@ impl Reader<'_> {
         match self.statement()? {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
             | Syntax::CreateSchema { .. }
+            | Syntax::CreateIndex(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
             }
@@ -152,7 +155,11 @@ impl Reader<'_> {
             self.word()?;
         }
         let columns = self.column_names()?;
-        self.refuse(&["overriding"], "INSERT")?;
+        let overriding = match self.eat_any(&["overriding system value", "overriding user value"]) {
+            None => Overriding::Nothing,
+            Some("overriding system value") => Overriding::SystemValue,
+            Some(_) => Overriding::UserValue,
+        };
         let rows = self.attempt(|reader| {
             if reader.eat("default values") {
                 return Ok(Some(vec![Vec::new()]));
@@ -166,7 +173,7 @@ impl Reader<'_> {
             None => Source::Query(self.query()?),
         };
         self.refuse(&["on conflict", "returning"], "INSERT")?;
-        Ok(Syntax::Insert { table, columns, source })
+        Ok(Syntax::Insert { table, columns, overriding, source })
     }
 
     pub fn row(&mut self) -> Result<Vec<Cell>> {
@@ -175,7 +182,8 @@ impl Reader<'_> {
             let cell = match reader.peek(0) {
                 Token::Number(digits, false) if alone => Cell::Number(digits.as_str().into()),
                 Token::SingleQuotedString(text) if alone => Cell::Text(text.as_str().into()),
-                word if alone && tokens::is_any(word, &["null", "default"]) => Cell::Null,
+                word if alone && tokens::is_any(word, &["null"]) => Cell::Null,
+                word if alone && tokens::is_any(word, &["default"]) => Cell::Default,
                 _ => return Ok(Cell::Expr(Box::new(reader.expr()?))),
             };
             reader.advance();
@@ -192,6 +200,8 @@ impl Reader<'_> {
             self.view_name().and_then(|_| Err(self.unexpected()))
         } else if !or_replace && self.eat("table") {
             self.create_table()
+        } else if !or_replace && self.eat("index") {
+            self.create_index()
         } else if !or_replace && self.eat("schema") {
             let if_not_exists = self.eat("if not exists");
             self.refuse(&["authorization"], "CREATE SCHEMA")?;
@@ -208,80 +218,19 @@ impl Reader<'_> {
         }
     }
 
-    fn create_table(&mut self) -> Result<Syntax> {
-        const CLAUSES: &[&str] = &["inherits", "partition by", "partition of", "of", "using", "with", "tablespace"];
-        let if_not_exists = self.eat("if not exists");
-        let name = self.name()?;
-        self.refuse(CLAUSES, "CREATE TABLE")?;
-        let contents = match (self.peek(0), self.peek(1), self.peek(2)) {
-            (Token::LParen, Token::RParen, _) => return Err(Error::unsupported("a table with no columns")),
-            (Token::LParen, _, after_name) if !matches!(after_name, Token::Comma | Token::RParen) => {
-                Contents::Columns(self.in_parentheses(|reader| reader.column_definition("CREATE TABLE"))?)
-            }
-            _ => {
-                let names = self.column_names()?.unwrap_or_default();
-                self.expect("as")?;
-                let query = self.query()?;
-                let with_data = self.eat_any(&["with data", "with no data"]) != Some("with no data");
-                Contents::Query { names, query, with_data }
-            }
-        };
-        self.refuse(CLAUSES, "CREATE TABLE")?;
-        Ok(Syntax::CreateTable { name, if_not_exists, contents, distributed: self.distributed()? })
-    }
-
-    pub fn distributed(&mut self) -> Result<Distributed> {
-        // The tokenizer puts a semicolon before DISTRIBUTED.
-        if !self.eat_token(Token::SemiColon) {
-            Ok(Distributed::ByFirstColumn)
-        } else if self.eat("distributed by") {
-            Ok(Distributed::By(self.in_parentheses(Self::word)?))
-        } else if self.eat("distributed replicated") {
-            Ok(Distributed::Replicated)
-        } else {
-            Err(Error::unsupported("DISTRIBUTED RANDOMLY").with_hint("Distribute by a column of many values."))
-        }
-    }
-
-    pub fn column_definition(&mut self, place: &str) -> Result<TableColumn> {
-        let refuse_constraints = |reader: &mut Self| {
-            if reader.eat("constraint") {
-                reader.word()?;
-            }
-            let constraints = ["primary key", "unique", "check", "references", "foreign key", "exclude using"];
-            reader.refuse(&constraints, place).map_err(|error| {
-                error.with_hint("NOT NULL is the only constraint that is enforced, so it is the only one accepted.")
-            })
-        };
-        refuse_constraints(self)?;
-        self.refuse(&["like"], place)?;
-        let (name, mut ty) = (self.word()?, sql_type(&self.data_type()?)?);
-        // Older backups say this of a column that CREATE TABLE AS made from a computed numeric.
-        if ty.is_numeric() && self.eat("not rounded") {
-            ty = model::Type::LongNumeric;
-        }
-        let mut not_null = None;
-        loop {
-            refuse_constraints(self)?;
-            if let Some(phrase) = self.eat_any(&["not null", "null"]) {
-                if *not_null.get_or_insert(phrase != "null") != (phrase != "null") {
-                    let message = format!("conflicting NULL/NOT NULL declarations for column \"{name}\"");
-                    return Err(Error::new(SqlState::SYNTAX_ERROR, message));
-                }
-            } else if !self.eat("default null") {
-                self.refuse(&["default", "generated", "collate", "compression"], place)?;
-                return Ok(TableColumn { name, ty, not_null: not_null.unwrap_or(false) });
-            }
-        }
-    }
-
     fn drop(&mut self) -> Result<Syntax> {
-        let Some(kind) = self.eat_any(&["table", "view", "schema"]) else {
+        let Some(kind) = self.eat_any(&["table", "view", "schema", "index concurrently", "index"]) else {
             return Err(Error::unsupported(format!("DROP {}", self.word()?.to_uppercase())));
         };
         let if_exists = self.eat("if exists");
         let cascade = |reader: &mut Self| reader.eat_any(&["cascade", "restrict"]) == Some("cascade");
         Ok(match kind {
+            "index" | "index concurrently" => {
+                let names = self.list(Self::name)?;
+                // Nothing depends on an index.
+                cascade(self);
+                Syntax::DropIndex { names, if_exists }
+            }
             "schema" => Syntax::DropSchema { names: self.list(Self::word)?, if_exists, cascade: cascade(self) },
             _ => {
                 Syntax::Drop { views: kind == "view", names: self.list(Self::name)?, if_exists, cascade: cascade(self) }

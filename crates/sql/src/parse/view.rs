@@ -2,7 +2,7 @@
 
 use expression::Environment;
 use model::{FullName, Result, Type, Value, ViewClock};
-use sqlparser::ast;
+use sqlparser::{ast, tokenizer::Token};
 
 use super::{
     reader::{Name, Reader, read_all},
@@ -38,7 +38,7 @@ pub fn read(ViewText { head, sources, clauses, query }: ViewText) -> Result<View
     })?;
     let sources = sources.into_iter().flat_map(items).map(|item| read_all(item, |reader| reader.listed_source()));
     let sources = sources.collect::<Result<_>>()?;
-    let written = read_all(clauses, |reader| reader.eat("written at").then(|| reader.view_clock()).transpose())?;
+    let written = read_all(clauses, |reader| reader.written_at())?;
     read_all(query, |reader| {
         let (text, query) = (reader.rest(), reader.query()?);
         reader.refuse(&["with check option", "with local check option", "with cascaded check option"], "a view")?;
@@ -51,6 +51,10 @@ impl Reader<'_> {
     pub fn view_name(&mut self) -> Result<(Name, Vec<String>)> {
         let named = (self.name()?, self.column_names()?.unwrap_or_default());
         self.refuse(&["with"], "CREATE VIEW").map(|()| named)
+    }
+
+    pub fn written_at(&mut self) -> Result<Option<ViewClock>> {
+        self.eat("written at").then(|| self.view_clock()).transpose()
     }
 
     /// `'instant' IN 'zone'`
@@ -67,7 +71,9 @@ impl Reader<'_> {
         let Name { schema, name, .. } = self.name()?;
         let is_qualified = schema.is_some();
         let schema = schema.map_or_else(|| self.expect("in").and_then(|()| self.word()), Ok)?;
-        let columns = self.in_parentheses(Self::word)?;
+        // All columns that the view knew may have been dropped since.
+        let is_empty = *self.peek(1) == Token::RParen && self.eat_token(Token::LParen) && self.eat_token(Token::RParen);
+        let columns = if is_empty { Vec::new() } else { self.in_parentheses(Self::word)? };
         self.expect("as")?;
         Ok(ListedSource { name: FullName { schema, name }, is_qualified, columns, meant: self.name()? })
     }

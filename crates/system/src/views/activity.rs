@@ -224,6 +224,7 @@ fn profile_json(encoded: &[u8]) -> Option<String> {
 /// As it would follow DISTRIBUTED.
 fn distribution(table: &Table) -> String {
     match &table.distribution {
+        _ if table.random_key().is_some() => "RANDOMLY".into(),
         Distribution::Hashed(key) => format!("BY ({})", column_names(table, key)),
         Distribution::Replicated => "REPLICATED".into(),
     }

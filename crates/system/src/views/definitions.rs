@@ -19,8 +19,8 @@ enum Object {
 pub fn definitions(snapshot: &Snapshot) -> SystemTable {
     let row = |(object, position): (Object, _)| {
         let statement = match &object {
-            Object::Schema(name) => sql::schema_definition(name),
-            Object::Table(table) => sql::table_definition(table),
+            Object::Schema(name) => sql::schema_definition(name, &UserTables(snapshot)),
+            Object::Table(table) => sql::table_definition(table, &UserTables(snapshot)),
             Object::View(name) => sql::view_definition(&*snapshot.view(name)?, &UserTables(snapshot)),
         };
         let [kind, schema, name] = object.names();

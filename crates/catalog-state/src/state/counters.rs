@@ -1,0 +1,62 @@
+//! The counts of the values that sequences have given out.
+//!
+//! A count rises by a command of its own, outside any transaction, and never falls. So a value is on a majority of the
+//! voters' disks before any row has it, and a snapshot that sees the row sees a count that covers it.
+
+use std::io;
+
+use model::{CounterId, TableId};
+
+use super::{
+    Fault, State,
+    draft::Draft,
+    objects::{NEWEST, Object, ObjectKey, Objects, Overlay},
+    rows::Rows,
+};
+use crate::change::conflict;
+
+impl State {
+    /// Gives the count as it was. A command that is sent twice leaves a gap, and no more.
+    pub(super) fn draw(&mut self, rows: &mut Rows, counter: CounterId, count: u32) -> Result<u64, Fault> {
+        let (mut draft, key) = (Draft::default(), ObjectKey::Counter(counter));
+        let Some(Object::Count(drawn)) = draft.objects.over(rows, NEWEST).get(&key)? else {
+            return Err(conflict("the column's sequence was restarted or dropped by another statement").into());
+        };
+        draft.objects.put(key, Object::Count(drawn + u64::from(count)));
+        self.publish(rows, draft)?;
+        Ok(drawn)
+    }
+}
+
+pub(super) fn create(
+    rows: &Rows,
+    draft: &mut Overlay,
+    origin: TableId,
+    counter: CounterId,
+    drawn: u64,
+) -> io::Result<()> {
+    if has(&draft.over(rows, NEWEST), origin, counter)? {
+        draft.put(ObjectKey::Counter(counter), Object::Count(drawn));
+    }
+    Ok(())
+}
+
+/// Removes the counters that the draft leaves without a sequence. A table that it writes anew keeps its own.
+pub(super) fn drop_unused(rows: &Rows, draft: &mut Overlay) -> io::Result<()> {
+    let (unchanged, mut unused) = (Overlay::default(), Vec::new());
+    for (key, _) in draft.changes() {
+        let ObjectKey::Table(id) = key else { continue };
+        let Some(old) = unchanged.over(rows, NEWEST).table(*id)? else { continue };
+        for counter in old.properties.counters() {
+            if !has(&draft.over(rows, NEWEST), old.origin, counter)? {
+                unused.push(ObjectKey::Counter(counter));
+            }
+        }
+    }
+    unused.into_iter().for_each(|key| draft.remove(key));
+    Ok(())
+}
+
+fn has(objects: &Objects<Rows>, origin: TableId, counter: CounterId) -> io::Result<bool> {
+    Ok(objects.table_by_origin(origin)?.is_some_and(|table| table.properties.counters().any(|own| own == counter)))
+}

@@ -1,0 +1,174 @@
+//! What the definition of a table or a view says beyond its columns and its distribution.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterVersion, Type, ViewClock};
+
+/// Columns go by their positions, which never change. A view has only comments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Property>", into = "Vec<Property>")]
+pub struct Properties {
+    /// `None` stands for the table or the view itself.
+    pub comments: BTreeMap<Option<usize>, String>,
+    pub defaults: BTreeMap<usize, Formula>,
+    /// Of identity and serial columns. These have no entry in `defaults`.
+    pub sequences: BTreeMap<usize, Sequence>,
+    /// By name, which is also the order in which they are tested.
+    pub checks: BTreeMap<String, CheckConstraint>,
+    pub indexes: BTreeMap<String, IndexHint>,
+    /// The columns that no statement can name: those that were dropped, and the key of a random distribution.
+    pub hidden: BTreeSet<usize>,
+}
+
+/// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
+#[derive(Serialize, Deserialize)]
+enum Property {
+    Comment(Option<usize>, String),
+    Default(usize, Formula),
+    Sequence(usize, Sequence),
+    Check(String, CheckConstraint),
+    Index(String, IndexHint),
+    Hidden(usize),
+}
+
+/// An expression that is stored as text, as a view is, and bound anew by each statement that needs it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formula {
+    /// It names columns as they are called now, and without their table.
+    pub sql: String,
+    /// There if it has a literal whose value depends on it, such as `'now'` or a `timestamptz`.
+    pub written: Option<ViewClock>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckConstraint {
+    pub condition: Formula,
+    /// Those that the condition names.
+    pub columns: Vec<usize>,
+}
+
+/// What a CREATE INDEX asked for. No index is built.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexHint {
+    /// As in `USING btree`.
+    pub method: String,
+    pub keys: Vec<(usize, IndexOrder)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexOrder {
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// The values of an identity or serial column: `first`, `first + increment` and so on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub generated: Generated,
+    /// None in a statement that makes or restarts the sequence, until the coordinator has reserved one.
+    pub counter: Option<CounterId>,
+    /// Where a RESTART without a value begins.
+    pub start: i64,
+    /// It lies beyond the limits if a sequence was restored after its last value.
+    pub first: i128,
+    pub increment: i64,
+    /// None leaves each to the column's type.
+    pub min: Option<i64>,
+    pub max: Option<i64>,
+}
+
+/// Names the catalog's count of the values that a sequence has given out. A restart takes a new counter, so none is ever
+/// set back, and a restart that is rolled back leaves the old one as it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CounterId(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Generated {
+    Always,
+    ByDefault,
+    Serial,
+}
+
+impl Properties {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn since(&self) -> ClusterVersion {
+        // Every field is named, so that a new one cannot be added without its version.
+        let Self { comments: _, defaults: _, sequences: _, checks: _, indexes: _, hidden: _ } = self;
+        if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
+    }
+
+    /// Whether the column gets anything but NULL where a statement leaves it out.
+    pub fn fills(&self, position: usize) -> bool {
+        self.defaults.contains_key(&position) || self.sequences.contains_key(&position)
+    }
+
+    pub fn counters(&self) -> impl Iterator<Item = CounterId> {
+        self.sequences.values().filter_map(|sequence| sequence.counter)
+    }
+}
+
+impl Sequence {
+    pub fn new(generated: Generated) -> Self {
+        Self { generated, counter: None, start: 1, first: 1, increment: 1, min: None, max: None }
+    }
+
+    /// The value that follows `drawn` others.
+    pub fn value(&self, drawn: u64) -> i128 {
+        self.first.saturating_add(i128::from(drawn) * i128::from(self.increment))
+    }
+
+    pub fn restart(&mut self, first: Option<i128>) {
+        (self.counter, self.first) = (None, first.unwrap_or(self.start.into()));
+    }
+
+    /// The least and the greatest value of a type that a sequence may have.
+    pub fn range_of(ty: Type) -> Option<(i64, i64)> {
+        match ty {
+            Type::SmallInt => Some((i16::MIN.into(), i16::MAX.into())),
+            Type::Integer => Some((i32::MIN.into(), i32::MAX.into())),
+            Type::BigInt => Some((i64::MIN, i64::MAX)),
+            _ => None,
+        }
+    }
+
+    /// Its least and its greatest value, in a column of this type.
+    pub fn limits(&self, ty: Type) -> (i64, i64) {
+        let (least, greatest) = Self::range_of(ty).unwrap_or_default();
+        let (min, max) = if self.increment > 0 { (1, greatest) } else { (least, -1) };
+        (self.min.unwrap_or(min), self.max.unwrap_or(max))
+    }
+}
+
+impl From<Vec<Property>> for Properties {
+    fn from(stored: Vec<Property>) -> Self {
+        let mut all = Self::default();
+        for property in stored {
+            match property {
+                Property::Comment(on, text) => drop(all.comments.insert(on, text)),
+                Property::Default(column, value) => drop(all.defaults.insert(column, value)),
+                Property::Sequence(column, sequence) => drop(all.sequences.insert(column, sequence)),
+                Property::Check(name, check) => drop(all.checks.insert(name, check)),
+                Property::Index(name, index) => drop(all.indexes.insert(name, index)),
+                Property::Hidden(column) => drop(all.hidden.insert(column)),
+            }
+        }
+        all
+    }
+}
+
+impl From<Properties> for Vec<Property> {
+    fn from(Properties { comments, defaults, sequences, checks, indexes, hidden }: Properties) -> Self {
+        let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
+        stored.extend(defaults.into_iter().map(|(column, value)| Property::Default(column, value)));
+        stored.extend(sequences.into_iter().map(|(column, sequence)| Property::Sequence(column, sequence)));
+        stored.extend(checks.into_iter().map(|(name, check)| Property::Check(name, check)));
+        stored.extend(indexes.into_iter().map(|(name, index)| Property::Index(name, index)));
+        stored.extend(hidden.into_iter().map(Property::Hidden));
+        stored
+    }
+}

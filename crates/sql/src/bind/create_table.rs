@@ -1,0 +1,193 @@
+//! The definition of a new table, and the parts of it that ALTER TABLE shares.
+
+use itertools::Itertools;
+use model::{
+    Distribution, Error, FullName, Generated, IndexHint, Result, Sequence, SqlState, Table, TableColumn, Type,
+    logical::Query,
+};
+
+use super::{
+    Binder, fail,
+    relations::Named,
+    statements::{check_unique, rename_outputs},
+};
+use crate::{
+    Statement,
+    limits::MAX_COLUMNS,
+    lower::tree,
+    parse::{CheckDefinition, ColumnDefinition, Contents, Distributed, Element, Including, Name},
+};
+
+impl Binder<'_> {
+    pub fn create_table(
+        &mut self,
+        name: FullName,
+        if_not_exists: bool,
+        contents: &Contents,
+        distributed: &Distributed,
+    ) -> Result<Statement> {
+        let mut table = Table::new(Default::default(), name, Vec::new(), Distribution::Hashed(vec![0]));
+        let query = self.table_contents(&mut table, contents)?;
+        distribute(&mut table, distributed)?;
+        check_columns(&table)?;
+        let query = query.map(|query| self.finish_new_rows(&table, query)).transpose()?;
+        Ok(Statement::CreateTable { table, if_not_exists, query })
+    }
+
+    fn finish_new_rows(&mut self, table: &Table, rows: super::Rows) -> Result<Query> {
+        self.whole_rows(table, rows.plan, rows.outputs.into_iter().map(|(_, value)| value).enumerate().collect())
+    }
+
+    fn table_contents(&mut self, table: &mut Table, contents: &Contents) -> Result<Option<super::Rows>> {
+        match contents {
+            Contents::Columns(elements) => self.elements(table, elements).map(|()| None),
+            Contents::Query { names, query, with_data } => {
+                let mut rows = self.query_to_store(query)?;
+                rename_outputs(&mut rows, names)?;
+                if !with_data {
+                    rows.plan = tree::filter(rows.plan, [model::Expr::FALSE]);
+                }
+                for (name, value) in &mut rows.outputs {
+                    *value = self.typed(value.clone())?;
+                    table.columns.push(TableColumn { name: name.clone(), ty: value.ty(), not_null: false });
+                }
+                Ok(Some(rows))
+            }
+        }
+    }
+
+    fn elements(&mut self, table: &mut Table, elements: &[Element]) -> Result<()> {
+        // A constraint may name columns that come after it.
+        let (mut checks, mut is_first_like) = (Vec::new(), true);
+        for element in elements {
+            match element {
+                Element::Column(definition) => {
+                    self.add_column(table, definition)?;
+                    checks.extend(&definition.checks);
+                }
+                Element::Check(check) => checks.push(check),
+                Element::Like(source, including) => {
+                    let distribution = self.copy_definition(table, source, including)?;
+                    // As in Greenplum, so that a table and its copy are colocated.
+                    if let (Some(distribution), true) = (distribution, std::mem::take(&mut is_first_like)) {
+                        table.distribution = distribution;
+                    }
+                    check_columns(table)?;
+                }
+            }
+        }
+        check_columns(table)?;
+        checks.into_iter().try_for_each(|check| self.add_check(table, check))
+    }
+
+    /// Without its CHECK constraints.
+    pub fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
+        let position = table.columns.len();
+        table.columns.push(definition.column.clone());
+        if let Some(sequence) = &definition.sequence {
+            self.set_sequence(table, position, sequence.clone())?;
+        }
+        definition.default.iter().try_for_each(|default| self.set_default(table, position, default))
+    }
+
+    pub fn set_sequence(&self, table: &mut Table, position: usize, sequence: Sequence) -> Result<()> {
+        let (ty, invalid) = (table.columns[position].ty, |message| fail(SqlState::INVALID_PARAMETER_VALUE, message));
+        let Some((least, greatest)) = Sequence::range_of(ty) else {
+            return invalid("identity column type must be smallint, integer, or bigint".into());
+        };
+        let (min, max) = sequence.limits(ty);
+        // A backup may have a sequence that has given out its last value.
+        let starts =
+            [sequence.start.into()].into_iter().chain((!self.schema.is_being_restored()).then_some(sequence.first));
+        if sequence.increment == 0 {
+            return invalid("INCREMENT must not be zero".into());
+        } else if min < least || max > greatest {
+            return invalid(format!("MINVALUE or MAXVALUE is out of range for sequence data type {ty}"));
+        } else if min >= max {
+            return invalid(format!("MINVALUE ({min}) must be less than MAXVALUE ({max})"));
+        } else if let Some(start) = { starts }.find(|start: &i128| !(min.into()..=max.into()).contains(start)) {
+            return invalid(format!("START value ({start}) must lie between MINVALUE ({min}) and MAXVALUE ({max})"));
+        }
+        table.properties.sequences.insert(position, sequence);
+        Ok(())
+    }
+
+    /// Gives the distribution of a source that is a table. A random one has no key yet.
+    fn copy_definition(
+        &mut self,
+        table: &mut Table,
+        source: &Name,
+        including: &Including,
+    ) -> Result<Option<Distribution>> {
+        let (named, first) = (self.source(source)?.1, table.columns.len());
+        let (columns, properties) = (named.visible_columns(), named.properties());
+        let moved = |old: usize| columns.iter().position(|(at, _)| *at == old).map(|index| first + index);
+        for (new, (old, column)) in (first..).zip(&columns) {
+            table.columns.push(TableColumn::clone(column));
+            let comment = properties.comments.get(&Some(*old)).filter(|_| including.comments);
+            table.properties.comments.extend(comment.map(|text| (Some(new), text.clone())));
+            let default = properties.defaults.get(old).filter(|_| including.defaults);
+            table.properties.defaults.extend(default.map(|formula| (new, formula.clone())));
+            match properties.sequences.get(old).cloned() {
+                Some(Sequence { generated: Generated::Serial, .. }) if including.defaults => {
+                    return Err(Error::unsupported("LIKE with the default of a serial column")
+                        .with_detail("Both tables would have to draw from one sequence.")
+                        .with_hint("Say EXCLUDING DEFAULTS, or make the column an identity column."));
+                }
+                Some(mut sequence) if including.identity && sequence.generated != Generated::Serial => {
+                    sequence.restart(None);
+                    table.properties.sequences.insert(new, sequence);
+                }
+                _ => {}
+            }
+        }
+        for (name, check) in properties.checks.iter().filter(|_| including.constraints) {
+            self.add_check(table, &CheckDefinition { name: Some(name.clone()), condition: check.condition.clone() })?;
+        }
+        for IndexHint { method, keys } in properties.indexes.values().filter(|_| including.indexes) {
+            let keys = keys.iter().filter_map(|&(old, order)| Some((moved(old)?, order))).collect();
+            self.add_index(table, None, IndexHint { method: method.clone(), keys })?;
+        }
+        let Named::Table(source) = &named else { return Ok(None) };
+        Ok(Some(match &source.distribution {
+            Distribution::Hashed(key) => Distribution::Hashed(key.iter().filter_map(|&old| moved(old)).collect()),
+            Distribution::Replicated => Distribution::Replicated,
+        }))
+    }
+}
+
+pub fn check_columns(table: &Table) -> Result<()> {
+    check_unique(table.visible().map(|(_, column)| &column.name))?;
+    if table.visible().next().is_none() {
+        return Err(Error::unsupported("a table with no columns"));
+    } else if table.columns.len() > MAX_COLUMNS {
+        return fail(SqlState::TOO_MANY_COLUMNS, format!("tables can have at most {MAX_COLUMNS} columns"));
+    }
+    Ok(())
+}
+
+pub fn distribute(table: &mut Table, distributed: &Distributed) -> Result<()> {
+    let position = |name: &String| match table.position(name) {
+        Some(at) => Ok(at),
+        None => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" named in DISTRIBUTED BY does not exist")),
+    };
+    table.distribution = match distributed {
+        Distributed::Unsaid if table.distribution != Distribution::Hashed(Vec::new()) => return Ok(()),
+        Distributed::Randomly if table.random_key().is_some() => return Ok(()),
+        Distributed::Unsaid | Distributed::Randomly => add_random_key(table),
+        Distributed::Replicated => Distribution::Replicated,
+        Distributed::By(names) => {
+            check_unique(names.iter())?;
+            Distribution::Hashed(names.iter().map(position).try_collect()?)
+        }
+    };
+    Ok(())
+}
+
+/// Splits and deletions find a row's shard by its key, so even a random distribution needs one.
+fn add_random_key(table: &mut Table) -> Distribution {
+    let position = table.columns.len();
+    table.columns.push(TableColumn { name: "(random)".into(), ty: Type::Integer, not_null: false });
+    table.properties.hidden.insert(position);
+    Distribution::Hashed(vec![position])
+}

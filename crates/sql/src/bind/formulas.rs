@@ -1,0 +1,211 @@
+//! Defaults and CHECK constraints: from their definitions to stored text, and from that to the plan of a write.
+
+use std::{ops::ControlFlow, sync::atomic::Ordering::Relaxed};
+
+use expression::Constraint;
+use itertools::Itertools;
+use model::{CheckConstraint, Column, Error, Expr, Formula, Result, SqlState, Table, TableColumn};
+use sqlparser::{ast, tokenizer::Span};
+
+use super::{
+    Binder,
+    expr::{is_call, string, unnested},
+    fail,
+    scope::{Clause, Field, Scope},
+    views::literal_clock,
+};
+use crate::{
+    lower::tree,
+    parse::{CheckDefinition, MAX_NAME_BYTES, expr_in, identifier, quote_name, respelled},
+};
+
+const IN_DEFAULT: Clause = Clause::Plain("DEFAULT expressions");
+const IN_CHECK: Clause = Clause::Plain("check constraints");
+
+/// What the hidden key of a table that is DISTRIBUTED RANDOMLY gets.
+const RANDOM_KEY: &str = "(random() * 2147483647)::integer";
+
+impl Binder<'_> {
+    pub fn set_default(&mut self, table: &mut Table, position: usize, written: &Formula) -> Result<()> {
+        let (syntax, column) = (expr_in(&written.sql)?, &table.columns[position]);
+        if !names_in(&syntax, "DEFAULT expression")?.is_empty() {
+            return Err(cannot_use("column reference", "DEFAULT expression"));
+        }
+        let literal = if let ast::Expr::Value(literal) = unnested(&syntax) { Some(&literal.value) } else { None };
+        if literal == Some(&ast::Value::Null) {
+            table.properties.defaults.remove(&position);
+            return Ok(());
+        }
+        let (value, mut formula) = self.default(written, column)?;
+        // A quoted value must keep its meaning if the column gets another type.
+        if literal.is_some_and(|literal| string(literal).is_ok()) {
+            let typed = Formula { sql: format!("{}::{}", formula.sql, column.ty), ..formula.clone() };
+            if self.default(&typed, column).is_ok_and(|(same, _)| same == value) {
+                formula = typed;
+            }
+        }
+        table.properties.defaults.insert(position, formula);
+        Ok(())
+    }
+
+    /// What a new row has in a column that its statement leaves out. The values of a sequence come from `Numbering`.
+    pub fn default_of(&mut self, table: &Table, position: usize) -> Result<Expr> {
+        let random = (table.random_key() == Some(position)).then(|| Formula { sql: RANDOM_KEY.into(), written: None });
+        match random.as_ref().or(table.properties.defaults.get(&position)) {
+            Some(formula) => Ok(self.default(formula, &table.columns[position])?.0),
+            None => Ok(tree::null(table.columns[position].ty)),
+        }
+    }
+
+    fn default(&mut self, formula: &Formula, column: &TableColumn) -> Result<(Expr, Formula)> {
+        self.formula(formula, Scope::default(), IN_DEFAULT, |binder, syntax| {
+            let value = binder.expr_for(syntax, column.ty)?;
+            binder.assign(value, column)
+        })
+    }
+
+    pub fn add_check(&mut self, table: &mut Table, definition: &CheckDefinition) -> Result<()> {
+        let row = self.row_of(table, &table.name);
+        let mut condition = self.check(&definition.condition, table, &row)?.1;
+        let named = names_in(&expr_in(&condition.sql)?, "check constraint")?;
+        let columns = named.iter().filter_map(|named| table.position(&named.column)).unique().collect_vec();
+        // Without the table's name, the text survives a change of that.
+        let qualified = named.iter().filter(|named| named.is_qualified);
+        condition.sql = respelled(&condition.sql, qualified.map(|named| (named.span, spelling(&named.column))));
+        let checks = &mut table.properties.checks;
+        let name = definition.name.clone().unwrap_or_else(|| {
+            let column = if let [only] = columns[..] { &table.columns[only].name } else { "" };
+            free_name(&table.name, column, "check", |name| checks.contains_key(name))
+        });
+        if checks.contains_key(&name) {
+            return duplicate_constraint(&name, table);
+        }
+        checks.insert(name, CheckConstraint { condition, columns });
+        Ok(())
+    }
+
+    /// `value`, with the side effect that `row` is refused unless it meets the table's constraints.
+    pub fn checked(&mut self, value: Expr, table: &Table, row: &[Column]) -> Result<Expr> {
+        let condition = |(name, check): (&String, &CheckConstraint)| {
+            let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
+            Ok((self.check(&check.condition, table, row)?.0, message))
+        };
+        let conditions = table.properties.checks.iter().map(condition).collect::<Result<_>>()?;
+        Ok(expression::checked(value, Constraint::Check, conditions))
+    }
+
+    pub fn check(&mut self, condition: &Formula, table: &Table, row: &[Column]) -> Result<(Expr, Formula)> {
+        self.formula(condition, scope_of(table, None, row), IN_CHECK, |binder, syntax| {
+            names_in(syntax, "check constraint")?;
+            binder.condition(syntax, "CHECK")
+        })
+    }
+
+    /// Also gives the formula as it is to be stored: with the clock that its literals were read by, if they needed one.
+    fn formula(
+        &mut self,
+        Formula { sql, written }: &Formula,
+        scope: Scope,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self, &ast::Expr) -> Result<Expr>,
+    ) -> Result<(Expr, Formula)> {
+        self.write_out(sql.len())?;
+        let (syntax, written) = (expr_in(sql)?, written.clone().unwrap_or_else(|| self.clock()));
+        let clock = literal_clock(&written)?;
+        let outer_clock = self.environment.literal_clock.replace(clock.clone());
+        let bound = self.within(scope, clause, |binder| bind(binder, &syntax));
+        self.environment.literal_clock = outer_clock;
+        // `now()` counts as a reading too, but takes the time of each statement.
+        let needs_clock = clock.was_read.load(Relaxed) && sql.contains(['\'', '$']);
+        Ok((bound?, Formula { sql: sql.clone(), written: needs_clock.then_some(written) }))
+    }
+
+    /// A new column for each of the table's, hidden or not.
+    pub fn row_of(&mut self, table: &Table, label: &str) -> Vec<Column> {
+        table.columns.iter().map(|own| self.builder.names.column(format!("{label}.{}", own.name), own.ty)).collect()
+    }
+}
+
+/// The names by which an expression reads `row`.
+pub fn scope_of(table: &Table, alias: Option<&String>, row: &[Column]) -> Scope {
+    let fields = table.visible().map(|(at, own)| Field { name: own.name.clone(), column: row[at] });
+    let mut scope = Scope::of_table(alias.unwrap_or(&table.name).clone(), fields.collect());
+    scope.tables[0].schema = alias.is_none().then(|| table.schema.clone());
+    scope
+}
+
+pub fn rename_in_checks(table: &mut Table, old: &str, new: &str) -> Result<()> {
+    for CheckConstraint { condition, .. } in table.properties.checks.values_mut() {
+        let named = names_in(&expr_in(&condition.sql)?, "check constraint")?;
+        let places = named.iter().filter(|named| named.column == old);
+        condition.sql = respelled(&condition.sql, places.map(|named| (named.span, spelling(new))));
+    }
+    Ok(())
+}
+
+/// Within an expression any keyword may have a meaning, as `true` and `user` do.
+fn spelling(column: &str) -> String {
+    let is_keyword = sqlparser::keywords::ALL_KEYWORDS.binary_search(&column.to_uppercase().as_str()).is_ok();
+    if is_keyword { crate::quote(column) } else { quote_name(column) }
+}
+
+pub fn duplicate_constraint<T>(name: &str, table: &Table) -> Result<T> {
+    fail(SqlState::DUPLICATE_OBJECT, format!("constraint \"{name}\" for relation \"{}\" already exists", table.name))
+}
+
+/// The name that PostgreSQL would choose: `table_columns_label`, shortened to fit, with a number if that is taken.
+pub fn free_name(table: &str, columns: &str, label: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let name = |number: usize| {
+        model::interrupt::poll();
+        let label = if number == 0 { label.into() } else { format!("{label}{number}") };
+        let room = MAX_NAME_BYTES - label.len() - 1 - usize::from(!columns.is_empty());
+        let for_columns = columns.len().min((room / 2).max(room.saturating_sub(table.len())));
+        let parts = [(table, room - for_columns), (columns, for_columns), (&label, label.len())];
+        parts
+            .iter()
+            .map(|(part, bytes)| &part[..part.floor_char_boundary(*bytes)])
+            .filter(|it| !it.is_empty())
+            .join("_")
+    };
+    (0..usize::MAX).map(name).find(|name| !is_taken(name)).expect("some number is free")
+}
+
+/// A place where a formula names a column.
+pub struct Reference {
+    span: Span,
+    column: String,
+    is_qualified: bool,
+}
+
+/// In the order of the text. It fails if the expression has what no stored one may.
+pub fn names_in(syntax: &ast::Expr, place: &str) -> Result<Vec<Reference>> {
+    use ast::Expr as E;
+    let mut found = Vec::new();
+    let refusal = ast::visit_expressions(syntax, |expr| {
+        let parts = match expr {
+            E::Identifier(name) if !is_call(name) => std::slice::from_ref(name),
+            E::CompoundIdentifier(parts) => parts,
+            E::Subquery(_) | E::Exists { .. } | E::InSubquery { .. } => {
+                return ControlFlow::Break(cannot_use("subquery", place));
+            }
+            E::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+                let message = format!("there is no parameter {name}");
+                return ControlFlow::Break(Error::new(SqlState::UNDEFINED_PARAMETER, message));
+            }
+            _ => &[],
+        };
+        found.extend(parts.last().map(|last| Reference {
+            span: last.span.union(&parts[0].span),
+            column: identifier(last),
+            is_qualified: parts.len() > 1,
+        }));
+        ControlFlow::Continue(())
+    });
+    found.sort_by_key(|reference| reference.span);
+    found.dedup_by_key(|reference| reference.span);
+    refusal.break_value().map_or(Ok(found), Err)
+}
+
+fn cannot_use(what: &str, place: &str) -> Error {
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("cannot use {what} in {place}"))
+}

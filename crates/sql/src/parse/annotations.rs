@@ -1,0 +1,87 @@
+//! The grammar of COMMENT and CREATE INDEX.
+
+use model::{Error, IndexOrder, Result, SqlState};
+use sqlparser::tokenizer::Token;
+
+use super::{Name, Syntax, reader::Reader};
+
+#[derive(Debug)]
+pub enum Commented {
+    Schema(String),
+    Relation { name: Name, is_view: bool },
+    Column { relation: Name, name: String },
+}
+
+#[derive(Debug)]
+pub struct IndexDefinition {
+    pub name: Option<String>,
+    pub if_not_exists: bool,
+    pub table: Name,
+    pub method: String,
+    pub keys: Vec<(String, IndexOrder)>,
+}
+
+/// PostgreSQL's, and Greenplum's `bitmap`.
+const INDEX_METHODS: [&str; 7] = ["btree", "hash", "brin", "gin", "gist", "spgist", "bitmap"];
+
+impl Reader<'_> {
+    /// After COMMENT.
+    pub fn comment(&mut self) -> Result<Syntax> {
+        self.expect("on")?;
+        let on = match self.word()?.as_str() {
+            "schema" => Commented::Schema(self.word()?),
+            kind @ ("table" | "view") => Commented::Relation { name: self.name()?, is_view: kind == "view" },
+            "column" => match self.dotted_words()?.split_last() {
+                Some((name, relation @ [_, ..])) => {
+                    Commented::Column { relation: Name::from_parts(relation.into())?, name: name.clone() }
+                }
+                _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "column name must be qualified")),
+            },
+            other => return Err(Error::unsupported(format!("COMMENT ON {}", other.to_uppercase()))),
+        };
+        self.expect("is")?;
+        let text = match self.peek(0) {
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => {
+                text.clone()
+            }
+            Token::DollarQuotedString(text) => text.value.clone(),
+            _ if self.at_any(&["null"]) => String::new(),
+            _ => return Err(self.unexpected()),
+        };
+        self.advance();
+        Ok(Syntax::Comment { on, text: Some(text).filter(|text| !text.is_empty()) })
+    }
+
+    /// After CREATE INDEX.
+    pub fn create_index(&mut self) -> Result<Syntax> {
+        self.eat("concurrently");
+        let if_not_exists = self.eat("if not exists");
+        let name = (if_not_exists || !self.at_any(&["on"])).then(|| self.word()).transpose()?;
+        self.expect("on")?;
+        self.eat("only");
+        let table = self.name()?;
+        let method = if self.eat("using") { self.word()? } else { INDEX_METHODS[0].into() };
+        if !INDEX_METHODS.contains(&method.as_str()) {
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, format!("access method \"{method}\" does not exist")));
+        }
+        let keys = self.in_parentheses(Self::index_key)?;
+        if self.eat("with") {
+            self.storage_parameters()?;
+        }
+        self.refuse(&["include", "nulls", "tablespace", "where"], "CREATE INDEX")?;
+        Ok(Syntax::CreateIndex(IndexDefinition { name, if_not_exists, table, method, keys }))
+    }
+
+    fn index_key(&mut self) -> Result<(String, IndexOrder)> {
+        if *self.peek(0) == Token::LParen || matches!(self.peek(1), Token::LParen | Token::Period) {
+            return Err(Error::unsupported("an index on an expression"));
+        }
+        let name = self.word()?;
+        let descending = self.eat_any(&["asc", "desc"]) == Some("desc");
+        let nulls_first = self.eat_any(&["nulls first", "nulls last"]).map_or(descending, |it| it == "nulls first");
+        if matches!(self.peek(0), Token::Word(_)) {
+            return Err(Error::unsupported("a collation or an operator class in CREATE INDEX"));
+        }
+        Ok((name, IndexOrder { descending, nulls_first }))
+    }
+}

@@ -1,0 +1,277 @@
+//! The grammar of CREATE TABLE, and of the columns and constraints that ALTER TABLE can add.
+
+use model::{Error, Formula, Generated, Result, Sequence, SqlState, TableColumn, Type};
+use sqlparser::tokenizer::Token;
+
+use super::{
+    Contents, Distributed, Name, Syntax,
+    reader::{Reader, switch},
+    sql_type,
+};
+
+/// An item in the parentheses of CREATE TABLE.
+#[derive(Debug)]
+pub enum Element {
+    Column(ColumnDefinition),
+    Check(CheckDefinition),
+    Like(Name, Including),
+}
+
+#[derive(Debug)]
+pub struct ColumnDefinition {
+    pub column: TableColumn,
+    pub default: Option<Formula>,
+    pub sequence: Option<Sequence>,
+    pub checks: Vec<CheckDefinition>,
+}
+
+#[derive(Debug)]
+pub struct CheckDefinition {
+    pub name: Option<String>,
+    pub condition: Formula,
+}
+
+/// What LIKE copies beside the columns' names, types and NOT NULL.
+#[derive(Debug, Default)]
+pub struct Including {
+    pub comments: bool,
+    pub constraints: bool,
+    pub defaults: bool,
+    pub identity: bool,
+    pub indexes: bool,
+}
+
+/// Greenplum's and PostgreSQL's. They say how rows are stored, and change no answer.
+#[rustfmt::skip]
+const STORAGE_PARAMETERS: &[&str] = &[
+    "appendonly", "appendoptimized", "orientation", "compresstype", "compresslevel", "blocksize", "checksum",
+    "fillfactor", "parallel_workers", "toast_tuple_target", "vacuum_index_cleanup", "vacuum_truncate",
+    "log_autovacuum_min_duration", "deduplicate_items", "pages_per_range", "autosummarize",
+];
+
+const SERIAL_TYPES: [(&[&str], Type); 3] = [
+    (&["smallserial", "serial2"], Type::SmallInt),
+    (&["serial", "serial4"], Type::Integer),
+    (&["bigserial", "serial8"], Type::BigInt),
+];
+
+impl Reader<'_> {
+    /// After CREATE TABLE.
+    pub fn create_table(&mut self) -> Result<Syntax> {
+        let if_not_exists = self.eat("if not exists");
+        let name = self.name()?;
+        let contents = match (self.peek(0), self.peek(1), self.peek(2)) {
+            (Token::LParen, Token::RParen, _) => return Err(Error::unsupported("a table with no columns")),
+            (Token::LParen, _, after_name) if !matches!(after_name, Token::Comma | Token::RParen) => {
+                Contents::Columns(self.in_parentheses(Self::element)?.into_iter().flatten().collect())
+            }
+            _ => {
+                let names = self.column_names()?.unwrap_or_default();
+                self.table_clauses()?;
+                self.expect("as")?;
+                let query = self.query()?;
+                let with_data = self.eat_any(&["with data", "with no data"]) != Some("with no data");
+                Contents::Query { names, query, with_data }
+            }
+        };
+        self.table_clauses()?;
+        let distributed = self.distributed()?;
+        self.refuse(&["partition by"], "CREATE TABLE")?;
+        Ok(Syntax::CreateTable { name, if_not_exists, contents, distributed })
+    }
+
+    fn table_clauses(&mut self) -> Result<()> {
+        const OTHERS: &[&str] = &["inherits", "partition by", "partition of", "of", "using", "with oids", "tablespace"];
+        self.refuse(OTHERS, "CREATE TABLE")?;
+        if !self.eat("without oids") && self.eat("with") {
+            self.storage_parameters()?;
+        }
+        self.refuse(OTHERS, "CREATE TABLE")
+    }
+
+    /// `(name [= value], ..)`. They have no effect, since every table is stored in compressed columns.
+    pub fn storage_parameters(&mut self) -> Result<()> {
+        let parameter = |reader: &mut Self| {
+            let name = reader.dotted_words()?.join(".");
+            let value = reader.eat_token(Token::Eq).then(|| reader.option_value()).transpose()?;
+            match name.trim_start_matches("toast.") {
+                "oids" if switch("oids", value.as_deref())? => Err(Error::unsupported("a table with OIDS")),
+                known if known == "oids" || known.starts_with("autovacuum_") || STORAGE_PARAMETERS.contains(&known) => {
+                    Ok(())
+                }
+                _ => Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized parameter \"{name}\""))),
+            }
+        };
+        self.in_parentheses(parameter).map(drop)
+    }
+
+    pub fn distributed(&mut self) -> Result<Distributed> {
+        // The tokenizer puts a semicolon before DISTRIBUTED.
+        if !self.eat_token(Token::SemiColon) {
+            Ok(Distributed::Unsaid)
+        } else if self.eat("distributed by") {
+            Ok(Distributed::By(self.in_parentheses(Self::word)?))
+        } else if self.eat("distributed replicated") {
+            Ok(Distributed::Replicated)
+        } else {
+            self.expect("distributed randomly").map(|()| Distributed::Randomly)
+        }
+    }
+
+    /// None for Greenplum's `COLUMN name ENCODING (..)` and `DEFAULT COLUMN ENCODING (..)`.
+    fn element(&mut self) -> Result<Option<Element>> {
+        let is_encoding = self.attempt(|reader| {
+            let has_column = reader.eat("default column") || reader.eat("column") && reader.word().is_ok();
+            Ok((has_column && reader.eat("encoding")).then_some(()))
+        })?;
+        Ok(Some(if is_encoding.is_some() {
+            return self.storage_parameters().map(|()| None);
+        } else if self.eat("like") {
+            Element::Like(self.name()?, self.including()?)
+        } else if let Some(check) = self.table_constraint("CREATE TABLE")? {
+            Element::Check(check)
+        } else {
+            Element::Column(self.column_definition("CREATE TABLE")?)
+        }))
+    }
+
+    fn including(&mut self) -> Result<Including> {
+        // No table here has any of the last four.
+        #[rustfmt::skip]
+        const PARTS: &[&str] = &[
+            "all", "comments", "constraints", "defaults", "identity", "indexes",
+            "compression", "generated", "statistics", "storage",
+        ];
+        let mut including = Including::default();
+        while let Some(verb) = self.eat_any(&["including", "excluding"]) {
+            let part = self.eat_any(PARTS).ok_or_else(|| self.unexpected())?;
+            let Including { comments, constraints, defaults, identity, indexes } = &mut including;
+            for (name, is_included) in PARTS[1..].iter().zip([comments, constraints, defaults, identity, indexes]) {
+                if part == "all" || part == *name {
+                    *is_included = verb == "including";
+                }
+            }
+        }
+        Ok(including)
+    }
+
+    /// None if something else comes next.
+    pub fn table_constraint(&mut self, place: &str) -> Result<Option<CheckDefinition>> {
+        let is_named = self.at_any(&["constraint"]);
+        match self.check(place)? {
+            None if is_named => Err(self.unexpected()),
+            check => Ok(check),
+        }
+    }
+
+    /// `[CONSTRAINT name] CHECK (..)`. It also takes the name from before any other constraint.
+    fn check(&mut self, place: &str) -> Result<Option<CheckDefinition>> {
+        let name = self.eat("constraint").then(|| self.word()).transpose()?;
+        self.refuse(&["primary key", "unique", "references", "foreign key", "exclude using"], place).map_err(
+            |error| error.with_hint("Only NOT NULL and CHECK are enforced, so no other constraint is accepted."),
+        )?;
+        if !self.eat("check") {
+            return Ok(None);
+        }
+        self.expect_token(Token::LParen)?;
+        let sql = self.expr_text()?;
+        self.expect_token(Token::RParen)?;
+        let condition = Formula { sql, written: self.written_at()? };
+        // No table inherits from another.
+        self.eat("no inherit");
+        self.refuse(&["not valid"], place)?;
+        Ok(Some(CheckDefinition { name, condition }))
+    }
+
+    pub fn column_definition(&mut self, place: &str) -> Result<ColumnDefinition> {
+        let name = self.word()?;
+        let serial = SERIAL_TYPES.iter().find(|(names, _)| self.eat_any(names).is_some()).map(|(_, ty)| *ty);
+        let mut ty = serial.map_or_else(|| sql_type(&self.data_type()?), Ok)?;
+        // Older backups say this of a column that CREATE TABLE AS made from a computed numeric.
+        if ty.is_numeric() && self.eat("not rounded") {
+            ty = Type::LongNumeric;
+        }
+        let conflict = |what| Err(Error::new(SqlState::SYNTAX_ERROR, format!("{what} for column \"{name}\"")));
+        let (mut default, mut sequence, mut checks) = (None, serial.map(|_| Sequence::new(Generated::Serial)), vec![]);
+        let (mut says_null, mut says_not_null) = (false, false);
+        loop {
+            if let Some(check) = self.check(place)? {
+                checks.push(check);
+            } else if self.eat("not null") {
+                says_not_null = true;
+            } else if self.eat("null") {
+                says_null = true;
+            } else if self.at_any(&["default", "generated"]) && (default.is_some() || sequence.is_some()) {
+                return conflict("multiple default values specified");
+            } else if self.eat("default") {
+                default = Some(self.default_value()?);
+            } else if self.eat("generated") {
+                sequence = Some(self.identity()?);
+            } else if self.eat("encoding") {
+                self.storage_parameters()?;
+            } else {
+                break;
+            }
+        }
+        self.refuse(&["collate", "compression"], place)?;
+        let not_null = says_not_null || sequence.is_some();
+        if not_null && says_null {
+            return conflict("conflicting NULL/NOT NULL declarations");
+        }
+        Ok(ColumnDefinition { column: TableColumn { name, ty, not_null }, default, sequence, checks })
+    }
+
+    /// After DEFAULT.
+    pub fn default_value(&mut self) -> Result<Formula> {
+        Ok(Formula { sql: self.expr_text()?, written: self.written_at()? })
+    }
+
+    /// `ALWAYS` or `BY DEFAULT`.
+    pub fn generated(&mut self) -> Result<Generated> {
+        if self.eat("always") {
+            Ok(Generated::Always)
+        } else {
+            self.expect("by default").map(|()| Generated::ByDefault)
+        }
+    }
+
+    /// After GENERATED.
+    pub fn identity(&mut self) -> Result<Sequence> {
+        let (mut sequence, mut start) = (Sequence::new(self.generated()?), None);
+        self.expect("as")?;
+        if !self.eat("identity") {
+            return Err(Error::unsupported("a column that is GENERATED from an expression"));
+        }
+        let has_options = self.eat_token(Token::LParen);
+        while has_options && !self.eat_token(Token::RParen) {
+            if self.eat_any(&["start with", "start"]).is_some() {
+                start = Some(self.whole_number()?);
+            } else if self.eat_any(&["increment by", "increment"]).is_some() {
+                sequence.increment = self.whole_number()?;
+            } else if self.eat("minvalue") {
+                sequence.min = Some(self.whole_number()?);
+            } else if self.eat("maxvalue") {
+                sequence.max = Some(self.whole_number()?);
+            } else if self.eat("cache") {
+                // It allows gaps, and promises none.
+                self.whole_number::<i64>()?;
+            } else if self.eat("sequence name") {
+                // pg_dump says it. No statement here can name a sequence.
+                self.name()?;
+            } else if self.eat_any(&["no minvalue", "no maxvalue", "no cycle"]).is_none() {
+                self.refuse(&["cycle"], "an identity column")?;
+                return Err(self.unexpected());
+            }
+        }
+        let end = if sequence.increment > 0 { sequence.min.unwrap_or(1) } else { sequence.max.unwrap_or(-1) };
+        sequence.start = start.unwrap_or(end);
+        sequence.restart(None);
+        Ok(sequence)
+    }
+
+    pub fn whole_number<T: std::str::FromStr>(&mut self) -> Result<T> {
+        let text = self.option_value()?;
+        let invalid = |_| Error::new(SqlState::INVALID_TEXT, format!("invalid input for type bigint: \"{text}\""));
+        text.parse().map_err(invalid)
+    }
+}
