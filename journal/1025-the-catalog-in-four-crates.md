@@ -30,3 +30,5 @@ Most of the state machine's tests look through a mirror, and so are in `catalog-
 
 The descriptions of all five formats stayed the same, byte for byte. The log of b0da9c4 replays to the same state. All 128 tests of the four crates pass. Three reach their ends by other means:
 one begins 65,535 writes where it used to add to a private counter, one builds its own state, and one gets its slow syncs by a parameter and no longer by a file.
+
+Afterwards `Lineage` moved from `transport` to `model`, so that the state machine does not depend on the network. That changed only the name of its crate in the descriptions.

@@ -4,11 +4,11 @@ use std::{convert::Infallible, net::SocketAddr, sync::atomic::Ordering};
 
 use catalog_state::{User, member::Profile};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use model::{ClusterVersion, Incarnation, NodeId, Result, SqlState};
+use model::{ClusterVersion, Incarnation, Lineage, NodeId, Result, SqlState};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
-use transport::{Lineage, Service, Transport};
+use transport::{Service, Transport};
 
 use crate::{identity::Badge, node::CatalogNode};
 

@@ -7,11 +7,10 @@ use std::{
 };
 
 use model::{
-    Error, NodeId, Result, SqlState,
+    Error, Lineage, NodeId, Result, SqlState,
     format::{CATALOG, Format, SEGMENT},
 };
 use serde::{Deserialize, Serialize};
-use transport::Lineage;
 
 const FILE: &str = "identity";
 

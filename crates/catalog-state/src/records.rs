@@ -5,9 +5,8 @@ use std::{
 };
 
 use itertools::Itertools;
-use model::{ClusterVersion, NodeId, Replica, SegmentKind, Shard, ShardId, ShardMap, Version};
+use model::{ClusterVersion, Lineage, NodeId, Replica, SegmentKind, Shard, ShardId, ShardMap, Version};
 use serde::{Deserialize, Serialize};
-use transport::Lineage;
 
 use crate::{Member, Segment, User, member::Started};
 

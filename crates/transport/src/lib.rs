@@ -40,7 +40,6 @@ pub use carrier::{Carrier, Delivery};
 pub use channel::{Channel, Receiver, Sender};
 pub use client_tls::{SELF_SIGNED_NAME, client_tls};
 pub use frame::sample_frames;
-pub use lineage::Lineage;
 pub use lobby::{Lobby, Place, accept, host_of, share_of_descriptors};
 pub use node::Transport;
 pub use one_way::{Link, MAX_ONE_WAY_BYTES, OneWayHandler, Watch};

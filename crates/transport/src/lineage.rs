@@ -3,8 +3,7 @@
 //! They have the same cluster id, and give the same node ids to different nodes. So each end of a connection names the
 //! lineage that it knows before anything else, and nothing passes between two that contradict each other.
 
-use model::NodeId;
-use serde::{Deserialize, Serialize};
+use model::{Lineage, NodeId};
 
 use crate::{
     Transport, UNIDENTIFIED,
@@ -16,36 +15,7 @@ use crate::{
 /// The channel field of the `Kind::Incarnation` frame that carries a lineage.
 pub const OF_LINEAGE: u64 = 2;
 
-/// The oldest joins give way to later ones, in a small cluster whose nodes are replaced again and again.
-const KEPT_JOINS: usize = 32;
-
 const CONTRADICTED: Violation = "it is of another cluster, which has grown from a copy of one of this one's nodes";
-
-/// Some of the ids that a cluster has given, each with a random number that tells who got it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineage(Vec<(NodeId, u64)>);
-
-impl Lineage {
-    pub fn add(&mut self, node: NodeId, draw: u64) {
-        self.0.push((node, draw));
-        self.0.drain(..self.0.len().saturating_sub(KEPT_JOINS));
-    }
-
-    /// Whether it names a later join than any that `other` has.
-    pub fn is_ahead_of(&self, other: &Self) -> bool {
-        self.last() > other.last()
-    }
-
-    /// The first id that the two have given to different nodes.
-    fn parts_from(&self, other: &Self) -> Option<NodeId> {
-        let differs = |(node, draw): &&(NodeId, u64)| other.0.iter().any(|it| it.0 == *node && it.1 != *draw);
-        self.0.iter().find(differs).map(|(node, _)| *node)
-    }
-
-    fn last(&self) -> Option<NodeId> {
-        self.0.last().map(|(node, _)| *node)
-    }
-}
 
 /// With the cluster's id, folded. Clusters with different ids are told apart by those.
 pub type Descent = (u64, Lineage);

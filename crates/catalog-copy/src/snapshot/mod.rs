@@ -66,7 +66,7 @@ struct Cluster {
     started: BTreeMap<NodeId, Started>,
     builds: BTreeMap<NodeId, ClusterVersion>,
     voters: Vec<NodeId>,
-    lineage: transport::Lineage,
+    lineage: model::Lineage,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<Replica>>,
     stand_ins: BTreeMap<ShardId, Vec<Replica>>,
@@ -329,7 +329,7 @@ impl Snapshot {
         &self.cluster.voters
     }
 
-    pub fn lineage(&self) -> &transport::Lineage {
+    pub fn lineage(&self) -> &model::Lineage {
         &self.cluster.lineage
     }
 }

@@ -1,7 +1,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use model::{ClusterVersion, NodeId, ShardId};
-use transport::Lineage;
+use model::{ClusterVersion, Lineage, NodeId, ShardId};
 
 use super::{manifests::Edit, objects::Overlay};
 use crate::{

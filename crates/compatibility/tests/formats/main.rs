@@ -49,7 +49,7 @@ fn formats() -> [(&'static str, String); 5] {
     let catalog = [
         libraries(&["openraft", "postcard", "redb"]),
         samples::statistics(),
-        types(&["catalog", "statistics/", "transport/src/lineage.rs"], &CATALOG_MESSAGES),
+        types(&["catalog", "statistics/"], &CATALOG_MESSAGES),
     ];
     let (segment, catalog) = (segment.concat(), catalog.concat());
     let wire = [
