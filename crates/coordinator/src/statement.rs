@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use catalog::{Change, Member, MemberState, Step};
+use catalog::{Change, Member, MemberState};
 use futures::StreamExt;
 use model::{
     Column, Distribution, Error, FullName, NodeId, Result, SqlState, Table, TableColumn, Type, logical::Query,
@@ -121,7 +121,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         }
         Statement::DrainNode { name, id } => {
             let node = node_named(run.view.snapshot.members(), &name, id)?;
-            let drained = run.scope.node.catalog.take_steps(vec![Step::Drain(node)]).await;
+            let drained = run.scope.node.catalog.drain(node).await;
             drained.map_err(|error| match error.state {
                 SqlState::NODE_UNAVAILABLE => {
                     Error::new(SqlState::COMPLETION_UNKNOWN, "the drain may or may not have begun")
@@ -205,7 +205,11 @@ fn as_described(batch: RecordBatch, changes: &[Option<Type>]) -> Result<RecordBa
         return Ok(batch);
     }
     let column = |(array, to): (&ArrayRef, &Option<Type>)| {
-        Ok(("", to.map_or_else(|| Ok(array.clone()), |to| expression::as_numeric(array, to))?, true))
+        Ok((
+            "",
+            to.map_or_else(|| Ok(array.clone()), |to| expression::as_numeric(&model::form::flatten(array), to))?,
+            true,
+        ))
     };
     let columns = batch.columns().iter().zip(changes).map(column).collect::<Result<Vec<_>>>()?;
     Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
