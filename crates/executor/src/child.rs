@@ -23,7 +23,7 @@ pub async fn serve(node: Arc<ExecutorState>, channel: Channel) {
     // The branch outlives the report of its failure. Else our children's peers could report the loss of their
     // exchanges first, and hide the cause.
     let mut branch = None;
-    let span = tracing::warn_span!("stage", query = tracing::field::Empty, run = tracing::field::Empty);
+    let span = tracing::warn_span!("stage", query = tracing::field::Empty);
     if let Err(error) = relay(&node, &mut branch, &mut to_parent, &mut from_parent).instrument(span.clone()).await {
         // The loss of another node is the coordinator's to log, and it is also how a canceled query ends.
         if error.state != SqlState::NODE_UNAVAILABLE {
@@ -56,7 +56,7 @@ async fn relay(
         return Err(Error::internal("a stage did not begin with its orders"));
     };
     let mut orders = unpack(node, &packed).await?;
-    Span::current().record("query", tracing::field::display(orders.terms.id.query)).record("run", orders.run.0);
+    Span::current().record("query", tracing::field::display(orders.terms.id.query));
     let participant = Participant::join(node, &mut orders.terms).await?;
     let run = LocalRun::new(participant, &orders, None);
     let branch = branch.insert(Branch::start(run, Arc::new(orders), packed, &below).await?);
