@@ -49,10 +49,7 @@ const SHORT_TICKETS_PER_HEAVY: usize = 4;
 const HEAVY_TICKETS: (usize, usize) = (2, 16);
 
 /// Clients that may wait to be accepted: all of a large team, reconnecting at once.
-const SQL_BACKLOG: u32 = 1024;
-
-/// A few browsers and monitors.
-const HTTP_BACKLOG: u32 = 128;
+const BACKLOG: u32 = 1024;
 
 /// A node that has caught up with its cluster, and takes part in other nodes' queries.
 pub struct Server {
@@ -169,9 +166,9 @@ impl Server {
     /// It returns an error at once if the process is fenced.
     pub async fn serve(self, asked_to_stop: impl Future, grace: Duration) -> Result<()> {
         let threads = &self.listener_threads;
-        let listener = listen(self.sql_socket, SQL_BACKLOG, threads)?;
+        let listener = listen(self.sql_socket, BACKLOG, threads)?;
         self.console.open(self.engine.clone());
-        let flight_listener = self.flight_socket.map(|socket| listen(socket, SQL_BACKLOG, threads)).transpose()?;
+        let flight_listener = self.flight_socket.map(|socket| listen(socket, BACKLOG, threads)).transpose()?;
         tracing::info!(sql = %listener.local_addr()?, "serving");
         let mut accepting = Tasks::default();
         accepting.spawn_on(threads, TheNode, self.postgres.clone().serve(listener));
@@ -260,7 +257,7 @@ fn serve_http(
     tls: Option<&Tls>,
     threads: &Handle,
 ) -> Result<AbortOnDropHandle<Infallible>> {
-    let listener = bind(address).and_then(|socket| listen(socket, HTTP_BACKLOG, threads));
+    let listener = bind(address).and_then(|socket| listen(socket, BACKLOG, threads));
     let listener = listener.map_err(|error| failed(format!("cannot listen on {address}"), error))?;
     Ok(AbortOnDropHandle::new(memory::spawn_on(
         threads,

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::Router;
+use futures::{StreamExt, stream::FuturesUnordered};
 use hyper::{
     Request,
     body::Incoming,
@@ -17,16 +18,25 @@ use memory::TheNode;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
+    sync::oneshot,
+    task::JoinHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
-use tokio_util::task::AbortOnDropHandle;
 
 /// One more ends the oldest of the address that has most, so connections that merely sit there cannot keep a health check out.
 const CONNECTIONS: usize = 64;
 
 /// And at most this part of the process's descriptors.
 const CONNECTIONS_DESCRIPTORS_DIVISOR: usize = 32;
+
+/// A new connection is not counted until its first bytes arrive, or for this long. Otherwise a burst of others could evict it
+/// between its client's `connect` and `write`.
+const FIRST_BYTES_WAIT: Duration = Duration::from_secs(2);
+
+/// So many may wait for their first bytes. They have no buffers yet, and cost little more than their descriptors.
+const SILENT_CONNECTIONS: usize = 512;
+const SILENT_DESCRIPTORS_DIVISOR: usize = 64;
 
 /// For a request's line and headers. No request has a body, and none is ever read.
 const HEAD_BYTES: usize = 16 << 10;
@@ -47,20 +57,54 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(30);
 const TLS_HANDSHAKE: u8 = 0x16;
 
 pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
-    let mut open = VecDeque::<(IpAddr, AbortOnDropHandle<_>)>::new();
+    let (mut open, mut silent) = (VecDeque::new(), FuturesUnordered::new());
     let most = CONNECTIONS.min(transport::share_of_descriptors(CONNECTIONS_DESCRIPTORS_DIVISOR));
+    let most_silent = SILENT_CONNECTIONS.min(transport::share_of_descriptors(SILENT_DESCRIPTORS_DIVISOR));
     loop {
-        let (socket, from) = transport::accept(&listener).await;
-        open.retain(|(_, connection)| !connection.is_finished());
-        let crowd = |at: &usize| open.iter().filter(|(host, _)| *host == open[*at].0).count();
-        if open.len() == most
-            && let Some((_, oldest)) = (0..most).rev().max_by_key(crowd).and_then(|at| open.remove(at))
-        {
-            oldest.abort();
-            let _ = oldest.await;
-        }
-        let connection = timeout(CONNECTION_LIFE, greet(socket, from, tls.clone(), routes.clone()));
-        open.push_back((transport::host_of(from), AbortOnDropHandle::new(memory::spawn(TheNode, connection))));
+        let (socket, from) = tokio::select! {
+            biased;
+            Some(connection) = silent.next() => connection,
+            (socket, from) = transport::accept(&listener) => {
+                if silent.len() < most_silent {
+                    silent.push(async move {
+                        timeout(FIRST_BYTES_WAIT, socket.peek(&mut [0])).await.ok();
+                        (socket, from)
+                    });
+                    continue;
+                }
+                (socket, from)
+            }
+        };
+        make_room(&mut open, most).await;
+        let (stay, evicted) = oneshot::channel();
+        let served = timeout(CONNECTION_LIFE, greet(socket, from, tls.clone(), routes.clone()));
+        let task = memory::spawn(TheNode, async {
+            // A connection that is evicted before it has run still gets one turn, which is enough for a health check.
+            tokio::select! {
+                biased;
+                _ = served => {}
+                _ = evicted => {}
+            }
+        });
+        open.push_back(Connection { host: transport::host_of(from), stay, task });
+    }
+}
+
+struct Connection {
+    host: IpAddr,
+    /// Dropping it ends the task.
+    stay: oneshot::Sender<Infallible>,
+    task: JoinHandle<()>,
+}
+
+async fn make_room(open: &mut VecDeque<Connection>, most: usize) {
+    open.retain(|connection| !connection.task.is_finished());
+    let crowd = |at: &usize| open.iter().filter(|other| other.host == open[*at].host).count();
+    if open.len() == most
+        && let Some(oldest) = (0..most).rev().max_by_key(crowd).and_then(|at| open.remove(at))
+    {
+        drop(oldest.stay);
+        let _ = oldest.task.await;
     }
 }
 
@@ -92,9 +136,10 @@ async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, from: IpAddr, route
         tokio::io::copy(&mut (&mut reader).take(MOST_SENT_BYTES as u64), &mut for_head).await.ok();
         sleep(LAST_WORD).await;
     };
+    // The copy goes first, so that a request which has arrived is read and answered in one turn.
     tokio::select! {
         biased;
-        served = http.serve_connection(TokioIo::new(tokio::io::join(head, writer)), with_address) => served.ok(),
         () = until_gone => None,
+        served = http.serve_connection(TokioIo::new(tokio::io::join(head, writer)), with_address) => served.ok(),
     }
 }
