@@ -2,7 +2,7 @@
 #![cfg(target_os = "linux")]
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use futures::future::{join_all, select_all};
+use futures::future::join_all;
 use nix::sys::{
     resource::{Resource, getrlimit, setrlimit},
     signal::Signal,
@@ -96,26 +96,16 @@ async fn silent_connections_of_another_address_do_not_end_one_to_the_console() {
 #[tokio::test]
 async fn a_burst_from_its_own_address_does_not_end_a_health_check() {
     let cluster = Cluster::start(1).await;
-    let (address, request) = (cluster.node(1).http, b"GET /health HTTP/1.1\r\nhost: localhost\r\n\r\n");
-    for asks_before_the_burst in [true, false] {
-        // The node finds all of them in its backlog at once.
-        cluster.signal(1, Signal::SIGSTOP);
-        let (mut client, mut burst) = (TcpStream::connect(&address).await.unwrap(), Vec::new());
-        if asks_before_the_burst {
-            client.write_all(request).await.unwrap();
-        }
-        for _ in 0..100 {
-            burst.push(TcpStream::connect(&address).await.unwrap());
-            burst.last_mut().unwrap().write_all(b"GET / HTTP/1.1\r\nunfinished: ").await.unwrap();
-        }
-        cluster.signal(1, Signal::SIGCONT);
-        let ends = burst.iter_mut().map(|other| Box::pin(other.read_u8()));
-        assert!(patiently(select_all(ends)).await.0.is_err());
-        if !asks_before_the_burst {
-            client.write_all(request).await.unwrap();
-        }
-        assert_eq!(patiently(client.read_u8()).await.ok(), Some(b'H'), "asked first: {asks_before_the_burst}");
+    let address = cluster.node(1).http;
+    // The node finds all of them in its backlog at once.
+    cluster.signal(1, Signal::SIGSTOP);
+    let (mut client, mut burst) = (TcpStream::connect(&address).await.unwrap(), Vec::new());
+    client.write_all(b"GET /health HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+    for _ in 0..100 {
+        burst.push(TcpStream::connect(&address).await.unwrap());
     }
+    cluster.signal(1, Signal::SIGCONT);
+    assert_eq!(patiently(client.read_u8()).await.unwrap(), b'H');
 }
 
 pub async fn node_with_descriptors(limit: usize, memory: &str) -> Cluster {

@@ -3,7 +3,6 @@
 use std::{collections::VecDeque, convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::Router;
-use futures::{StreamExt, stream::FuturesUnordered};
 use hyper::{
     Request,
     body::Incoming,
@@ -30,14 +29,6 @@ const CONNECTIONS: usize = 64;
 /// And at most this part of the process's descriptors.
 const CONNECTIONS_DESCRIPTORS_DIVISOR: usize = 32;
 
-/// A new connection is not counted until its first bytes arrive, or for this long. Otherwise a burst of others could evict it
-/// between its client's `connect` and `write`.
-const FIRST_BYTES_WAIT: Duration = Duration::from_secs(2);
-
-/// So many may wait for their first bytes. They have no buffers yet, and cost little more than their descriptors.
-const SILENT_CONNECTIONS: usize = 512;
-const SILENT_DESCRIPTORS_DIVISOR: usize = 64;
-
 /// For a request's line and headers. No request has a body, and none is ever read.
 const HEAD_BYTES: usize = 16 << 10;
 
@@ -57,24 +48,10 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(30);
 const TLS_HANDSHAKE: u8 = 0x16;
 
 pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
-    let (mut open, mut silent) = (VecDeque::new(), FuturesUnordered::new());
+    let mut open = VecDeque::new();
     let most = CONNECTIONS.min(transport::share_of_descriptors(CONNECTIONS_DESCRIPTORS_DIVISOR));
-    let most_silent = SILENT_CONNECTIONS.min(transport::share_of_descriptors(SILENT_DESCRIPTORS_DIVISOR));
     loop {
-        let (socket, from) = tokio::select! {
-            biased;
-            Some(connection) = silent.next() => connection,
-            (socket, from) = transport::accept(&listener) => {
-                if silent.len() < most_silent {
-                    silent.push(async move {
-                        timeout(FIRST_BYTES_WAIT, socket.peek(&mut [0])).await.ok();
-                        (socket, from)
-                    });
-                    continue;
-                }
-                (socket, from)
-            }
-        };
+        let (socket, from) = transport::accept(&listener).await;
         make_room(&mut open, most).await;
         let (stay, evicted) = oneshot::channel();
         let served = timeout(CONNECTION_LIFE, greet(socket, from, tls.clone(), routes.clone()));
