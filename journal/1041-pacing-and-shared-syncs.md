@@ -34,6 +34,9 @@ No change is enough alone. The link alone only moves the crowd from the lock to 
 **What failed.** At first a write waited for any of its segments in flight. With two replicas of a shard unwell, each segment spends two seconds on them before it turns to stand-ins, and those now came one after the other:
 in the simulation a write took 6 seconds, where 5 are promised. So a segment leaves the count when it turns to nodes that are unwell.
 
+The queue also hid slow disks from the judge. An independent check made each `fsync` take 6 seconds on two nodes of five, while `fdatasync`, which the disk's probe uses, stayed prompt. `b0da9c4` made 89 commits in 50 seconds, and ours 2 to 4.
+The probe of the file threads had stood in their queue, and now always found one free. So it now waits in the new queue too, for at most 8 seconds if that moves.
+
 **A queue must not look like a hang.** A writer gives up on a copy after 20 seconds without progress, and a file that waits for its sync sends no bytes. So its receiver now says every two seconds that it has synced other files, if it has.
 
 **Not built** (all reasoned):

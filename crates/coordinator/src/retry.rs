@@ -152,9 +152,10 @@ impl<'a> Retries<'a> {
         self.catalog.health().until(stopped).await
     }
 
-    /// Of this node's own resources, another attempt could do only without the disk.
+    /// No other attempt could do without this node's own CPU or link.
     fn may_wait_for(&self, node: NodeId, ailment: &Ailment) -> bool {
-        let can_be_left = |resource: &Resource| resource.is_disk() || node != self.catalog.me();
+        let can_be_left =
+            |resource: &Resource| !matches!(resource, Resource::Cpu | Resource::Link) || node != self.catalog.me();
         matches!(ailment, Ailment::Stalled(resource) if can_be_left(resource)) && !self.avoided().contains(&node)
     }
 

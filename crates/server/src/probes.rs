@@ -50,7 +50,7 @@ pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedTh
     let threads = |name: &str| Resource::Threads(name.into());
     memory::spawn_on(&idle, TheNode, probe_cpu(health.clone()));
 
-    let shards = shards.clone();
+    let (shards, syncing) = (shards.clone(), shards.clone());
     let try_disk = move |works: fn(&Shards) -> bool| {
         let shards = shards.clone();
         let works = memory::spawn_blocking_on(&idle, TheNode, move || works(&shards));
@@ -78,7 +78,13 @@ pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedTh
 
     // These check and sync the segments that other nodes send.
     let files = Handle::current();
-    let call = move || ran(memory::spawn_blocking_on(&files, TheNode, || ()));
+    let call = move || {
+        let (task, shards) = (memory::spawn_blocking_on(&files, TheNode, || ()), syncing.clone());
+        async move {
+            shards.probe_sync_queue().await;
+            ran(task).await
+        }
+    };
     memory::spawn_on(&io, TheNode, probe(health.clone(), threads("file"), call, || ()));
 
     for (name, runtime) in pools {

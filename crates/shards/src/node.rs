@@ -1,6 +1,7 @@
 use std::{
     path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
+    time::Duration,
 };
 
 use catalog::{Catalog, Segment, Snapshot};
@@ -31,6 +32,12 @@ use crate::{
 /// The share of the pool that keeps segments' indexes, and the share that keeps which of their rows are deleted. At
 /// 250 bytes for a column of 8,192 rows, little goes a long way.
 const INDEX_CACHE_ONE_IN: usize = 16;
+
+/// Long enough for a verdict, unless the peers' queues are long too.
+const MOVING_QUEUE_WAIT: Duration = timeouts::PROBE_STALLED_AFTER.saturating_mul(2);
+
+/// Well under the tick in which probes are timed.
+const SYNC_QUEUE_POLL: Duration = Duration::from_millis(100);
 
 /// The segments on this node's disk, and the way to those on others.
 #[derive(Clone)]
@@ -140,6 +147,18 @@ impl Shards {
         let failure = self.0.disk.probe().err().map(|error| error.state);
         self.0.room.probed(&self.0.disk, failure == Some(SqlState::DISK_FULL));
         failure != Some(SqlState::IO_ERROR)
+    }
+
+    /// Waits as long as a new segment would for its turn to be synced, so that a slow disk shows in the node's vitals.
+    /// But a queue that moves is waited for only a while, or it would be taken for one that has stopped.
+    pub async fn probe_sync_queue(&self) {
+        let disk = &self.0.disk;
+        let (began, last, finished) = (Instant::now(), disk.queued_syncs().end, disk.finished_syncs());
+        while disk.queued_syncs().start < last
+            && (began.elapsed() < MOVING_QUEUE_WAIT || disk.finished_syncs() == finished)
+        {
+            sleep(SYNC_QUEUE_POLL).await;
+        }
     }
 
     /// Blocks until a new file has been synced, and says whether that worked.

@@ -2,6 +2,7 @@ use std::{
     fmt,
     fs::{self, File},
     io::{self, Read, Write},
+    ops::Range,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
@@ -191,6 +192,11 @@ impl Disk {
     /// It grows for as long as the files that were given to `NewFile::persist` get nearer to being durable.
     pub fn finished_syncs(&self) -> u64 {
         self.syncs.lock().finished()
+    }
+
+    /// The syncs that wait for a thread, numbered in the order in which they will begin.
+    pub fn queued_syncs(&self) -> Range<u64> {
+        self.syncs.lock().waiting()
     }
 
     fn sync_until_idle(&self) {

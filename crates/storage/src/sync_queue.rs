@@ -6,6 +6,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -21,6 +22,7 @@ pub(crate) struct SyncQueue<File> {
     /// Who waits for each folder's sync that has not begun. One that has begun may miss a later name.
     groups: HashMap<PathBuf, Vec<Waiter>>,
     threads: usize,
+    begun: u64,
     finished: u64,
 }
 
@@ -33,7 +35,7 @@ pub(crate) enum Job<File> {
 
 impl<File> Default for SyncQueue<File> {
     fn default() -> Self {
-        Self { jobs: VecDeque::new(), groups: HashMap::new(), threads: 0, finished: 0 }
+        Self { jobs: VecDeque::new(), groups: HashMap::new(), threads: 0, begun: 0, finished: 0 }
     }
 }
 
@@ -49,6 +51,7 @@ impl<File> SyncQueue<File> {
     /// After None the thread must end.
     pub fn next_job(&mut self) -> Option<Job<File>> {
         let mut job = self.jobs.pop_front();
+        self.begun += u64::from(job.is_some());
         match &mut job {
             Some(Job::Folder(folder, waiters)) => *waiters = self.groups.remove(folder).unwrap_or_default(),
             Some(Job::File(..)) => {}
@@ -73,6 +76,11 @@ impl<File> SyncQueue<File> {
     pub fn folder_synced(&mut self, group: Vec<Waiter>, outcome: Result<()>) {
         self.finished += u64::from(outcome.is_ok());
         group.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
+    }
+
+    /// The jobs that wait for a thread, numbered in the order in which they came.
+    pub fn waiting(&self) -> Range<u64> {
+        self.begun..self.begun + self.jobs.len() as u64
     }
 
     /// The syncs that have succeeded.
@@ -133,7 +141,9 @@ mod tests {
         let mut queue = SyncQueue::default();
         let starts_thread = |queue: &mut SyncQueue<()>| queue.push((), "a/1".into(), oneshot::channel().0, 2);
         assert_eq!([(); 3].map(|()| starts_thread(&mut queue)), [true, true, false]);
+        assert_eq!(queue.waiting(), 0..3);
         while queue.next_job().is_some() {}
+        assert_eq!(queue.waiting(), 3..3);
         assert_eq!([(); 2].map(|()| starts_thread(&mut queue)), [true, false]);
     }
 }
