@@ -23,6 +23,21 @@ statement is left after 16 seconds, not 10.
 | Let the node hang up after 16 seconds, as it does without a verdict | That also ends its reports, and its own clients' statements that need no disk. It does not cover stuck threads. |
 | Go by the verdict's age | A verdict lasts until the probes have been prompt for ten seconds, so in waves it grows old while work gets done. |
 
+**Measured** on 14 real nodes that shared four cores of a very busy machine, with the faults of 851. A statement went to a sound node every 0.4 seconds, and a third as many to the sick ones.
+The two builds ran side by side. Each cell has the seconds until all verdicts were in, and then the longest wait on a sound node.
+
+| Fault | 851, "Before" | `b0da9c4` | Now |
+|---|---|---|---|
+| Six disks hang for 11 s in every 16 | verdicts 6.9 | 8.4; 7.7 | 8.6; 7.9 |
+| Six nodes are starved | waits 9 and 13 | 8.4; 7.6 | 5.3; 3.6 |
+| Six disks hang for good, the leader's too (three runs) | wait 9.3 | 6.7 to 8.4; 7.8 to 8.3 | 6.1 to 11.0; 7.3 to 9.9 |
+| Six stall and recover, and then one hangs | verdict 7.2 | 5.0; 7.1 | 4.5; 6.7 |
+| The first, on all replicas of a shard | 76 of 167 failed | 66 of 166 failed | **0 of 166** |
+
+In the first, second and fourth, 18 statements on the sick nodes failed before, and none now. They wait longer in return: up to 12.6 seconds, against 8.3.
+Two earlier runs of the new build, on a machine that was busier at times, were worse: verdicts after 9.4 and 10.8 seconds in the first row, waits of 15.6 on sick nodes, and in the third row one wait of 12.8 that we could not explain.
+The rules of the judge are unchanged, and its times vary with the peers that it draws.
+
 **What failed.**
 
 - At first a move was no failure at all, so the coordinator did not watch the catalog during the next attempt. With most disks hung, an error then took 30.2 seconds in the simulation. With the watch it took 29.2, since each of its calls
