@@ -44,3 +44,8 @@ or another sequence, which gives both directions at once. A view and a dropped c
 A definition is now several statements in one text, and the manifest is unchanged. An older build refuses such a text, and does not restore half of it.
 A restore does not test CHECK again. `CHECK (extract(hour FROM at) = 0)`, met in Tokyo, would otherwise make a backup that cannot be restored in UTC.
 The loader first learnt of defaults from a new column of `shardline.columns_of`. That changed the answer of a documented `SELECT *`, so it reads the table's definition instead.
+
+## The catalog's queries
+
+Tools ask about constraints in SQL that DataFusion cannot plan, and that had worked only because `pg_constraint` was empty. One CHECK anywhere broke ADBC's list of tables, on a lateral `unnest`.
+That form is now rewritten, a query for keys alone is still known to be empty, and the tables of the client tests have a CHECK.

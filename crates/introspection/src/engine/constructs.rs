@@ -12,7 +12,7 @@ use sqlparser::ast::{
 };
 
 use super::{
-    arrays,
+    arrays, lateral,
     scalars::{ALL, ANY, AVERAGE, CASE, CAST, IN_LIST, SUMMAND, operator_name, type_argument},
     subqueries::ARRAY_MARKER,
     syntax::{self, call, is_name_type, last_part, null, quoted, selects, text, type_name, unnested},
@@ -42,6 +42,11 @@ impl VisitorMut for Translator {
             Ok(translated) => *expr = translated,
             Err(what) => return ControlFlow::Break(what),
         }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<String> {
+        selects(&mut query.body).into_iter().for_each(lateral::unnest_in_place);
         ControlFlow::Continue(())
     }
 

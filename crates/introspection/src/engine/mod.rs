@@ -11,6 +11,7 @@ mod directory;
 mod emptiness;
 mod extremes;
 mod functions;
+mod lateral;
 mod library;
 mod numerics;
 mod output;
