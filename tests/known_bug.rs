@@ -1,4 +1,4 @@
-//! Tests of bugs that are still open. README.md lists them under "Known issues".
+//! Tests of bugs that are still open. docs/known-issues.md lists them.
 //!
 //! Such a test runs like any other, and its setup must succeed. Only its last check, whether the promise held, is expected to fail.
 
@@ -7,7 +7,7 @@ use std::io::{Write, stderr};
 /// For a bug that shows in every run. The test fails once the promise holds, so that it is turned into an ordinary one.
 #[track_caller]
 pub fn shows(promise: &str, held: bool) {
-    assert!(!held, "a known bug is gone: {promise}. Assert that instead, and take it off the README's known issues");
+    assert!(!held, "a known bug is gone: {promise}. Assert that instead, and take it off docs/known-issues.md");
     report("expected failure", promise);
 }
 
