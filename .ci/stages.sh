@@ -23,32 +23,22 @@ in_turn() {
     done
 }
 
-# Each argument is "CORES: STAGE..", where CORES is how many its stages get for themselves, or "all" to share all.
-# A machine that has too few cores for that runs one stage at a time.
+# Each argument is a list of stages that run in turn.
 side_by_side() {
-    local group count first=0 wanted=0
-    for group in "$@"; do
-        [ "${group%%:*}" = all ] || wanted=$((wanted + ${group%%:*}))
-    done
-    for group in "$@"; do
-        count=${group%%:*}
-        read -ra names <<<"${group#*:}"
-        if [ $wanted -gt ${#cores[@]} ]; then
-            in_turn "${names[@]}"
-        elif [ "$count" = all ]; then
-            in_turn "${names[@]}" &
-        else
-            on_cores "${cores[*]:first:count}" "${names[@]}" &
-            first=$((first + count))
-        fi
+    local list names
+    for list in "$@"; do
+        read -ra names <<<"$list"
+        in_turn "${names[@]}" &
     done
     wait
 }
 
-# Binds the calling shell to the cores, so it must run in the background.
+# on_cores FIRST COUNT COMMAND.. binds the calling shell to those cores, so it must run in the background.
 on_cores() {
-    taskset -pc "${1// /,}" $BASHPID >/dev/null
-    in_turn "${@:2}"
+    local chosen="${cores[*]:$1:$2}"
+    trap - INT QUIT
+    taskset -pc "${chosen// /,}" $BASHPID >/dev/null
+    "${@:3}"
 }
 
 # The logs of a failed test's nodes are long, so what failed is said again at the end.
