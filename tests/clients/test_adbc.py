@@ -31,6 +31,7 @@ TYPES = [
     ("timestamp", "2024-02-29 01:02:03.000004", datetime(2024, 2, 29, 1, 2, 3, 4)),
     ("timestamptz", "2024-06-30 12:00+02", datetime(2024, 6, 30, 10, tzinfo=timezone.utc)),
     ("interval", "1 year 2 days 3 seconds", pa.MonthDayNano([12, 2, 3 * 10**9])),
+    ("timestamptz(0)", "2024-06-30 11:59:59.5+02", datetime(2024, 6, 30, 10, tzinfo=timezone.utc)),
     ("uuid", str(UUID), UUID),
 ]
 

@@ -13,6 +13,9 @@ pub const MINUTE_MICROS: i64 = 60 * SECOND_MICROS;
 pub const HOUR_MICROS: i64 = 60 * MINUTE_MICROS;
 pub const DAY_MICROS: i64 = 24 * HOUR_MICROS;
 
+/// PostgreSQL counts time from here, so this is the zero from which it rounds a half away.
+pub const YEAR_2000_MICROS: i64 = 10_957 * DAY_MICROS;
+
 /// 24 November 4714 BC, as in PostgreSQL.
 const FIRST_DAY: i64 = -2_440_588;
 /// 31 December 262000, a little short of where chrono ends. So every date is also a timestamp.

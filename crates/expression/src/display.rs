@@ -116,6 +116,7 @@ fn type_name(ty: Type) -> String {
         Type::Varchar(Some(limit)) => format!("varchar({limit})"),
         Type::Timestamp => "timestamp".into(),
         Type::TimestampTz => "timestamptz".into(),
+        Type::Rounded(..) => type_name(ty.unrounded()) + &ty.modifier_text(),
         _ => ty.to_string(),
     }
 }

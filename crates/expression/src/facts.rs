@@ -62,6 +62,7 @@ pub(crate) fn call_can_fail(function: Function, args: &[Expr], ty: Type) -> bool
 }
 
 fn cast_can_fail(from: Type, to: Type) -> bool {
+    let (from, to) = (from.unrounded(), to.unrounded());
     match (from, to) {
         _ if from == to => false,
         (_, Type::Varchar(Some(limit))) => !matches!(from, Type::Varchar(Some(own)) if own <= limit),

@@ -78,13 +78,13 @@ pub fn beside_constants(value: Expr, operator: &str, constants: &[Expr], environ
     if !compares && !matches!(operator, "+" | "-" | "*" | "/") {
         return value;
     }
-    let own = value.ty();
+    let own = value.ty().unrounded();
     let Ok(common) = common_type(&constants.iter().map(Expr::ty).chain([own]).collect::<Vec<_>>()) else {
         return value;
     };
     let note = |constant: &Expr| {
         // PostgreSQL has operators for each pair of integers, of floats and of times. Otherwise it casts, and a list always.
-        let ty = if constants.len() > 1 || constant.ty() == Type::Unknown { common } else { constant.ty() };
+        let ty = if constants.len() > 1 || constant.ty() == Type::Unknown { common } else { constant.ty().unrounded() };
         let held = match (own, ty) {
             _ if common.is_numeric() => Some(Type::LongNumeric).filter(|_| compares),
             _ if own == ty => None,

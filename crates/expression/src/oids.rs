@@ -1,6 +1,6 @@
 //! Our types under the names and numbers by which PostgreSQL's catalog and its clients know them.
 
-use model::{Numeric, Type};
+use model::{Numeric, Temporal, Type};
 
 /// Each with its OID, its length in bytes, which is -1 where it varies, and its name in `pg_type`.
 const TYPES: &[(Type, u32, i16, &str)] = &[
@@ -24,6 +24,9 @@ const TYPES: &[(Type, u32, i16, &str)] = &[
 /// PostgreSQL counts the header of a variable-length value in a type's modifier.
 const MODIFIER_OFFSET: i32 = 4;
 
+/// An interval's modifier also says which fields it has.
+const ALL_INTERVAL_FIELDS: i32 = 0x7fff << 16;
+
 /// None if it is none of ours. A negative modifier is none.
 pub fn type_of(oid: u32, modifier: i32) -> Option<Type> {
     let &(ty, ..) = TYPES.iter().find(|(_, known, ..)| *known == oid)?;
@@ -32,7 +35,8 @@ pub fn type_of(oid: u32, modifier: i32) -> Option<Type> {
         (Type::LongNumeric, Ok(digits)) => {
             Type::numeric((digits >> 16).try_into().ok()?, (digits as u16).try_into().ok()?)
         }
-        _ => ty,
+        (Type::Varchar(_), _) => ty,
+        _ => u32::try_from(modifier).ok().and_then(|modifier| ty.modified(modifier & 0xffff)).unwrap_or(ty),
     })
 }
 
@@ -51,6 +55,8 @@ pub fn modifier(ty: Type) -> i32 {
         Type::Numeric(Numeric { precision, scale }) => {
             (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
         }
+        Type::Rounded(Temporal::Interval, digits) => ALL_INTERVAL_FIELDS | i32::from(digits),
+        Type::Rounded(_, digits) => digits.into(),
         _ => -1,
     }
 }

@@ -24,7 +24,7 @@ pub fn schema(columns: impl IntoIterator<Item = (String, Type)>) -> Schema {
 }
 
 pub fn field(name: String, ty: Type) -> Field {
-    match ty {
+    match ty.unrounded() {
         Type::TimestampTz => Field::new(name, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())), true),
         Type::Uuid => {
             Field::new(name, ty.arrow(), true).with_metadata(HashMap::from([(EXTENSION_KEY.into(), UUID.into())]))

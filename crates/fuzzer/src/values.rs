@@ -106,6 +106,8 @@ const TYPES: &[Type] = &[
         "1970-01-01|1969-12-31 23:59:59.999999|1999-01-01 00:00:00.000001|9999-12-31|1999-01-02 12:00",
     ),
     of(Kind::Time, "timestamptz", "1970-01-01|1999-01-01 02:00+02|1999-01-02 12:00|0001-01-01"),
+    of(Kind::Time, "timestamp(0)", "1969-12-31 23:59:59.999999|1999-01-01 00:00:00.5|2000-02-28 23:59:59.5|9999-12-31"),
+    of(Kind::Time, "timestamptz(3)", "1999-01-01 02:00:00.0004+02|1999-01-02 12:00:00.0015"),
     of(Kind::Bool, "boolean", "true"),
     of(Kind::Interval, "interval", "1 day|1 mon|30 days|720 hours|1 day -24 hours|-1 day +36 hours|1 year|360 days"),
     of(Kind::Uuid, "uuid", "00000000000000000000000000000000|ffffffffffffffffffffffffffffffff"),

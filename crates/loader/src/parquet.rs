@@ -253,9 +253,14 @@ fn range_index(footer: &ParquetMetaData) -> Option<String> {
     frame["index_columns"].as_array()?.iter().find_map(|index| index["name"].as_str()).map(String::from)
 }
 
+/// The types that Parquet has no word for, by their declarations.
 fn declared(text: &str) -> Option<Type> {
-    let length = text.strip_prefix("varchar(").and_then(|rest| rest.strip_suffix(')')?.parse().ok());
-    [Type::Varchar(length), Type::Interval, Type::LongNumeric].into_iter().find(|ty| sql::declaration(*ty) == text)
+    match text.strip_suffix(')').and_then(|text| text.split_once('(')) {
+        Some((name, number)) => expression::oids::type_named(name)?.modified(number.parse().ok()?),
+        None => [Type::Varchar(None), Type::Interval, Type::LongNumeric]
+            .into_iter()
+            .find(|ty| sql::declaration(*ty) == text),
+    }
 }
 
 impl AsyncFileReader for File {
@@ -321,7 +326,7 @@ impl ParquetWriter {
     /// Gives the bytes that are ready.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
         let stored = |((array, &ty), field): ((&ArrayRef, &Type), &Arc<Field>)| match ty {
-            Type::Interval | Type::LongNumeric => Ok(columns::as_text(array, ty)),
+            _ if matches!(ty.unrounded(), Type::Interval | Type::LongNumeric) => Ok(columns::as_text(array, ty)),
             _ => arrow::compute::cast(array, field.data_type()),
         };
         let arrays = batch.columns().iter().zip(&self.types).zip(self.schema.fields()).map(stored);
@@ -352,7 +357,7 @@ impl ParquetWriter {
 
 /// Parquet's own INTERVAL has neither a sign nor microseconds, so ours are text.
 fn field(column: &TableColumn) -> Field {
-    let stored = if column.ty == Type::Interval { Type::Text } else { column.ty };
+    let stored = if column.ty.unrounded() == Type::Interval { Type::Text } else { column.ty };
     let (field, declaration) = (columns::field(column.name.clone(), stored), sql::declaration(column.ty));
     match declared(&declaration) {
         Some(_) => field.with_metadata(HashMap::from([(TYPE_KEY.into(), declaration)])),

@@ -35,7 +35,7 @@ impl ParquetColumn {
         if from.ty == Type::Bytea && matches!(to.ty, Type::Text | Type::Varchar(_)) {
             from.ty = Type::Text;
         }
-        let gets_zone = (from.ty, to.ty) == (Type::Timestamp, Type::TimestampTz);
+        let gets_zone = (from.ty, to.ty.unrounded()) == (Type::Timestamp, Type::TimestampTz);
         if from.is_int96 && gets_zone && time_zone != TimeZone::default() && !coerces {
             let error = Error::new(
                 SqlState::INVALID_PARAMETER_VALUE,

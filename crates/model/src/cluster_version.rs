@@ -61,6 +61,7 @@ impl Type {
             | Self::Uuid
             | Self::Unknown
             | Self::LongNumeric => ClusterVersion::V1,
+            Self::Rounded(..) => ClusterVersion::V2,
         }
     }
 }

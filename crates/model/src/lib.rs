@@ -34,7 +34,7 @@ pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
-pub use types::{Numeric, Type, schema_of};
+pub use types::{Numeric, Temporal, Type, schema_of};
 pub use value::{Float, Value};
 
 /// Rows on their way from one operator to the next. Columns go by position: field names mean nothing.

@@ -32,6 +32,16 @@ pub enum Type {
     Unknown,
     /// A numeric whose values each have their own scale. See `long_numeric`.
     LongNumeric,
+    /// Such as `timestamp(3)`: its seconds are rounded to this many digits, which are fewer than six.
+    Rounded(Temporal, u8),
+}
+
+/// The types that count microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Temporal {
+    Timestamp,
+    TimestampTz,
+    Interval,
 }
 
 /// A decimal of at most 38 digits, held as a 128-bit integer.
@@ -67,6 +77,7 @@ impl Type {
             Self::TimestampTz => Physical::Timestamp { is_utc: true },
             Self::Interval => Physical::Interval,
             Self::Uuid => Physical::Bytes16,
+            Self::Rounded(..) => self.unrounded().physical(),
         }
     }
 
@@ -84,8 +95,30 @@ impl Type {
         match self {
             Self::Numeric(_) => Self::LongNumeric,
             Self::Varchar(_) => Self::Varchar(None),
-            _ => self,
+            _ => self.unrounded(),
         }
+    }
+
+    /// Without a precision of seconds, which only casts and stores heed.
+    pub fn unrounded(self) -> Self {
+        let Self::Rounded(temporal, _) = self else { return self };
+        match temporal {
+            Temporal::Timestamp => Self::Timestamp,
+            Temporal::TimestampTz => Self::TimestampTz,
+            Temporal::Interval => Self::Interval,
+        }
+    }
+
+    /// With a length, or a precision of seconds. `None` if it can have neither.
+    pub fn modified(self, number: u32) -> Option<Self> {
+        let rounded = |temporal| if number < 6 { Self::Rounded(temporal, number as u8) } else { self };
+        Some(match self {
+            Self::Varchar(_) => Self::Varchar(Some(number)),
+            Self::Timestamp => rounded(Temporal::Timestamp),
+            Self::TimestampTz => rounded(Temporal::TimestampTz),
+            Self::Interval => rounded(Temporal::Interval),
+            _ => return None,
+        })
     }
 
     /// What follows its name, such as `(12,2)`, or nothing.
@@ -93,6 +126,7 @@ impl Type {
         match self {
             Self::Numeric(Numeric { precision, scale }) => format!("({precision},{scale})"),
             Self::Varchar(Some(length)) => format!("({length})"),
+            Self::Rounded(_, digits) => format!("({digits})"),
             _ => String::new(),
         }
     }
@@ -107,7 +141,7 @@ impl Type {
             (Self::SmallInt | Self::Integer | Self::BigInt, Self::Numeric(_)) => true,
             (Self::Numeric(from), Self::Numeric(to)) => to.scale >= from.scale,
             (Self::SmallInt | Self::Integer | Self::BigInt | Self::Numeric(_), Self::LongNumeric) => true,
-            _ => self == wider,
+            _ => self == wider || self.unrounded() == wider,
         }
     }
 }
@@ -137,6 +171,7 @@ impl fmt::Display for Type {
             Self::Interval => "interval",
             Self::Uuid => "uuid",
             Self::Unknown => "unknown",
+            Self::Rounded(..) => return self.unrounded().fmt(f),
         })
     }
 }

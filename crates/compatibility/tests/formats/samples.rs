@@ -5,8 +5,8 @@ use std::{io::Read, sync::Arc};
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{
-    Aggregate, AggregateCall, Column, ColumnId, Distribution, Float, FullName, Table, TableColumn, TableId, Type,
-    Value,
+    Aggregate, AggregateCall, Column, ColumnId, Distribution, Float, FullName, Physical, Table, TableColumn, TableId,
+    Type, Value,
     hash::{key_hashes, range_of, remix},
     plan::{Aggregation, Operator, Plan},
     schema_of,
@@ -16,7 +16,7 @@ use storage::{Disk, SegmentWriter};
 
 use crate::digest;
 
-/// Each type that has an Arrow form of its own. `value` does not compile until a new type has been considered.
+/// One type of each physical type. `value` does not compile until a new one has been considered.
 const TYPES: [Type; 16] = [
     Type::Boolean,
     Type::SmallInt,
@@ -48,22 +48,22 @@ const SHAPES: [fn(u64, i64) -> i64; 7] = [
 ];
 
 fn value(ty: Type, number: i64) -> Value {
-    match ty {
-        Type::Boolean => Value::Boolean(number % 7 == 3),
-        Type::SmallInt => Value::Int((number as i16).into()),
-        Type::Integer | Type::Date => Value::Int((number as i32).into()),
-        Type::BigInt | Type::Timestamp | Type::TimestampTz => Value::Int(number),
-        Type::Numeric(numeric) => Value::Numeric(i128::from(number).pow(2) % 10_i128.pow(numeric.precision.into())),
-        Type::LongNumeric => {
+    match ty.physical() {
+        Physical::Boolean => Value::Boolean(number % 7 == 3),
+        Physical::Int16 => Value::Int((number as i16).into()),
+        Physical::Int32 | Physical::Days => Value::Int((number as i32).into()),
+        Physical::Int64 | Physical::Timestamp { .. } => Value::Int(number),
+        Physical::Decimal(numeric) => Value::Numeric(i128::from(number).pow(2) % 10_i128.pow(numeric.precision.into())),
+        Physical::KeyedBytes => {
             let mut bytes = Vec::new();
             model::long_numeric::write_fixed(i128::from(number) * 100, number as usize % 45, &mut bytes);
             Value::LongNumeric(bytes)
         }
-        Type::Real | Type::Double => Value::Float(Float(number as f64 / 4.0)),
-        Type::Text | Type::Varchar(_) | Type::Unknown => Value::Text(format!("é{number}").repeat(number as usize % 3)),
-        Type::Bytea => Value::Bytes(number.to_le_bytes()[..number as usize % 9].into()),
-        Type::Uuid => Value::Bytes([number.to_le_bytes(), number.to_be_bytes()].concat()),
-        Type::Interval => Value::Interval { months: number as i32, days: (number >> 8) as i32, nanos: number },
+        Physical::Float32 | Physical::Float64 => Value::Float(Float(number as f64 / 4.0)),
+        Physical::Utf8 => Value::Text(format!("é{number}").repeat(number as usize % 3)),
+        Physical::Bytes => Value::Bytes(number.to_le_bytes()[..number as usize % 9].into()),
+        Physical::Bytes16 => Value::Bytes([number.to_le_bytes(), number.to_be_bytes()].concat()),
+        Physical::Interval => Value::Interval { months: number as i32, days: (number >> 8) as i32, nanos: number },
     }
 }
 

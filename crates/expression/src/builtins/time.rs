@@ -7,7 +7,7 @@ use model::{Error, Expr, Result, SqlState, Type};
 use super::{Builtin, fallible, kinds::*, total};
 use crate::{
     TimeZone,
-    calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, add, checked_date, midnight},
+    calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, YEAR_2000_MICROS, add, checked_date, midnight},
     run::Fault,
 };
 
@@ -56,24 +56,9 @@ pub const ALL: &[Builtin] = &[
     fallible!("make_interval", (years: Int, months: Int, weeks: Int, days: Int, hours: Int, minutes: Int, seconds: Double) -> Interval,
         calendar::Interval::new(i64::from(years) * 12 + i64::from(months), i64::from(weeks) * 7 + i64::from(days),
             clock_micros(hours, minutes, seconds))?),
-    fallible!("timestamp", (time: Timestamp, digits: Int) -> Timestamp, with_second_digits(time, digits, YEAR_2000_MICROS)?),
-    fallible!("timestamptz", (time: Instant, digits: Int) -> Instant, with_second_digits(time, digits, YEAR_2000_MICROS)?),
-    fallible!("interval", (span: Interval, digits: Int) -> Interval,
-        calendar::Interval::new(span.months.into(), span.days.into(), with_second_digits(span.micros, digits, 0)?)?),
     total!("clock_timestamp", () -> Instant,
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64).volatile(),
 ];
-
-/// PostgreSQL counts time from here, so this is the zero from which it rounds a half away.
-const YEAR_2000_MICROS: i64 = 10_957 * DAY_MICROS;
-
-/// Rounds to this many digits after the seconds' point.
-fn with_second_digits(micros: i64, digits: i32, zero: i64) -> Result<i64> {
-    let dropped = u32::try_from(6 - i64::from(digits)).ok().filter(|&dropped| dropped <= 6);
-    let unit = 10_i64.pow(dropped.ok_or_else(|| invalid("precision must be between 0 and 6"))?);
-    let since = micros - zero;
-    Ok(zero + (since + since.signum() * (unit / 2)) / unit * unit)
-}
 
 fn utc() -> TimeZone {
     TimeZone::default()

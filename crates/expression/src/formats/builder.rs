@@ -12,7 +12,10 @@ use crate::{
 };
 
 /// Builds a column from fields in PostgreSQL's text or binary format. A failed append adds nothing.
-pub struct ColumnBuilder(Values);
+pub struct ColumnBuilder {
+    values: Values,
+    ty: Type,
+}
 
 enum Values {
     Boolean(BooleanBuilder),
@@ -47,7 +50,7 @@ impl ColumnBuilder {
         fn empty<T: ArrowPrimitiveType>(ty: Type) -> PrimitiveBuilder<T> {
             PrimitiveBuilder::with_capacity(0).with_data_type(ty.arrow())
         }
-        Self(match ty {
+        let values = match ty {
             Type::Boolean => Values::Boolean(BooleanBuilder::with_capacity(0)),
             Type::SmallInt => Values::SmallInt(empty(ty)),
             Type::Integer => Values::Integer(empty(ty)),
@@ -64,16 +67,18 @@ impl ColumnBuilder {
             Type::TimestampTz => Values::TimestampTz(empty(ty), time_zone),
             Type::Interval => Values::Interval(empty(ty)),
             Type::Uuid => Values::Uuid(FixedSizeBinaryBuilder::with_capacity(0, 16)),
-        })
+            Type::Rounded(..) => Self::new(ty.unrounded(), time_zone).values,
+        };
+        Self { values, ty }
     }
 
     pub fn append_null(&mut self) {
-        with_builder!(&mut self.0, builder => builder.append_null());
+        with_builder!(&mut self.values, builder => builder.append_null());
     }
 
     /// Checks UTF-8 itself.
     pub fn append_text(&mut self, field: &[u8]) -> Result<()> {
-        match &mut self.0 {
+        match &mut self.values {
             Values::Boolean(column) => column.append_value(number::read_boolean(field)?),
             Values::SmallInt(column) => column.append_value(number::read_integer(field, Type::SmallInt)?),
             Values::Integer(column) => column.append_value(number::read_integer(field, Type::Integer)?),
@@ -100,7 +105,7 @@ impl ColumnBuilder {
     }
 
     pub fn append_binary(&mut self, field: &[u8]) -> Result<()> {
-        match &mut self.0 {
+        match &mut self.values {
             Values::Boolean(column) => column.append_value(exactly(field)? != [0]),
             Values::SmallInt(column) => column.append_value(i16::from_be_bytes(exactly(field)?)),
             Values::Integer(column) => column.append_value(i32::from_be_bytes(exactly(field)?)),
@@ -133,12 +138,12 @@ impl ColumnBuilder {
 
     /// Those of its long numerics, which are the only values that can be much larger than their fields.
     pub fn swollen_bytes(&self) -> usize {
-        if let Values::LongNumeric(column) = &self.0 { column.values_slice().len() } else { 0 }
+        if let Values::LongNumeric(column) = &self.values { column.values_slice().len() } else { 0 }
     }
 
     /// Leaves the builder empty and ready for more.
     pub fn finish(&mut self) -> ArrayRef {
-        with_builder!(&mut self.0, builder => ArrayBuilder::finish(builder))
+        crate::run::round_seconds(with_builder!(&mut self.values, builder => ArrayBuilder::finish(builder)), self.ty)
     }
 }
 

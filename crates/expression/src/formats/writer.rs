@@ -55,6 +55,7 @@ impl ColumnWriter {
             Type::Timestamp => Values::Timestamp(array.as_primitive().clone(), None),
             Type::TimestampTz => Values::Timestamp(array.as_primitive().clone(), Some(time_zone)),
             Type::Interval => Values::Interval(array.as_primitive().clone()),
+            Type::Rounded(..) => return Self::new(&array, ty.unrounded(), time_zone),
             Type::Uuid => Values::Uuid(array.as_fixed_size_binary().clone()),
         };
         Self { values, nulls: array.nulls().cloned() }

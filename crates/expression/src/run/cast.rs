@@ -21,6 +21,8 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
     use Type::*;
     match (from, to) {
         _ if from == to => Ok(array.clone()),
+        (Rounded(..), _) => cast(array, from.unrounded(), to),
+        (_, Rounded(..)) => Ok(super::round_seconds(cast(array, from, to.unrounded())?, to)),
         (Text | Varchar(_) | Unknown, Text | Varchar(None)) => Ok(array.clone()),
         (Text | Varchar(_) | Unknown, _) => from_text(array, to, TimeZone::default()),
         (_, Varchar(Some(_))) => cast(&cast(array, from, Text)?, Text, to),

@@ -8,6 +8,7 @@ mod compare;
 mod conditional;
 mod kernel;
 mod long;
+mod seconds;
 mod take;
 
 use std::{cell::Cell, sync::Arc};
@@ -23,6 +24,7 @@ pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 pub use long::as_numeric;
 use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value, form::flatten};
+pub use seconds::round_seconds;
 pub use take::take;
 
 use crate::{builtins, facts, is_beyond_limit, values_bytes, within_limit};

@@ -33,6 +33,13 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
     let explicit = coercion == Coercion::Explicit;
     let converted = match (expr, to) {
         (Expr::Literal(Value::Null, _), _) => return Ok(Expr::Literal(Value::Null, to)),
+        (expr, Type::Rounded(..)) => {
+            Expr::call(Function::Cast, [cast(expr, to.unrounded(), coercion, environment)?], to)
+        }
+        (expr, _) if from != from.unrounded() => {
+            let unrounded = crate::fold::fold_call(Expr::call(Function::Cast, [expr], from.unrounded()));
+            return cast(unrounded, to, coercion, environment);
+        }
         (expr, Type::Varchar(Some(limit))) if explicit && (is_quoted || from != Type::Unknown) => {
             let limit = Expr::Literal(Value::Int(limit.into()), Type::Integer);
             let cut = call("left", vec![cast(expr, Type::Text, coercion, environment)?, limit], environment)?;
@@ -74,6 +81,7 @@ fn rank(ty: Type) -> Option<(&'static str, u8)> {
 }
 
 pub fn least_coercion(from: Type, to: Type) -> Option<Coercion> {
+    let (from, to) = (from.unrounded(), to.unrounded());
     match (rank(from), rank(to)) {
         _ if from == to || from == Type::Unknown => Some(Coercion::Implicit),
         (Some(from), Some(to)) if from.0 == to.0 => {
@@ -90,6 +98,7 @@ fn wider(a: Type, b: Type) -> Option<Type> {
     match (a, b) {
         _ if a == b => Some(a),
         (Type::Unknown, known) | (known, Type::Unknown) => Some(known),
+        (Type::Rounded(..), _) | (_, Type::Rounded(..)) => wider(a.unrounded(), b.unrounded()),
         (Type::Varchar(_), Type::Varchar(_)) => Some(Type::Varchar(None)),
         _ if is_text(a) && is_text(b) => Some(Type::Text),
         _ => match (rank(a)?, rank(b)?) {
@@ -104,7 +113,8 @@ fn wider(a: Type, b: Type) -> Option<Type> {
 
 /// The type in which an operator takes both sides. A real meets any other number as a double.
 pub fn operand_type(a: Type, b: Type) -> Option<Type> {
-    wider(a, b).map(|ty| if ty == Type::Real && a != b && is_number(a) && is_number(b) { Type::Double } else { ty })
+    wider(a.unrounded(), b.unrounded())
+        .map(|ty| if ty == Type::Real && a != b && is_number(a) && is_number(b) { Type::Double } else { ty })
 }
 
 /// The type of a UNION, CASE or VALUES column. Text if all are unknown.
@@ -119,8 +129,8 @@ pub fn common_type(types: &[Type]) -> Result<Type> {
         Type::Text if matches!(types.iter().find(|&&ty| ty != Type::Unknown), Some(Type::Varchar(_))) => {
             Type::Varchar(None)
         }
-        // A quoted literal may be longer than the others' limit.
-        Type::Varchar(_) if types.contains(&Type::Unknown) => Type::Varchar(None),
+        // A quoted literal may be longer or more precise than the others.
+        _ if !common.is_numeric() && types.contains(&Type::Unknown) => common.unmodified(),
         ty => ty,
     })
 }

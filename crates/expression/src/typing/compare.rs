@@ -29,7 +29,7 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
         _ => Ok(side),
     };
     let (left, right) = (prepare(left)?, prepare(right)?);
-    if ty == Type::Text || left.ty() == right.ty() {
+    if ty == Type::Text || left.ty().unrounded() == right.ty().unrounded() {
         Ok([left, right])
     } else if let Some(right) = narrowed(&right, left.ty(), environment) {
         Ok([left, right])
@@ -45,6 +45,7 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
 
 /// The literal as a value of type `to`, if there is one that equals it.
 pub fn narrowed(literal: &Expr, to: Type, environment: &Environment) -> Option<Expr> {
+    let to = to.unrounded();
     let integer = || literal_value(literal)?.exactly_as(decimal::shape(Type::BigInt)?);
     let value = match (literal, to) {
         (Expr::Literal(Value::Null, _), _) => Value::Null,

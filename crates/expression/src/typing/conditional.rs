@@ -58,7 +58,7 @@ pub fn coalesce(args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
 /// Not a CASE, which would evaluate a volatile first argument twice.
 pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let own = args[0].ty();
-    if matches!(own, Type::Date | Type::Timestamp) && args[1].ty() == Type::TimestampTz {
+    if matches!(own.unrounded(), Type::Date | Type::Timestamp) && args[1].ty().unrounded() == Type::TimestampTz {
         // A local time that the clocks skipped would not come back from an instant, so only the comparison converts it.
         args.push(super::text(environment.use_zone()));
         return Ok(crate::fold::fold_call(builtins::special("nullif", args, own)));

@@ -68,6 +68,13 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
             let ty = args[0].ty();
             Ok(if name == "+" { args.remove(0) } else { Expr::call(Function::Negate, args, ty) })
         }
+        ("current_timestamp" | "localtimestamp", 1)
+            if let Expr::Literal(Value::Int(digits @ 0..), Type::Integer) = args[0] =>
+        {
+            let now = call(name, Vec::new(), environment)?;
+            let ty = now.ty().modified(digits as u32).expect("a time can have a precision");
+            implicit(now, ty, environment)
+        }
         ("age", 1) => {
             let today = call("current_date", Vec::new(), environment)?;
             overload::resolve(name, vec![today, args.remove(0)], environment)
@@ -148,7 +155,7 @@ fn concatenated(args: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>>
 
 /// The functions that print arguments of any type.
 fn printing(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
-    let printable = |(at, arg): (usize, Expr)| match arg.ty() {
+    let printable = |(at, arg): (usize, Expr)| match arg.ty().unrounded() {
         _ if at == 0 && name != "concat" => implicit(arg, Type::Text, environment),
         Type::Unknown | Type::TimestampTz => cast(arg, Type::Text, Coercion::Explicit, environment),
         _ => Ok(arg),

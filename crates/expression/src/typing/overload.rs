@@ -20,7 +20,7 @@ const INTERNAL_ENDS: &str =
     "abs and cat cmp div eq ge gt in larger le like lt mi mod mul ne not or out pl send shl shr smaller um up";
 
 pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
-    let types: Vec<_> = args.iter().map(Expr::ty).collect();
+    let types: Vec<_> = args.iter().map(|arg| arg.ty().unrounded()).collect();
     let mut candidates: Vec<_> = builtins::overloads(name)
         .filter_map(|builtin| Some((fitness(name, builtin.visible_params(), &types)?, builtin)))
         .collect();

@@ -174,7 +174,10 @@ fn current_setting(call: &Call) -> Result<Option<String>> {
 fn format_type(call: &Call) -> Result<Option<String>> {
     let Some(oid) = call.oid(0) else { return Ok(None) };
     Ok(Some(match call.directory.type_name(oid) {
-        Some(name) => name + &types::modifier_text(oid, call.oid(1).unwrap_or(-1))?,
+        Some(name) => {
+            let (start, zone) = name.split_at(name.find(" with").unwrap_or(name.len()));
+            [start, &types::modifier_text(oid, call.oid(1).unwrap_or(-1))?, zone].concat()
+        }
         None if oid == 0 => "-".into(),
         None => "???".into(),
     }))

@@ -54,7 +54,8 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     (CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END)::int AS numeric_precision_radix,
     (CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0
         WHEN typname = 'numeric' AND atttypmod >= 0 THEN (atttypmod - 4) % 65536 END)::int AS numeric_scale,
-    (CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END)::int AS datetime_precision,
+    (CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') AND atttypmod >= 0 THEN atttypmod % 65536
+        WHEN typcategory IN ('D', 'T') THEN 6 END)::int AS datetime_precision,
     NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
     NULL::text AS domain_schema, NULL::text AS domain_name,
     current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name,

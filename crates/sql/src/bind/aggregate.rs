@@ -133,7 +133,7 @@ impl Binder<'_> {
             "min" | "bool_and" | "every" => (Aggregate::Min, "min", ty),
             _ => (Aggregate::Max, "max", ty),
         };
-        let types: Vec<_> = args.iter().map(Expr::ty).collect();
+        let types: Vec<_> = args.iter().map(|arg| arg.ty().unrounded()).collect();
         let (wanted, parts, finish) = match (name, &types[..], spread) {
             ("count", [], _) if call.star => (vec![], vec![count], Finish::AsItIs),
             ("count", [], _) => {

@@ -51,7 +51,6 @@ impl Binder<'_> {
             _ => None,
         };
         if let Some(source) = source {
-            self.pass_on_precision(&source, placeholder);
             self.builder.pass_on_collation(&[source], placeholder);
         }
         self.deferred.insert(placeholder, Deferred { work, resolved: None, guarded: Vec::new() });

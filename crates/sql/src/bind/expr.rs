@@ -7,7 +7,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use super::{Binder, fail, refuse, series::check_takes_series};
 use crate::{
     lower::tree,
-    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, cast_type, identifier, type_name},
+    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, identifier, sql_type},
 };
 
 impl Binder<'_> {
@@ -37,7 +37,7 @@ impl Binder<'_> {
             E::Value(value) => self.literal(&value.value),
             E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
                 let text = quoted(self.counted(string(&value.value)?)?);
-                self.cast_as_written(text, cast_type(data_type)?)
+                self.cast(text, sql_type(data_type)?, Coercion::Explicit)
             }
             E::Interval(interval) => self.interval(interval),
             E::Cast {
@@ -47,9 +47,9 @@ impl Binder<'_> {
                 array: false,
                 format: None,
             } => {
-                let target = cast_type(data_type)?;
-                let value = self.expr_for(expr, target.0)?;
-                self.cast_as_written(value, target)
+                let target = sql_type(data_type)?;
+                let value = self.expr_for(expr, target)?;
+                self.cast(value, target, Coercion::Explicit)
             }
             E::UnaryOp { op: UnaryOperator::Not, expr } => Ok(tree::not(self.condition(expr, "NOT")?)),
             // The sign is part of the literal, or else the least integer would be a bigint.
@@ -152,16 +152,6 @@ impl Binder<'_> {
             return Ok(expr);
         }
         Ok(self.parameters.learn(expression::cast(expr, ty, coercion, &self.environment)?))
-    }
-
-    fn cast_as_written(&mut self, expr: Expr, (ty, second_digits): (Type, Option<u64>)) -> Result<Expr> {
-        let value = self.cast(expr, ty, Coercion::Explicit)?;
-        match second_digits {
-            Some(digits @ ..6) => {
-                self.call(type_name(ty), vec![value, Expr::Literal(Value::Int(digits as i64), Type::Integer)])
-            }
-            _ => Ok(value),
-        }
     }
 
     pub fn call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {

@@ -94,7 +94,7 @@ impl Binder<'_> {
             Kind::Full => tree::or_else(left.clone(), right.clone()),
         });
         let sources: Vec<_> = merged.collect();
-        let mut merged = self.builder.compute(&mut plan, sources.clone());
+        let mut merged = self.builder.compute(&mut plan, sources);
         // A merged numeric has a declared scale only if both sides declare it, and so neither was cast.
         for (column, (_, sides)) in merged.iter_mut().zip(&common).filter(|(column, _)| column.ty.is_numeric()) {
             let is_declared = sides.iter().all(|side| self.scale_of(side) == Some(Scale::Declared));
@@ -105,7 +105,6 @@ impl Binder<'_> {
             }
             self.builder.note_scale(*column, is_declared.then_some(Scale::Declared));
         }
-        sources.iter().zip(&merged).for_each(|(source, &column)| self.pass_on_precision(source, column));
         scope.fields.retain(|field| !names.contains(&field.name));
         scope.fields.splice(..0, names.into_iter().zip(merged).map(|(name, column)| Field { name, column }));
         let order = match kind {

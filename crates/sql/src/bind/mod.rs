@@ -24,7 +24,6 @@ mod query;
 mod relations;
 mod row_order;
 mod scope;
-mod seconds;
 mod select;
 mod series;
 mod set_operation;
@@ -69,8 +68,6 @@ struct Binder<'a> {
     environment: Environment,
     parameters: parameters::Inference<'a>,
     builder: Builder,
-    /// Whether the query's outputs become the columns of a table.
-    makes_table: bool,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
@@ -109,7 +106,6 @@ impl<'a> Binder<'a> {
             environment: environment.clone(),
             parameters: parameters::Inference::new(parameters),
             builder: Builder::default(),
-            makes_table: false,
             blocks: Vec::new(),
             ctes: Vec::new(),
             mentions: Vec::new(),

@@ -7,7 +7,7 @@ use super::{
     Binder,
     expr::{trim_function, unnested},
 };
-use crate::parse::{Name, cast_type, identifier, type_name};
+use crate::parse::{Name, identifier, sql_type, type_name};
 
 impl Binder<'_> {
     pub fn output_name(&self, expr: &ast::Expr, bound: &Expr) -> String {
@@ -23,7 +23,7 @@ pub fn column_name(expr: &ast::Expr) -> String {
     use ast::Expr as E;
     own_name(expr).unwrap_or_else(|| match unnested(expr) {
         E::Cast { data_type, .. } | E::TypedString(ast::TypedString { data_type, .. }) => {
-            cast_type(data_type).map_or("?column?", |(ty, _)| type_name(ty)).into()
+            sql_type(data_type).map_or("?column?", type_name).into()
         }
         E::Collate { expr, .. } => column_name(expr),
         E::Interval(_) => "interval".into(),

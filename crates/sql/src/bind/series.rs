@@ -95,7 +95,7 @@ impl Binder<'_> {
     /// The rows, their column, and whether its values fall.
     pub fn series(&mut self, name: &str, mut args: Vec<Expr>) -> Result<(Logical, Column, bool)> {
         use Type::*;
-        let types = args.iter().map(Expr::ty).collect_vec();
+        let types = args.iter().map(|arg| arg.ty().unrounded()).collect_vec();
         let ends = expression::common_type(types.get(..2).unwrap_or_default());
         let (ty, step_type) = match (ends, expression::common_type_of(&args, &self.environment), &types[..]) {
             (_, Ok(SmallInt | Integer), [_, _] | [_, _, _]) => (Integer, Integer),

@@ -8,13 +8,13 @@ use std::collections::HashMap;
 
 use expression::Coercion;
 use itertools::{Itertools, izip};
-use model::{Column, Error, Expr, Result, Type, logical::Logical};
+use model::{Column, Expr, Result, Type, logical::Logical};
 use sqlparser::ast;
 
 use super::{Binder, Rows, expr::unnested, function::plain_call};
 use crate::{
     lower::{Scale, tree},
-    parse::cast_type,
+    parse::sql_type,
 };
 
 impl Binder<'_> {
@@ -23,13 +23,11 @@ impl Binder<'_> {
         match unnested(item) {
             ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => self.scale_of(bound),
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
-                match cast_type(data_type).ok()? {
-                    (_, Some(..6)) => self.makes_table.then_some(Scale::Seconds),
-                    (ty, _) => (ty != Type::LongNumeric && ty == bound.ty()).then_some(Scale::Declared),
-                }
+                sql_type(data_type)
+                    .is_ok_and(|ty| ty != Type::LongNumeric && ty == bound.ty())
+                    .then_some(Scale::Declared)
             }
-            _ if self.picks_declared_numeric(item, bound) => Some(Scale::Declared),
-            _ => self.picks_rounded_time(item, bound).then_some(Scale::Seconds),
+            _ => self.picks_declared_numeric(item, bound).then_some(Scale::Declared),
         }
     }
 
@@ -78,8 +76,7 @@ impl Binder<'_> {
         let (mut noted, mut copies) = (HashMap::new(), Vec::new());
         for ((name, output), scale) in izip!(outputs, scales) {
             let Expr::Column(mut column) = *output else { continue };
-            let matters = matches!(column.ty, Type::Numeric(_))
-                || self.makes_table && matches!(column.ty, Type::Timestamp | Type::TimestampTz | Type::Interval);
+            let matters = matches!(column.ty, Type::Numeric(_));
             if matters && *noted.entry(column).or_insert(scale) != scale {
                 column = self.builder.names.column(&*name, column.ty);
                 copies.push((column, std::mem::replace(output, column.into())));
@@ -96,12 +93,7 @@ impl Binder<'_> {
 
     /// The query of a CREATE TABLE AS, with its outputs in the types of the new columns.
     pub fn query_to_store(&mut self, query: &ast::Query) -> Result<Rows> {
-        self.makes_table = true;
         let mut rows = self.query(query)?;
-        if rows.outputs.iter().any(|(_, it)| self.scale_of(it) == Some(Scale::Seconds)) {
-            return Err(Error::unsupported("a column with a precision of seconds")
-                .with_hint("Cast the rounded value once more, as in x::timestamp(0)::timestamp."));
-        }
         let types = rows.outputs.iter().map(|(_, it)| declared_type(it.ty(), self.scale_of(it))).collect_vec();
         for ((_, output), ty) in izip!(&mut rows.outputs, types) {
             *output = self.cast(output.clone(), ty, Coercion::Assignment)?;

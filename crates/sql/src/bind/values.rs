@@ -9,7 +9,7 @@ use super::{
     Binder, RowOrder, Rows, fail,
     scope::{Clause, Scope},
 };
-use crate::lower::{Scale, bigint, tree};
+use crate::lower::{bigint, tree};
 
 pub const IN_VALUES: Clause = Clause::Plain("VALUES");
 
@@ -28,7 +28,7 @@ impl Binder<'_> {
             let ty = expression::common_type_of(rows.iter().map(|row| &row[at]), &self.environment)?;
             columns.push(self.builder.names.column(format!("column{}", at + 1), ty));
             let scale = |(text, row): (&ast::Parens<Vec<ast::Expr>>, &Vec<Expr>)| {
-                self.written_scale(&text.content[at], &row[at]).filter(|&it| it == Scale::Seconds || row[at].ty() == ty)
+                self.written_scale(&text.content[at], &row[at]).filter(|_| row[at].ty() == ty)
             };
             let shared = izip!(written, &rows).map(scale).all_equal_value().ok().flatten();
             self.builder.note_scale(columns[at], shared);

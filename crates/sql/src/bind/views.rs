@@ -55,9 +55,11 @@ impl Binder<'_> {
         };
         let columns = fields.iter().zip(scales).map(column).collect_vec();
         check_unique(columns.iter().map(|column| &column.name))?;
-        // Earlier builds recorded a computed numeric with its fixed scale.
+        // Earlier builds recorded a computed numeric with its fixed scale, and a rounded time without its precision.
         let keeps = |(at, old): (usize, &TableColumn)| {
-            columns.get(at).is_some_and(|new| new.name == old.name && [new.ty, fields[at].column.ty].contains(&old.ty))
+            columns
+                .get(at)
+                .is_some_and(|new| new.name == old.name && [new.ty, fields[at].column.ty.unrounded()].contains(&old.ty))
         };
         if or_replace
             && matches!(self.find(&name), Some(Named::View(old)) if !old.columns.iter().enumerate().all(keeps))

@@ -141,7 +141,7 @@ impl Binder<'_> {
             return no_such_function(name, &args);
         };
         // A function's result has no declared length, so a column that is made from it cuts nothing.
-        let ty = if let Type::Varchar(_) = ty { Type::Varchar(None) } else { ty };
+        let ty = if ty.is_numeric() { ty } else { ty.unmodified() };
         let values = values.into_iter().map(|value| self.cast(value.clone(), ty, Coercion::Implicit));
         Ok((function, values.collect::<Result<_>>()?, ty))
     }
@@ -279,7 +279,7 @@ impl Binder<'_> {
         };
         key.expr = self.once(key.expr.clone());
         // Integers are widened, so that a limit beyond the key's own range is no overflow.
-        let (key_type, distance_type) = match (key.expr.ty(), distance.ty()) {
+        let (key_type, distance_type) = match (key.expr.ty().unrounded(), distance.ty().unrounded()) {
             (SmallInt | Integer, SmallInt | Integer | Unknown) => (BigInt, BigInt),
             (SmallInt | Integer | BigInt, SmallInt | Integer | BigInt | Unknown) => (Type::numeric(19, 0), BigInt),
             (key @ (Numeric(_) | LongNumeric), given @ (SmallInt | Integer | BigInt | Numeric(_) | LongNumeric)) => {

@@ -43,8 +43,6 @@ pub struct Builder {
 pub enum Scale {
     /// `numeric(p, s)`
     Declared,
-    /// `timestamp(p)` or `interval(p)`, with so few digits of a second that it rounds.
-    Seconds,
 }
 
 impl Builder {

@@ -28,7 +28,7 @@ pub use names::{names_in_list, quote_name, relation_name};
 pub use reader::{MAX_NAME_BYTES, Name, identifier};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
-pub use types::{cast_type, sql_type, type_name, type_named};
+pub use types::{sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
 use crate::{

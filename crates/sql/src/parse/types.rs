@@ -21,6 +21,8 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
     use DataType::*;
     let invalid = |message: &str| Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
     let unsupported = || Error::unsupported(format!("the type {}", data_type.to_string().to_lowercase()));
+    let rounded =
+        |ty: Type, digits: &Option<u64>| digits.and_then(|digits| ty.modified(digits.min(6) as u32)).unwrap_or(ty);
     Ok(match data_type {
         Bool | Boolean => Type::Boolean,
         SmallInt(None) | Int2(None) => Type::SmallInt,
@@ -52,9 +54,9 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
         Char(_) | Character(_) => return Err(unsupported().with_hint("Use text or varchar.")),
         Bytea => Type::Bytea,
         Date => Type::Date,
-        Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
-        Timestamp(None | Some(6), _) => Type::TimestampTz,
-        Interval { fields: None, precision: None | Some(6) } => Type::Interval,
+        Timestamp(digits, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => rounded(Type::Timestamp, digits),
+        Timestamp(digits, _) => rounded(Type::TimestampTz, digits),
+        Interval { fields: None, precision } => rounded(Type::Interval, precision),
         Uuid => Type::Uuid,
         Custom(name, modifiers) => {
             let name = Name::new(name)?;
@@ -69,13 +71,4 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
         }
         _ => return Err(unsupported()),
     })
-}
-
-/// The type that a cast gives, and to how many digits it rounds the seconds. A column cannot have such a precision.
-pub fn cast_type(data_type: &DataType) -> Result<(Type, Option<u64>)> {
-    match *data_type {
-        DataType::Timestamp(digits, zone) => Ok((sql_type(&DataType::Timestamp(None, zone))?, digits)),
-        DataType::Interval { fields: None, precision } => Ok((Type::Interval, precision)),
-        _ => Ok((sql_type(data_type)?, None)),
-    }
 }
