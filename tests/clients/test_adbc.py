@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import uuid
-from datetime import date, datetime, timezone
+from datetime import date, datetime, time, timezone
 from decimal import Decimal
 
 import adbc_driver_flightsql.dbapi as flightsql
@@ -32,6 +32,7 @@ TYPES = [
     ("timestamptz", "2024-06-30 12:00+02", datetime(2024, 6, 30, 10, tzinfo=timezone.utc)),
     ("interval", "1 year 2 days 3 seconds", pa.MonthDayNano([12, 2, 3 * 10**9])),
     ("timestamptz(0)", "2024-06-30 11:59:59.5+02", datetime(2024, 6, 30, 10, tzinfo=timezone.utc)),
+    ("time", "23:02:03.000004", time(23, 2, 3, 4)),
     ("uuid", str(UUID), UUID),
 ]
 

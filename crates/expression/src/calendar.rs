@@ -44,6 +44,10 @@ pub fn checked_timestamp(micros: i64) -> Result<i64> {
     if range.contains(&micros) { Ok(micros) } else { Err(out_of_range("timestamp")) }
 }
 
+pub fn checked_time(micros: i64) -> Result<i64> {
+    if (0..=DAY_MICROS).contains(&micros) { Ok(micros) } else { Err(out_of_range("time")) }
+}
+
 /// For shifts between zones, which can leave the range only by hours at its very ends.
 #[inline]
 pub fn clamped_timestamp(micros: i64) -> i64 {

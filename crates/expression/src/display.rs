@@ -114,6 +114,7 @@ fn type_name(ty: Type) -> String {
             format!("numeric({}, {})", numeric.precision, numeric.scale)
         }
         Type::Varchar(Some(limit)) => format!("varchar({limit})"),
+        Type::Time => "time".into(),
         Type::Timestamp => "timestamp".into(),
         Type::TimestampTz => "timestamptz".into(),
         Type::Rounded(..) => type_name(ty.unrounded()) + &ty.modifier_text(),

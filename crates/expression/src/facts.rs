@@ -70,7 +70,8 @@ fn cast_can_fail(from: Type, to: Type) -> bool {
         _ if is_text(from) || from == Type::Unknown => true,
         (_, Type::LongNumeric) => decimal::shape(from).is_none(),
         (Type::LongNumeric, _) => true,
-        (_, Type::Double | Type::Boolean | Type::Date | Type::Timestamp) | (Type::Boolean, _) => false,
+        (_, Type::Double | Type::Boolean | Type::Date | Type::Timestamp | Type::Time | Type::Interval)
+        | (Type::Boolean, _) => false,
         (_, Type::Real) => from == Type::Double,
         (Type::Numeric(from), Type::SmallInt | Type::Integer | Type::BigInt) => {
             decimal::shape(to).is_none_or(|to| whole(from) >= to.precision)

@@ -15,6 +15,7 @@ const TYPES: &[(Type, u32, i16, &str)] = &[
     (Type::Varchar(None), 1043, -1, "varchar"),
     (Type::Bytea, 17, -1, "bytea"),
     (Type::Date, 1082, 4, "date"),
+    (Type::Time, 1083, 8, "time"),
     (Type::Timestamp, 1114, 8, "timestamp"),
     (Type::TimestampTz, 1184, 8, "timestamptz"),
     (Type::Interval, 1186, 16, "interval"),

@@ -26,6 +26,7 @@ pub fn schema(columns: impl IntoIterator<Item = (String, Type)>) -> Schema {
 pub fn field(name: String, ty: Type) -> Field {
     match ty.unrounded() {
         Type::TimestampTz => Field::new(name, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())), true),
+        Type::Time => Field::new(name, DataType::Time64(TimeUnit::Microsecond), true),
         Type::Uuid => {
             Field::new(name, ty.arrow(), true).with_metadata(HashMap::from([(EXTENSION_KEY.into(), UUID.into())]))
         }
@@ -80,6 +81,9 @@ pub fn sql_type(field: &Field) -> Result<Type> {
         FixedSizeBinary(16) if field.extension_type_name() == Some(UUID) => Type::Uuid,
         Binary | LargeBinary | BinaryView | FixedSizeBinary(1..) => Type::Bytea,
         Date32 | Date64 => Type::Date,
+        Time32(TimeUnit::Second | TimeUnit::Millisecond) | Time64(TimeUnit::Microsecond | TimeUnit::Nanosecond) => {
+            Type::Time
+        }
         Timestamp(_, None) => Type::Timestamp,
         Timestamp(_, Some(_)) => Type::TimestampTz,
         Duration(_) | Interval(_) => Type::Interval,
@@ -127,6 +131,9 @@ pub fn convert(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
     };
     let array: ArrayRef = match *array.data_type() {
         DataType::Timestamp(unit, _) => Arc::new(micros(&array, unit)?.with_data_type(ty.arrow())),
+        DataType::Time32(unit) | DataType::Time64(unit) => {
+            Arc::new(micros(&array, unit)?.reinterpret_cast::<Int64Type>())
+        }
         DataType::Duration(unit) => {
             let nanos = |micros: i64| micros.checked_mul(1000).ok_or_else(|| out_of_range(ty));
             let interval = |micros| Ok::<_, Error>(IntervalMonthDayNano::new(0, 0, nanos(micros)?));

@@ -14,10 +14,11 @@ pub enum Kind {
     Interval,
     Uuid,
     Bytes,
+    TimeOfDay,
 }
 
 impl Kind {
-    pub const WEIGHTED: [(u64, Kind); 9] = [
+    pub const WEIGHTED: [(u64, Kind); 10] = [
         (30, Kind::Int),
         (12, Kind::Numeric),
         (8, Kind::Float),
@@ -27,6 +28,7 @@ impl Kind {
         (2, Kind::Interval),
         (2, Kind::Uuid),
         (2, Kind::Bytes),
+        (2, Kind::TimeOfDay),
     ];
 
     pub fn compares_with(self, other: Kind) -> bool {
@@ -45,6 +47,7 @@ impl Kind {
             Kind::Int | Kind::Numeric | Kind::Float => number.to_string(),
             Kind::Text => format!("{}{}", ["a", "b", "Ab", "c "][at % 4], at / 4),
             Kind::Time => format!("{}-{:02}-{:02}", 1999 + at / 336, at / 28 % 12 + 1, at % 28 + 1),
+            Kind::TimeOfDay => format!("{:02}:{:02}:{:02}", at % 24, at / 24 % 60, at / 1440 % 60),
             Kind::Bool => at.is_multiple_of(2).to_string(),
             Kind::Interval => format!("{} hours", number * 12),
             Kind::Uuid => format!("{:016x}{at:016x}", mix(at as u64)),
@@ -108,6 +111,8 @@ const TYPES: &[Type] = &[
     of(Kind::Time, "timestamptz", "1970-01-01|1999-01-01 02:00+02|1999-01-02 12:00|0001-01-01"),
     of(Kind::Time, "timestamp(0)", "1969-12-31 23:59:59.999999|1999-01-01 00:00:00.5|2000-02-28 23:59:59.5|9999-12-31"),
     of(Kind::Time, "timestamptz(3)", "1999-01-01 02:00:00.0004+02|1999-01-02 12:00:00.0015"),
+    of(Kind::TimeOfDay, "time", "24:00|23:59:59.999999|00:00:00.000001|01:00:00.5"),
+    of(Kind::TimeOfDay, "time(0)", "23:59:59.5|00:59:59.5|01:00:00.4"),
     of(Kind::Bool, "boolean", "true"),
     of(Kind::Interval, "interval", "1 day|1 mon|30 days|720 hours|1 day -24 hours|-1 day +36 hours|1 year|360 days"),
     of(Kind::Uuid, "uuid", "00000000000000000000000000000000|ffffffffffffffffffffffffffffffff"),

@@ -36,7 +36,7 @@ impl Conversion {
             _ if self.coerces => false,
             Type::Numeric(numeric) => GUESSED_PRECISIONS.contains(&numeric.precision),
             Type::SmallInt | Type::Integer | Type::BigInt | Type::Real | Type::Double => true,
-            Type::Date | Type::Timestamp | Type::TimestampTz => true,
+            Type::Date | Type::Timestamp | Type::TimestampTz | Type::Time => true,
             _ => false,
         }
     }
@@ -61,6 +61,12 @@ impl Conversion {
                 None
             }
             Type::Date | Type::Timestamp | Type::TimestampTz => self.loss_of_time(text, ty),
+            Type::Time => match split_clock(text) {
+                (_, after) if !matches!(after.trim_ascii(), [] | [b'a' | b'A' | b'p' | b'P', b'm' | b'M']) => {
+                    Some("would lose its date or time zone")
+                }
+                _ => self.loss_of_time(text, ty),
+            },
             _ => None,
         };
         loss.map_or(Ok(()), |loss| Err(changed(&String::from_utf8_lossy(text), loss, ty)))

@@ -66,7 +66,9 @@ impl ParquetColumn {
     fn as_written(&self, array: &ArrayRef) -> Result<ArrayRef> {
         let Stored { ty, calendar, .. } = self.from;
         match array.data_type() {
-            DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Duration(TimeUnit::Nanosecond)
+            DataType::Timestamp(TimeUnit::Nanosecond, _)
+            | DataType::Duration(TimeUnit::Nanosecond)
+            | DataType::Time64(TimeUnit::Nanosecond)
                 if !self.conversion.coerces =>
             {
                 let nanos = cast(array, &DataType::Int64)?;

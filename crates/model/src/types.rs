@@ -34,6 +34,8 @@ pub enum Type {
     LongNumeric,
     /// Such as `timestamp(3)`: its seconds are rounded to this many digits, which are fewer than six.
     Rounded(Temporal, u8),
+    /// Microseconds since midnight, up to 24:00.
+    Time,
 }
 
 /// The types that count microseconds.
@@ -42,6 +44,7 @@ pub enum Temporal {
     Timestamp,
     TimestampTz,
     Interval,
+    Time,
 }
 
 /// A decimal of at most 38 digits, held as a 128-bit integer.
@@ -65,7 +68,7 @@ impl Type {
             Self::Boolean => Physical::Boolean,
             Self::SmallInt => Physical::Int16,
             Self::Integer => Physical::Int32,
-            Self::BigInt => Physical::Int64,
+            Self::BigInt | Self::Time => Physical::Int64,
             Self::Numeric(numeric) => Physical::Decimal(numeric),
             Self::LongNumeric => Physical::KeyedBytes,
             Self::Real => Physical::Float32,
@@ -106,6 +109,7 @@ impl Type {
             Temporal::Timestamp => Self::Timestamp,
             Temporal::TimestampTz => Self::TimestampTz,
             Temporal::Interval => Self::Interval,
+            Temporal::Time => Self::Time,
         }
     }
 
@@ -117,6 +121,7 @@ impl Type {
             Self::Timestamp => rounded(Temporal::Timestamp),
             Self::TimestampTz => rounded(Temporal::TimestampTz),
             Self::Interval => rounded(Temporal::Interval),
+            Self::Time => rounded(Temporal::Time),
             _ => return None,
         })
     }
@@ -169,6 +174,7 @@ impl fmt::Display for Type {
             Self::Timestamp => "timestamp without time zone",
             Self::TimestampTz => "timestamp with time zone",
             Self::Interval => "interval",
+            Self::Time => "time without time zone",
             Self::Uuid => "uuid",
             Self::Unknown => "unknown",
             Self::Rounded(..) => return self.unrounded().fmt(f),

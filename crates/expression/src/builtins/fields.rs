@@ -31,11 +31,13 @@ pub const ALL: &[Builtin] = &[
     extract!((unit: UnitName, date: Date), with(unit, Type::Date, |unit| of_date(unit, date))?),
     extract!((unit: UnitName, time: Timestamp), of_timestamp(unit, time)?),
     extract!((unit: UnitName, time: Instant, zone: Zone), of_instant(unit, time, zone)?),
+    extract!((unit: UnitName, time: Time), of_time(unit, time)?),
     extract!((unit: UnitName, span: Interval), with(unit, Type::Interval, |unit| of_interval(unit, span))?),
     fallible!("date_part", (unit: UnitName, date: Date) -> Double, as_float(unit, of_timestamp(unit, midnight(date))?, || midnight(date))).failing(can_fail),
     fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, as_float(unit, of_timestamp(unit, time)?, || time)).failing(can_fail),
     fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, as_float(unit, of_instant(unit, time, zone)?, || zone.to_local(time)))
         .failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Time) -> Double, as_float(unit, of_time(unit, time)?, || time)),
     fallible!("date_part", (unit: UnitName, span: Interval) -> Double,
         with(unit, Type::Interval, |unit| float_of_interval(unit, span))?).failing(can_fail),
     fallible!("date_trunc", (unit: UnitName, time: Timestamp) -> Timestamp, with(length(unit), Type::Timestamp, |unit| truncated(unit, time))?)
@@ -86,9 +88,10 @@ fn constant_unit(args: &[Expr]) -> Option<Unit> {
     if let Expr::Literal(Value::Text(name), _) = &args[0] { Unit::parse(name) } else { None }
 }
 
-/// Every type has the units from a day to a year.
+/// Dates and timestamps have the units from a day to a year.
 fn can_fail(args: &[Expr]) -> bool {
-    constant_unit(args).is_none_or(|unit| unit < Unit::Day || unit > Unit::Year || args[1].ty() == Type::Interval)
+    constant_unit(args)
+        .is_none_or(|unit| unit < Unit::Day || unit > Unit::Year || matches!(args[1].ty(), Type::Interval | Type::Time))
 }
 
 fn field_type(args: &[Expr]) -> Type {
@@ -149,6 +152,10 @@ fn of_clock(unit: Unit, micros: i64) -> Option<Decimal> {
         Unit::Hour => Decimal::new(micros / HOUR_MICROS, 0),
         _ => return None,
     })
+}
+
+fn of_time(name: Name, time: i64) -> Result<Decimal> {
+    with(name, Type::Time, |unit| if unit == Unit::Epoch { Some(Decimal::new(time, 6)) } else { of_clock(unit, time) })
 }
 
 fn of_timestamp(name: Name, time: i64) -> Result<Decimal> {

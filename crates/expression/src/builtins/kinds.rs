@@ -80,6 +80,7 @@ kinds! {
     Uuid: Type::Uuid, FixedSizeBinaryArray, FixedSizeBinaryBuilder = |call| FixedSizeBinaryBuilder::with_capacity(call.rows, 16),
         &'a [u8] = FixedSizeBinaryArray::value;
     Date: Type::Date, Date32Array, Date32Builder = fixed, i32 = Date32Array::value;
+    Time: Type::Time, Int64Array, Int64Builder = fixed, i64 = Int64Array::value;
     Timestamp: Type::Timestamp, TimestampMicrosecondArray, TimestampMicrosecondBuilder = fixed,
         i64 = TimestampMicrosecondArray::value;
     Instant: Type::TimestampTz, TimestampMicrosecondArray, TimestampMicrosecondBuilder = fixed,
@@ -174,6 +175,7 @@ pushes! {
     Double: f64 => |out, value| out.builder.append_value(value);
     Double: Option<f64> => |out, value| out.builder.append_option(value);
     Date: i32 => |out, value| out.builder.append_value(value);
+    Time: i64 => |out, value| out.builder.append_value(value);
     Timestamp: i64 => |out, value| out.builder.append_value(calendar::checked_timestamp(value)?);
     Instant: i64 => |out, value| out.builder.append_value(calendar::checked_timestamp(value)?);
     Interval: calendar::Interval => |out, value| out.builder.append_value(value.into());

@@ -14,6 +14,7 @@ pub const ALL: &[Builtin] = &[
     fallible!("to_char", (time: Timestamp, template: Text) -> Text, write_time(time, 0, template)?),
     fallible!("to_char", (time: Instant, template: Text, zone: Zone) -> Text,
         write_time(zone.to_local(time), zone.east_seconds(time), template)?),
+    fallible!("to_char", (time: Time, template: Text) -> Text, write_time_of_day(time, template)?),
     fallible!("to_char", (number: Int, template: Text) -> Text, write_number(Long::new(number, 0), template)?),
     fallible!("to_char", (number: Big, template: Text) -> Text, write_number(Long::new(number, 0), template)?),
     fallible!("to_char", (number: Numeric, template: Text) -> Text, write_number(Long::read(number), template)?),
@@ -112,6 +113,18 @@ pub fn is_space(c: char) -> bool {
 
 pub fn lacking(pattern: &str) -> Error {
     Error::unsupported(format_args!("the template pattern \"{pattern}\""))
+}
+
+fn write_time_of_day(micros: i64, template: &str) -> Result<Option<String>> {
+    let mut tokens = Tokens::new(template);
+    while let Some(token) = tokens.read()? {
+        if let Token::Pattern { name, written, .. } = token
+            && !["HH", "MI", "SS", "MS", "US", "AM", "PM"].iter().any(|start| name.starts_with(start))
+        {
+            return Err(lacking(written).with_detail("A time of day has no date."));
+        }
+    }
+    write_time(micros, 0, template)
 }
 
 fn write_time(local: i64, east_seconds: i32, template: &str) -> Result<Option<String>> {

@@ -34,6 +34,14 @@ pub const ALL: &[Builtin] = &[
         (first, second) => calendar::time_since(first, second)?,
     }),
 
+    fallible!("+", (date: Date, time: Time) -> Timestamp, midnight(date) + time),
+    fallible!("+", (time: Time, date: Date) -> Timestamp, midnight(date) + time),
+    total!("+", (time: Time, by: Interval) -> Time, (time + by.micros).rem_euclid(DAY_MICROS)),
+    total!("+", (by: Interval, time: Time) -> Time, (time + by.micros).rem_euclid(DAY_MICROS)),
+    total!("-", (time: Time, by: Interval) -> Time, (time - by.micros).rem_euclid(DAY_MICROS)),
+    total!("-", (a: Time, b: Time) -> Interval, calendar::Interval::new(0, 0, a - b)?),
+    fallible!("make_time", (hour: Int, minute: Int, second: Double) -> Time, make_time(hour, minute, second)?),
+
     fallible!("+", (a: Interval, b: Interval) -> Interval, a.plus(b)?),
     fallible!("-", (a: Interval, b: Interval) -> Interval, a.plus(b.negated()?)?),
     fallible!("-", (a: Interval) -> Interval, a.negated()?),

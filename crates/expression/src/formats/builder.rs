@@ -4,7 +4,10 @@ use arrow::array::*;
 use model::{Error, Numeric, Result, SqlState, Type};
 
 use super::{
-    DAYS_FROM_1970_TO_2000, Written, bytes, interval::read_interval, invalid_binary, number, read_utf8, time::Moment,
+    DAYS_FROM_1970_TO_2000, Written, bytes,
+    interval::read_interval,
+    invalid_binary, number, read_utf8,
+    time::{Moment, read_time},
 };
 use crate::{
     TimeZone,
@@ -29,6 +32,7 @@ enum Values {
     Text(StringBuilder, Option<u32>),
     Bytea(BinaryBuilder),
     Date(Date32Builder),
+    Time(Int64Builder),
     Timestamp(TimestampMicrosecondBuilder),
     TimestampTz(TimestampMicrosecondBuilder, TimeZone),
     Interval(IntervalMonthDayNanoBuilder),
@@ -38,7 +42,7 @@ enum Values {
 macro_rules! with_builder {
     ($values:expr, $builder:ident => $body:expr) => {
         with_builder!($values, $builder => $body; Boolean SmallInt Integer BigInt Numeric LongNumeric Real Double Text Bytea Date
-            Timestamp TimestampTz Interval Uuid)
+            Time Timestamp TimestampTz Interval Uuid)
     };
     ($values:expr, $builder:ident => $body:expr; $($variant:ident)*) => {
         match $values { $(Values::$variant($builder, ..) => $body,)* }
@@ -62,6 +66,7 @@ impl ColumnBuilder {
             Type::Text | Type::Unknown => Values::Text(StringBuilder::with_capacity(0, 0), None),
             Type::Varchar(limit) => Values::Text(StringBuilder::with_capacity(0, 0), limit),
             Type::Bytea => Values::Bytea(BinaryBuilder::with_capacity(0, 0)),
+            Type::Time => Values::Time(empty(ty)),
             Type::Date => Values::Date(empty(ty)),
             Type::Timestamp => Values::Timestamp(empty(ty)),
             Type::TimestampTz => Values::TimestampTz(empty(ty), time_zone),
@@ -93,6 +98,7 @@ impl ColumnBuilder {
             Values::Double(column) => column.append_value(number::read_float(field, Type::Double)?),
             Values::Text(column, limit) => column.append_value(within(read_utf8(field)?, *limit)?),
             Values::Bytea(column) => column.append_value(bytes::read_bytea(field)?),
+            Values::Time(column) => column.append_value(read_time(field)?),
             Values::Date(column) => column.append_value(Moment::parse(field, Type::Date)?.days),
             Values::Timestamp(column) => column.append_value(Moment::parse(field, Type::Timestamp)?.local()?),
             Values::TimestampTz(column, zone) => {
@@ -117,6 +123,7 @@ impl ColumnBuilder {
             Values::Double(column) => column.append_value(f64::from_be_bytes(exactly(field)?)),
             Values::Text(..) => self.append_text(field)?,
             Values::Bytea(column) => column.append_value(field),
+            Values::Time(column) => column.append_value(calendar::checked_time(i64::from_be_bytes(exactly(field)?))?),
             Values::Date(column) => {
                 let days = i64::from(i32::from_be_bytes(exactly(field)?)) + i64::from(DAYS_FROM_1970_TO_2000);
                 column.append_value(calendar::checked_date(days)?);

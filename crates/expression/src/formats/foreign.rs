@@ -19,6 +19,7 @@ pub fn admit(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
             })
         }
         Type::LongNumeric => from_text(array, ty, TimeZone::default()),
+        Type::Time => each::<Int64Type>(array, calendar::checked_time),
         Type::Date => each::<Date32Type>(array, |days| calendar::checked_date(days.into())),
         Type::Timestamp | Type::TimestampTz => each::<TimestampMicrosecondType>(array, calendar::checked_timestamp),
         Type::Text if array.as_string::<i32>().value_data().contains(&0) => {

@@ -57,6 +57,7 @@ fn relative_time(field: &[u8], ty: Type, instant: i64, time_zone: TimeZone) -> O
     let (word, local) = words.into_iter().find(|(word, _)| field.trim_ascii().eq_ignore_ascii_case(word.as_bytes()))?;
     match ty {
         Type::Date => Some(calendar::day_of(local).into()),
+        Type::Time if word == "now" => Some(now - today),
         Type::Timestamp => Some(local),
         Type::TimestampTz if word == "now" => Some(instant),
         Type::TimestampTz => Some(time_zone.to_instant(local)),
@@ -72,7 +73,9 @@ fn check_length(field: &[u8], ty: Type) -> Result<()> {
 
 fn invalid(field: &[u8], ty: Type) -> Error {
     let state = match ty {
-        Type::Date | Type::Timestamp | Type::TimestampTz | Type::Interval => SqlState::INVALID_DATETIME_FORMAT,
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
+            SqlState::INVALID_DATETIME_FORMAT
+        }
         _ => SqlState::INVALID_TEXT,
     };
     Error::new(state, format!("invalid input syntax for type {ty}: \"{}\"", String::from_utf8_lossy(field)))

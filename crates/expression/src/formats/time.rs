@@ -1,4 +1,4 @@
-//! Dates and timestamps as text, in the style `ISO, MDY`.
+//! Dates, times and timestamps as text, in the style `ISO, MDY`.
 
 use chrono::Datelike;
 use model::{Error, Result, SqlState, Type};
@@ -44,11 +44,15 @@ impl Moment {
         super::check_length(field, ty)?;
         let text = String::from_utf8_lossy(field.trim_ascii());
         match text.trim().to_ascii_lowercase().as_str() {
+            "allballs" if ty == Type::Time => Ok(Self::default()),
+            "epoch" | "infinity" | "-infinity" | "today" | "tomorrow" | "yesterday" if ty == Type::Time => {
+                Err(invalid(field, ty))
+            }
             "epoch" => Ok(Self { zone: Some(TimeZone::default()), ..Self::default() }),
             word @ ("infinity" | "-infinity" | "now" | "today" | "tomorrow" | "yesterday") => {
                 Err(Error::unsupported(format_args!("\"{word}\" as a value of type {ty}")))
             }
-            lower => free_form(lower).map_err(|flaw| match flaw {
+            lower => free_form(lower, ty == Type::Time).map_err(|flaw| match flaw {
                 Flaw::Syntax => invalid(field, ty),
                 Flaw::Range => {
                     Error::new(SqlState::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\""))
@@ -61,21 +65,27 @@ impl Moment {
     }
 }
 
+/// Microseconds since midnight.
+pub fn read_time(field: &[u8]) -> Result<i64> {
+    Ok(plain_time(0, field).map_or_else(|| Moment::parse_slowly(field, Type::Time), Ok)?.micros)
+}
+
 /// `2024-03-09` and `2024-03-09 17:05:00.25`, which are nearly all that loads contain.
 #[inline]
 fn plain(field: &[u8]) -> Option<Moment> {
-    let number = |digits: &[u8]| {
-        digits.iter().try_fold(0, |number, digit| digit.is_ascii_digit().then(|| number * 10 + u32::from(digit - b'0')))
-    };
     let (date @ [_, _, _, _, b'-', _, _, b'-', _, _], rest) = field.split_first_chunk::<10>()? else { return None };
     let year = number(&date[..4]).filter(|&year| year > 0)?;
     let days = calendar::days_from_parts(year as i32, number(&date[5..7])?, number(&date[8..])?)?;
     if rest.is_empty() {
         return Some(Moment { days, micros: 0, zone: None });
     }
-    let (time @ [b' ' | b'T', _, _, b':', _, _, b':', _, _], rest) = rest.split_first_chunk::<9>()? else {
-        return None;
-    };
+    let [b' ' | b'T', time @ ..] = rest else { return None };
+    plain_time(days, time)
+}
+
+#[inline]
+fn plain_time(days: i32, field: &[u8]) -> Option<Moment> {
+    let (time @ [_, _, b':', _, _, b':', _, _], rest) = field.split_first_chunk::<8>()? else { return None };
     let (rest, zone) = match rest {
         [rest @ .., b'+', b'0', b'0'] | [rest @ .., b'Z'] => (rest, Some(TimeZone::default())),
         _ => (rest, None),
@@ -85,12 +95,18 @@ fn plain(field: &[u8]) -> Option<Moment> {
         [b'.', digits @ ..] if digits.len() <= 6 => number(digits)? * 10_u32.pow(6 - digits.len() as u32),
         _ => return None,
     };
-    let (hour, minute, second) = (number(&time[1..3])?, number(&time[4..6])?, number(&time[7..])?);
+    let (hour, minute, second) = (number(&time[..2])?, number(&time[3..5])?, number(&time[6..])?);
     let micros = i64::from(hour * 3600 + minute * 60 + second) * SECOND_MICROS + i64::from(fraction);
     (hour < 24 && minute < 60 && second < 60).then_some(Moment { days, micros, zone })
 }
 
-fn free_form(text: &str) -> Result<Moment, Flaw> {
+#[inline]
+fn number(digits: &[u8]) -> Option<u32> {
+    digits.iter().try_fold(0, |number, digit| digit.is_ascii_digit().then(|| number * 10 + u32::from(digit - b'0')))
+}
+
+/// A time of day may come with a date and a zone, which are checked and then left aside.
+fn free_form(text: &str, is_time: bool) -> Result<Moment, Flaw> {
     let names = |word: &str, name: &str| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word);
     let month_named = |word: &str| MONTHS.iter().position(|month| names(word, month)).map(|at| at as u32 + 1);
     let is_number = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_digit());
@@ -108,6 +124,16 @@ fn free_form(text: &str) -> Result<Moment, Flaw> {
                 return Err(Flaw::Range);
             }
             micros = Some(time % (12 * HOUR_MICROS) + if word == "pm" { 12 * HOUR_MICROS } else { 0 });
+        } else if is_time
+            && micros.is_none()
+            && let Some((time, rest)) = packed_time(word)
+        {
+            micros = Some(time_of_day(&time)?);
+            words.push(rest);
+        } else if is_time
+            && let Some(time) = word.strip_prefix('t').filter(|time| time.starts_with(|c: char| c.is_ascii_digit()))
+        {
+            words.push(time);
         } else if date_parts().all(|part| is_number(part) || month_named(part).is_some()) {
             let whole_date = ['-', '/', '.'].iter().any(|&mark| word.matches(mark).count() == 2);
             if date_parts().count() > 1 && !whole_date {
@@ -140,6 +166,13 @@ fn free_form(text: &str) -> Result<Moment, Flaw> {
             zone = Some(TimeZone::in_value(word).ok_or(if word.contains('/') { Flaw::Zone } else { Flaw::Syntax })?);
         }
     }
+    match micros {
+        None if is_time => return Err(Flaw::Syntax),
+        Some(micros) if is_time && numbers.is_empty() && month.is_none() => {
+            return Ok(Moment { days: 0, micros, zone });
+        }
+        _ => {}
+    }
     Ok(Moment { days: date_from(&numbers, month, before_christ)?, micros: micros.unwrap_or(0), zone })
 }
 
@@ -166,6 +199,18 @@ fn date_from(numbers: &[&str], month: Option<u32>, before_christ: bool) -> Resul
         year => year,
     };
     calendar::days_from_parts(year, month, read(day)?).ok_or(Flaw::Range)
+}
+
+/// `0405` or `040506.7` with its colons, and what follows it.
+fn packed_time(word: &str) -> Option<(String, &str)> {
+    let (time, rest) = word.split_at(word.find(|c: char| !matches!(c, '0'..='9' | '.')).unwrap_or(word.len()));
+    let seconds = match (time.len(), time.find('.')) {
+        _ if rest.matches(['-', '/']).count() > 1 => return None,
+        (4, None) => "0",
+        (6, None) | (_, Some(6)) => &time[4..],
+        _ => return None,
+    };
+    Some((format!("{}:{}:{seconds}", &time[..2], &time[2..4]), rest))
 }
 
 fn time_of_day(text: &str) -> Result<i64, Flaw> {

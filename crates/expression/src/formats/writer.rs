@@ -31,6 +31,7 @@ enum Values {
     Text(StringArray),
     Bytea(BinaryArray),
     Date(Date32Array),
+    Time(Int64Array),
     Timestamp(TimestampMicrosecondArray, Option<TimeZone>),
     Interval(IntervalMonthDayNanoArray),
     Uuid(FixedSizeBinaryArray),
@@ -51,6 +52,7 @@ impl ColumnWriter {
             Type::Double => Values::Double(array.as_primitive().clone()),
             Type::Text | Type::Varchar(_) | Type::Unknown => Values::Text(array.as_string().clone()),
             Type::Bytea => Values::Bytea(array.as_binary().clone()),
+            Type::Time => Values::Time(array.as_primitive().clone()),
             Type::Date => Values::Date(array.as_primitive().clone()),
             Type::Timestamp => Values::Timestamp(array.as_primitive().clone(), None),
             Type::TimestampTz => Values::Timestamp(array.as_primitive().clone(), Some(time_zone)),
@@ -82,6 +84,7 @@ impl ColumnWriter {
                 out.extend_from_slice(b"\\x");
                 bytes::write_hex(column.value(row), out);
             }
+            Values::Time(column) => time::write_clock(column.value(row), out),
             Values::Date(column) => time::write_date(column.value(row), out),
             Values::Timestamp(column, zone) => time::write_timestamp(column.value(row), *zone, out),
             Values::Interval(column) => write_interval(column.value(row).into(), out),
@@ -94,7 +97,7 @@ impl ColumnWriter {
             Values::Boolean(column) => out.push(column.value(row).into()),
             Values::SmallInt(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Integer(column) => out.extend(column.value(row).to_be_bytes()),
-            Values::BigInt(column) => out.extend(column.value(row).to_be_bytes()),
+            Values::BigInt(column) | Values::Time(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Numeric(column, numeric) => {
                 let mut bytes = Vec::new();
                 long_numeric::write_fixed(column.value(row), numeric.scale.into(), &mut bytes);

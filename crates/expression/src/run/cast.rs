@@ -10,7 +10,8 @@ use super::{
     long,
 };
 use crate::{
-    ColumnBuilder, ColumnWriter, TimeZone, calendar,
+    ColumnBuilder, ColumnWriter, TimeZone,
+    calendar::{self, DAY_MICROS},
     decimal::{self, Decimal},
     formats::Written,
     typing::numeric::holds,
@@ -42,6 +43,15 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
         (Double, _) => from_float::<Float64Type>(array, f64::DIGITS, to),
         (Date, Timestamp) => map::<Date32Type, TimestampMicrosecondType>(array, to, |day| Ok(calendar::midnight(day))),
         (Timestamp, Date) => map::<TimestampMicrosecondType, Date32Type>(array, to, |time| Ok(calendar::day_of(time))),
+        (Timestamp, Time) => {
+            map::<TimestampMicrosecondType, Int64Type>(array, to, |time| Ok(time.rem_euclid(DAY_MICROS)))
+        }
+        (Interval, Time) => map::<IntervalMonthDayNanoType, Int64Type>(array, to, |span| {
+            Ok((span.nanoseconds / 1000).rem_euclid(DAY_MICROS))
+        }),
+        (Time, Interval) => map::<Int64Type, IntervalMonthDayNanoType>(array, to, |time| {
+            Ok(IntervalMonthDayNano::new(0, 0, time.wrapping_mul(1000)))
+        }),
         _ => Err(no_cast(to)),
     }
 }

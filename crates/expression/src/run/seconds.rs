@@ -21,6 +21,7 @@ pub fn round_seconds(array: ArrayRef, ty: Type) -> ArrayRef {
                 YEAR_2000_MICROS + round(time.saturating_sub(YEAR_2000_MICROS), clamp)
             })
         }
+        Temporal::Time => each::<Int64Type>(&array, |time| round(time, |micros| micros)),
         Temporal::Interval => each::<IntervalMonthDayNanoType>(&array, |span| {
             let micros = round(span.nanoseconds / 1000, |micros| micros.clamp(i64::MIN / 1000, i64::MAX / 1000));
             IntervalMonthDayNano { nanoseconds: micros * 1000, ..span }

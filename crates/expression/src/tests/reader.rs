@@ -100,6 +100,7 @@ fn type_named(name: &str) -> Type {
         ("text", _) => Type::Text,
         ("varchar", limit) => Type::Varchar(limit.first().map(|&limit| limit.into())),
         ("bytea", _) => Type::Bytea,
+        ("time", _) => Type::Time,
         ("date", _) => Type::Date,
         ("timestamp", _) => Type::Timestamp,
         ("timestamptz", _) => Type::TimestampTz,

@@ -87,6 +87,10 @@ pub fn least_coercion(from: Type, to: Type) -> Option<Coercion> {
         (Some(from), Some(to)) if from.0 == to.0 => {
             Some(if from <= to { Coercion::Implicit } else { Coercion::Assignment })
         }
+        _ if (from, to) == (Type::Time, Type::Interval) => Some(Coercion::Implicit),
+        _ if matches!((from, to), (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time)) => {
+            Some(Coercion::Assignment)
+        }
         _ if is_text(to) => Some(Coercion::Assignment),
         _ if is_text(from) => Some(Coercion::Explicit),
         _ => matches!((from, to), (Type::Boolean, Type::Integer) | (Type::Integer, Type::Boolean))
@@ -113,6 +117,9 @@ fn wider(a: Type, b: Type) -> Option<Type> {
 
 /// The type in which an operator takes both sides. A real meets any other number as a double.
 pub fn operand_type(a: Type, b: Type) -> Option<Type> {
+    if let (Type::Time, Type::Interval) | (Type::Interval, Type::Time) = (a.unrounded(), b.unrounded()) {
+        return Some(Type::Interval);
+    }
     wider(a.unrounded(), b.unrounded())
         .map(|ty| if ty == Type::Real && a != b && is_number(a) && is_number(b) { Type::Double } else { ty })
 }

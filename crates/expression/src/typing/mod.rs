@@ -68,7 +68,7 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
             let ty = args[0].ty();
             Ok(if name == "+" { args.remove(0) } else { Expr::call(Function::Negate, args, ty) })
         }
-        ("current_timestamp" | "localtimestamp", 1)
+        ("current_timestamp" | "localtimestamp" | "localtime", 1)
             if let Expr::Literal(Value::Int(digits @ 0..), Type::Integer) = args[0] =>
         {
             let now = call(name, Vec::new(), environment)?;
@@ -110,6 +110,7 @@ fn connection_value(name: &str, environment: &Environment) -> Option<Expr> {
         "now" | "current_timestamp" | "transaction_timestamp" => time(environment.now, Type::TimestampTz),
         "statement_timestamp" => time(environment.statement_start, Type::TimestampTz),
         "localtimestamp" => time(local(), Type::Timestamp),
+        "localtime" => time(local().rem_euclid(calendar::DAY_MICROS), Type::Time),
         "current_date" => time(calendar::day_of(local()).into(), Type::Date),
         "current_user" | "session_user" | "current_role" | "user" => text(&environment.user),
         "current_database" | "current_catalog" => text(&environment.database),

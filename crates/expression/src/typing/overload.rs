@@ -36,6 +36,7 @@ pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result
             }
         }
         [] if is_lacking(name) => Err(Error::unsupported(signature(name, &types))),
+        [] if name == "timezone" && types.contains(&Type::Time) => Err(Error::unsupported("time with time zone")),
         [] if name == "~~" && types.contains(&Type::Bytea) => Err(Error::unsupported("LIKE on bytea")),
         [] => Err(undefined(name, &types)),
     }
@@ -56,7 +57,7 @@ fn is_lacking(name: &str) -> bool {
 }
 
 /// Greater is better, and an earlier count outweighs all later ones. `None` if the arguments cannot be passed.
-fn fitness(name: &str, params: &[Type], args: &[Type]) -> Option<[usize; 5]> {
+fn fitness(name: &str, params: &[Type], args: &[Type]) -> Option<[usize; 6]> {
     let pairs = || args.iter().copied().zip(params.iter().copied());
     if params.len() != args.len() || pairs().any(|(arg, param)| least_coercion(arg, param) != Some(Coercion::Implicit))
     {
@@ -75,6 +76,7 @@ fn fitness(name: &str, params: &[Type], args: &[Type]) -> Option<[usize; 5]> {
         unknown().filter(|&param| is_infix && known().any(|(arg, _)| same(arg, param))).count(),
         unknown().filter(|&param| is_text(param)).count(),
         unknown().filter(|&param| preferred(param)).count(),
+        unknown().filter(|&param| param == Type::Interval && args.contains(&Type::Time)).count(),
     ])
 }
 

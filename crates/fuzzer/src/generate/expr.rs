@@ -69,6 +69,7 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "({time} + interval '1 day')",
         ],
         Kind::Interval => &["(-{same})", "({small} * interval '1 day')"],
+        Kind::TimeOfDay => &["({same} + interval '23 hours')", "({same})::time(0)", "({time})::timestamp::time"],
         Kind::Bool | Kind::Uuid | Kind::Bytes => OF_ANY_KIND,
     }
 }

@@ -201,6 +201,10 @@ impl Untyped {
         if expression::is_volatile(&expr) {
             return Err(Error::unsupported(name));
         }
+        // Only an array's own type says here what its values are.
+        if expr.ty().unrounded() == Type::Time {
+            return Err(Error::unsupported(format!("the type {}", expr.ty())));
+        }
         let types = arguments.into_iter().map(|argument| argument.ty).collect();
         Ok(Typed { name: name.into(), signature: any_arguments(), expr, types })
     }

@@ -150,6 +150,8 @@ impl Binder<'_> {
                 let ty = expression::summand_type(ty);
                 (vec![ty], vec![sum(ty)?], Finish::AsItIs)
             }
+            ("sum", [Time], _) => (vec![Interval], vec![sum(Interval)?], Finish::AsItIs),
+            ("avg", [Time], _) => (vec![Interval], vec![sum(Interval)?, count], Finish::Average),
             ("avg", [Real], _) => (vec![Double], vec![sum(Double)?, count], Finish::Average),
             ("avg", &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Double | Interval)], _) => {
                 let ty = expression::summand_type(ty);

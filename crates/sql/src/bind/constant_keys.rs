@@ -47,7 +47,8 @@ impl Binder<'_> {
             let is_compared = is_sorted || compared.iter().any(|other| self.original(other) == key);
             let is_repeated = computed.iter().map(|it| mentions(self.original(it), key)).sum::<usize>() > 1;
             let may_be_unfolded = || {
-                let is_time = matches!(key.ty().unrounded(), Type::Date | Type::Timestamp | Type::TimestampTz);
+                let is_time =
+                    matches!(key.ty().unrounded(), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
                 is_time || !key.columns().is_empty() || asks_the_connection(select)
             };
             refuse(&[

@@ -271,7 +271,7 @@ impl Binder<'_> {
         Ok(counted(steps.map_or(0, |steps| if preceding { -steps } else { steps })))
     }
 
-    fn range_end(&mut self, distance: Expr, preceding: bool, order: &mut [Order]) -> Result<End> {
+    fn range_end(&mut self, mut distance: Expr, preceding: bool, order: &mut [Order]) -> Result<End> {
         use Type::*;
         let [key] = order else {
             let message = "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column";
@@ -290,6 +290,13 @@ impl Binder<'_> {
                 (Double, Double)
             }
             (key @ (Date | Timestamp | TimestampTz | Interval), Interval | Unknown) => (key, Interval),
+            // A frame does not wrap around midnight, and heeds only the hours of its offset.
+            (Time, Interval | Unknown) => {
+                let whole = self.cast(distance, Interval, Coercion::Implicit)?;
+                let days = self.call("date_trunc", vec![super::expr::quoted("day"), whole.clone()])?;
+                distance = self.call("-", vec![whole, days])?;
+                (Interval, Interval)
+            }
             (key, given) => return Err(Error::unsupported(format!("RANGE over {key} with an offset of type {given}"))),
         };
         let distance = self.cast(distance, distance_type, Coercion::Implicit)?;

@@ -54,6 +54,7 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
         Char(_) | Character(_) => return Err(unsupported().with_hint("Use text or varchar.")),
         Bytea => Type::Bytea,
         Date => Type::Date,
+        Time(digits, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => rounded(Type::Time, digits),
         Timestamp(digits, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => rounded(Type::Timestamp, digits),
         Timestamp(digits, _) => rounded(Type::TimestampTz, digits),
         Interval { fields: None, precision } => rounded(Type::Interval, precision),
