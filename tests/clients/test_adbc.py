@@ -26,6 +26,8 @@ TYPES = [
     ("double precision", "1e100", 1e100),
     ("text", "naïve 雪", "naïve 雪"),
     ("varchar(3)", "abc", "abc"),
+    ("char(3)", "é", "é  "),
+    ("bpchar", "a ", "a "),
     ("bytea", "\\x00ff", b"\x00\xff"),
     ("date", "1969-12-31", date(1969, 12, 31)),
     ("timestamp", "2024-02-29 01:02:03.000004", datetime(2024, 2, 29, 1, 2, 3, 4)),
@@ -313,6 +315,13 @@ def test_a_catalog_too_wide_to_describe_at_once_is_listed_and_described_by_the_t
         [catalog] = connection.adbc_get_objects(depth="tables", db_schema_filter="public").read_all().to_pylist()
         assert len(catalog["catalog_db_schemas"][0]["db_schema_tables"]) == 240
         assert connection.adbc_get_table_schema("w239").names == names
+
+
+def test_padding_of_more_than_the_budget_comes_out(cluster, cursor):
+    count = BUDGET // 8192
+    with within_budget(cluster):
+        cursor.execute(f"SELECT c, c, c, c FROM (SELECT ''::char(4096) AS c FROM generate_series(1, {count})) q")
+        assert sum(pc.sum(pc.utf8_length(batch[3])).as_py() for batch in cursor.fetch_record_batch()) == count * 4096
 
 
 def test_more_than_the_budget_goes_in_and_comes_out(cluster, cursor):

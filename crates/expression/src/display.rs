@@ -114,6 +114,8 @@ fn type_name(ty: Type) -> String {
             format!("numeric({}, {})", numeric.precision, numeric.scale)
         }
         Type::Varchar(Some(limit)) => format!("varchar({limit})"),
+        Type::Char(length) => format!("char({length})"),
+        Type::Bpchar => "bpchar".into(),
         Type::Time => "time".into(),
         Type::Timestamp => "timestamp".into(),
         Type::TimestampTz => "timestamptz".into(),

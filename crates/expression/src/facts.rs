@@ -66,7 +66,7 @@ fn cast_can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
         _ if from == to => false,
         (_, Type::Varchar(Some(limit))) => !matches!(from, Type::Varchar(Some(own)) if own <= limit),
-        (_, Type::Text | Type::Varchar(None)) => false,
+        (_, Type::Text | Type::Varchar(None) | Type::Bpchar) => false,
         _ if is_text(from) || from == Type::Unknown => true,
         (_, Type::LongNumeric) => decimal::shape(from).is_none(),
         (Type::LongNumeric, _) => true,

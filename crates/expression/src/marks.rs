@@ -8,7 +8,7 @@ use crate::{
     Coercion, Environment,
     builtins::{self, IN_C_LOCALE, MARKED},
     call, cast, common_type, fold,
-    typing::{is_text, text},
+    typing::{text, with_padding},
 };
 
 fn marked(value: Expr, notes: impl IntoIterator<Item = Expr>) -> Expr {
@@ -36,7 +36,7 @@ pub fn is_in_c(operands: &[Expr], column_is_in_c: &impl Fn(&Column) -> bool) -> 
             Expr::Column(column) => (false, of_column(column)),
             Expr::Literal(..) => (false, false),
         };
-        operands.iter().filter(|operand| is_text(operand.ty())).map(own).max().unwrap_or_default()
+        operands.iter().filter(|operand| operand.ty().is_string()).map(own).max().unwrap_or_default()
     }
     collation(operands, column_is_in_c).1
 }
@@ -49,10 +49,11 @@ pub fn collated_call(
     environment: &Environment,
 ) -> Result<Expr> {
     let in_c = || is_in_c(&args, column_is_in_c);
-    let is_textual = |arg: &Expr| is_text(arg.ty()) || arg.ty() == Type::Unknown;
+    let is_textual = |arg: &Expr| arg.ty().is_string() || arg.ty() == Type::Unknown;
     match (name.trim_start_matches('!'), &args[..]) {
         ("lower" | "upper" | "initcap", [_]) if in_c() => return call(&format!("{name}_in_c"), args, environment),
         ("~~*", [_, _]) if args.iter().all(is_textual) && in_c() => {
+            args[0] = with_padding(args[0].clone());
             let lower = args.into_iter().map(|arg| call("lower_in_c", vec![arg], environment));
             return call(name.trim_end_matches('*'), lower.collect::<Result<_>>()?, environment);
         }

@@ -13,6 +13,7 @@ const TYPES: &[(Type, u32, i16, &str)] = &[
     (Type::Double, 701, 8, "float8"),
     (Type::Text, 25, -1, "text"),
     (Type::Varchar(None), 1043, -1, "varchar"),
+    (Type::Bpchar, 1042, -1, "bpchar"),
     (Type::Bytea, 17, -1, "bytea"),
     (Type::Date, 1082, 4, "date"),
     (Type::Time, 1083, 8, "time"),
@@ -32,11 +33,11 @@ const ALL_INTERVAL_FIELDS: i32 = 0x7fff << 16;
 pub fn type_of(oid: u32, modifier: i32) -> Option<Type> {
     let &(ty, ..) = TYPES.iter().find(|(_, known, ..)| *known == oid)?;
     Some(match (ty, u32::try_from(modifier.saturating_sub(MODIFIER_OFFSET))) {
-        (Type::Varchar(_), Ok(length)) => Type::Varchar(Some(length)),
+        (Type::Varchar(_) | Type::Bpchar, Ok(length)) => ty.modified(length)?,
         (Type::LongNumeric, Ok(digits)) => {
             Type::numeric((digits >> 16).try_into().ok()?, (digits as u16).try_into().ok()?)
         }
-        (Type::Varchar(_), _) => ty,
+        _ if ty.is_string() => ty,
         _ => u32::try_from(modifier).ok().and_then(|modifier| ty.modified(modifier & 0xffff)).unwrap_or(ty),
     })
 }
@@ -52,7 +53,7 @@ pub fn length(ty: Type) -> i16 {
 /// Its length, or its precision and scale, in one number. It is -1 if there is none.
 pub fn modifier(ty: Type) -> i32 {
     match ty {
-        Type::Varchar(Some(length)) => length as i32 + MODIFIER_OFFSET,
+        Type::Varchar(Some(length)) | Type::Char(length) => length as i32 + MODIFIER_OFFSET,
         Type::Numeric(Numeric { precision, scale }) => {
             (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
         }

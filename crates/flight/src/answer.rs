@@ -139,7 +139,6 @@ impl Answer {
         while bytes < MESSAGE_BYTES
             && let Some(piece) = self.batches.try_next().await?
         {
-            let piece = formats::columns::for_client(piece)?;
             bytes += memory::batch_bytes(&piece) + COLUMN_BYTES * (piece.num_columns() + 1);
             pieces.push(piece);
         }

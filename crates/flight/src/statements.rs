@@ -6,6 +6,7 @@ use arrow::{array::RecordBatch, datatypes::Schema};
 use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult};
 use bytes::Bytes;
 use formats::columns;
+use futures::{StreamExt, TryStreamExt};
 use model::{Error, Result, SqlState, Type, Value};
 use parking_lot::Mutex;
 use session::{Description, Held, Outcome, Session, StatementMemory, TransactionStatus};
@@ -271,6 +272,9 @@ impl<'a> Call<'a> {
             ran = match session.execute(&statement, parameters).await? {
                 Outcome::Done { rows, .. } => Ran::Changed(rows.map_or(-1, |rows| rows as i64)),
                 Outcome::Rows { columns, batches } if statement.copy_to().is_none() => {
+                    let types: Arc<[_]> = columns.iter().map(|&(_, ty)| ty).collect();
+                    let pieces = move |batch| futures::stream::iter(columns::for_client(batch, types.clone()));
+                    let batches = batches.map_ok(pieces).try_flatten().boxed();
                     let answer = Answer { schema: columns::schema(columns).into(), batches, own_bytes: 0 };
                     Ran::Rows(answer.make_room(self.client)?)
                 }

@@ -13,7 +13,7 @@ pub struct Cast {
 impl Cast {
     pub fn new(from: Type, to: &TableColumn, environment: &Environment) -> Result<Self> {
         let input = Column { id: ColumnId(0), ty: from };
-        let is_read = from == Type::Text && !matches!(to.ty, Type::Varchar(_));
+        let is_read = from == Type::Text && !to.ty.is_string();
         let coercion = if is_read { Coercion::Explicit } else { Coercion::Assignment };
         let compile = || Compiled::new(&expression::cast(input.into(), to.ty, coercion, environment)?, &[input]);
         let compiled = (from != Type::Unknown).then(compile).transpose().map_err(|error| in_column(error, &to.name))?;

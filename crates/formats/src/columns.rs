@@ -34,6 +34,7 @@ pub fn field(name: String, ty: Type) -> Field {
         Type::LongNumeric => {
             Field::new(name, DataType::Utf8, true).with_metadata(HashMap::from([(TYPE_KEY.into(), ty.to_string())]))
         }
+        Type::Bpchar => Field::new(name, DataType::Utf8, true),
         _ => Field::new(name, ty.arrow(), true),
     }
 }
@@ -42,14 +43,23 @@ pub fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
     expression::to_text(array, ty, expression::TimeZone::default())
 }
 
-/// The batch with each column of long numerics as the text that `field` promises.
-pub fn for_client(batch: RecordBatch) -> Result<RecordBatch> {
-    let is_long = |array: &ArrayRef| *array.data_type() == Type::LongNumeric.arrow();
-    if !batch.columns().iter().any(is_long) {
-        return Ok(batch);
-    }
-    let shown = |array: &ArrayRef| if is_long(array) { as_text(array, Type::LongNumeric) } else { array.clone() };
-    Ok(RecordBatch::try_from_iter_with_nullable(batch.columns().iter().map(|array| ("", shown(array), true)))?)
+/// Whether a client gets its values as they are printed.
+pub fn is_sent_as_text(ty: Type) -> bool {
+    ty == Type::LongNumeric || ty.is_padded()
+}
+
+/// The batch in the layout that `field` promises. Padding can make it far larger, so it comes in pieces.
+pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item = Result<RecordBatch>> {
+    let batch = model::form::flatten_batch(batch);
+    let padding_bytes = types.iter().map(|ty| if let Type::Char(length) = ty { *length as usize } else { 0 }).sum();
+    let most_rows = model::BATCH_BYTES.checked_div(padding_bytes).unwrap_or(usize::MAX).max(1);
+    (0..batch.num_rows()).step_by(most_rows).map(move |start| {
+        let (piece, mut types) = (batch.slice(start, most_rows.min(batch.num_rows() - start)), types.iter());
+        Ok(model::form::map_columns(&piece, |array| match types.next() {
+            Some(&ty) if is_sent_as_text(ty) => as_text(array, ty),
+            _ => array.clone(),
+        }))
+    })
 }
 
 /// The narrowest of our types that holds every value of the field's.

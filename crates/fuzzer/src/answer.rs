@@ -164,6 +164,7 @@ impl Expected {
             Type::NUMERIC if any_scale => without_scale(text).into(),
             Type::FLOAT4 => text.parse().map_or(text.into(), |value: f32| (value + 0.0).to_string()),
             Type::FLOAT8 => text.parse().map_or(text.into(), |value: f64| (value + 0.0).to_string()),
+            Type::BPCHAR => text.trim_end_matches(' ').into(),
             Type::INTERVAL => interval_seconds(text).map_or(text.into(), |seconds| seconds.to_string()),
             _ => text.into(),
         };

@@ -15,10 +15,12 @@ pub enum Kind {
     Uuid,
     Bytes,
     TimeOfDay,
+    /// Not a `Text`, since `concat` and patterns would show which of two equal values stands for a group.
+    Char,
 }
 
 impl Kind {
-    pub const WEIGHTED: [(u64, Kind); 10] = [
+    pub const WEIGHTED: [(u64, Kind); 11] = [
         (30, Kind::Int),
         (12, Kind::Numeric),
         (8, Kind::Float),
@@ -29,11 +31,13 @@ impl Kind {
         (2, Kind::Uuid),
         (2, Kind::Bytes),
         (2, Kind::TimeOfDay),
+        (5, Kind::Char),
     ];
 
     pub fn compares_with(self, other: Kind) -> bool {
         let is_number = |kind| matches!(kind, Kind::Int | Kind::Numeric | Kind::Float);
-        self == other || is_number(self) && is_number(other)
+        let is_string = |kind| matches!(kind, Kind::Text | Kind::Char);
+        self == other || is_string(self) && is_string(other) || is_number(self) && is_number(other)
     }
 
     pub fn types(self) -> Vec<&'static Type> {
@@ -45,7 +49,7 @@ impl Kind {
         let number = if at % 4 == 3 { -(at as i64) } else { at as i64 };
         match self {
             Kind::Int | Kind::Numeric | Kind::Float => number.to_string(),
-            Kind::Text => format!("{}{}", ["a", "b", "Ab", "c "][at % 4], at / 4),
+            Kind::Text | Kind::Char => format!("{}{}", ["a", "b", "Ab", "c "][at % 4], at / 4),
             Kind::Time => format!("{}-{:02}-{:02}", 1999 + at / 336, at / 28 % 12 + 1, at % 28 + 1),
             Kind::TimeOfDay => format!("{:02}:{:02}:{:02}", at % 24, at / 24 % 60, at / 1440 % 60),
             Kind::Bool => at.is_multiple_of(2).to_string(),
@@ -113,6 +117,9 @@ const TYPES: &[Type] = &[
     of(Kind::Time, "timestamptz(3)", "1999-01-01 02:00:00.0004+02|1999-01-02 12:00:00.0015"),
     of(Kind::TimeOfDay, "time", "24:00|23:59:59.999999|00:00:00.000001|01:00:00.5"),
     of(Kind::TimeOfDay, "time(0)", "23:59:59.5|00:59:59.5|01:00:00.4"),
+    of(Kind::Char, "char(8)", "| |a0 | a0|A0|é|a0\u{1}|日本日本日本日本"),
+    of(Kind::Char, "char(12)", "|a0  |a0, and then"),
+    of(Kind::Char, "bpchar", "| |a0 |a0  |é |a0\u{1}|a0\u{2} "),
     of(Kind::Bool, "boolean", "true"),
     of(Kind::Interval, "interval", "1 day|1 mon|30 days|720 hours|1 day -24 hours|-1 day +36 hours|1 year|360 days"),
     of(Kind::Uuid, "uuid", "00000000000000000000000000000000|ffffffffffffffffffffffffffffffff"),

@@ -257,7 +257,7 @@ fn range_index(footer: &ParquetMetaData) -> Option<String> {
 fn declared(text: &str) -> Option<Type> {
     match text.strip_suffix(')').and_then(|text| text.split_once('(')) {
         Some((name, number)) => expression::oids::type_named(name)?.modified(number.parse().ok()?),
-        None => [Type::Varchar(None), Type::Interval, Type::LongNumeric]
+        None => [Type::Varchar(None), Type::Bpchar, Type::Interval, Type::LongNumeric]
             .into_iter()
             .find(|ty| sql::declaration(*ty) == text),
     }
@@ -326,7 +326,7 @@ impl ParquetWriter {
     /// Gives the bytes that are ready.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
         let stored = |((array, &ty), field): ((&ArrayRef, &Type), &Arc<Field>)| match ty {
-            _ if matches!(ty.unrounded(), Type::Interval | Type::LongNumeric) => Ok(columns::as_text(array, ty)),
+            _ if ty.unrounded() == Type::Interval || columns::is_sent_as_text(ty) => Ok(columns::as_text(array, ty)),
             _ => arrow::compute::cast(array, field.data_type()),
         };
         let arrays = batch.columns().iter().zip(&self.types).zip(self.schema.fields()).map(stored);

@@ -32,7 +32,7 @@ impl ParquetColumn {
     pub fn new(mut from: Stored, declared: Type, to: &TableColumn, conversion: Conversion) -> Result<Self> {
         let Conversion { time_zone, coerces } = conversion;
         // Some writers do not mark their strings as such. A cast would give them in hexadecimal.
-        if from.ty == Type::Bytea && matches!(to.ty, Type::Text | Type::Varchar(_)) {
+        if from.ty == Type::Bytea && to.ty.is_string() {
             from.ty = Type::Text;
         }
         let gets_zone = (from.ty, to.ty.unrounded()) == (Type::Timestamp, Type::TimestampTz);

@@ -61,7 +61,7 @@ impl Type {
             | Self::Uuid
             | Self::Unknown
             | Self::LongNumeric => ClusterVersion::V1,
-            Self::Rounded(..) | Self::Time => ClusterVersion::V2,
+            Self::Rounded(..) | Self::Time | Self::Char(_) | Self::Bpchar => ClusterVersion::V2,
         }
     }
 }

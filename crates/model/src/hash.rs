@@ -59,7 +59,7 @@ fn add_column(key: &ArrayRef, hashes: &mut [u64]) {
         Physical::Decimal(numeric) => {
             add(key.as_primitive::<Decimal128Type>(), hashes, |v| decimal(v, numeric.scale as i8))
         }
-        Physical::KeyedBytes => add(key.as_binary::<i64>(), hashes, long_decimal),
+        Physical::KeyedBytes => add(key.as_binary::<i64>(), hashes, keyed),
         Physical::Float32 => add(key.as_primitive::<Float32Type>(), hashes, |v| canonical_float(v.into()).to_bits()),
         Physical::Float64 => add(key.as_primitive::<Float64Type>(), hashes, |v| canonical_float(v).to_bits()),
         Physical::Days => {
@@ -94,6 +94,10 @@ fn decimal(mut digits: i128, mut scale: i8) -> u64 {
         Ok(integer) if scale == 0 => integer as u64,
         _ => mix(mix(digits as u64) ^ (digits >> 64) as u64) ^ scale as u64,
     }
+}
+
+fn keyed(value: &[u8]) -> u64 {
+    if value.starts_with(&[0]) { xxh3_64(crate::padded_text::read(value).0) } else { long_decimal(value) }
 }
 
 /// As `decimal`, wherever a numeric with a declared scale can have the same value.
@@ -152,6 +156,18 @@ mod tests {
         }
         assert_eq!(long(-4200, 2), hash(Type::Integer, Value::Int(-42)));
         assert_eq!(long(15, 200), long(15_000, 203));
+    }
+
+    #[test]
+    fn a_padded_text_hashes_as_the_text_without_its_spaces() {
+        for text in ["", "  ", "a", "a ", " é\u{1}  "] {
+            let mut bytes = Vec::new();
+            crate::padded_text::write(text, &mut bytes);
+            assert_eq!(
+                hash(Type::Bpchar, Value::LongNumeric(bytes)),
+                hash(Type::Text, Value::Text(text.trim_end().into()))
+            );
+        }
     }
 
     #[test]

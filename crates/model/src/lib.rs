@@ -14,6 +14,7 @@ mod ids;
 pub mod interrupt;
 pub mod logical;
 pub mod long_numeric;
+pub mod padded_text;
 mod physical;
 pub mod plan;
 mod right;

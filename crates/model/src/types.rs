@@ -36,6 +36,10 @@ pub enum Type {
     Rounded(Temporal, u8),
     /// Microseconds since midnight, up to 24:00.
     Time,
+    /// `char(n)`. Values are held without their trailing spaces, which mean nothing, and are padded when they are printed.
+    Char(u32),
+    /// A `char` whose values each have their own length, as where two lengths meet. See `padded_text`.
+    Bpchar,
 }
 
 /// The types that count microseconds.
@@ -63,6 +67,14 @@ impl Type {
         matches!(self, Self::Numeric(_) | Self::LongNumeric)
     }
 
+    pub fn is_padded(self) -> bool {
+        matches!(self, Self::Char(_) | Self::Bpchar)
+    }
+
+    pub fn is_string(self) -> bool {
+        matches!(self, Self::Text | Self::Varchar(_)) || self.is_padded()
+    }
+
     pub fn physical(self) -> Physical {
         match self {
             Self::Boolean => Physical::Boolean,
@@ -70,10 +82,10 @@ impl Type {
             Self::Integer => Physical::Int32,
             Self::BigInt | Self::Time => Physical::Int64,
             Self::Numeric(numeric) => Physical::Decimal(numeric),
-            Self::LongNumeric => Physical::KeyedBytes,
+            Self::LongNumeric | Self::Bpchar => Physical::KeyedBytes,
             Self::Real => Physical::Float32,
             Self::Double => Physical::Float64,
-            Self::Text | Self::Varchar(_) | Self::Unknown => Physical::Utf8,
+            Self::Text | Self::Varchar(_) | Self::Char(_) | Self::Unknown => Physical::Utf8,
             Self::Bytea => Physical::Bytes,
             Self::Date => Physical::Days,
             Self::Timestamp => Physical::Timestamp { is_utc: false },
@@ -98,6 +110,7 @@ impl Type {
         match self {
             Self::Numeric(_) => Self::LongNumeric,
             Self::Varchar(_) => Self::Varchar(None),
+            Self::Char(_) => Self::Bpchar,
             _ => self.unrounded(),
         }
     }
@@ -118,6 +131,7 @@ impl Type {
         let rounded = |temporal| if number < 6 { Self::Rounded(temporal, number as u8) } else { self };
         Some(match self {
             Self::Varchar(_) => Self::Varchar(Some(number)),
+            Self::Bpchar => Self::Char(number),
             Self::Timestamp => rounded(Temporal::Timestamp),
             Self::TimestampTz => rounded(Temporal::TimestampTz),
             Self::Interval => rounded(Temporal::Interval),
@@ -130,7 +144,7 @@ impl Type {
     pub fn modifier_text(self) -> String {
         match self {
             Self::Numeric(Numeric { precision, scale }) => format!("({precision},{scale})"),
-            Self::Varchar(Some(length)) => format!("({length})"),
+            Self::Varchar(Some(length)) | Self::Char(length) => format!("({length})"),
             Self::Rounded(_, digits) => format!("({digits})"),
             _ => String::new(),
         }
@@ -140,7 +154,7 @@ impl Type {
     pub fn widens_to(self, wider: Self) -> bool {
         match (self, wider) {
             (Self::Real, Self::Double) | (Self::Date, Self::Timestamp) => true,
-            (Self::Text | Self::Varchar(_), Self::Text | Self::Varchar(None)) => true,
+            (Self::Text | Self::Varchar(_) | Self::Char(_), Self::Text | Self::Varchar(None)) => true,
             (Self::SmallInt, Self::Integer | Self::BigInt) | (Self::Integer, Self::BigInt) => true,
             // A value with too many leading digits is an error, not another value.
             (Self::SmallInt | Self::Integer | Self::BigInt, Self::Numeric(_)) => true,
@@ -169,6 +183,7 @@ impl fmt::Display for Type {
             Self::Double => "double precision",
             Self::Text => "text",
             Self::Varchar(_) => "character varying",
+            Self::Char(_) | Self::Bpchar => "character",
             Self::Bytea => "bytea",
             Self::Date => "date",
             Self::Timestamp => "timestamp without time zone",

@@ -27,7 +27,7 @@ pub enum Value {
         days: i32,
         nanos: i64,
     },
-    /// See `long_numeric`. Values that differ only in their scales are neighbours in this order, but not equal.
+    /// See `long_numeric` and `padded_text`. Values that differ only in their scales are neighbours in this order, but not equal.
     LongNumeric(Vec<u8>),
 }
 

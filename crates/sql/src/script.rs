@@ -107,7 +107,8 @@ fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {
 /// The type with its length, or its precision and scale.
 pub fn declaration(ty: Type) -> String {
     match ty.modifier_text() {
-        modifier if modifier.is_empty() => expression::oids::without_modifier(ty).to_string(),
+        // A bare `character` would be one of a single character.
+        modifier if modifier.is_empty() && ty != Type::Bpchar => expression::oids::without_modifier(ty).to_string(),
         modifier => format!("{}{modifier}", expression::oids::type_name(ty)),
     }
 }

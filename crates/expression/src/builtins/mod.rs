@@ -38,6 +38,7 @@ use crate::run::Call;
 /// Names that no SQL can call, for the functions that only typing inserts.
 pub const CAST_IN_ZONE: &str = "cast_in_zone";
 pub const MARKED: &str = "marked";
+pub const PADDED: &str = "with_padding";
 pub const SATURATE: &str = "saturate";
 pub const VARIANCE: &str = "variance_from_moments";
 pub const EXACT_SPREAD: &str = "spread_from_power_sums";

@@ -39,6 +39,7 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("format", &[], |call| printing(call, format)).seeing_nulls().failing(|_| true),
     Builtin::new(CAST_IN_ZONE, &[], cast_in_zone).failing(|args| is_text(args[0].ty())),
     Builtin::new(super::MARKED, &[], |call| Ok(call.args[0].clone())),
+    Builtin::new(super::PADDED, &[], |call| run::with_padding(&call.args[0], call.types[0])),
     Builtin::new(SATURATE, &[], saturate),
     total!("variance_from_moments", (moments: Bytea, of_sample: Bool) -> Double, Moments::from_bytes(moments).variance(of_sample)),
     fallible!("spread_from_power_sums", (sums: Bytea, of_sample: Bool, root: Bool, scale: Int) -> Numeric,

@@ -30,6 +30,8 @@ enum Values {
     Real(Float32Builder),
     Double(Float64Builder),
     Text(StringBuilder, Option<u32>),
+    Char(StringBuilder, u32),
+    Bpchar(LargeBinaryBuilder, Vec<u8>),
     Bytea(BinaryBuilder),
     Date(Date32Builder),
     Time(Int64Builder),
@@ -42,7 +44,7 @@ enum Values {
 macro_rules! with_builder {
     ($values:expr, $builder:ident => $body:expr) => {
         with_builder!($values, $builder => $body; Boolean SmallInt Integer BigInt Numeric LongNumeric Real Double Text Bytea Date
-            Time Timestamp TimestampTz Interval Uuid)
+            Char Bpchar Time Timestamp TimestampTz Interval Uuid)
     };
     ($values:expr, $builder:ident => $body:expr; $($variant:ident)*) => {
         match $values { $(Values::$variant($builder, ..) => $body,)* }
@@ -65,6 +67,8 @@ impl ColumnBuilder {
             Type::Double => Values::Double(empty(ty)),
             Type::Text | Type::Unknown => Values::Text(StringBuilder::with_capacity(0, 0), None),
             Type::Varchar(limit) => Values::Text(StringBuilder::with_capacity(0, 0), limit),
+            Type::Char(length) => Values::Char(StringBuilder::with_capacity(0, 0), length),
+            Type::Bpchar => Values::Bpchar(LargeBinaryBuilder::with_capacity(0, 0), Vec::new()),
             Type::Bytea => Values::Bytea(BinaryBuilder::with_capacity(0, 0)),
             Type::Time => Values::Time(empty(ty)),
             Type::Date => Values::Date(empty(ty)),
@@ -96,7 +100,15 @@ impl ColumnBuilder {
             }
             Values::Real(column) => column.append_value(number::read_float(field, Type::Real)?),
             Values::Double(column) => column.append_value(number::read_float(field, Type::Double)?),
-            Values::Text(column, limit) => column.append_value(within(read_utf8(field)?, *limit)?),
+            Values::Text(column, limit) => column.append_value(within(read_utf8(field)?, *limit, self.ty)?),
+            Values::Char(column, length) => {
+                column.append_value(within(read_utf8(field)?.trim_end_matches(' '), Some(*length), self.ty)?)
+            }
+            Values::Bpchar(column, bytes) => {
+                bytes.clear();
+                model::padded_text::write(read_utf8(field)?, bytes);
+                column.append_value(bytes);
+            }
             Values::Bytea(column) => column.append_value(bytes::read_bytea(field)?),
             Values::Time(column) => column.append_value(read_time(field)?),
             Values::Date(column) => column.append_value(Moment::parse(field, Type::Date)?.days),
@@ -121,7 +133,7 @@ impl ColumnBuilder {
             }
             Values::Real(column) => column.append_value(f32::from_be_bytes(exactly(field)?)),
             Values::Double(column) => column.append_value(f64::from_be_bytes(exactly(field)?)),
-            Values::Text(..) => self.append_text(field)?,
+            Values::Text(..) | Values::Char(..) | Values::Bpchar(..) => self.append_text(field)?,
             Values::Bytea(column) => column.append_value(field),
             Values::Time(column) => column.append_value(calendar::checked_time(i64::from_be_bytes(exactly(field)?))?),
             Values::Date(column) => {
@@ -159,12 +171,12 @@ fn exactly<const BYTES: usize>(field: &[u8]) -> Result<[u8; BYTES]> {
 }
 
 /// Spaces beyond a varchar's limit are dropped. Anything else there is an error.
-fn within(text: &str, limit: Option<u32>) -> Result<&str> {
+fn within(text: &str, limit: Option<u32>, ty: Type) -> Result<&str> {
     let Some(limit) = limit.filter(|&limit| text.len() > limit as usize) else { return Ok(text) };
     let (kept, excess) = text.split_at(text.char_indices().nth(limit as usize).map_or(text.len(), |(at, _)| at));
     if excess.bytes().all(|byte| byte == b' ') {
         Ok(kept)
     } else {
-        Err(Error::new(SqlState::STRING_TOO_LONG, format!("value too long for type character varying({limit})")))
+        Err(Error::new(SqlState::STRING_TOO_LONG, format!("value too long for type {ty}({limit})")))
     }
 }

@@ -29,6 +29,8 @@ enum Values {
     Real(Float32Array),
     Double(Float64Array),
     Text(StringArray),
+    Char(StringArray, u32),
+    Bpchar(LargeBinaryArray),
     Bytea(BinaryArray),
     Date(Date32Array),
     Time(Int64Array),
@@ -51,6 +53,8 @@ impl ColumnWriter {
             Type::Real => Values::Real(array.as_primitive().clone()),
             Type::Double => Values::Double(array.as_primitive().clone()),
             Type::Text | Type::Varchar(_) | Type::Unknown => Values::Text(array.as_string().clone()),
+            Type::Char(length) => Values::Char(array.as_string().clone(), length),
+            Type::Bpchar => Values::Bpchar(array.as_binary().clone()),
             Type::Bytea => Values::Bytea(array.as_binary().clone()),
             Type::Time => Values::Time(array.as_primitive().clone()),
             Type::Date => Values::Date(array.as_primitive().clone()),
@@ -80,6 +84,11 @@ impl ColumnWriter {
             Values::Real(column) => number::write_float(column.value(row), 1e6, out),
             Values::Double(column) => number::write_float(column.value(row), 1e15, out),
             Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
+            Values::Char(column, length) => {
+                let text = column.value(row);
+                write_padded((text.as_bytes(), (*length as usize).saturating_sub(text.chars().count())), out);
+            }
+            Values::Bpchar(column) => write_padded(model::padded_text::read(column.value(row)), out),
             Values::Bytea(column) => {
                 out.extend_from_slice(b"\\x");
                 bytes::write_hex(column.value(row), out);
@@ -107,6 +116,7 @@ impl ColumnWriter {
             Values::Real(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Double(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
+            Values::Char(..) | Values::Bpchar(_) => self.write_text(row, out),
             Values::Bytea(column) => out.extend_from_slice(column.value(row)),
             Values::Date(column) => out.extend((column.value(row) - DAYS_FROM_1970_TO_2000).to_be_bytes()),
             Values::Timestamp(column, _) => {
@@ -119,4 +129,9 @@ impl ColumnWriter {
             Values::Uuid(column) => out.extend_from_slice(column.value(row)),
         }
     }
+}
+
+fn write_padded((text, spaces): (&[u8], usize), out: &mut Vec<u8>) {
+    out.extend_from_slice(text);
+    out.resize(out.len() + spaces, b' ');
 }

@@ -24,7 +24,10 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
         _ if from == to => Ok(array.clone()),
         (Rounded(..), _) => cast(array, from.unrounded(), to),
         (_, Rounded(..)) => Ok(super::round_seconds(cast(array, from, to.unrounded())?, to)),
-        (Text | Varchar(_) | Unknown, Text | Varchar(None)) => Ok(array.clone()),
+        (Text | Varchar(_) | Char(_) | Unknown, Text | Varchar(None)) => Ok(array.clone()),
+        // A char of any length holds just the text.
+        (Bpchar, Text) => from_text(&with_padding(array, from)?, Char(u32::MAX), TimeZone::default()),
+        (Char(_), Bpchar) => from_text(&with_padding(array, from)?, to, TimeZone::default()),
         (Text | Varchar(_) | Unknown, _) => from_text(array, to, TimeZone::default()),
         (_, Varchar(Some(_))) => cast(&cast(array, from, Text)?, Text, to),
         (Boolean, Text | Varchar(None) | Integer) | (Integer, Boolean) | (Real, Double) => {
@@ -66,6 +69,14 @@ pub fn from_text(array: &ArrayRef, to: Type, zone: TimeZone) -> Result<ArrayRef>
         within_limit(builder.swollen_bytes().saturating_sub(text_bytes))?;
     }
     Ok(builder.finish())
+}
+
+/// Values of a `char` as texts that keep their trailing spaces.
+pub fn with_padding(array: &ArrayRef, from: Type) -> Result<ArrayRef> {
+    if let Type::Char(length) = from {
+        within_limit(array.len() * length as usize)?;
+    }
+    Ok(to_text(array, from, TimeZone::default()))
 }
 
 pub fn to_text(array: &ArrayRef, from: Type, zone: TimeZone) -> ArrayRef {

@@ -18,7 +18,7 @@ use arrow::{
     compute,
     datatypes::Int64Type,
 };
-pub use cast::{cast, from_text, to_text};
+pub use cast::{cast, from_text, to_text, with_padding};
 use compare::ValueSet;
 pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};

@@ -33,6 +33,9 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
     let explicit = coercion == Coercion::Explicit;
     let converted = match (expr, to) {
         (Expr::Literal(Value::Null, _), _) => return Ok(Expr::Literal(Value::Null, to)),
+        (expr, _) if from.is_padded() || to.is_padded() => {
+            return super::padded::padded_cast(expr, to, coercion, environment);
+        }
         (expr, Type::Rounded(..)) => {
             Expr::call(Function::Cast, [cast(expr, to.unrounded(), coercion, environment)?], to)
         }
@@ -75,7 +78,7 @@ fn rank(ty: Type) -> Option<(&'static str, u8)> {
         Type::Date => ("time", 0),
         Type::Timestamp => ("time", 1),
         Type::TimestampTz => ("time", 2),
-        Type::Text | Type::Varchar(_) => ("text", 0),
+        _ if ty.is_string() => ("text", 0),
         _ => return None,
     })
 }
@@ -91,8 +94,8 @@ pub fn least_coercion(from: Type, to: Type) -> Option<Coercion> {
         _ if matches!((from, to), (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time)) => {
             Some(Coercion::Assignment)
         }
-        _ if is_text(to) => Some(Coercion::Assignment),
-        _ if is_text(from) => Some(Coercion::Explicit),
+        _ if to.is_string() => Some(Coercion::Assignment),
+        _ if from.is_string() => Some(Coercion::Explicit),
         _ => matches!((from, to), (Type::Boolean, Type::Integer) | (Type::Integer, Type::Boolean))
             .then_some(Coercion::Explicit),
     }
@@ -105,6 +108,8 @@ fn wider(a: Type, b: Type) -> Option<Type> {
         (Type::Rounded(..), _) | (_, Type::Rounded(..)) => wider(a.unrounded(), b.unrounded()),
         (Type::Varchar(_), Type::Varchar(_)) => Some(Type::Varchar(None)),
         _ if is_text(a) && is_text(b) => Some(Type::Text),
+        // Each converts to the other, so the first decides.
+        _ if a.is_string() && b.is_string() => Some(a.unmodified()),
         _ => match (rank(a)?, rank(b)?) {
             (first, second) if first.0 != second.0 => None,
             (first, second) => match if first < second { b } else { a } {
@@ -117,8 +122,12 @@ fn wider(a: Type, b: Type) -> Option<Type> {
 
 /// The type in which an operator takes both sides. A real meets any other number as a double.
 pub fn operand_type(a: Type, b: Type) -> Option<Type> {
-    if let (Type::Time, Type::Interval) | (Type::Interval, Type::Time) = (a.unrounded(), b.unrounded()) {
+    let has = |ty| [a.unmodified(), b.unmodified()].contains(&ty);
+    if has(Type::Time) && has(Type::Interval) {
         return Some(Type::Interval);
+    }
+    if has(Type::Bpchar) {
+        return wider(a, b).map(|_| if has(Type::Text) { Type::Text } else { Type::Bpchar });
     }
     wider(a.unrounded(), b.unrounded())
         .map(|ty| if ty == Type::Real && a != b && is_number(a) && is_number(b) { Type::Double } else { ty })

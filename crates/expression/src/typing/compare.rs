@@ -19,12 +19,17 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
     let types = [left.ty(), right.ty()];
     let ty = match operand_type(types[0], types[1]) {
         Some(ty) if ty == Type::Unknown || is_text(ty) => Type::Text,
+        Some(Type::Bpchar) => {
+            let trimmed = |side| super::padded::without_padding(side, environment);
+            let constant = |side: Expr| if side.columns().is_empty() { fold(side) } else { side };
+            return Ok([trimmed(left)?, trimmed(right)?].map(constant));
+        }
         Some(ty) => ty,
         None => return Err(undefined(if builtins::is_operator(operator) { operator } else { "=" }, &types)),
     };
     let prepare = |side: Expr| match (side.ty(), ty) {
         (Type::Unknown, _) if ty.is_numeric() => numeric::own(side, environment),
-        (Type::Unknown, _) => implicit(side, ty, environment),
+        (Type::Unknown | Type::Bpchar, _) => implicit(side, ty, environment),
         _ if side.columns().is_empty() => Ok(fold(side)),
         _ => Ok(side),
     };

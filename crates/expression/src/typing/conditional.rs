@@ -73,6 +73,9 @@ pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
                 None => unify(vec![value, other], environment)?,
             }
         }
+        Some(Type::Bpchar) => {
+            args.into_iter().map(|arg| implicit(arg, Type::Bpchar, environment)).collect::<Result<_>>()?
+        }
         _ => comparable("=", args.remove(0), args.remove(0), environment)?.into(),
     };
     // The result has the type in which PostgreSQL's `=` takes its left side. Ours may compare in a narrower one.
@@ -81,7 +84,8 @@ pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
         (_, Some(ty)) if ty.is_numeric() => decimal::shape(own).map_or(compared, Type::Numeric),
         (_, Some(Type::Double)) if is_exact(own) => Type::Double,
         (Type::Unknown | Type::Varchar(_), _) if is_text(compared) => Type::Text,
-        (Type::Unknown, _) => compared,
+        (Type::Char(_) | Type::Bpchar, Some(Type::Text)) => Type::Text,
+        (Type::Unknown | Type::Varchar(_), _) => compared,
         _ => own,
     };
     cast(builtins::special("nullif", args, compared), ty, Coercion::Assignment, environment)

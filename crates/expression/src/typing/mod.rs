@@ -6,6 +6,7 @@ mod compare;
 mod conditional;
 pub mod numeric;
 mod overload;
+mod padded;
 
 pub use aggregate::{Spread, average, spread, sum_type, summand_type};
 pub use coerce::{Coercion, cast, common_type, common_type_of};
@@ -14,6 +15,7 @@ pub use compare::in_list;
 pub use conditional::{case, coalesce};
 use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
 pub use numeric::number_literal;
+pub use padded::with_padding;
 
 use crate::{Environment, builtins, calendar, decimal};
 
@@ -47,6 +49,10 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
         ("is not null", 1) => negated("is null", args),
         ("is distinct from", 2) => negated("is not distinct from", args),
         ("!~" | "!~*" | "!~~" | "!~~*", 2) => negated(&name[1..], args),
+        ("~~" | "~~*" | "~" | "~*" | "octet_length", 1..) if args[0].ty().is_padded() => {
+            args[0] = with_padding(args[0].clone());
+            call(name, args, environment)
+        }
         ("coalesce", 1..) => coalesce(args, environment),
         ("nullif", 2) => conditional::null_if(args, environment),
         ("greatest" | "least", 1..) => {
@@ -148,7 +154,7 @@ fn arithmetic(function: Function, args: Vec<Expr>, ty: Type, environment: &Envir
 /// Beside a text, `||` takes a value of any type as text.
 fn concatenated(args: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>> {
     let has = |wanted: fn(Type) -> bool| args.iter().any(|arg| wanted(arg.ty()));
-    if has(is_text) || has(|ty| ty == Type::Unknown) && !has(|ty| ty == Type::Bytea) {
+    if has(Type::is_string) || has(|ty| ty == Type::Unknown) && !has(|ty| ty == Type::Bytea) {
         return args.into_iter().map(|arg| cast(arg, Type::Text, Coercion::Explicit, environment)).collect();
     }
     Ok(args)

@@ -70,6 +70,7 @@ fn templates(kind: Kind) -> &'static [&'static str] {
         ],
         Kind::Interval => &["(-{same})", "({small} * interval '1 day')"],
         Kind::TimeOfDay => &["({same} + interval '23 hours')", "({same})::time(0)", "({time})::timestamp::time"],
+        Kind::Char => &["({text})::char(2)", "({text})::bpchar", "({same})::char(3)", "coalesce({same}, 'a0 ')"],
         Kind::Bool | Kind::Uuid | Kind::Bytes => OF_ANY_KIND,
     }
 }

@@ -15,7 +15,7 @@ use datafusion::{
 };
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use expression::oids;
-use model::{Right, TableColumn, Type};
+use model::{Right, TableColumn};
 
 use super::{
     directory::{DATABASE_OID, Directory, OWNER, hashed_oid},
@@ -168,7 +168,7 @@ fn pg_attribute(directory: &Directory) -> Result<RecordBatch> {
             None => SYSTEM_COLUMNS[(-number - 1) as usize],
         }
     }
-    let is_text = |column: &TableColumn| matches!(column.ty, Type::Text | Type::Varchar(_));
+    let is_text = |column: &TableColumn| column.ty.is_string();
     Columns::of(columns)
         .each("attrelid", |(oid, ..)| *oid)
         .each("attname", |row| storage(row).0)

@@ -202,7 +202,7 @@ impl Untyped {
             return Err(Error::unsupported(name));
         }
         // Only an array's own type says here what its values are.
-        if expr.ty().unrounded() == Type::Time {
+        if expr.ty().unrounded() == Type::Time || expr.ty().is_padded() {
             return Err(Error::unsupported(format!("the type {}", expr.ty())));
         }
         let types = arguments.into_iter().map(|argument| argument.ty).collect();

@@ -158,13 +158,14 @@ impl Binder<'_> {
                 (vec![ty], vec![sum(ty)?, count], Finish::Average)
             }
             ("min" | "max", [Unknown | Varchar(_)], _) => (vec![Text], vec![extreme(Text)], Finish::AsItIs),
+            ("min" | "max", [Char(_)], _) => (vec![Bpchar], vec![extreme(Bpchar)], Finish::AsItIs),
             ("min" | "max", &[ty], _) if !matches!(ty, Boolean | Bytea | Uuid) => {
                 (vec![ty], vec![extreme(ty)], Finish::AsItIs)
             }
             ("bool_and" | "every" | "bool_or", [Boolean | Unknown], _) => {
                 (vec![Boolean], vec![extreme(Boolean)], Finish::AsItIs)
             }
-            ("string_agg", [Text | Varchar(_) | Unknown, Text | Varchar(_) | Unknown], _) => {
+            ("string_agg", [_, _], _) if types.iter().all(|&ty| ty.is_string() || ty == Unknown) => {
                 (vec![Text, Text], vec![(Aggregate::StringAgg, "string_agg", Text)], Finish::AsItIs)
             }
             ("string_agg", [Bytea, _], _) => return Err(Error::unsupported("string_agg of bytea")),

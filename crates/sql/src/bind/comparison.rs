@@ -113,11 +113,12 @@ impl Binder<'_> {
         let ty = match expression::common_type(&types) {
             // This cast keeps the scale of each.
             Ok(ty) if ty.is_numeric() => Type::LongNumeric,
+            Ok(ty) if types.iter().any(|ty| ty.is_padded()) => ty.unmodified(),
             Ok(Type::Text | Type::Varchar(_)) | Err(_) => return Ok(()),
             Ok(ty) => ty,
         };
         // Unlike `=`, a list meets a real as reals and not as doubles.
-        if constants.len() > 1 && (ty != value || ty == Type::Real) {
+        if constants.len() > 1 && (ty != value || ty == Type::Real || ty.is_string()) {
             for item in &mut constants {
                 **item = self.cast((*item).clone(), ty, Coercion::Explicit)?;
             }

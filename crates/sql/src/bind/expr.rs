@@ -37,7 +37,9 @@ impl Binder<'_> {
             E::Value(value) => self.literal(&value.value),
             E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
                 let text = quoted(self.counted(string(&value.value)?)?);
-                self.cast(text, sql_type(data_type)?, Coercion::Explicit)
+                // Before a literal, `char` does not mean `char(1)`.
+                let is_bare_char = matches!(data_type, ast::DataType::Char(None) | ast::DataType::Character(None));
+                self.cast(text, if is_bare_char { Type::Bpchar } else { sql_type(data_type)? }, Coercion::Explicit)
             }
             E::Interval(interval) => self.interval(interval),
             E::Cast {

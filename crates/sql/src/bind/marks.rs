@@ -16,7 +16,7 @@ impl Binder<'_> {
         };
         let value = self.expr(value).and_then(|value| self.typed(value))?;
         match value.ty() {
-            Type::Text | Type::Varchar(_) => Ok(marks::collated(value, is_c)),
+            ty if ty.is_string() => Ok(marks::collated(value, is_c)),
             other => fail(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {other}")),
         }
     }

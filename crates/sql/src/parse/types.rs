@@ -9,10 +9,13 @@ use super::Name;
 /// PostgreSQL's limit.
 const MAX_VARCHAR_CHARS: u64 = 10 << 20;
 
+/// No limit on a row counts the padding, which is added only when a value is printed. This keeps it to a few megabytes.
+const MAX_CHAR_CHARS: u64 = 4096;
+
 /// Types that PostgreSQL has and `sqlparser` does not know: they are refused, where any other name is undefined.
 #[rustfmt::skip]
 const OTHER_TYPES: &[&str] = &[
-    "bigserial", "box", "bpchar", "char", "cidr", "circle", "daterange", "inet", "int4range", "int8range", "line",
+    "bigserial", "box", "char", "cidr", "circle", "daterange", "inet", "int4range", "int8range", "line",
     "macaddr", "money", "name", "numrange", "oid", "point", "polygon", "regproc", "regtype", "serial", "serial4",
     "serial8", "smallserial", "timetz", "tsrange", "tstzrange", "xml",
 ];
@@ -51,7 +54,18 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
             }
             _ => return invalid(&format!("length for type varchar must be between 1 and {MAX_VARCHAR_CHARS}")),
         },
-        Char(_) | Character(_) => return Err(unsupported().with_hint("Use text or varchar.")),
+        Char(length) | Character(length) => match *length {
+            None => Type::Char(1),
+            Some(CharacterLength::IntegerLength { length: length @ 1..=MAX_CHAR_CHARS, unit: None }) => {
+                Type::Char(length as u32)
+            }
+            Some(CharacterLength::IntegerLength { length: 1..=MAX_VARCHAR_CHARS, unit: None }) => {
+                return Err(
+                    unsupported().with_hint(format!("A char has at most {MAX_CHAR_CHARS} characters. Use varchar."))
+                );
+            }
+            _ => return invalid(&format!("length for type char must be between 1 and {MAX_CHAR_CHARS}")),
+        },
         Bytea => Type::Bytea,
         Date => Type::Date,
         Time(digits, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => rounded(Type::Time, digits),
