@@ -109,7 +109,7 @@ impl Binder<'_> {
     fn unify_constants(&mut self, value: Type, list: &mut [Expr]) -> Result<()> {
         let mut constants =
             list.iter_mut().filter(|item| item.ty() == Type::Unknown || self.reads(item).is_empty()).collect_vec();
-        let types = constants.iter().map(|item| item.ty()).chain([value]).unique().collect_vec();
+        let types = [value].into_iter().chain(constants.iter().map(|item| item.ty())).unique().collect_vec();
         let ty = match expression::common_type(&types) {
             // This cast keeps the scale of each.
             Ok(ty) if ty.is_numeric() => Type::LongNumeric,
