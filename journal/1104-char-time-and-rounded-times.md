@@ -23,3 +23,8 @@ It is a 64-bit integer to everything but its formats and functions. Only clients
 
 The precision could have stayed beside the type, in the binder's notes on columns. That is how `CREATE TABLE AS` found out that it must refuse, and it knew only that a column *may* have one.
 As a variant of `Type`, it passes through `CASE`, unions and subqueries by the rule that `varchar(n)` follows, and those notes are gone. Functions and comparisons drop it first, so a constant is never rounded to meet a column.
+
+## What the tests found
+
+A table's definition was written back as `bpchar(4)`, which the parser did not take, so its backup could not have been restored. Only the round trip through an export showed that.
+And `c IN ('a '::text, 'b'::text)` compared texts, where PostgreSQL lets the value's type decide.

@@ -174,6 +174,8 @@ fn current_setting(call: &Call) -> Result<Option<String>> {
 fn format_type(call: &Call) -> Result<Option<String>> {
     let Some(oid) = call.oid(0) else { return Ok(None) };
     Ok(Some(match call.directory.type_name(oid) {
+        // Read back, a bare `character` would have a length of one.
+        Some(name) if name == "character" && call.oid(1) == Some(-1) => "bpchar".into(),
         Some(name) => {
             let (start, zone) = name.split_at(name.find(" with").unwrap_or(name.len()));
             [start, &types::modifier_text(oid, call.oid(1).unwrap_or(-1))?, zone].concat()

@@ -44,7 +44,7 @@ FROM pg_views;
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
     attnum::int AS ordinal_position, NULL::text AS column_default,
-    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, -1) AS data_type,
+    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, NULL) AS data_type,
     (CASE WHEN typname IN ('varchar', 'bpchar') AND atttypmod >= 0 THEN atttypmod - 4 END)::int AS character_maximum_length,
     (CASE WHEN typname IN ('varchar', 'bpchar') AND atttypmod >= 0 THEN (atttypmod - 4) * 4
         WHEN typname IN ('text', 'varchar', 'bpchar') THEN 1073741824 END)::int AS character_octet_length,

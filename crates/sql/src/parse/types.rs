@@ -78,6 +78,13 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
             let built_in = name.schema.as_ref().is_none_or(|schema| schema == "pg_catalog");
             match type_named(&name.name) {
                 Some(ty) if built_in && modifiers.is_empty() => ty,
+                Some(Type::Bpchar)
+                    if built_in
+                        && let [length] = &modifiers[..]
+                        && let Ok(length) = length.parse() =>
+                {
+                    sql_type(&Char(Some(CharacterLength::IntegerLength { length, unit: None })))?
+                }
                 found if built_in && (found.is_some() || OTHER_TYPES.contains(&name.name.as_str())) => {
                     return Err(unsupported());
                 }
