@@ -31,7 +31,7 @@ The first plan was to rely on a killed cluster for the replay. That shows little
 The whole log is replayed only by a new voter, and nothing compares its state with the others'. So the replay is a test of its own, byte for byte. It covers only the commands and refusals that are in that one log.
 
 For crashes, killing a node at its n-th call would need one run for each call, and would show nothing about a loss of power. Instead one run saves two images of the directory
-at each sync and rename: as it is, and with only the contents that were synced. A node is then started on each distinct image. Two runs had 26 and 28 of them.
+at each sync and rename: as it is, and with only the contents that were synced. A node is then started on each distinct image. One run had 26 of them.
 It does not tear a single write, or lose a rename that it has seen; the latter gives the image before.
 
 Two guesses were wrong.
@@ -52,5 +52,9 @@ Then all nodes were killed at once, and started with the new build. The machine 
 | 1 | 0 | 156,400 | 173 | 80 | 80 | 0 | 1.7 s |
 
 Afterwards b0da9c4's launcher refused each cluster, and its node each of the 21 directories. No byte in them changed.
+The same four runs at db5d23a, which has new commands for drains, lost none of 249,800 rows, 232 views and 233 users either.
+
+Also at db5d23a, 498 queries of the SQL tests were stored as views by b0da9c4, and read before and after the upgrade. One answer differed, as intended:
+`\w` and ILIKE now know letters beyond ASCII. A view follows such a fix, since its text is bound anew.
 
 The saved archives of one release take 0.5 MB. The backups of formats 1 and 2 were written by builds of adb05c9 and 3799ac3. Until then, tests had only edited a new manifest to look old.
