@@ -28,3 +28,4 @@ As a variant of `Type`, it passes through `CASE`, unions and subqueries by the r
 
 A table's definition was written back as `bpchar(4)`, which the parser did not take, so its backup could not have been restored. Only the round trip through an export showed that.
 And `c IN ('a '::text, 'b'::text)` compared texts, where PostgreSQL lets the value's type decide.
+Flight's first iterator of pieces kept its batch until it was asked for one more. Readers that stalled on large rows then filled the node, which an existing test caught.

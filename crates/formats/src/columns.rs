@@ -50,11 +50,15 @@ pub fn is_sent_as_text(ty: Type) -> bool {
 
 /// The batch in the layout that `field` promises. Padding can make it far larger, so it comes in pieces.
 pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item = Result<RecordBatch>> {
-    let batch = model::form::flatten_batch(batch);
+    let mut rest = Some(model::form::flatten_batch(batch));
     let padding_bytes = types.iter().map(|ty| if let Type::Char(length) = ty { *length as usize } else { 0 }).sum();
     let most_rows = model::BATCH_BYTES.checked_div(padding_bytes).unwrap_or(usize::MAX).max(1);
-    (0..batch.num_rows()).step_by(most_rows).map(move |start| {
-        let (piece, mut types) = (batch.slice(start, most_rows.min(batch.num_rows() - start)), types.iter());
+    std::iter::from_fn(move || {
+        // The batch goes with its last piece, since a client may stop reading before it asks for more.
+        let batch = rest.take()?;
+        let rows = most_rows.min(batch.num_rows());
+        rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
+        let (piece, mut types) = (batch.slice(0, rows), types.iter());
         Ok(model::form::map_columns(&piece, |array| match types.next() {
             Some(&ty) if is_sent_as_text(ty) => as_text(array, ty),
             _ => array.clone(),
