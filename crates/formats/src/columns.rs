@@ -59,10 +59,10 @@ pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item 
         let rows = most_rows.min(batch.num_rows());
         rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
         let (piece, mut types) = (batch.slice(0, rows), types.iter());
-        Ok(model::form::map_columns(&piece, |array| match types.next() {
+        Some(Ok(model::form::map_columns(&piece, |array| match types.next() {
             Some(&ty) if is_sent_as_text(ty) => as_text(array, ty),
             _ => array.clone(),
-        }))
+        })))
     })
 }
 
