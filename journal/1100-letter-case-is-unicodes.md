@@ -46,3 +46,5 @@ Nanoseconds a row for a whole query on one thread, over two million texts of 24 
 | `regexp_replace` of `\w+` | 435 (420-555) | 468 (417-491) | | |
 
 `lower` gained because it now converts a whole array at once. A pattern with a class pays for testing that its text is ASCII. The first version also set up a search for each such row, and `~*` took 122 (84-133).
+
+One guess was wrong: the catalog got Unicode's cases too. PostgreSQL's names have the collation C in any locale, and the comparison of catalog queries caught `name ILIKE 'é%'`.

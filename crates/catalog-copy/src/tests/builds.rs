@@ -94,10 +94,10 @@ fn a_command_is_refused_below_its_version() {
 fn a_column_of_a_newer_type_needs_its_version() {
     use model::{Temporal, Type};
     for ty in [Type::Char(2), Type::Bpchar, Type::Time, Type::Rounded(Temporal::Timestamp, 3)] {
-        let mut table = model::Table::clone(&table(ORDERS, "orders"));
+        let mut table = table(ORDERS, "orders");
         table.columns[0].ty = ty;
         for command in
-            catalog_state::state::parts::commands(IntentId(1), vec![Change::CreateTable(table.into())], Limits::SMALL)
+            catalog_state::state::parts::commands(IntentId(1), vec![Change::CreateTable(table)], Limits::SMALL)
         {
             assert_eq!(refusal(command.check_allowed_in(ClusterVersion::V1)), SqlState::NOT_IN_PREREQUISITE_STATE);
             command.check_allowed_in(ClusterVersion::V2).unwrap();

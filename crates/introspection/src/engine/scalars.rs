@@ -161,6 +161,8 @@ impl Untyped {
         let form = if prints { Form::Printed } else { Form::Value };
         let operand = |at: usize| arguments[at].operand(at, form);
         let operands = || (0..arguments.len()).map(operand).collect::<model::Result<Vec<_>>>();
+        // The texts of PostgreSQL's catalog have the collation C.
+        let call = |name, args| expression::marks::collated_call(name, args, &|_| true, environment);
 
         let expr = match (name, arguments.len(), cast_type) {
             (CAST, 2, Some(ty)) => expression::cast(operand(0)?, ty, Coercion::Explicit, environment)?,
@@ -178,7 +180,7 @@ impl Untyped {
                     true => expression::cast(item, value.ty(), Coercion::Explicit, environment)?,
                     false => item,
                 };
-                expression::call(last_text(), vec![value, item], environment)?
+                call(last_text(), vec![value, item])?
             }
             (SUMMAND, 1, _) => {
                 let value = operand(0)?;
@@ -195,7 +197,7 @@ impl Untyped {
             }
             (AVERAGE, 2, _) => expression::average(operand(0)?, operand(1)?)?,
             ("pg_typeof", ..) => return Err(Error::unsupported(name)),
-            _ => expression::call(name, operands()?, environment)?,
+            _ => call(name, operands()?)?,
         };
         // DataFusion runs a WITH query again for each of its readers.
         if expression::is_volatile(&expr) {
