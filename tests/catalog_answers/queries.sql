@@ -215,7 +215,7 @@ SELECT atttypid::regtype FROM pg_attribute WHERE attrelid = 's.orders'::regclass
 SELECT to_regclass('s.orders'), to_regclass('S.ORDERS')::text, to_regclass('s."Line items"') IS NULL, to_regclass('orders'), to_regtype('int8'), to_regtype('nothing'), to_regnamespace('s')
 SELECT 'pg_class'::regclass, 'pg_class'::regclass::text, 'int[]'::regtype, 'timestamptz'::regtype, 'float'::regtype, 'char'::regtype, '"char"'::regtype, 'numeric(3,1)'::regtype, 0::regclass
 SELECT format_type(oid, NULL), format_type(oid, -1) FROM pg_type WHERE oid IN (16, 18, 19, 23, 25, 1007, 1015, 1043, 1231, 1700)
-SELECT format_type(1042, 8), format_type(1114, 3), format_type(1042, -1), format_type(1042, NULL) -- refused
+SELECT format_type(1042, 8), format_type(1114, 3), format_type(1042, -1), format_type(1042, NULL)
 SELECT attname, attnum * attlen, attlen / 3, atttypmod >> 16, (atttypmod - 4) & 65535, attnotnull::int FROM pg_attribute WHERE attrelid = 's.orders'::regclass AND attnum > 0
 SELECT typname, typlen, typbyval, typcategory, typelem, typarray, typinput FROM pg_type WHERE oid < 30 ORDER BY oid -- in order
 SELECT relname, pg_table_is_visible(oid), has_table_privilege(oid, 'SELECT') FROM pg_class WHERE relnamespace = 's'::regnamespace

@@ -95,7 +95,7 @@ fn a_column_of_a_newer_type_needs_its_version() {
     use model::{Temporal, Type};
     for ty in [Type::Char(2), Type::Bpchar, Type::Time, Type::Rounded(Temporal::Timestamp, 3)] {
         let mut table = table(ORDERS, "orders");
-        table.columns[0].ty = ty;
+        table.columns.push(model::TableColumn { name: "c".into(), ty, not_null: false });
         for command in
             catalog_state::state::parts::commands(IntentId(1), vec![Change::CreateTable(table)], Limits::SMALL)
         {
