@@ -13,6 +13,7 @@ from pathlib import Path
 
 import adbc_driver_flightsql.dbapi as flightsql
 import grpc
+import hpack
 import psycopg
 import pyarrow as pa
 import pyarrow.flight
@@ -29,6 +30,8 @@ TICKET = b"\0\0\0\0\x0b\x0a\x09"
 RESET = re.compile(rb"\0\0\x04\x03\0....\0\0\0\x08", re.DOTALL)
 # The head of a ping, and the setting that turns pushes off.
 PING, NO_PUSHES = b"\0\0\x08\x06\0\0\0\0\0", b"\0\x02\0\0\0\0"
+# The type of a frame of headers or trailers.
+HEADERS = 1
 
 pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 
@@ -357,6 +360,20 @@ def test_a_commit_that_must_wait_for_copies_is_not_canceled_with_the_call_before
         assert other.execute("SELECT count(*) FROM t").fetchone() == (1000,)
 
 
+class Tokens:
+    """Reads one direction of an HTTP/2 connection. `last` is the latest `authorization` that has passed."""
+
+    def __init__(self):
+        self.unread, self.decoder, self.last = b"", hpack.Decoder(), None
+
+    def read(self, data):
+        self.unread += data
+        while len(self.unread) >= (end := 9 + int.from_bytes(self.unread[:3], "big")):
+            frame, self.unread = self.unread[:end], self.unread[end:]
+            if frame[3] == HEADERS:
+                self.last = dict(self.decoder.decode(frame[9:])).get("authorization", self.last)
+
+
 class Proxy:
     """Passes all on, but for one fault when the client sends the bytes in `fault`: the connection breaks, or the node
     hears of the call only after it has been reset, or the client hears no reply until `mend`, or the connection breaks
@@ -413,6 +430,7 @@ class Proxy:
         with contextlib.suppress(OSError), client, socket.create_connection(self.node) as node:
             self.clients.append(client)
             is_mute, kind = False, None
+            presented, given = self.presented, self.given = Tokens(), Tokens()
             if self.like_nginx:
                 preface, head = client.recv(24, socket.MSG_WAITALL), client.recv(9, socket.MSG_WAITALL)
                 if length := int.from_bytes(head[:3], "big"):
@@ -425,6 +443,8 @@ class Proxy:
                         return
                     if self.like_nginx and sender is node and PING in data:
                         return
+                    if self.like_nginx:
+                        (presented if sender is client else given).read(data)
                     if sender is client and self.fault and self.fault[1] in data:
                         (kind, _), self.fault = self.fault, None
                         if kind == "break":
@@ -551,20 +571,26 @@ def test_a_client_that_keeps_its_first_token_must_name_its_transaction_on_other_
 
 @pytest.mark.parametrize("autocommit", [True, False])
 def test_a_driver_may_write_behind_a_proxy_that_takes_no_pings(cluster, ids, autocommit):
-    left = [*WRITES.values()]
-    # The driver drops one new token in a hundred. A write is then refused, and its client connects again.
-    for _ in range(4):
-        with Proxy(cluster, like_nginx=True).connect(autocommit) as connection, connection.cursor() as cursor:
-            while left:
-                try:
-                    left[0](cursor)
-                except Error as error:
-                    assert "cannot tell which transaction" in str(error)
-                    break
-                left.pop(0)
-                if not autocommit:
-                    connection.commit()
-    assert ids() == [1] * 3
+    """All writes must succeed on one connection. The driver drops one new token in a hundred, and the node must then
+    refuse its write. So a run is void if the traffic shows that, and for no other reason."""
+    for _ in range(5):
+        proxy, expected = Proxy(cluster, like_nginx=True), ids()
+        with proxy.connect(autocommit) as connection, connection.cursor() as cursor:
+            try:
+                for write in WRITES.values():
+                    newest = proxy.given.last
+                    write(cursor)
+                    if not autocommit:
+                        connection.commit()
+                    expected.append(1)
+                is_void = False
+            except Error as error:
+                is_void = "cannot tell which transaction" in str(error) and proxy.presented.last != newest
+                assert is_void
+        assert ids() == expected
+        if not is_void:
+            return
+    pytest.fail("the driver takes no new tokens")
 
 
 def test_a_proxy_may_spread_the_calls_of_a_driver_over_its_connections(cluster, ids):
