@@ -356,6 +356,20 @@ async fn load_text(cluster: &Cluster, text: impl AsRef<[u8]>, options: &str) -> 
 }
 
 #[tokio::test]
+async fn a_list_without_a_header_keeps_what_looks_like_a_delimiter() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (line text)").await;
+    for (text, options) in [("a;b\nc;d\n", ""), ("a|\nb\n", ""), ("a\tb\n", ""), ("sep=;\nx\n", "--skip 0")] {
+        load_text(&cluster, text, &format!("--no-header --truncate {options}")).await.unwrap();
+        assert_eq!(client.rows("TABLE t ORDER BY 1").await, Vec::from_iter(text.lines()));
+    }
+    assert!(load_text(&cluster, "sep=;\nx\n", "--no-header").await.unwrap_err().contains("--skip 0"));
+    load_text(&cluster, "sep=;\nx,y\n", "--no-header --truncate --skip 1").await.unwrap();
+    assert_eq!(client.rows("TABLE t").await, ["x,y"]);
+}
+
+#[tokio::test]
 async fn a_type_that_was_guessed_from_one_file_changes_no_value_of_the_next() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;

@@ -135,8 +135,8 @@ impl Load {
         }
         let progress = byte_bar(format!("loading {name}"), bytes);
         let sender = Sender {
+            reading: self.reading.for_columns(table.columns.len()),
             table,
-            reading: self.reading.clone(),
             conversion,
             jobs: self.jobs.into(),
             are_plain: self.plain_files,

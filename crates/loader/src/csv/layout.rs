@@ -30,15 +30,20 @@ impl Layout {
         let (has_header, mut skipped) = (!reading.dialect.no_header, 0);
         // Excel's way to name the delimiter.
         let declared = blocks.take_line(|line| match line {
+            _ if !has_header && reading.skip == Some(0) => None,
             [word @ .., byte] if word.eq_ignore_ascii_case(b"sep=") && byte.is_ascii() && *byte != b'"' => Some(*byte),
             _ => None,
         })?;
+        if declared.is_some() && !has_header && reading.skip.is_none() {
+            bail!("{}, line 1 may name the delimiter. If so, say --skip 1, or --skip 0 if it is a row", blocks.name);
+        }
         skipped += usize::from(declared.is_some());
         let is_skipped = |line: &[u8], at| at < reading.skip.unwrap_or(0) || has_header && line.trim_ascii().is_empty();
         while blocks.take_line(|line| is_skipped(line, skipped).then_some(()))?.is_some() {
             skipped += 1;
         }
-        let given = reading.dialect.delimiter.or(declared);
+        let given =
+            reading.dialect.delimiter.or(declared).or(reading.has_one_column.then(|| blocks.syntax().delimiter));
         let (delimiter, doubt) = match given {
             Some(delimiter) => (delimiter, title(&blocks.peek(delimiter, SAMPLE_LINES)?)),
             None => find_delimiter(blocks)?,

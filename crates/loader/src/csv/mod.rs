@@ -82,6 +82,15 @@ pub struct Reading {
     /// Numbers are written as 1234,5 or 1.234,5
     #[arg(long)]
     decimal_comma: bool,
+    #[arg(skip)]
+    has_one_column: bool,
+}
+
+impl Reading {
+    /// Files without a header have the table's columns. If that is one, a `;` or `|` in their lines is part of a value.
+    pub fn for_columns(&self, count: usize) -> Self {
+        Self { has_one_column: self.dialect.no_header && count == 1, ..self.clone() }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
