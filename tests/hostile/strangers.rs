@@ -3,7 +3,10 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::future::join_all;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::{
+    resource::{Resource, getrlimit, setrlimit},
+    signal::Signal,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -87,6 +90,21 @@ async fn silent_connections_of_another_address_do_not_end_one_to_the_console() {
     let mut crowd = silent_crowd(&cluster.node(1).http, 70).await;
     assert!(patiently(crowd[0].read_u8()).await.is_err());
     client.write_all(b"GET /health HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+    assert_eq!(patiently(client.read_u8()).await.unwrap(), b'H');
+}
+
+#[tokio::test]
+async fn a_burst_from_its_own_address_does_not_end_a_health_check() {
+    let cluster = Cluster::start(1).await;
+    let address = cluster.node(1).http;
+    // The node finds all of them in its backlog at once.
+    cluster.signal(1, Signal::SIGSTOP);
+    let (mut client, mut burst) = (TcpStream::connect(&address).await.unwrap(), Vec::new());
+    client.write_all(b"GET /health HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+    for _ in 0..100 {
+        burst.push(TcpStream::connect(&address).await.unwrap());
+    }
+    cluster.signal(1, Signal::SIGCONT);
     assert_eq!(patiently(client.read_u8()).await.unwrap(), b'H');
 }
 
