@@ -6,6 +6,7 @@ mod compare;
 mod conditional;
 pub mod numeric;
 mod overload;
+mod padded;
 
 pub use aggregate::{Spread, average, spread, sum_type, summand_type};
 pub use coerce::{Coercion, cast, common_type, common_type_of};
@@ -14,6 +15,7 @@ pub use compare::in_list;
 pub use conditional::{case, coalesce};
 use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
 pub use numeric::number_literal;
+pub use padded::with_padding;
 
 use crate::{Environment, builtins, calendar, decimal};
 
@@ -47,6 +49,10 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
         ("is not null", 1) => negated("is null", args),
         ("is distinct from", 2) => negated("is not distinct from", args),
         ("!~" | "!~*" | "!~~" | "!~~*", 2) => negated(&name[1..], args),
+        ("~~" | "~~*" | "~" | "~*" | "octet_length", 1..) if args[0].ty().is_padded() => {
+            args[0] = with_padding(args[0].clone());
+            call(name, args, environment)
+        }
         ("coalesce", 1..) => coalesce(args, environment),
         ("nullif", 2) => conditional::null_if(args, environment),
         ("greatest" | "least", 1..) => {
@@ -67,6 +73,13 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
         ("+" | "-", 1) if is_number(args[0].ty()) => {
             let ty = args[0].ty();
             Ok(if name == "+" { args.remove(0) } else { Expr::call(Function::Negate, args, ty) })
+        }
+        ("current_timestamp" | "localtimestamp" | "localtime", 1)
+            if let Expr::Literal(Value::Int(digits @ 0..), Type::Integer) = args[0] =>
+        {
+            let now = call(name, Vec::new(), environment)?;
+            let ty = now.ty().modified(digits as u32).expect("a time can have a precision");
+            implicit(now, ty, environment)
         }
         ("age", 1) => {
             let today = call("current_date", Vec::new(), environment)?;
@@ -103,6 +116,7 @@ fn connection_value(name: &str, environment: &Environment) -> Option<Expr> {
         "now" | "current_timestamp" | "transaction_timestamp" => time(environment.now, Type::TimestampTz),
         "statement_timestamp" => time(environment.statement_start, Type::TimestampTz),
         "localtimestamp" => time(local(), Type::Timestamp),
+        "localtime" => time(local().rem_euclid(calendar::DAY_MICROS), Type::Time),
         "current_date" => time(calendar::day_of(local()).into(), Type::Date),
         "current_user" | "session_user" | "current_role" | "user" => text(&environment.user),
         "current_database" | "current_catalog" => text(&environment.database),
@@ -140,7 +154,7 @@ fn arithmetic(function: Function, args: Vec<Expr>, ty: Type, environment: &Envir
 /// Beside a text, `||` takes a value of any type as text.
 fn concatenated(args: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>> {
     let has = |wanted: fn(Type) -> bool| args.iter().any(|arg| wanted(arg.ty()));
-    if has(is_text) || has(|ty| ty == Type::Unknown) && !has(|ty| ty == Type::Bytea) {
+    if has(Type::is_string) || has(|ty| ty == Type::Unknown) && !has(|ty| ty == Type::Bytea) {
         return args.into_iter().map(|arg| cast(arg, Type::Text, Coercion::Explicit, environment)).collect();
     }
     Ok(args)
@@ -148,7 +162,7 @@ fn concatenated(args: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>>
 
 /// The functions that print arguments of any type.
 fn printing(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
-    let printable = |(at, arg): (usize, Expr)| match arg.ty() {
+    let printable = |(at, arg): (usize, Expr)| match arg.ty().unrounded() {
         _ if at == 0 && name != "concat" => implicit(arg, Type::Text, environment),
         Type::Unknown | Type::TimestampTz => cast(arg, Type::Text, Coercion::Explicit, environment),
         _ => Ok(arg),
