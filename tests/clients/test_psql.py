@@ -25,7 +25,7 @@ def test_lists(shop):
     assert psql(shop, "set search_path to sales", r"\dt") == ["SET", "sales|regions|table|cluster"]
     assert psql(shop, r"\dn") == ["public|cluster", "sales|cluster"]
     [user], [database] = psql(shop, "select current_user"), psql(shop, "select current_database()")
-    assert psql(shop, r"\l") == [f"{database}|cluster|UTF8|C|C||libc|"]
+    assert psql(shop, r"\l") == [f"{database}|cluster|UTF8|C|C.UTF-8||libc|"]
     assert any(line.startswith(f"{user}|Superuser") for line in psql(shop, r"\du"))
 
 

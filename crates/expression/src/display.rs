@@ -114,8 +114,12 @@ fn type_name(ty: Type) -> String {
             format!("numeric({}, {})", numeric.precision, numeric.scale)
         }
         Type::Varchar(Some(limit)) => format!("varchar({limit})"),
+        Type::Char(length) => format!("char({length})"),
+        Type::Bpchar => "bpchar".into(),
+        Type::Time => "time".into(),
         Type::Timestamp => "timestamp".into(),
         Type::TimestampTz => "timestamptz".into(),
+        Type::Rounded(..) => type_name(ty.unrounded()) + &ty.modifier_text(),
         _ => ty.to_string(),
     }
 }

@@ -32,10 +32,10 @@ impl ParquetColumn {
     pub fn new(mut from: Stored, declared: Type, to: &TableColumn, conversion: Conversion) -> Result<Self> {
         let Conversion { time_zone, coerces } = conversion;
         // Some writers do not mark their strings as such. A cast would give them in hexadecimal.
-        if from.ty == Type::Bytea && matches!(to.ty, Type::Text | Type::Varchar(_)) {
+        if from.ty == Type::Bytea && to.ty.is_string() {
             from.ty = Type::Text;
         }
-        let gets_zone = (from.ty, to.ty) == (Type::Timestamp, Type::TimestampTz);
+        let gets_zone = (from.ty, to.ty.unrounded()) == (Type::Timestamp, Type::TimestampTz);
         if from.is_int96 && gets_zone && time_zone != TimeZone::default() && !coerces {
             let error = Error::new(
                 SqlState::INVALID_PARAMETER_VALUE,
@@ -66,7 +66,9 @@ impl ParquetColumn {
     fn as_written(&self, array: &ArrayRef) -> Result<ArrayRef> {
         let Stored { ty, calendar, .. } = self.from;
         match array.data_type() {
-            DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Duration(TimeUnit::Nanosecond)
+            DataType::Timestamp(TimeUnit::Nanosecond, _)
+            | DataType::Duration(TimeUnit::Nanosecond)
+            | DataType::Time64(TimeUnit::Nanosecond)
                 if !self.conversion.coerces =>
             {
                 let nanos = cast(array, &DataType::Int64)?;

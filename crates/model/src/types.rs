@@ -32,6 +32,23 @@ pub enum Type {
     Unknown,
     /// A numeric whose values each have their own scale. See `long_numeric`.
     LongNumeric,
+    /// Such as `timestamp(3)`: its seconds are rounded to this many digits, which are fewer than six.
+    Rounded(Temporal, u8),
+    /// Microseconds since midnight, up to 24:00.
+    Time,
+    /// `char(n)`. Values are held without their trailing spaces, which mean nothing, and are padded when they are printed.
+    Char(u32),
+    /// A `char` whose values each have their own length, as where two lengths meet. See `padded_text`.
+    Bpchar,
+}
+
+/// The types that count microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Temporal {
+    Timestamp,
+    TimestampTz,
+    Interval,
+    Time,
 }
 
 /// A decimal of at most 38 digits, held as a 128-bit integer.
@@ -50,23 +67,32 @@ impl Type {
         matches!(self, Self::Numeric(_) | Self::LongNumeric)
     }
 
+    pub fn is_padded(self) -> bool {
+        matches!(self, Self::Char(_) | Self::Bpchar)
+    }
+
+    pub fn is_string(self) -> bool {
+        matches!(self, Self::Text | Self::Varchar(_)) || self.is_padded()
+    }
+
     pub fn physical(self) -> Physical {
         match self {
             Self::Boolean => Physical::Boolean,
             Self::SmallInt => Physical::Int16,
             Self::Integer => Physical::Int32,
-            Self::BigInt => Physical::Int64,
+            Self::BigInt | Self::Time => Physical::Int64,
             Self::Numeric(numeric) => Physical::Decimal(numeric),
-            Self::LongNumeric => Physical::KeyedBytes,
+            Self::LongNumeric | Self::Bpchar => Physical::KeyedBytes,
             Self::Real => Physical::Float32,
             Self::Double => Physical::Float64,
-            Self::Text | Self::Varchar(_) | Self::Unknown => Physical::Utf8,
+            Self::Text | Self::Varchar(_) | Self::Char(_) | Self::Unknown => Physical::Utf8,
             Self::Bytea => Physical::Bytes,
             Self::Date => Physical::Days,
             Self::Timestamp => Physical::Timestamp { is_utc: false },
             Self::TimestampTz => Physical::Timestamp { is_utc: true },
             Self::Interval => Physical::Interval,
             Self::Uuid => Physical::Bytes16,
+            Self::Rounded(..) => self.unrounded().physical(),
         }
     }
 
@@ -84,15 +110,42 @@ impl Type {
         match self {
             Self::Numeric(_) => Self::LongNumeric,
             Self::Varchar(_) => Self::Varchar(None),
-            _ => self,
+            Self::Char(_) => Self::Bpchar,
+            _ => self.unrounded(),
         }
+    }
+
+    /// Without a precision of seconds, which only casts and stores heed.
+    pub fn unrounded(self) -> Self {
+        let Self::Rounded(temporal, _) = self else { return self };
+        match temporal {
+            Temporal::Timestamp => Self::Timestamp,
+            Temporal::TimestampTz => Self::TimestampTz,
+            Temporal::Interval => Self::Interval,
+            Temporal::Time => Self::Time,
+        }
+    }
+
+    /// With a length, or a precision of seconds. `None` if it can have neither.
+    pub fn modified(self, number: u32) -> Option<Self> {
+        let rounded = |temporal| if number < 6 { Self::Rounded(temporal, number as u8) } else { self };
+        Some(match self {
+            Self::Varchar(_) => Self::Varchar(Some(number)),
+            Self::Bpchar => Self::Char(number),
+            Self::Timestamp => rounded(Temporal::Timestamp),
+            Self::TimestampTz => rounded(Temporal::TimestampTz),
+            Self::Interval => rounded(Temporal::Interval),
+            Self::Time => rounded(Temporal::Time),
+            _ => return None,
+        })
     }
 
     /// What follows its name, such as `(12,2)`, or nothing.
     pub fn modifier_text(self) -> String {
         match self {
             Self::Numeric(Numeric { precision, scale }) => format!("({precision},{scale})"),
-            Self::Varchar(Some(length)) => format!("({length})"),
+            Self::Varchar(Some(length)) | Self::Char(length) => format!("({length})"),
+            Self::Rounded(_, digits) => format!("({digits})"),
             _ => String::new(),
         }
     }
@@ -101,13 +154,13 @@ impl Type {
     pub fn widens_to(self, wider: Self) -> bool {
         match (self, wider) {
             (Self::Real, Self::Double) | (Self::Date, Self::Timestamp) => true,
-            (Self::Text | Self::Varchar(_), Self::Text | Self::Varchar(None)) => true,
+            (Self::Text | Self::Varchar(_) | Self::Char(_), Self::Text | Self::Varchar(None)) => true,
             (Self::SmallInt, Self::Integer | Self::BigInt) | (Self::Integer, Self::BigInt) => true,
             // A value with too many leading digits is an error, not another value.
             (Self::SmallInt | Self::Integer | Self::BigInt, Self::Numeric(_)) => true,
             (Self::Numeric(from), Self::Numeric(to)) => to.scale >= from.scale,
             (Self::SmallInt | Self::Integer | Self::BigInt | Self::Numeric(_), Self::LongNumeric) => true,
-            _ => self == wider,
+            _ => self == wider || self.unrounded() == wider,
         }
     }
 }
@@ -130,13 +183,16 @@ impl fmt::Display for Type {
             Self::Double => "double precision",
             Self::Text => "text",
             Self::Varchar(_) => "character varying",
+            Self::Char(_) | Self::Bpchar => "character",
             Self::Bytea => "bytea",
             Self::Date => "date",
             Self::Timestamp => "timestamp without time zone",
             Self::TimestampTz => "timestamp with time zone",
             Self::Interval => "interval",
+            Self::Time => "time without time zone",
             Self::Uuid => "uuid",
             Self::Unknown => "unknown",
+            Self::Rounded(..) => return self.unrounded().fmt(f),
         })
     }
 }

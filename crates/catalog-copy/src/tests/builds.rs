@@ -91,6 +91,21 @@ fn a_command_is_refused_below_its_version() {
 }
 
 #[test]
+fn a_column_of_a_newer_type_needs_its_version() {
+    use model::{Temporal, Type};
+    for ty in [Type::Char(2), Type::Bpchar, Type::Time, Type::Rounded(Temporal::Timestamp, 3)] {
+        let mut table = table(ORDERS, "orders");
+        table.columns.push(model::TableColumn { name: "c".into(), ty, not_null: false });
+        for command in
+            catalog_state::state::parts::commands(IntentId(1), vec![Change::CreateTable(table)], Limits::SMALL)
+        {
+            assert_eq!(refusal(command.check_allowed_in(ClusterVersion::V1)), SqlState::NOT_IN_PREREQUISITE_STATE);
+            command.check_allowed_in(ClusterVersion::V2).unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_drain_from_before_the_upgrade_outlasts_a_start_without_the_disk_and_an_old_log_replays_as_it_did() {
     for (build, expected) in [(1, MemberState::Active), (2, MemberState::Draining)] {
         let mut bench = Bench::new(3);

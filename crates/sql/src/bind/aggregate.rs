@@ -133,7 +133,7 @@ impl Binder<'_> {
             "min" | "bool_and" | "every" => (Aggregate::Min, "min", ty),
             _ => (Aggregate::Max, "max", ty),
         };
-        let types: Vec<_> = args.iter().map(Expr::ty).collect();
+        let types: Vec<_> = args.iter().map(|arg| arg.ty().unrounded()).collect();
         let (wanted, parts, finish) = match (name, &types[..], spread) {
             ("count", [], _) if call.star => (vec![], vec![count], Finish::AsItIs),
             ("count", [], _) => {
@@ -150,19 +150,22 @@ impl Binder<'_> {
                 let ty = expression::summand_type(ty);
                 (vec![ty], vec![sum(ty)?], Finish::AsItIs)
             }
+            ("sum", [Time], _) => (vec![Interval], vec![sum(Interval)?], Finish::AsItIs),
+            ("avg", [Time], _) => (vec![Interval], vec![sum(Interval)?, count], Finish::Average),
             ("avg", [Real], _) => (vec![Double], vec![sum(Double)?, count], Finish::Average),
             ("avg", &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Double | Interval)], _) => {
                 let ty = expression::summand_type(ty);
                 (vec![ty], vec![sum(ty)?, count], Finish::Average)
             }
             ("min" | "max", [Unknown | Varchar(_)], _) => (vec![Text], vec![extreme(Text)], Finish::AsItIs),
+            ("min" | "max", [Char(_)], _) => (vec![Bpchar], vec![extreme(Bpchar)], Finish::AsItIs),
             ("min" | "max", &[ty], _) if !matches!(ty, Boolean | Bytea | Uuid) => {
                 (vec![ty], vec![extreme(ty)], Finish::AsItIs)
             }
             ("bool_and" | "every" | "bool_or", [Boolean | Unknown], _) => {
                 (vec![Boolean], vec![extreme(Boolean)], Finish::AsItIs)
             }
-            ("string_agg", [Text | Varchar(_) | Unknown, Text | Varchar(_) | Unknown], _) => {
+            ("string_agg", [_, _], _) if types.iter().all(|&ty| ty.is_string() || ty == Unknown) => {
                 (vec![Text, Text], vec![(Aggregate::StringAgg, "string_agg", Text)], Finish::AsItIs)
             }
             ("string_agg", [Bytea, _], _) => return Err(Error::unsupported("string_agg of bytea")),
