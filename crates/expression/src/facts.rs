@@ -62,14 +62,16 @@ pub(crate) fn call_can_fail(function: Function, args: &[Expr], ty: Type) -> bool
 }
 
 fn cast_can_fail(from: Type, to: Type) -> bool {
+    let (from, to) = (from.unrounded(), to.unrounded());
     match (from, to) {
         _ if from == to => false,
         (_, Type::Varchar(Some(limit))) => !matches!(from, Type::Varchar(Some(own)) if own <= limit),
-        (_, Type::Text | Type::Varchar(None)) => false,
+        (_, Type::Text | Type::Varchar(None) | Type::Bpchar) => false,
         _ if is_text(from) || from == Type::Unknown => true,
         (_, Type::LongNumeric) => decimal::shape(from).is_none(),
         (Type::LongNumeric, _) => true,
-        (_, Type::Double | Type::Boolean | Type::Date | Type::Timestamp) | (Type::Boolean, _) => false,
+        (_, Type::Double | Type::Boolean | Type::Date | Type::Timestamp | Type::Time | Type::Interval)
+        | (Type::Boolean, _) => false,
         (_, Type::Real) => from == Type::Double,
         (Type::Numeric(from), Type::SmallInt | Type::Integer | Type::BigInt) => {
             decimal::shape(to).is_none_or(|to| whole(from) >= to.precision)

@@ -24,8 +24,9 @@ pub fn schema(columns: impl IntoIterator<Item = (String, Type)>) -> Schema {
 }
 
 pub fn field(name: String, ty: Type) -> Field {
-    match ty {
+    match ty.unrounded() {
         Type::TimestampTz => Field::new(name, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())), true),
+        Type::Time => Field::new(name, DataType::Time64(TimeUnit::Microsecond), true),
         Type::Uuid => {
             Field::new(name, ty.arrow(), true).with_metadata(HashMap::from([(EXTENSION_KEY.into(), UUID.into())]))
         }
@@ -33,6 +34,7 @@ pub fn field(name: String, ty: Type) -> Field {
         Type::LongNumeric => {
             Field::new(name, DataType::Utf8, true).with_metadata(HashMap::from([(TYPE_KEY.into(), ty.to_string())]))
         }
+        Type::Bpchar => Field::new(name, DataType::Utf8, true),
         _ => Field::new(name, ty.arrow(), true),
     }
 }
@@ -41,14 +43,27 @@ pub fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
     expression::to_text(array, ty, expression::TimeZone::default())
 }
 
-/// The batch with each column of long numerics as the text that `field` promises.
-pub fn for_client(batch: RecordBatch) -> Result<RecordBatch> {
-    let is_long = |array: &ArrayRef| *array.data_type() == Type::LongNumeric.arrow();
-    if !batch.columns().iter().any(is_long) {
-        return Ok(batch);
-    }
-    let shown = |array: &ArrayRef| if is_long(array) { as_text(array, Type::LongNumeric) } else { array.clone() };
-    Ok(RecordBatch::try_from_iter_with_nullable(batch.columns().iter().map(|array| ("", shown(array), true)))?)
+/// Whether a client gets its values as they are printed.
+pub fn is_sent_as_text(ty: Type) -> bool {
+    ty == Type::LongNumeric || ty.is_padded()
+}
+
+/// The batch in the layout that `field` promises. Padding can make it far larger, so it comes in pieces.
+pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item = Result<RecordBatch>> {
+    let mut rest = Some(model::form::flatten_batch(batch));
+    let padding_bytes = types.iter().map(|ty| if let Type::Char(length) = ty { *length as usize } else { 0 }).sum();
+    let most_rows = model::BATCH_BYTES.checked_div(padding_bytes).unwrap_or(usize::MAX).max(1);
+    std::iter::from_fn(move || {
+        // The batch goes with its last piece, since a client may stop reading before it asks for more.
+        let batch = rest.take()?;
+        let rows = most_rows.min(batch.num_rows());
+        rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
+        let (piece, mut types) = (batch.slice(0, rows), types.iter());
+        Some(Ok(model::form::map_columns(&piece, |array| match types.next() {
+            Some(&ty) if is_sent_as_text(ty) => as_text(array, ty),
+            _ => array.clone(),
+        })))
+    })
 }
 
 /// The narrowest of our types that holds every value of the field's.
@@ -80,6 +95,9 @@ pub fn sql_type(field: &Field) -> Result<Type> {
         FixedSizeBinary(16) if field.extension_type_name() == Some(UUID) => Type::Uuid,
         Binary | LargeBinary | BinaryView | FixedSizeBinary(1..) => Type::Bytea,
         Date32 | Date64 => Type::Date,
+        Time32(TimeUnit::Second | TimeUnit::Millisecond) | Time64(TimeUnit::Microsecond | TimeUnit::Nanosecond) => {
+            Type::Time
+        }
         Timestamp(_, None) => Type::Timestamp,
         Timestamp(_, Some(_)) => Type::TimestampTz,
         Duration(_) | Interval(_) => Type::Interval,
@@ -127,6 +145,9 @@ pub fn convert(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
     };
     let array: ArrayRef = match *array.data_type() {
         DataType::Timestamp(unit, _) => Arc::new(micros(&array, unit)?.with_data_type(ty.arrow())),
+        DataType::Time32(unit) | DataType::Time64(unit) => {
+            Arc::new(micros(&array, unit)?.reinterpret_cast::<Int64Type>())
+        }
         DataType::Duration(unit) => {
             let nanos = |micros: i64| micros.checked_mul(1000).ok_or_else(|| out_of_range(ty));
             let interval = |micros| Ok::<_, Error>(IntervalMonthDayNano::new(0, 0, nanos(micros)?));

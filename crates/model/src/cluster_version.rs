@@ -61,6 +61,7 @@ impl Type {
             | Self::Uuid
             | Self::Unknown
             | Self::LongNumeric => ClusterVersion::V1,
+            Self::Rounded(..) | Self::Time | Self::Char(_) | Self::Bpchar => ClusterVersion::V2,
         }
     }
 }

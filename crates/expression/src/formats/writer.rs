@@ -29,8 +29,11 @@ enum Values {
     Real(Float32Array),
     Double(Float64Array),
     Text(StringArray),
+    Char(StringArray, u32),
+    Bpchar(LargeBinaryArray),
     Bytea(BinaryArray),
     Date(Date32Array),
+    Time(Int64Array),
     Timestamp(TimestampMicrosecondArray, Option<TimeZone>),
     Interval(IntervalMonthDayNanoArray),
     Uuid(FixedSizeBinaryArray),
@@ -50,11 +53,15 @@ impl ColumnWriter {
             Type::Real => Values::Real(array.as_primitive().clone()),
             Type::Double => Values::Double(array.as_primitive().clone()),
             Type::Text | Type::Varchar(_) | Type::Unknown => Values::Text(array.as_string().clone()),
+            Type::Char(length) => Values::Char(array.as_string().clone(), length),
+            Type::Bpchar => Values::Bpchar(array.as_binary().clone()),
             Type::Bytea => Values::Bytea(array.as_binary().clone()),
+            Type::Time => Values::Time(array.as_primitive().clone()),
             Type::Date => Values::Date(array.as_primitive().clone()),
             Type::Timestamp => Values::Timestamp(array.as_primitive().clone(), None),
             Type::TimestampTz => Values::Timestamp(array.as_primitive().clone(), Some(time_zone)),
             Type::Interval => Values::Interval(array.as_primitive().clone()),
+            Type::Rounded(..) => return Self::new(&array, ty.unrounded(), time_zone),
             Type::Uuid => Values::Uuid(array.as_fixed_size_binary().clone()),
         };
         Self { values, nulls: array.nulls().cloned() }
@@ -77,10 +84,16 @@ impl ColumnWriter {
             Values::Real(column) => number::write_float(column.value(row), 1e6, out),
             Values::Double(column) => number::write_float(column.value(row), 1e15, out),
             Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
+            Values::Char(column, length) => {
+                let text = column.value(row);
+                write_padded((text.as_bytes(), (*length as usize).saturating_sub(text.chars().count())), out);
+            }
+            Values::Bpchar(column) => write_padded(model::padded_text::read(column.value(row)), out),
             Values::Bytea(column) => {
                 out.extend_from_slice(b"\\x");
                 bytes::write_hex(column.value(row), out);
             }
+            Values::Time(column) => time::write_clock(column.value(row), out),
             Values::Date(column) => time::write_date(column.value(row), out),
             Values::Timestamp(column, zone) => time::write_timestamp(column.value(row), *zone, out),
             Values::Interval(column) => write_interval(column.value(row).into(), out),
@@ -93,7 +106,7 @@ impl ColumnWriter {
             Values::Boolean(column) => out.push(column.value(row).into()),
             Values::SmallInt(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Integer(column) => out.extend(column.value(row).to_be_bytes()),
-            Values::BigInt(column) => out.extend(column.value(row).to_be_bytes()),
+            Values::BigInt(column) | Values::Time(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Numeric(column, numeric) => {
                 let mut bytes = Vec::new();
                 long_numeric::write_fixed(column.value(row), numeric.scale.into(), &mut bytes);
@@ -103,6 +116,7 @@ impl ColumnWriter {
             Values::Real(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Double(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
+            Values::Char(..) | Values::Bpchar(_) => self.write_text(row, out),
             Values::Bytea(column) => out.extend_from_slice(column.value(row)),
             Values::Date(column) => out.extend((column.value(row) - DAYS_FROM_1970_TO_2000).to_be_bytes()),
             Values::Timestamp(column, _) => {
@@ -115,4 +129,9 @@ impl ColumnWriter {
             Values::Uuid(column) => out.extend_from_slice(column.value(row)),
         }
     }
+}
+
+fn write_padded((text, spaces): (&[u8], usize), out: &mut Vec<u8>) {
+    out.extend_from_slice(text);
+    out.resize(out.len() + spaces, b' ');
 }

@@ -9,10 +9,13 @@ use super::Name;
 /// PostgreSQL's limit.
 const MAX_VARCHAR_CHARS: u64 = 10 << 20;
 
+/// No limit on a row counts the padding, which is added only when a value is printed. This keeps it to a few megabytes.
+const MAX_CHAR_CHARS: u64 = 4096;
+
 /// Types that PostgreSQL has and `sqlparser` does not know: they are refused, where any other name is undefined.
 #[rustfmt::skip]
 const OTHER_TYPES: &[&str] = &[
-    "bigserial", "box", "bpchar", "char", "cidr", "circle", "daterange", "inet", "int4range", "int8range", "line",
+    "bigserial", "box", "char", "cidr", "circle", "daterange", "inet", "int4range", "int8range", "line",
     "macaddr", "money", "name", "numrange", "oid", "point", "polygon", "regproc", "regtype", "serial", "serial4",
     "serial8", "smallserial", "timetz", "tsrange", "tstzrange", "xml",
 ];
@@ -21,6 +24,8 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
     use DataType::*;
     let invalid = |message: &str| Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
     let unsupported = || Error::unsupported(format!("the type {}", data_type.to_string().to_lowercase()));
+    let rounded =
+        |ty: Type, digits: &Option<u64>| digits.and_then(|digits| ty.modified(digits.min(6) as u32)).unwrap_or(ty);
     Ok(match data_type {
         Bool | Boolean => Type::Boolean,
         SmallInt(None) | Int2(None) => Type::SmallInt,
@@ -49,18 +54,37 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
             }
             _ => return invalid(&format!("length for type varchar must be between 1 and {MAX_VARCHAR_CHARS}")),
         },
-        Char(_) | Character(_) => return Err(unsupported().with_hint("Use text or varchar.")),
+        Char(length) | Character(length) => match *length {
+            None => Type::Char(1),
+            Some(CharacterLength::IntegerLength { length: length @ 1..=MAX_CHAR_CHARS, unit: None }) => {
+                Type::Char(length as u32)
+            }
+            Some(CharacterLength::IntegerLength { length: 1..=MAX_VARCHAR_CHARS, unit: None }) => {
+                return Err(
+                    unsupported().with_hint(format!("A char has at most {MAX_CHAR_CHARS} characters. Use varchar."))
+                );
+            }
+            _ => return invalid(&format!("length for type char must be between 1 and {MAX_CHAR_CHARS}")),
+        },
         Bytea => Type::Bytea,
         Date => Type::Date,
-        Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
-        Timestamp(None | Some(6), _) => Type::TimestampTz,
-        Interval { fields: None, precision: None | Some(6) } => Type::Interval,
+        Time(digits, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => rounded(Type::Time, digits),
+        Timestamp(digits, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => rounded(Type::Timestamp, digits),
+        Timestamp(digits, _) => rounded(Type::TimestampTz, digits),
+        Interval { fields: None, precision } => rounded(Type::Interval, precision),
         Uuid => Type::Uuid,
         Custom(name, modifiers) => {
             let name = Name::new(name)?;
             let built_in = name.schema.as_ref().is_none_or(|schema| schema == "pg_catalog");
             match type_named(&name.name) {
                 Some(ty) if built_in && modifiers.is_empty() => ty,
+                Some(Type::Bpchar)
+                    if built_in
+                        && let [length] = &modifiers[..]
+                        && let Ok(length) = length.parse() =>
+                {
+                    sql_type(&Char(Some(CharacterLength::IntegerLength { length, unit: None })))?
+                }
                 found if built_in && (found.is_some() || OTHER_TYPES.contains(&name.name.as_str())) => {
                     return Err(unsupported());
                 }
@@ -69,13 +93,4 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
         }
         _ => return Err(unsupported()),
     })
-}
-
-/// The type that a cast gives, and to how many digits it rounds the seconds. A column cannot have such a precision.
-pub fn cast_type(data_type: &DataType) -> Result<(Type, Option<u64>)> {
-    match *data_type {
-        DataType::Timestamp(digits, zone) => Ok((sql_type(&DataType::Timestamp(None, zone))?, digits)),
-        DataType::Interval { fields: None, precision } => Ok((Type::Interval, precision)),
-        _ => Ok((sql_type(data_type)?, None)),
-    }
 }
