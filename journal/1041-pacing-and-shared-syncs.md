@@ -35,7 +35,7 @@ No change is enough alone. The link alone only moves the crowd from the lock to 
 in the simulation a write took 6 seconds, where 5 are promised. So a segment leaves the count when it turns to nodes that are unwell.
 
 The queue also hid slow disks from the judge. An independent check made each `fsync` take 6 seconds on two nodes of five, while `fdatasync`, which the disk's probe uses, stayed prompt. `b0da9c4` made 89 commits in 50 seconds, and ours 2 to 4.
-The probe of the file threads had stood in their queue, and now always found one free. So it now waits in the new queue too, for at most 8 seconds if that moves.
+The probe of the file threads had stood in their queue, and now always found one free. So it now waits in the new queue too, for at most 8 seconds if that moves. That gave 81 commits, of which the longest took 8.4 seconds, against 5.1.
 
 **A queue must not look like a hang.** A writer gives up on a copy after 20 seconds without progress, and a file that waits for its sync sends no bytes. So its receiver now says every two seconds that it has synced other files, if it has.
 

@@ -43,7 +43,8 @@ fn fails_no_statement(seed: u64, root: &Path, machines: usize, waves: usize, cho
         stalled.iter().for_each(|&machine| cluster.set_disk_hung(machine, false));
         cluster.run_for(Duration::from_secs(1));
     }
-    cluster.note(format_args!("{most_blamed} of {stalled:?} were unwell"));
+    // If the first leader stalls too, there may be none to give verdicts.
+    assert!(most_blamed > 0 || stalled.contains(&1), "none of {stalled:?} was called unwell");
     cluster.run_for(PROMISED_ERROR);
     history.check();
     for (machine, sent, reply) in sent {
