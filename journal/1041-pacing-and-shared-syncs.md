@@ -31,6 +31,9 @@ The machine ran nothing else, but its host was busy, and unevenly so. So the fai
 
 No change is enough alone. The link alone only moves the crowd from the lock to the disk, where it starves the voters. One verdict starts up to 16 `COPY`s again.
 
+At `84216ed`, on a quiet host, the whole benchmark passed in both of two runs, with all 22 answers right. The loads took 122.9 and 97.4 seconds. Each run still had four verdicts, three of them for one slow sync,
+and statements started again 27 times and once.
+
 **What failed.** At first a write waited for any of its segments in flight. With two replicas of a shard unwell, each segment spends two seconds on them before it turns to stand-ins, and those now came one after the other:
 in the simulation a write took 6 seconds, where 5 are promised. So a segment leaves the count when it turns to nodes that are unwell.
 
