@@ -88,6 +88,9 @@ pub enum Change {
         counter: CounterId,
         drawn: u64,
     },
+    /// Creates the schema for a session's temporary tables, which lasts as long as this intent stays open. A snapshot
+    /// shows it only if this is among its uncommitted changes.
+    TemporarySchema(IntentId),
 }
 
 /// What a transaction counts on, where PostgreSQL would take a lock.

@@ -68,7 +68,7 @@ impl Change {
             | Self::ConfirmedAt(_)
             | Self::Stage(_)
             | Self::PublishStage => V1,
-            Self::CommentOnSchema { .. } | Self::CreateCounter { .. } => V2,
+            Self::CommentOnSchema { .. } | Self::CreateCounter { .. } | Self::TemporarySchema(_) => V2,
         }
     }
 }

@@ -21,6 +21,7 @@ mod sequences;
 mod stages;
 mod statement;
 mod tables;
+mod temporary;
 mod tracker;
 mod transaction;
 
@@ -32,5 +33,6 @@ pub use part::refusal as part_refusal;
 pub use run::{Run, tables_read};
 pub use scope::Scope;
 pub use statement::{columns_of, execute, query_of};
+pub use temporary::TemporarySchema;
 pub use tracker::{Status, Totals, Tracker, Wait};
 pub use transaction::{Mark, Transaction, View, now_micros};

@@ -85,11 +85,11 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             transaction.add_rows(&run.scope.node, table, written)?;
             Ok(Outcome::Done { tag, rows })
         }
-        Statement::CreateTable { table, if_not_exists, query } => {
+        Statement::CreateTable { table, if_not_exists, query, on_commit } => {
             let (snapshot, name) = (&run.view.snapshot, table.full_name());
             match if_not_exists && (snapshot.table(&name).is_some() || snapshot.view(&name).is_some()) {
                 true => Ok(Outcome::done("CREATE TABLE")),
-                false => tables::create(run, transaction, table, query).await,
+                false => tables::create(run, transaction, table, query, on_commit).await,
             }
         }
         Statement::Annotate { tag, tables } => {

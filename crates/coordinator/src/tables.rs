@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use catalog::Change;
-use model::{Result, Table, logical::Query};
+use model::{Error, Result, Table, logical::Query, temporary::is_temporary};
 use shards::Written;
-use sql::{Alteration, Numbering, OldRows};
+use sql::{Alteration, Numbering, OldRows, OnCommit};
 
 use crate::{Outcome, Run, Transaction};
 
@@ -14,9 +14,16 @@ pub async fn create(
     transaction: &mut Transaction,
     table: Table,
     query: Option<Query>,
+    on_commit: Option<OnCommit>,
 ) -> Result<Outcome> {
     let id = run.scope.node.catalog.reserve_table_id().await?;
     let mut table = Table { id, origin: id, ..table };
+    if is_temporary(&table.schema) {
+        if transaction.is_staged() {
+            return Err(Error::unsupported("a temporary table in a staged transaction"));
+        }
+        table.schema = Box::pin(transaction.temporary.admit(&run.scope.node.catalog, id, on_commit)).await?;
+    }
     transaction.counters.supply(&run.scope.node, &mut table).await?;
     transaction.change(Change::CreateTable(table.clone()));
     // Fails if the name is taken, before any row is computed.

@@ -5,9 +5,10 @@ use memory::{Account, Reservation};
 use model::{Error, NodeId, Properties, Result, SegmentKind, SqlState, Table, TableColumn, TableId, interrupt};
 use scheduler::{ClientMemory, Held};
 use shards::Written;
+use sql::OnCommit;
 use timeouts::Deadline;
 
-use crate::{Coordinator, Scope, premises, sequences::NewCounters};
+use crate::{Coordinator, Scope, TemporarySchema, premises, sequences::NewCounters};
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
@@ -48,6 +49,7 @@ pub struct Transaction {
     statistics_memory: Option<Reservation>,
     numbered_rows: u64,
     pub counters: NewCounters,
+    pub temporary: TemporarySchema,
     /// The tables that its statements have scanned.
     read: BTreeSet<TableId>,
     /// Those of them that it has written to afterwards.
@@ -63,6 +65,7 @@ pub struct Mark {
     changes: usize,
     /// The last of them, if `annotate` may replace it.
     last: Option<Change>,
+    temporary: TemporarySchema,
     writes: Vec<(Arc<Table>, Written)>,
 }
 
@@ -159,7 +162,8 @@ impl Transaction {
             None => Arc::new(Deadline::current().within(node.catalog.pin()).await?),
         };
         let added = self.writes.iter().map(|(_, written)| Change::AddSegments(written.segments.clone()));
-        let uncommitted: Vec<_> = self.changes.iter().cloned().chain(self.counters.changes()).chain(added).collect();
+        let changes = self.temporary.shown_in(pin.snapshot())?.into_iter().chain(self.changes.iter().cloned());
+        let uncommitted: Vec<_> = changes.chain(self.counters.changes()).chain(added).collect();
         let snapshot = pin.snapshot().with_uncommitted(&uncommitted)?;
         Ok(View { snapshot, uncommitted, intent: self.intent.as_ref().map(Intent::id), pin })
     }
@@ -241,7 +245,13 @@ impl Transaction {
             |written: &Written| Written { rows: written.rows, segments: written.segments.clone(), statistics: None };
         let writes = self.writes.iter().map(|(table, written)| (table.clone(), bare(written))).collect();
         let last = self.changes.last().filter(|it| matches!(it, Change::AlterTable(_) | Change::CreateView { .. }));
-        Mark { read_only: self.read_only, changes: self.changes.len(), last: last.cloned(), writes }
+        Mark {
+            read_only: self.read_only,
+            changes: self.changes.len(),
+            last: last.cloned(),
+            temporary: self.temporary.clone(),
+            writes,
+        }
     }
 
     /// The snapshot stays, and no row's id is given out again. Files that no commit names are collected as ever.
@@ -251,11 +261,38 @@ impl Transaction {
             let now = self.writes.iter_mut().find(|(now, _)| now == table);
             kept.statistics = now.and_then(|(_, now)| now.statistics.take());
         }
-        (self.read_only, self.writes) = (mark.read_only, mark.writes);
+        (self.read_only, self.writes, self.temporary) = (mark.read_only, mark.writes, mark.temporary);
         let replaced = mark.last.filter(|last| self.changes.get(mark.changes - 1) != Some(last));
         self.changes.truncate(mark.changes - replaced.iter().len());
         self.held.truncate(self.changes.len());
         self.changes.extend(replaced);
+    }
+
+    /// DISCARD TEMP. It takes a new schema, so that the old one goes once the session lets go of it. That needs no write,
+    /// and also works if the old one is lost. But the transaction's earlier writes may need the old one.
+    pub async fn discard_temporary_tables(&mut self, scope: &Scope) -> Result<()> {
+        if self.temporary.name().is_none() || self.changes.is_empty() && self.writes.is_empty() {
+            self.temporary = TemporarySchema::default();
+            return Ok(());
+        }
+        if self.is_staged() {
+            return Err(Error::unsupported("DISCARD in a staged transaction"));
+        }
+        let tables = scope.guard(async { Ok(self.peek(&scope.node).await?.snapshot.temporary_tables()) }).await?;
+        tables.into_iter().for_each(|id| self.change(Change::DropTable(id)));
+        Ok(())
+    }
+
+    /// A table whose rows are deleted at each commit never has committed rows, so it is enough to leave the new ones out.
+    async fn apply_on_commit(&mut self, node: &Coordinator) -> Result<()> {
+        let view = self.peek(node).await?;
+        for (id, action) in self.temporary.due_at_commit(view.pin.snapshot(), &view.snapshot) {
+            match action {
+                OnCommit::Drop => self.change(Change::DropTable(id)),
+                OnCommit::DeleteRows => self.writes.retain(|(table, _)| table.id != id),
+            }
+        }
+        Ok(())
     }
 
     /// Whether `commit` has anything to ask of the catalog.
@@ -288,7 +325,7 @@ impl Transaction {
         let Some(stage) = self.stage.take_if(is_full) else { return Ok(()) };
         let (read_only, started_micros) = (self.read_only, self.started_micros);
         let changes = self.with_unstaged_changes(Change::Stage(stage.id()));
-        let next = Self { read_only, started_micros, changes, ..Self::default() };
+        let next = Self { read_only, started_micros, changes, temporary: self.temporary.clone(), ..Self::default() };
         std::mem::replace(self, next).commit_changes(scope).await?;
         self.stage = Some(stage);
         Ok(())
@@ -303,6 +340,9 @@ impl Transaction {
 
     /// It heeds a cancel and the timeout itself, wherever it can still make sure that nothing is saved.
     pub async fn commit(mut self, scope: &Scope) -> Result<()> {
+        if self.is_writing() && self.temporary.name().is_some() {
+            Box::pin(scope.guard(self.apply_on_commit(&scope.node))).await?;
+        }
         let Some(stage) = self.stage.take() else { return self.commit_changes(scope).await };
         let last_changes = self.with_unstaged_changes(Change::PublishStage);
         self.commit_changes(scope).await?;

@@ -24,6 +24,7 @@ mod shard_map;
 mod stats;
 mod stored;
 mod table;
+pub mod temporary;
 mod types;
 mod value;
 

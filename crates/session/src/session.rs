@@ -4,9 +4,9 @@ use std::{mem, sync::Arc};
 
 use access::Login;
 use catalog::Snapshot;
-use coordinator::{Canceller, CopyIn, Outcome, Scope, text_columns};
+use coordinator::{Canceller, CopyIn, Outcome, Scope, TemporarySchema, text_columns};
 use expression::Environment;
-use model::{Error, Result, Right, SqlState, Type, Value};
+use model::{Error, Result, Right, SqlState, Type, Value, temporary};
 use scheduler::{ClientMemory, Held};
 use sql::{Parameters, Parsed, SessionCommand};
 use system::Caller;
@@ -30,6 +30,8 @@ pub struct Session {
     /// From the transaction's first change of a setting on.
     settings_at_end: Option<Box<SettingsAtEnd>>,
     transaction: UserTransaction,
+    /// As the last commit left it. DISCARD gives the transaction another.
+    temporary: TemporarySchema,
     cursors: Cursors,
     canceller: Canceller,
     /// When the next statement arrived, if its frontend has said so.
@@ -70,7 +72,7 @@ pub enum TransactionStatus {
 
 impl Session {
     pub(crate) fn new(engine: Arc<Engine>, login: Login, database: &str) -> Self {
-        let memory = engine.client_memory(login.name());
+        let (memory, temporary) = (engine.client_memory(login.name()), TemporarySchema::default());
         Self {
             settings_memory: memory.nothing(),
             memory,
@@ -81,7 +83,8 @@ impl Session {
             startup: Settings::default(),
             block: Block::Statement,
             settings_at_end: None,
-            transaction: UserTransaction::default(),
+            transaction: UserTransaction::new(&temporary),
+            temporary,
             cursors: Cursors::default(),
             canceller: Canceller::default(),
             arrived: None,
@@ -144,6 +147,7 @@ impl Session {
 
     pub fn environment(&self) -> Environment {
         let now = self.transaction.work.now();
+        let resolve = |name: &String| temporary::resolve(name, self.transaction.work.temporary.name()).to_owned();
         Environment {
             now,
             statement_start: self.requested_micros.max(now),
@@ -154,7 +158,7 @@ impl Session {
             user: self.login.name().into(),
             database: self.database.clone(),
             backend_pid: self.backend_pid,
-            search_path: self.settings.search_path(self.login.name()),
+            search_path: self.settings.search_path(self.login.name()).iter().map(resolve).collect(),
         }
     }
 
@@ -286,7 +290,7 @@ impl Session {
 
     /// Undoes whatever is left of the transaction.
     fn end_transaction(&mut self, committed: bool) {
-        self.transaction = UserTransaction::default();
+        self.transaction = UserTransaction::new(&self.temporary);
         self.cursors.end_transaction(committed, self.settings.time_zone);
         if let Some(at_end) = self.settings_at_end.take() {
             self.settings = if committed { at_end.on_commit } else { at_end.on_rollback };
@@ -325,7 +329,12 @@ impl Session {
     async fn end_statement(&mut self, scope: &Scope) -> Result<()> {
         match self.block {
             Block::Statement => {
-                let committed = mem::take(&mut self.transaction).commit(&self.engine, &self.login, scope).await;
+                let transaction = mem::replace(&mut self.transaction, UserTransaction::new(&self.temporary));
+                let temporary = transaction.work.temporary.clone();
+                let committed = transaction.commit(&self.engine, &self.login, scope).await;
+                if committed.is_ok() {
+                    self.temporary = temporary;
+                }
                 self.end_transaction(committed.is_ok());
                 committed
             }

@@ -6,7 +6,7 @@ use access::{Login, users};
 use catalog::Change;
 use coordinator::{CopyIn, Outcome, Run, View, Wait};
 use introspection::Answer;
-use model::{Error, Result, Right, Type};
+use model::{Error, Result, Right, Type, temporary::is_temporary};
 use sql::{Parameters, Parsed, Statement, UserCommand};
 use system::{Caller, SessionState, Viewer};
 use tracing::Instrument;
@@ -96,7 +96,11 @@ impl Request {
         }
         let outcome = Box::pin(self.perform(&mut run, transaction, statement)).instrument(span).await;
         record.end(outcome.as_ref().err());
-        if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_fingerprinted) {
+        // The adviser binds the text again in another session, where a temporary table's name means another table, or none.
+        let is_temporary = |&id| run.view.snapshot.table_by_id(id).is_some_and(|it| is_temporary(&it.schema));
+        if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_fingerprinted)
+            && !(run.view.snapshot.temporary_schema().is_some() && run.tables.iter().any(is_temporary))
+        {
             history.fingerprints.note(caller, parsed.text(), values, run.tables, run.totals.wire_bytes);
         }
         outcome

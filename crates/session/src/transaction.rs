@@ -1,13 +1,12 @@
 use access::Login;
 use catalog::Ticket;
-use coordinator::{Scope, Transaction, View};
+use coordinator::{Scope, TemporarySchema, Transaction, View};
 use model::{Result, Right};
 use system::{Caller, Listing};
 
 use crate::Engine;
 
 /// A transaction, with the part of it that depends on who is asking. Dropping it undoes its work.
-#[derive(Default)]
 pub struct UserTransaction {
     pub work: Transaction,
     /// Its row in `shardline.transactions`.
@@ -17,6 +16,12 @@ pub struct UserTransaction {
 }
 
 impl UserTransaction {
+    pub fn new(temporary: &TemporarySchema) -> Self {
+        let mut work = Transaction::default();
+        work.temporary = temporary.clone();
+        Self { work, listing: None, right: None }
+    }
+
     /// As `Transaction::view`.
     pub async fn view(&mut self, engine: &Engine, caller: &Caller, writes: bool) -> Result<(View, Option<Ticket>)> {
         let view = self.work.view(&engine.coordinator, &caller.scope.user, writes).await;

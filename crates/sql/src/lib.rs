@@ -28,5 +28,5 @@ pub use script::{
 };
 pub use statement::{
     Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, Motion, Numbering, OldRows,
-    Parameters, Part, Password, SessionCommand, Statement, TransactionModes, UserCommand,
+    OnCommit, Parameters, Part, Password, SessionCommand, Statement, TransactionModes, UserCommand,
 };

@@ -10,6 +10,11 @@ pub trait Schema {
     /// `public`, or one that a user has created.
     fn has_schema(&self, name: &str) -> bool;
 
+    /// The session's, once it has created a temporary table.
+    fn temporary_schema(&self) -> Option<&str> {
+        None
+    }
+
     /// There may be more than fit in memory together.
     fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_>;
 

@@ -37,6 +37,7 @@ pub enum Statement {
         table: Table,
         if_not_exists: bool,
         query: Option<Query>,
+        on_commit: Option<OnCommit>,
     },
     /// The names that it takes are left to the catalog. With IF EXISTS there may be no table.
     AlterTable(Option<Box<Alteration>>),
@@ -94,6 +95,13 @@ pub enum Statement {
     },
     Session(SessionCommand),
     User(UserCommand),
+}
+
+/// What a commit does to a temporary table that does not preserve its rows.
+#[derive(Clone, Copy, Debug)]
+pub enum OnCommit {
+    DeleteRows,
+    Drop,
 }
 
 /// In `Alter`, no name means the session's own user.
@@ -186,6 +194,7 @@ pub enum SessionCommand {
         name: Option<String>,
     },
     DiscardAll,
+    DiscardTemporary,
     /// It does nothing, since there is no LISTEN. Pools send it when they take a connection back.
     Unlisten,
     /// Without `gives_rows`, it is MOVE.

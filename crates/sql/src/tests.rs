@@ -115,7 +115,7 @@ fn what_we_lack_is_refused() {
         "SELECT count(generate_series(1, 2))",
         "CREATE TABLE c (k integer PRIMARY KEY)",
         "CREATE TABLE c (k integer UNIQUE)",
-        "CREATE TEMP TABLE c (k integer)",
+        "CREATE TEMP VIEW c AS SELECT 1",
         "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING",
         "COPY a FROM STDIN WHERE k > 1",
     ] {

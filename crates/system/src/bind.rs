@@ -110,6 +110,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.has_schema(name)
     }
 
+    fn temporary_schema(&self) -> Option<&str> {
+        self.facts.view.snapshot.temporary_schema()
+    }
+
     fn schema_comment(&self, name: &str) -> Option<String> {
         self.facts.view.snapshot.schema_comment(name)
     }

@@ -2,7 +2,7 @@
 
 use coordinator::View;
 use introspection::{Answer, Inventory, Kind, Relation, Role};
-use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS, SqlState, ViewSource};
+use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS, SqlState, ViewSource, temporary};
 use sql::{Parameters, Parsed};
 
 use crate::{Caller, System, bind::definition};
@@ -23,13 +23,14 @@ pub async fn answer_from_pg_catalog(
     parameters: Parameters<'_>,
     refusal: Error,
 ) -> Result<Answer> {
-    let exists = |schema: &String, name: &String| {
-        let name = FullName::new(schema, name);
+    let (path, own) = (&caller.environment.search_path, view.snapshot.temporary_schema());
+    let exists = |schema: &str, name: &String| {
+        let name = FullName::new(temporary::resolve(schema, own), name);
         view.snapshot.table(&name).is_some() || view.snapshot.view(&name).is_some()
     };
     let is_ours = |name: &[String]| match name {
         [.., schema, name] => schema == "shardline" || exists(schema, name),
-        _ => name.iter().any(|name| caller.environment.search_path.iter().any(|schema| exists(schema, name))),
+        _ => name.iter().any(|name| temporary::lookup_path(path, own).any(|schema| exists(schema, name))),
     };
     if !introspection::is_for_clerk(parsed, is_ours)? {
         return Err(refusal);

@@ -21,7 +21,7 @@ use catalog_state::{
 };
 use model::{
     ClusterVersion, CounterId, FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version,
-    View, hash::remix,
+    View, hash::remix, temporary::is_temporary,
 };
 
 use crate::store::{Reader, Store, or_stop};
@@ -42,6 +42,8 @@ pub struct Snapshot {
     overlay: Overlay,
     /// The stage whose objects it sees, which is its transaction's.
     stage: Option<IntentId>,
+    /// The one temporary schema that it sees, which is its session's.
+    temporary_schema: Option<String>,
     cluster: Arc<Cluster>,
     users: Arc<Users>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
@@ -127,7 +129,23 @@ impl Snapshot {
     }
 
     fn shows(&self, name: &FullName) -> bool {
-        !self.is_hidden(&ObjectKey::staged_relation(name))
+        !self.is_of_another_session(&name.schema) && !self.is_hidden(&ObjectKey::staged_relation(name))
+    }
+
+    fn shows_schema(&self, name: &str) -> bool {
+        name == PUBLIC || !self.is_of_another_session(name) && !self.is_hidden(&ObjectKey::staged_schema(name))
+    }
+
+    fn is_of_another_session(&self, schema: &str) -> bool {
+        is_temporary(schema) && self.temporary_schema() != Some(schema)
+    }
+
+    pub fn temporary_schema(&self) -> Option<&str> {
+        self.temporary_schema.as_deref()
+    }
+
+    pub fn temporary_tables(&self) -> Vec<TableId> {
+        self.temporary_schema().map(|schema| self.read(|objects| objects.tables_in(schema))).unwrap_or_default()
     }
 
     /// The version that made the object, whatever the transaction has done to it.
@@ -144,12 +162,16 @@ impl Snapshot {
     pub fn schemas(&self) -> impl Iterator<Item = String> {
         let name = |(key, _)| if let ObjectKey::Schema(name) = key { Some(name) } else { None };
         let created = self.all(Kind::Schema).filter_map(name);
-        [PUBLIC.into()].into_iter().chain(created.filter(|name| !self.is_hidden(&ObjectKey::staged_schema(name))))
+        [PUBLIC.into()].into_iter().chain(created.filter(|name| self.shows_schema(name)))
     }
 
     pub fn has_schema(&self, name: &str) -> bool {
+        self.stores_schema(name) && self.shows_schema(name)
+    }
+
+    /// It also finds those of stages and of other sessions.
+    pub fn stores_schema(&self, name: &str) -> bool {
         self.read(|objects| objects.has_schema(name))
-            && (name == PUBLIC || !self.is_hidden(&ObjectKey::staged_schema(name)))
     }
 
     pub fn table(&self, name: &FullName) -> Option<Arc<Table>> {
@@ -157,7 +179,7 @@ impl Snapshot {
             .filter(|_| self.shows(name))
     }
 
-    /// It also finds the tables of a stage, whose files need the same upkeep as any.
+    /// It also finds the tables of stages and of other sessions, whose files need the same upkeep as any.
     pub fn table_by_id(&self, id: TableId) -> Option<Arc<Table>> {
         self.read(|objects| objects.table(id))
     }

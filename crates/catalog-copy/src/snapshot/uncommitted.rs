@@ -31,6 +31,11 @@ impl Snapshot {
     fn overlay(&mut self, change: &Change) -> Result<()> {
         match change {
             Change::Stage(stage) => self.stage = Some(*stage),
+            Change::TemporarySchema(owner) => {
+                // The snapshot may be older than the schema.
+                self.overlay.put(ObjectKey::Schema(owner.temporary_schema()), Object::Schema);
+                self.temporary_schema = Some(owner.temporary_schema());
+            }
             Change::CreateSchema(name) if self.is_hidden(&ObjectKey::staged_schema(name)) => {
                 return Err(being_restored(name));
             }

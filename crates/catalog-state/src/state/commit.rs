@@ -30,6 +30,8 @@ pub(super) struct Commit<'a> {
     intent: IntentId,
     /// The one that it is a piece of.
     pub stage: Option<IntentId>,
+    /// The one whose temporary schema it creates.
+    pub owner: Option<IntentId>,
     pub draft: Draft,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
@@ -62,6 +64,7 @@ impl<'base> Commit<'base> {
             base,
             intent,
             stage: None,
+            owner: None,
             draft,
             named,
             cleared,
@@ -157,6 +160,10 @@ impl<'base> Commit<'base> {
             Change::ConfirmedAt(version) => self.confirmed = version,
             Change::KeepThreeHolders => self.keeps_three_holders = true,
             Change::Stage(stage) => self.stage = Some(stage),
+            Change::TemporarySchema(owner) => {
+                self.owner = Some(owner);
+                definitions::create_schema(rows, &mut self.draft.objects, owner.temporary_schema())?
+            }
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
             Change::Require { premise, since } => premises::check(rows, &premise, since)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,

@@ -8,6 +8,7 @@ use super::{
     Changes, Fault, Outcome, State,
     commit::Commit,
     definitions,
+    draft::Draft,
     manifests::{self},
     objects::{NEWEST, ObjectKey, Overlay},
     parts,
@@ -16,7 +17,7 @@ use super::{
 use crate::{IntentId, change::conflict};
 
 /// The tables and views that one version drops. The edits of each table list all shards.
-const DROPPED_AT_ONCE: usize = 64;
+pub(super) const DROPPED_AT_ONCE: usize = 64;
 
 /// A writer that lost the answer to its commit asks again within seconds, long before this many more writes have begun.
 pub const REMEMBERED_OUTCOMES: u64 = 1 << 16;
@@ -44,7 +45,7 @@ impl State {
         let added = check.add_all(rows, changes, |_, _| Ok(()));
         // The deletions came before any change that was refused, so their refusal goes first.
         let checked = check.compare_deletions(rows).and(added).and_then(|()| {
-            if check.stage.is_some_and(|stage| !self.ledger.intents.open.contains(&stage)) {
+            if check.stage.iter().chain(&check.owner).any(|other| !self.ledger.intents.open.contains(other)) {
                 return Err(conflict("the transaction was given up because its coordinator fell silent").into());
             }
             definitions::check_views(rows, &check.draft.objects, &check.dropped_views)?;
@@ -82,6 +83,7 @@ impl State {
             rows.write(&Space::Outcome.key([intent.0]), outcome)?;
             parts::forget(rows, intent)?;
             self.discard_stage(rows, intent)?;
+            self.discard_temporary_schema(rows, intent)?;
         }
         Ok(())
     }
@@ -110,12 +112,16 @@ impl State {
                 }
                 commit.draft.objects.remove(mark.clone());
             }
-            let mut draft = commit.draft;
-            super::counters::drop_unused(rows, &mut draft.objects)?;
-            self.ledger.usage =
-                self.ledger.usage.after(rows, &draft.objects, self.limits)?.map_err(io::Error::other)?;
-            self.publish(rows, draft)?;
+            self.publish_drops(rows, commit.draft)?;
         }
+        Ok(())
+    }
+
+    /// For a draft that no client has asked for, and that only removes things.
+    pub(super) fn publish_drops(&mut self, rows: &mut Rows, mut draft: Draft) -> io::Result<()> {
+        super::counters::drop_unused(rows, &mut draft.objects)?;
+        self.ledger.usage = self.ledger.usage.after(rows, &draft.objects, self.limits)?.map_err(io::Error::other)?;
+        self.publish(rows, draft)?;
         Ok(())
     }
 }

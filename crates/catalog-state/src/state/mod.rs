@@ -24,6 +24,7 @@ mod replicas;
 pub mod replication;
 pub mod rows;
 pub mod stages;
+mod temporary;
 mod users;
 
 use std::{collections::BTreeSet, fmt, io};

@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use datafusion::arrow::{array::AsArray, datatypes::Int32Type};
+use model::temporary;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{library::Library, types::SQL_NAMES};
@@ -37,6 +38,7 @@ pub struct Directory {
     /// As `pg_type` names them.
     pub types: BTreeMap<i32, String>,
     by_name: HashMap<(String, String), i32>,
+    pub temporary_schema: Option<String>,
     /// The keywords that are names only in quotes.
     reserved: HashSet<String>,
 }
@@ -71,6 +73,7 @@ impl Directory {
         let names = pg_type["typname"].as_string::<i32>().iter().map(|name| name.unwrap_or_default().to_owned());
         let types = pg_type["oid"].as_primitive::<Int32Type>().values().iter().copied().zip(names).collect();
         Self {
+            temporary_schema: schemas.values().find(|name| temporary::is_temporary(name)).cloned(),
             user,
             database,
             settings,
@@ -99,10 +102,11 @@ impl Directory {
     }
 
     pub fn relation_oid(&self, name: &[String]) -> Option<i32> {
-        let within = |schema: &String, name: &String| self.by_name.get(&(schema.clone(), name.clone())).copied();
+        let within = |schema: &str, name: &String| self.by_name.get(&(schema.into(), name.clone())).copied();
+        let own = self.temporary_schema.as_deref();
         match name {
-            [name] => self.search_path.iter().find_map(|schema| within(schema, name)),
-            [.., schema, name] => within(schema, name),
+            [name] => temporary::lookup_path(&self.search_path, own).find_map(|schema| within(schema, name)),
+            [.., schema, name] => within(temporary::resolve(schema, own), name),
             [] => None,
         }
     }

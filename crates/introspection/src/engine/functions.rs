@@ -42,7 +42,7 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
     // All types, functions and collations are in pg_catalog.
     ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", Body::Boolean(|_| Ok(Some(true)))),
     ("pg_is_in_recovery pg_is_other_temp_schema pg_relation_is_publishable", Body::Boolean(|_| Ok(Some(false)))),
-    ("pg_my_temp_schema", Body::Integer(|_| Ok(Some(0)))),
+    ("pg_my_temp_schema", Body::Integer(|call| Ok(Some(temporary_schema_oid(call.directory))))),
     ("has_table_privilege has_any_column_privilege", Body::Boolean(|call| has_table_privilege(call, 2))),
     ("has_column_privilege", Body::Boolean(|call| has_table_privilege(call, 3))),
     ("has_schema_privilege has_database_privilege", Body::Boolean(|call| has_privilege(call, 2))),
@@ -158,8 +158,15 @@ fn user_name(call: &Call) -> Result<Option<String>> {
 }
 
 fn current_schemas(call: &Call) -> Vec<String> {
-    let implicit = matches!(call.text(0).as_deref(), Some("true" | "t")).then(|| "pg_catalog".to_owned());
-    implicit.into_iter().chain(call.directory.search_path.iter().cloned()).collect()
+    let Directory { search_path, temporary_schema, .. } = call.directory;
+    match matches!(call.text(0).as_deref(), Some("true" | "t")) {
+        true => model::temporary::lookup_path(search_path, temporary_schema.as_deref()).map(String::from).collect(),
+        false => search_path.clone(),
+    }
+}
+
+fn temporary_schema_oid(directory: &Directory) -> i32 {
+    directory.temporary_schema.as_ref().and_then(|name| directory.schema_oid(name)).unwrap_or(0)
 }
 
 fn current_setting(call: &Call) -> Result<Option<String>> {

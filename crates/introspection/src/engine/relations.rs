@@ -134,7 +134,7 @@ fn pg_class(directory: &Directory) -> Result<RecordBatch> {
         .each("reltuples", |(_, relation)| size(relation).0)
         .all("relallvisible reltoastrelid", 0)
         .all("relhasindex relisshared", false)
-        .all("relpersistence", "p")
+        .each("relpersistence", |(_, it)| if model::temporary::is_temporary(&it.schema) { "t" } else { "p" })
         .each("relkind", |(_, relation)| if is_view(relation) { "v" } else { "r" })
         .each("relnatts", |(_, relation)| relation.columns.len() as i16)
         .each("relchecks", |(_, relation)| relation.properties.checks.len() as i16)

@@ -58,7 +58,9 @@ impl Session {
                 self.cursors.close(name.as_deref())?;
                 if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
             }
+            SessionCommand::DiscardTemporary => self.discard_temporary_tables().await.map(|()| "DISCARD TEMP")?,
             SessionCommand::DiscardAll => {
+                self.discard_temporary_tables().await?;
                 self.cursors.close(None)?;
                 let startup = self.startup.clone();
                 self.change_settings(false, |settings| {
@@ -138,6 +140,13 @@ impl Session {
             }
         };
         Ok(Outcome::done(tag))
+    }
+
+    async fn discard_temporary_tables(&mut self) -> Result<()> {
+        let scope = self.scope();
+        Box::pin(self.transaction.work.discard_temporary_tables(&scope)).await?;
+        self.transaction.work.count_changes(&self.memory)?;
+        self.end_statement(&scope).await
     }
 
     /// From now on only COMMIT or ROLLBACK ends the transaction, even if it fails.

@@ -81,7 +81,9 @@ impl Binder<'_> {
     fn rename_view(&self, old: Arc<View>, actions: &[Action]) -> Result<Statement> {
         let name = match actions {
             [Action::Rename(name)] => FullName::new(&old.name.schema, name),
-            [Action::SetSchema(schema)] => self.check_schema(schema).map(|()| FullName::new(schema, &old.name.name))?,
+            [Action::SetSchema(schema)] => {
+                self.check_permanent_schema(schema, "a view in").map(|()| FullName::new(schema, &old.name.name))?
+            }
             _ => return Err(Error::unsupported(format!("changing more than the name of the view \"{}\"", old.name))),
         };
         // Views find a table again by its id, but another view only by its name.
@@ -109,7 +111,8 @@ impl Binder<'_> {
             }
             Action::Rename(name) => table.name.clone_from(name),
             Action::SetSchema(schema) => {
-                self.check_schema(schema)?;
+                self.check_permanent_schema(&table.schema, "moving a table out of")?;
+                self.check_permanent_schema(schema, "moving a table into")?;
                 table.schema.clone_from(schema);
             }
             Action::RenameColumn { old, new } => match (table.position(old), table.position(new)) {

@@ -20,7 +20,7 @@ impl Binder<'_> {
     pub fn comment(&mut self, on: &Commented, text: &Option<String>) -> Result<Statement> {
         let (relation, column) = match on {
             Commented::Schema(name) => {
-                self.check_schema(name)?;
+                self.check_permanent_schema(name, "a comment on")?;
                 return Ok(Statement::CommentOnSchema { name: name.clone(), text: text.clone() });
             }
             Commented::Relation { name, .. } => (name, None),
@@ -91,8 +91,7 @@ impl Binder<'_> {
         let mut tables: Vec<(Arc<Table>, Table)> = Vec::new();
         for name in names {
             self.check_database(name)?;
-            let schemas = name.schema.as_ref().map_or(&self.environment.search_path[..], std::slice::from_ref);
-            let mut candidates = schemas.iter().flat_map(|schema| self.tables_in(schema));
+            let mut candidates = self.schemas_for(name).into_iter().flat_map(|schema| self.tables_in(schema));
             match candidates.find(|table| table.properties.indexes.contains_key(&name.name)) {
                 Some(old) => {
                     let earlier = tables.iter().position(|(other, _)| other.id == old.id);

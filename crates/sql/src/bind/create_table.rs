@@ -12,7 +12,7 @@ use super::{
     statements::{check_unique, rename_outputs},
 };
 use crate::{
-    Statement,
+    OnCommit, Statement,
     limits::MAX_COLUMNS,
     lower::tree,
     parse::{CheckDefinition, ColumnDefinition, Contents, Distributed, Element, Including, Name},
@@ -25,13 +25,14 @@ impl Binder<'_> {
         if_not_exists: bool,
         contents: &Contents,
         distributed: &Distributed,
+        on_commit: Option<OnCommit>,
     ) -> Result<Statement> {
         let mut table = Table::new(Default::default(), name, Vec::new(), Distribution::Hashed(vec![0]));
         let query = self.table_contents(&mut table, contents)?;
         distribute(&mut table, distributed)?;
         check_columns(&table)?;
         let query = query.map(|query| self.finish_new_rows(&table, query)).transpose()?;
-        Ok(Statement::CreateTable { table, if_not_exists, query })
+        Ok(Statement::CreateTable { table, if_not_exists, query, on_commit })
     }
 
     fn finish_new_rows(&mut self, table: &Table, rows: super::Rows) -> Result<Query> {

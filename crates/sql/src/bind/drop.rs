@@ -42,7 +42,7 @@ impl Binder<'_> {
     pub fn drop_schemas(&self, names: &[String], if_exists: bool, cascade: bool) -> Result<Statement> {
         let mut schemas = Vec::new();
         for name in names.iter().unique() {
-            match self.check_schema(name) {
+            match self.check_permanent_schema(name, "dropping") {
                 Ok(()) if name == PUBLIC => return Err(Error::unsupported("dropping the schema public")),
                 Ok(()) => schemas.push(name.clone()),
                 Err(error) if if_exists && error.state == SqlState::INVALID_SCHEMA_NAME => {}

@@ -35,6 +35,7 @@ mod series;
 mod set_operation;
 mod statements;
 mod stored_types;
+mod temporary;
 mod values;
 mod views;
 mod window;
@@ -61,7 +62,8 @@ use crate::{
 /// Resolves the names in `parsed`, and types its expressions.
 pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
     let environment = &mut environment.clone();
-    environment.search_path.retain(|name| schema.has_schema(name) || SYSTEM_SCHEMAS.contains(&name.as_str()));
+    let is_built_in = |name: &str| SYSTEM_SCHEMAS.contains(&name) || name == model::temporary::ALIAS;
+    environment.search_path.retain(|name| schema.has_schema(name) || is_built_in(name));
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
         let statement = binder.statement(parsed.syntax())?;

@@ -2,7 +2,9 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use model::{Error, FullName, Properties, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, View, ViewSource};
+use model::{
+    Error, FullName, Properties, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, View, ViewSource, temporary,
+};
 
 use super::{Binder, fail};
 use crate::{SystemTable, parse::Name};
@@ -40,18 +42,12 @@ impl Named {
 }
 
 impl Binder<'_> {
-    /// PostgreSQL looks in `pg_catalog` first, unless the path gives it another place.
     pub fn look_up(&self, name: &Name) -> Option<(FullName, Named)> {
-        let find_in = |schema: &String| {
+        self.check_database(name).ok()?;
+        self.schemas_for(name).into_iter().find_map(|schema| {
             let full = FullName::new(schema, &name.name);
             self.find(&full).map(|named| (full, named))
-        };
-        let (path, catalog) = (&self.environment.search_path, "pg_catalog".to_owned());
-        match &name.schema {
-            _ if self.check_database(name).is_err() => None,
-            Some(schema) => find_in(schema),
-            None => (!path.contains(&catalog)).then_some(&catalog).into_iter().chain(path).find_map(find_in),
-        }
+        })
     }
 
     /// The one database goes by whatever name the client connected to. A view is read, and restored, under other names.
@@ -92,6 +88,10 @@ impl Binder<'_> {
             Some("pg_catalog" | "information_schema") => Error::unsupported(format!("the table {meant}")),
             _ => no_such_relation(meant),
         })?;
+        // PostgreSQL would make the view temporary too.
+        if self.defined_view.is_some() && temporary::is_temporary(&full.schema) {
+            return Err(Error::unsupported("a view that reads a temporary table"));
+        }
         let mut source = ViewSource {
             name: full,
             is_qualified: name.schema.is_some(),
@@ -140,12 +140,12 @@ impl Binder<'_> {
             return fail(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in");
         };
         self.check_schema(schema)?;
-        Ok(FullName::new(schema, &name.name))
+        Ok(FullName::new(self.resolve_schema(schema), &name.name))
     }
 
     /// Fails unless the schema exists, and is the users' to change.
     pub fn check_schema(&self, name: &str) -> Result<()> {
-        match self.schema.has_schema(name) {
+        match name == temporary::ALIAS || self.schema.has_schema(name) {
             true => Ok(()),
             false if SYSTEM_SCHEMAS.contains(&name) => permission_denied(name),
             false => fail(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist")),

@@ -144,9 +144,11 @@ impl Binder<'_> {
     pub fn table_fields(&self, parts: &[String]) -> Result<&[Field]> {
         let is_meant = |item: &&Item| match parts {
             [name] => item.name == *name,
-            [schema, name] => item.name == *name && item.schema.as_ref() == Some(schema),
+            [schema, name] => item.name == *name && item.schema.as_deref() == Some(self.resolve_schema(schema)),
             [database, schema, name] => {
-                self.is_our_database(database) && item.name == *name && item.schema.as_ref() == Some(schema)
+                self.is_our_database(database)
+                    && item.name == *name
+                    && item.schema.as_deref() == Some(self.resolve_schema(schema))
             }
             _ => false,
         };

@@ -40,8 +40,9 @@ impl Binder<'_> {
                 self.copy(self.table(table)?, columns.as_deref(), options.clone())
             }
             Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => self.statement(query),
-            Syntax::CreateTable { name, if_not_exists, contents, distributed } => {
-                self.create_table(self.new_name(name)?, *if_not_exists, contents, distributed)
+            Syntax::CreateTable { name, if_not_exists, contents, distributed, lifetime } => {
+                let name = self.new_table_name(name, *lifetime)?;
+                self.create_table(name, *if_not_exists, contents, distributed, lifetime.on_commit)
             }
             Syntax::CreateView(definition) => self.create_view(definition),
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),

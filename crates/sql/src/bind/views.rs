@@ -32,6 +32,7 @@ impl Binder<'_> {
     fn define_view(&self, definition: &ViewDefinition, is_outlining: bool) -> Result<Statement> {
         let ViewDefinition { columns: listed, query, text, .. } = definition;
         let (name, or_replace) = (self.new_name(&definition.name)?, definition.or_replace);
+        self.check_permanent_schema(&name.schema, "a view in")?;
         let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
         binder.defined_view = Some((name.clone(), Vec::new()));
         binder.is_outlining = is_outlining;

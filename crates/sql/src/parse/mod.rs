@@ -34,7 +34,7 @@ pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
-pub use table::{CheckDefinition, ColumnDefinition, Element, Including};
+pub use table::{CheckDefinition, ColumnDefinition, Element, Including, Lifetime};
 pub use types::{cast_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
@@ -185,7 +185,7 @@ pub enum Syntax {
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
     Declare { query: Box<Syntax>, cursor: Declaration },
-    CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed },
+    CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed, lifetime: Lifetime },
     CreateView(ViewDefinition),
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
     AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },

@@ -39,8 +39,10 @@ impl Reader<'_> {
                 self.word()?;
             }
             SessionCommand::Unlisten
+        } else if self.eat_any(&["discard temp", "discard temporary"]).is_some() {
+            SessionCommand::DiscardTemporary
         } else if self.eat("discard") {
-            self.refuse(&["plans", "sequences", "temp", "temporary"], "DISCARD")?;
+            self.refuse(&["plans", "sequences"], "DISCARD")?;
             self.expect("all")?;
             SessionCommand::DiscardAll
         } else {

@@ -17,12 +17,15 @@ const OTHER_STATEMENTS: &[&str] = &[
     "notify", "prepare", "reassign", "refresh", "reindex", "revoke", "security", "vacuum",
 ];
 
+/// In PostgreSQL these all mean the same.
+const TEMPORARY: &[&str] = &["temp", "temporary", "local temp", "local temporary", "global temp", "global temporary"];
+
 /// Says what to do instead, where there is something.
 fn refusal(statement: String) -> Error {
     let error = Error::unsupported(&statement);
     error.with_hint(match statement.as_str() {
         "CREATE UNIQUE INDEX" => "Nothing would enforce it. A plain CREATE INDEX is accepted, as a hint.",
-        "CREATE TEMP TABLE" | "CREATE TEMPORARY TABLE" => "Use WITH, or an ordinary table that you drop afterwards.",
+        "CREATE TEMPORARY VIEW" => "Use WITH, or a temporary table.",
         "CREATE MATERIALIZED VIEW" => "Use CREATE TABLE .. AS.",
         "CREATE DATABASE" => "A cluster has one database. Use CREATE SCHEMA.",
         "CREATE ROLE" => "Use CREATE USER name PASSWORD 'text' RIGHTS read, write or admin.",
@@ -199,7 +202,12 @@ impl Reader<'_> {
             // One that is well formed has been read in its parts.
             self.view_name().and_then(|_| Err(self.unexpected()))
         } else if !or_replace && self.eat("table") {
-            self.create_table()
+            self.create_table(false)
+        } else if self.eat_any(TEMPORARY).is_some() {
+            match !or_replace && self.eat("table") {
+                true => self.create_table(true),
+                false => Err(refusal(format!("CREATE TEMPORARY {}", self.word()?.to_uppercase()))),
+            }
         } else if !or_replace && self.eat("index") {
             self.create_index()
         } else if !or_replace && self.eat("schema") {
@@ -210,8 +218,7 @@ impl Reader<'_> {
             Ok(Syntax::CreateSchema { name, if_not_exists })
         } else if self.at_any(&["table"]) {
             Err(self.unexpected())
-        } else if let Some(kind) = self.eat_any(&["materialized view", "temp table", "temporary table", "unique index"])
-        {
+        } else if let Some(kind) = self.eat_any(&["materialized view", "unique index"]) {
             Err(refusal(format!("CREATE {}", kind.to_uppercase())))
         } else {
             Err(refusal(format!("CREATE {}", self.word()?.to_uppercase())))

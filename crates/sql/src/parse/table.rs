@@ -8,6 +8,7 @@ use super::{
     reader::{Reader, switch},
     sql_type,
 };
+use crate::OnCommit;
 
 /// An item in the parentheses of CREATE TABLE.
 #[derive(Debug)]
@@ -29,6 +30,14 @@ pub struct ColumnDefinition {
 pub struct CheckDefinition {
     pub name: Option<String>,
     pub condition: Formula,
+}
+
+/// What CREATE TABLE says of how long the table and its rows last. Its schema can make a table temporary too.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lifetime {
+    pub is_temporary: bool,
+    pub says_on_commit: bool,
+    pub on_commit: Option<OnCommit>,
 }
 
 /// What LIKE copies beside the columns' names, types and NOT NULL.
@@ -57,7 +66,8 @@ const SERIAL_TYPES: [(&[&str], Type); 3] = [
 
 impl Reader<'_> {
     /// After CREATE TABLE.
-    pub fn create_table(&mut self) -> Result<Syntax> {
+    pub fn create_table(&mut self, is_temporary: bool) -> Result<Syntax> {
+        let mut lifetime = Lifetime { is_temporary, ..Lifetime::default() };
         let if_not_exists = self.eat("if not exists");
         let name = self.name()?;
         let contents = match (self.peek(0), self.peek(1), self.peek(2)) {
@@ -67,24 +77,33 @@ impl Reader<'_> {
             }
             _ => {
                 let names = self.column_names()?.unwrap_or_default();
-                self.table_clauses()?;
+                self.table_clauses(&mut lifetime)?;
                 self.expect("as")?;
                 let query = self.query()?;
                 let with_data = self.eat_any(&["with data", "with no data"]) != Some("with no data");
                 Contents::Query { names, query, with_data }
             }
         };
-        self.table_clauses()?;
+        self.table_clauses(&mut lifetime)?;
         let distributed = self.distributed()?;
         self.refuse(&["partition by"], "CREATE TABLE")?;
-        Ok(Syntax::CreateTable { name, if_not_exists, contents, distributed })
+        Ok(Syntax::CreateTable { name, if_not_exists, contents, distributed, lifetime })
     }
 
-    fn table_clauses(&mut self) -> Result<()> {
+    fn table_clauses(&mut self, lifetime: &mut Lifetime) -> Result<()> {
         const OTHERS: &[&str] = &["inherits", "partition by", "partition of", "of", "using", "with oids", "tablespace"];
         self.refuse(OTHERS, "CREATE TABLE")?;
         if !self.eat("without oids") && self.eat("with") {
             self.storage_parameters()?;
+        }
+        if !lifetime.says_on_commit && self.eat("on commit") {
+            lifetime.says_on_commit = true;
+            lifetime.on_commit = match self.eat_any(&["preserve rows", "delete rows", "drop"]) {
+                Some("preserve rows") => None,
+                Some("delete rows") => Some(OnCommit::DeleteRows),
+                Some(_) => Some(OnCommit::Drop),
+                None => return Err(self.unexpected()),
+            };
         }
         self.refuse(OTHERS, "CREATE TABLE")
     }

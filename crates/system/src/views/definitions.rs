@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, iter, sync::Arc};
 
 use catalog::Snapshot;
-use model::{Distribution, FullName, Table, Type, Value, View, interrupt};
+use model::{Distribution, FullName, Table, Type, Value, View, interrupt, temporary::is_temporary};
 use sql::SystemTable;
 
 use super::facts::{table, text};
@@ -63,7 +63,8 @@ pub fn objects(snapshot: &Snapshot, first: usize, count: usize) -> SystemTable {
 }
 
 fn in_order(snapshot: &Snapshot) -> impl Iterator<Item = (Object, i64)> {
-    let (schemas, tables) = (snapshot.schemas().map(Object::Schema), snapshot.tables().map(Object::Table));
+    let schemas = snapshot.schemas().filter(|name| !is_temporary(name)).map(Object::Schema);
+    let tables = snapshot.tables().filter(|table| !is_temporary(&table.schema)).map(Object::Table);
     let views = iter::once_with(|| sources_first(snapshot)).flatten().map(Object::View);
     schemas.chain(tables).chain(views).inspect(|_| interrupt::poll()).zip(1..)
 }

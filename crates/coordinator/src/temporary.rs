@@ -1,0 +1,74 @@
+//! A session's hold on its temporary tables.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use catalog::{Catalog, Change, Intent, Snapshot};
+use model::{Error, Result, SqlState, TableId, Version, interrupt};
+use parking_lot::Mutex;
+use sql::OnCommit;
+
+/// The transactions of a session share it. When its last copy is dropped, the catalog drops the schema and its tables.
+#[derive(Clone, Default)]
+pub struct TemporarySchema(Arc<OnceLock<Created>>);
+
+struct Created {
+    owner: Intent,
+    name: String,
+    since: Version,
+    /// By the tables' origins.
+    on_commit: Mutex<BTreeMap<TableId, OnCommit>>,
+}
+
+impl TemporarySchema {
+    /// It has none until its first table is created.
+    pub fn name(&self) -> Option<&str> {
+        self.0.get().map(|created| created.name.as_str())
+    }
+
+    /// Prepares for a new table, and gives the schema's name. The schema is created outside any transaction, so a
+    /// rollback leaves it there, empty.
+    pub(crate) async fn admit(
+        &self,
+        catalog: &Catalog,
+        origin: TableId,
+        on_commit: Option<OnCommit>,
+    ) -> Result<String> {
+        let created = match self.0.get() {
+            Some(created) => created,
+            None => {
+                let (owner, write) = tokio::try_join!(catalog.begin_write(), catalog.begin_write())?;
+                let since = catalog.commit(&write, vec![Change::TemporarySchema(owner.id())]).await?;
+                let name = owner.id().temporary_schema();
+                self.0.get_or_init(|| Created { owner, name, since, on_commit: Mutex::default() })
+            }
+        };
+        created.on_commit.lock().extend(on_commit.map(|action| (origin, action)));
+        Ok(created.name.clone())
+    }
+
+    /// The change that shows the schema in `snapshot`. If the catalog has dropped it, the session must not go on: the
+    /// name of a temporary table would find the permanent one that it used to hide.
+    pub(crate) fn shown_in(&self, snapshot: &Snapshot) -> Result<Option<Change>> {
+        let Some(Created { owner, name, since, .. }) = self.0.get() else { return Ok(None) };
+        if snapshot.version() >= *since && !interrupt::caught(|| snapshot.stores_schema(name))? {
+            return Err(Error::new(
+                SqlState::NOT_IN_PREREQUISITE_STATE,
+                "this session's temporary tables were dropped",
+            )
+            .with_detail("Its node was out of touch with the cluster for too long.")
+            .with_hint("Connect again, or say DISCARD TEMP."));
+        }
+        Ok(Some(Change::TemporarySchema(owner.id())))
+    }
+
+    /// What the commit of a transaction must do to which tables, given its snapshot without and with its changes.
+    pub(crate) fn due_at_commit(&self, before: &Snapshot, after: &Snapshot) -> Vec<(TableId, OnCommit)> {
+        let Some(mut actions) = self.0.get().map(|created| created.on_commit.lock()) else { return Vec::new() };
+        // A table that the transaction drops is back if the commit fails.
+        actions.retain(|&origin, _| [before, after].iter().any(|it| it.table_by_origin(origin).is_some()));
+        actions.iter().filter_map(|(&origin, &action)| Some((after.table_by_origin(origin)?.id, action))).collect()
+    }
+}
