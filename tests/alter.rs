@@ -300,6 +300,26 @@ async fn a_view_is_renamed_unless_that_would_break_or_undo_another_definition() 
         other.run(meanwhile).await;
         assert_eq!(client.state("COMMIT").await, "40001", "{meanwhile}");
     }
-    assert_eq!(client.state("ALTER VIEW s.w RENAME TO x").await, "0A000");
+    client.run("ALTER VIEW s.w RENAME TO x").await;
     assert_eq!(client.row("TABLE reader").await, "2");
+}
+
+#[tokio::test]
+async fn a_view_follows_concurrent_renames_of_its_sources() {
+    let cluster = Cluster::start(1).await;
+    let (client, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    client.run("CREATE VIEW a AS SELECT 1 AS x; CREATE VIEW b AS SELECT 2 AS y").await;
+    client.run("CREATE VIEW reader AS SELECT x * 10 + y AS n FROM a, b").await;
+    client.run("BEGIN; ALTER VIEW a RENAME TO old_a; CREATE VIEW a AS SELECT 3 AS x").await;
+    other.run("ALTER VIEW b RENAME TO old_b; CREATE VIEW b AS SELECT 4 AS y").await;
+    client.run("COMMIT").await;
+    assert_eq!(client.row("TABLE reader").await, "12");
+
+    for meanwhile in ["CREATE OR REPLACE VIEW reader AS SELECT x AS n FROM old_a", "ALTER VIEW reader RENAME TO moved"]
+    {
+        client.run("BEGIN; ALTER VIEW old_a RENAME TO older; CREATE VIEW old_a AS SELECT 5 AS x").await;
+        other.run(meanwhile).await;
+        assert_eq!(client.state("COMMIT").await, "40001", "{meanwhile}");
+    }
+    assert_eq!(client.row("TABLE moved").await, "1");
 }

@@ -51,6 +51,7 @@ mod shop;
 mod spilling_cost;
 mod sql_files;
 mod stopping;
+mod temporary;
 mod transactions;
 mod types;
 mod unwell;

@@ -321,6 +321,26 @@ async fn a_view_that_has_outgrown_its_statement_is_restored() {
     comes_back(&cluster, REFERENCE, &format!("SELECT length(a) FROM {column}")).await;
 }
 
+#[tokio::test]
+async fn a_view_whose_sources_have_swapped_names_is_restored() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE SCHEMA s; CREATE VIEW y AS SELECT 1 AS n; CREATE VIEW z AS SELECT 2 AS n").await;
+    client.run("CREATE VIEW reader AS SELECT y.n * 10 + public.z.n AS n FROM y, public.z").await;
+    client.run("ALTER VIEW y SET SCHEMA s; ALTER VIEW z RENAME TO y; ALTER VIEW s.y RENAME TO z").await;
+    assert_eq!(client.row("TABLE reader").await, "12");
+    comes_back(&cluster, REFERENCE, "TABLE reader").await;
+}
+
+#[tokio::test]
+async fn temporary_tables_are_in_no_backup() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT 1 AS n; CREATE TEMP TABLE t AS SELECT 2 AS n").await;
+    assert_eq!(client.rows(NAMES).await.len(), 2);
+    comes_back(&cluster, REFERENCE, "TABLE t").await;
+}
+
 /// Restores a backup into a new node, which must give the same rows.
 async fn comes_back(cluster: &Cluster, options: &str, query: &str) {
     tool(cluster, &["backup", "saved"]).await.unwrap();

@@ -91,6 +91,25 @@ pub enum Change {
     /// Creates the schema for a session's temporary tables, which lasts as long as this intent stays open. A snapshot
     /// shows it only if this is among its uncommitted changes.
     TemporarySchema(IntentId),
+    /// Makes a view follow the rename of another. Unlike a new definition, this does not conflict with a concurrent rename
+    /// of another of its sources. A reader that has been dropped or given another text is passed over.
+    FollowRename(Box<FollowRename>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FollowRename {
+    pub reader: FullName,
+    /// The reader's, as the writer saw it.
+    pub sql: String,
+    pub old: FullName,
+    pub new: FullName,
+}
+
+impl FollowRename {
+    /// What the reader becomes, given what has its name now.
+    pub fn applied_to(&self, reader: Option<Arc<View>>) -> Option<Arc<View>> {
+        reader.filter(|it| it.sql == self.sql).map(|it| Arc::new(it.following(&self.old, &self.new)))
+    }
 }
 
 /// What a transaction counts on, where PostgreSQL would take a lock.

@@ -68,7 +68,10 @@ impl Change {
             | Self::ConfirmedAt(_)
             | Self::Stage(_)
             | Self::PublishStage => V1,
-            Self::CommentOnSchema { .. } | Self::CreateCounter { .. } | Self::TemporarySchema(_) => V2,
+            Self::CommentOnSchema { .. }
+            | Self::CreateCounter { .. }
+            | Self::TemporarySchema(_)
+            | Self::FollowRename(_) => V2,
         }
     }
 }

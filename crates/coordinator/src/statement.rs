@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use catalog::{Change, Member, MemberState};
+use catalog::{Change, FollowRename, Member, MemberState};
 use futures::StreamExt;
-use model::{Column, Error, NodeId, Result, SqlState, Type, logical::Query};
+use model::{Column, Error, NodeId, Result, SqlState, Type, View, logical::Query};
 use planner::Goal;
 use sql::Statement;
 
@@ -125,9 +125,19 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::CreateView { view, or_replace } => {
             change_all(vec![Change::CreateView { view, replace: or_replace }], "CREATE VIEW")
         }
-        Statement::RenameView { old, new } => {
+        Statement::RenameView { old, new, readers } => {
+            let follow = |reader: &Arc<View>| {
+                let (old, new) = (old.name.clone(), new.name.clone());
+                Change::FollowRename(Box::new(FollowRename {
+                    reader: reader.name.clone(),
+                    sql: reader.sql.clone(),
+                    old,
+                    new,
+                }))
+            };
+            let follow: Vec<_> = readers.iter().map(follow).collect();
             let (drop, create) = (Change::DropView(old.name.clone()), Change::CreateView { view: new, replace: false });
-            change_all(vec![Change::ExpectView(old), create, drop], "ALTER VIEW")
+            change_all([Change::ExpectView(old), create, drop].into_iter().chain(follow).collect(), "ALTER VIEW")
         }
         Statement::DrainNode { name, id } => {
             let node = node_named(run.view.snapshot.members(), &name, id)?;

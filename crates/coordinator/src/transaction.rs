@@ -107,7 +107,7 @@ impl View {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
             Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
-            Change::CommentOnSchema { .. } | Change::CreateCounter { .. } => false,
+            Change::CommentOnSchema { .. } | Change::CreateCounter { .. } | Change::FollowRename(_) => false,
             _ => !tables.is_empty(),
         };
         let mut changes: Vec<_> = self.uncommitted.iter().filter(matters).cloned().collect();
@@ -396,6 +396,7 @@ fn change_bytes(change: &Change) -> usize {
     let properties = |properties: &Properties| 2 * model::encoded_len(properties);
     let bytes = match change {
         Change::CommentOnSchema { text, .. } => text.as_ref().map_or(0, String::len),
+        Change::FollowRename(rename) => CHANGE_BYTES + rename.sql.len(),
         Change::CreateTable(table) => columns(&table.columns) + properties(&table.properties),
         Change::AlterTable(table)
         | Change::ReplaceTable { new: table, .. }

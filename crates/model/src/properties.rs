@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, Type, ViewClock};
+use crate::{ClusterVersion, FullName, Type, ViewClock};
 
-/// Columns go by their positions, which never change. A view has only comments.
+/// Columns go by their positions, which never change. A view has only comments and `written_names`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Property>", into = "Vec<Property>")]
 pub struct Properties {
@@ -20,6 +20,8 @@ pub struct Properties {
     pub indexes: BTreeMap<String, IndexHint>,
     /// The columns that no statement can name: those that were dropped, and the key of a random distribution.
     pub hidden: BTreeSet<usize>,
+    /// What a view's text calls the views that have been renamed since, by their positions among its sources.
+    pub written_names: BTreeMap<usize, FullName>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -31,6 +33,7 @@ enum Property {
     Check(String, CheckConstraint),
     Index(String, IndexHint),
     Hidden(usize),
+    WrittenName(usize, FullName),
 }
 
 /// An expression that is stored as text, as a view is, and bound anew by each statement that needs it.
@@ -98,7 +101,7 @@ impl Properties {
 
     pub fn since(&self) -> ClusterVersion {
         // Every field is named, so that a new one cannot be added without its version.
-        let Self { comments: _, defaults: _, sequences: _, checks: _, indexes: _, hidden: _ } = self;
+        let Self { comments: _, defaults: _, sequences: _, checks: _, indexes: _, hidden: _, written_names: _ } = self;
         if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
     }
 
@@ -155,6 +158,7 @@ impl From<Vec<Property>> for Properties {
                 Property::Check(name, check) => drop(all.checks.insert(name, check)),
                 Property::Index(name, index) => drop(all.indexes.insert(name, index)),
                 Property::Hidden(column) => drop(all.hidden.insert(column)),
+                Property::WrittenName(source, name) => drop(all.written_names.insert(source, name)),
             }
         }
         all
@@ -162,13 +166,14 @@ impl From<Vec<Property>> for Properties {
 }
 
 impl From<Properties> for Vec<Property> {
-    fn from(Properties { comments, defaults, sequences, checks, indexes, hidden }: Properties) -> Self {
+    fn from(Properties { comments, defaults, sequences, checks, indexes, hidden, written_names }: Properties) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
         stored.extend(defaults.into_iter().map(|(column, value)| Property::Default(column, value)));
         stored.extend(sequences.into_iter().map(|(column, sequence)| Property::Sequence(column, sequence)));
         stored.extend(checks.into_iter().map(|(name, check)| Property::Check(name, check)));
         stored.extend(indexes.into_iter().map(|(name, index)| Property::Index(name, index)));
         stored.extend(hidden.into_iter().map(Property::Hidden));
+        stored.extend(written_names.into_iter().map(|(source, name)| Property::WrittenName(source, name)));
         stored
     }
 }

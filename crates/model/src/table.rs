@@ -74,13 +74,54 @@ pub struct ViewClock {
 /// A table or a view that a view's text names, as it was when that view was created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewSource {
+    /// A view's follows each rename. `View::sources_as_written` has the one in the text.
     pub name: FullName,
     /// Whether the text gives the schema.
     pub is_qualified: bool,
-    /// The origin of a table of the user's. Anything else cannot be renamed, and goes by `name`.
+    /// The origin of a table of the user's. Anything else goes by `name`.
     pub table: Option<TableId>,
     /// What its columns were called. The view does not see those that were added since.
     pub columns: Vec<String>,
+}
+
+impl View {
+    /// Each source, with the name by which the text knows it.
+    pub fn sources_as_written(&self) -> impl Iterator<Item = (&FullName, &ViewSource)> {
+        let sources = self.sources.iter().enumerate();
+        sources.map(|(at, source)| (self.properties.written_names.get(&at).unwrap_or(&source.name), source))
+    }
+
+    pub fn reads_view(&self, name: &FullName) -> bool {
+        self.sources.iter().any(|source| source.is_view(name))
+    }
+
+    /// What it becomes when the view `old` is renamed.
+    pub fn following(&self, old: &FullName, new: &FullName) -> Self {
+        let mut view = self.clone();
+        for at in (0..self.sources.len()).filter(|&at| self.sources[at].is_view(old)) {
+            view.redirect(at, new.clone());
+        }
+        view
+    }
+
+    /// Makes a source stand for the view `name`, and leaves the text as it is.
+    pub fn redirect(&mut self, source: usize, name: FullName) {
+        let before = std::mem::replace(&mut self.sources[source].name, name);
+        let written = self.properties.written_names.remove(&source).unwrap_or(before);
+        if written != self.sources[source].name {
+            self.properties.written_names.insert(source, written);
+        }
+    }
+}
+
+impl ViewSource {
+    fn is_view(&self, name: &FullName) -> bool {
+        self.table.is_none() && self.name == *name
+    }
+
+    pub fn called(&self, name: &FullName) -> Self {
+        Self { name: name.clone(), ..self.clone() }
+    }
 }
 
 impl Table {

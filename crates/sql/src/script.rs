@@ -188,8 +188,8 @@ pub fn distribution_text(table: &Table) -> String {
 /// To be run with `public` as the search path. `now` gives a source's present name and columns. Where those are no
 /// longer what the view's text says, SOURCES tells the difference.
 pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, Vec<String>)>) -> String {
-    let listed = |source: &ViewSource| {
-        let (name, columns) = now(source)?;
+    let listed = |(written, source): (_, &ViewSource)| {
+        let ((name, columns), source) = (now(source)?, source.called(written));
         let is_found = source.is_qualified || name.schema == PUBLIC;
         let written = match source.is_qualified {
             true => quote_full_name(&source.name),
@@ -199,7 +199,7 @@ pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, V
         let is_plain = is_found && name == source.name && columns == source.columns;
         (!is_plain).then(|| format!("{written} ({known}) AS {}", quote_full_name(&name)))
     };
-    let sources = match view.sources.iter().filter_map(listed).join(", ") {
+    let sources = match view.sources_as_written().filter_map(listed).join(", ") {
         sources if sources.is_empty() => sources,
         sources => format!(" SOURCES ({sources})"),
     };

@@ -77,6 +77,8 @@ pub enum Statement {
     RenameView {
         old: Arc<View>,
         new: Arc<View>,
+        /// The views that name it.
+        readers: Vec<Arc<View>>,
     },
     DrainNode {
         name: String,

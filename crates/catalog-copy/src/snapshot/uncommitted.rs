@@ -81,6 +81,11 @@ impl Snapshot {
                 self.claim_name(&view.name, *replace)?;
                 self.overlay.put(ObjectKey::View(view.name.clone()), Object::View(view.clone()));
             }
+            Change::FollowRename(rename) => {
+                if let Some(view) = rename.applied_to(self.view(&rename.reader)) {
+                    self.overlay(&Change::CreateView { view, replace: true })?;
+                }
+            }
             Change::DropView(name) if self.view(name).is_none() => return Err(no_such_view(name)),
             Change::DropView(name) => self.overlay.remove(ObjectKey::View(name.clone())),
             Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {

@@ -10,6 +10,7 @@ mod random;
 mod restarts;
 mod splits;
 mod stages;
+mod temporary;
 
 use std::sync::Arc;
 

@@ -149,6 +149,11 @@ impl<'base> Commit<'base> {
                 definitions::claim_name(&self.objects(rows), &view.name, replace)?;
                 self.draft.objects.put(ObjectKey::View(view.name.clone()), Object::View(view));
             }
+            Change::FollowRename(rename) => {
+                if let Some(view) = rename.applied_to(self.objects(rows).view(&rename.reader)?) {
+                    self.add(rows, Change::CreateView { view, replace: true })?;
+                }
+            }
             Change::DropView(name) => {
                 if self.objects(rows).view(&name)?.is_none() {
                     return Err(dropped_meanwhile("view", name).into());

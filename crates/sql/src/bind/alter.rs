@@ -87,12 +87,9 @@ impl Binder<'_> {
             _ => return Err(Error::unsupported(format!("changing more than the name of the view \"{}\"", old.name))),
         };
         // Views find a table again by its id, but another view only by its name.
-        let reads_it = |view: &Arc<View>| view.sources.iter().any(|it| it.table.is_none() && it.name == old.name);
-        if let Some(reader) = self.schema.views().find(reads_it) {
-            return Err(Error::unsupported("renaming a view that another view reads")
-                .with_detail(format!("{} depends on it.", reader.name)));
-        }
-        Ok(Statement::RenameView { new: Arc::new(View { name, ..View::clone(&old) }), old })
+        let views = self.schema.views().inspect(|_| model::interrupt::poll());
+        let readers = views.filter(|view| view.reads_view(&old.name)).collect();
+        Ok(Statement::RenameView { new: Arc::new(View { name, ..View::clone(&old) }), old, readers })
     }
 
     fn apply<'a>(&mut self, action: &'a Action, altering: &mut Altering<'a>) -> Result<()> {

@@ -21,8 +21,10 @@ use crate::{
 pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environment) -> Result<String> {
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, Parameters::NONE);
-        let is_unchanged = |source| binder.bound_to(source).is_some_and(|named| today(source, &named, true).is_none());
-        if view.sources.iter().all(is_unchanged) {
+        let is_unchanged = |(written, source): (_, &ViewSource)| {
+            binder.bound_to(source).is_some_and(|named| today(&source.called(written), &named, true).is_none())
+        };
+        if view.sources_as_written().all(is_unchanged) {
             return Ok(view.sql.clone());
         }
         binder.respellings = Some(Vec::new());
@@ -45,7 +47,11 @@ impl Binder<'_> {
 
 /// None if the name that was written still serves.
 fn today(source: &ViewSource, named: &Named, has_alias: bool) -> Option<String> {
-    let name = if let Named::Table(table) = named { table.full_name() } else { source.name.clone() };
+    let name = match named {
+        Named::Table(table) => table.full_name(),
+        Named::View(view) => view.name.clone(),
+        Named::System(_) => source.name.clone(),
+    };
     let has_same_columns = named.columns().iter().map(|column| &column.name).eq(&source.columns);
     if has_same_columns && name == source.name && (source.is_qualified || name.schema == PUBLIC) {
         return None;

@@ -78,8 +78,8 @@ impl Binder<'_> {
             full.name == name.name && is_qualified.then_some(&full.schema) == name.schema.as_ref()
         };
         if let Some(view) = self.open_views.last() {
-            let is_meant = |source: &&ViewSource| is_written(&source.name, source.is_qualified);
-            let found = view.sources.iter().find(is_meant).and_then(|it| Some((it.clone(), self.bound_to(it)?)));
+            let found = view.sources_as_written().find(|(written, source)| is_written(written, source.is_qualified));
+            let found = found.and_then(|(written, source)| Some((source.called(written), self.bound_to(source)?)));
             return found.ok_or_else(|| no_such_relation(name));
         }
         let listed = self.listed_sources.iter().find(|listed| is_written(&listed.name, listed.is_qualified));
@@ -100,8 +100,8 @@ impl Binder<'_> {
         };
         if let Some(listed) = listed {
             let visible = named.visible_columns();
-            // Only a table is found again by something other than its name.
-            if listed.columns.len() > visible.len() || (source.table.is_none() && listed.name != source.name) {
+            // The views in `shardline` are never renamed.
+            if listed.columns.len() > visible.len() || (source.name.is_system() && listed.name != source.name) {
                 return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("{name} cannot stand for {meant}"));
             }
             source.name = listed.name.clone();

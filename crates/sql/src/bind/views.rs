@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use expression::{Environment, LiteralClock, TimeZone};
 use itertools::Itertools;
-use model::{Error, Result, SqlState, TableColumn, View, ViewClock};
+use model::{Error, Properties, Result, SqlState, TableColumn, View, ViewClock, ViewSource};
 
 use super::{
     Binder, Rows, fail,
@@ -72,11 +72,19 @@ impl Binder<'_> {
         if !listed.is_empty() {
             parse(&sql)?;
         }
-        let properties = self.schema.view(&name).map(|replaced| replaced.properties.clone()).unwrap_or_default();
-        Ok(Statement::CreateView {
-            view: Arc::new(View { name, sql, columns, sources, written, properties }),
-            or_replace,
-        })
+        let comments = self.schema.view(&name).map(|replaced| replaced.properties.comments.clone()).unwrap_or_default();
+        let mut view =
+            View { name, sql, columns, sources, written, properties: Properties { comments, ..Default::default() } };
+        // In a backup, a name in the text may stand for a view that has been renamed.
+        for listed in &definition.sources {
+            let is_listed = |it: &ViewSource| it.name == listed.name && it.is_qualified == listed.is_qualified;
+            if let Some(at) = view.sources.iter().position(is_listed)
+                && let Some((meant, Named::View(_))) = self.look_up(&listed.meant)
+            {
+                view.redirect(at, meant);
+            }
+        }
+        Ok(Statement::CreateView { view: Arc::new(view), or_replace })
     }
 
     pub fn clock(&self) -> ViewClock {

@@ -1,0 +1,55 @@
+//! Temporary tables among sessions and through failures. `sql/temporary.slt` has what one session sees.
+
+use nix::sys::signal::Signal;
+
+use crate::harness::{Cluster, eventually};
+
+const CREATE: &str = "CREATE TEMP TABLE t AS SELECT generate_series(1, 1000) AS n";
+const COUNT: &str = "SELECT count(*) FROM t";
+
+#[tokio::test]
+async fn no_other_session_can_reach_a_temporary_table() {
+    let cluster = Cluster::start(1).await;
+    let (owner, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    owner.run(CREATE).await;
+    let schema = owner.row("SELECT table_schema FROM information_schema.tables WHERE table_name = 't'").await;
+    for listing in ["shardline.tables", "pg_class WHERE relname = 't'", "pg_namespace WHERE nspname LIKE 'pg_temp%'"] {
+        assert_eq!(other.row(&format!("SELECT count(*) FROM {listing}")).await, "0", "{listing}");
+    }
+    other.run("CREATE TEMP TABLE t (n integer)").await;
+    assert_eq!(other.copy("COPY t FROM STDIN", "1\n2\n").await.unwrap(), 2);
+    for (sql, state) in [
+        (format!("TABLE {schema}.t"), "42P01"),
+        (format!("TRUNCATE {schema}.t"), "3F000"),
+        (format!("CREATE TABLE {schema}.u (n integer)"), "3F000"),
+        (format!("DROP SCHEMA {schema} CASCADE"), "0A000"),
+    ] {
+        assert_eq!(other.state(&sql).await, state, "{sql}");
+    }
+    assert_eq!([owner.row(COUNT).await, other.row(COUNT).await], ["1000", "2"]);
+}
+
+#[tokio::test]
+async fn temporary_tables_outlive_other_nodes_and_go_with_their_session_or_its_node() {
+    let cluster = Cluster::start(5).await;
+    let (closed, paused, killed) = (cluster.connect(1).await, cluster.connect(4).await, cluster.connect(5).await);
+    closed.run("CREATE TABLE t (n integer)").await;
+    for client in [&closed, &paused, &killed] {
+        client.run(CREATE).await;
+    }
+    cluster.kill([5]).await;
+    cluster.signal(4, Signal::SIGSTOP);
+    assert_eq!(closed.row(COUNT).await, "1000");
+    drop(closed);
+    let has_files = || (1..=3).any(|node| !cluster.segments(node).is_empty());
+    assert!(has_files());
+    tokio::time::sleep(timeouts::LEASE).await;
+    eventually("the tables' files are deleted", async || !has_files()).await;
+
+    // The name must not fall through to the permanent table.
+    cluster.signal(4, Signal::SIGCONT);
+    eventually("the session hears of its loss", async || paused.state(COUNT).await == "55000").await;
+    assert_eq!(paused.state("DROP TABLE t").await, "55000");
+    paused.run("DISCARD TEMP").await;
+    assert_eq!(paused.row(COUNT).await, "0");
+}
