@@ -43,7 +43,6 @@ async fn temporary_tables_outlive_other_nodes_and_go_with_their_session_or_its_n
     drop(closed);
     let has_files = || (1..=3).any(|node| !cluster.segments(node).is_empty());
     assert!(has_files());
-    tokio::time::sleep(timeouts::LEASE).await;
     eventually("the tables' files are deleted", async || !has_files()).await;
 
     // The name must not fall through to the permanent table.
