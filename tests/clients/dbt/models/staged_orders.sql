@@ -1,0 +1,1 @@
+select id, customer, total, changed from {{ source('raw', 'orders') }}
