@@ -355,6 +355,21 @@ async fn the_second_of_two_drops_that_overlap_is_a_conflict_and_can_be_run_again
 }
 
 #[tokio::test]
+async fn drops_that_overlap_all_succeed_if_each_is_a_transaction_of_its_own() {
+    let cluster = Cluster::start(1).await;
+    let clients = futures::future::join_all([1; 4].map(|node| cluster.connect(node))).await;
+    let tables = ["a", "b", "c", "d"];
+    for _ in 0..20 {
+        let create = tables.map(|name| format!("CREATE TABLE {name} (n integer);")).concat();
+        clients[0].run(&format!("{create} CREATE VIEW v AS SELECT 1 FROM a, b, c, d")).await;
+        let drops =
+            clients.iter().zip(tables).map(async |(it, name)| it.run(&format!("DROP TABLE {name} CASCADE")).await);
+        futures::future::join_all(drops).await;
+        assert_eq!(clients[0].row("SELECT count(name) FROM shardline.definitions").await, "0");
+    }
+}
+
+#[tokio::test]
 async fn concurrent_transfers_neither_make_nor_lose_money() {
     const ACCOUNTS: usize = 12;
     const TRANSFERS_EACH: usize = 40;
