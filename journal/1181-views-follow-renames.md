@@ -15,8 +15,11 @@ A reader that is new, or has another text, is not changed, so the commit still f
 ## Overlapping drops
 
 Those two threads then both drop the reader by CASCADE. PostgreSQL makes the second wait; ours failed with 40001, which dbt does not retry. A dbt project on four threads
-passed by luck, but of 80 such drops, sent four at a time, 56 failed. A DROP that is its transaction's only statement, and of which the client has heard nothing, is
-now run again on a new snapshot. Letting the catalog pass over a view that is gone would not do: the view may have been made again, with other sources.
+passed by luck, but of 80 such drops, sent four at a time, 56 failed.
+
+My first guess (691429c) was to run a DROP again if it is its transaction's only statement. The project's next run failed all the same: with `--full-refresh`, dbt drops
+a seed by CASCADE within the transaction that loads it. So that is removed, and the catalog now passes over a dependent view that is gone. It drops one that is still there
+only if it has the text that the writer saw and has just lost a source, since a view may have been made again from the same text with other sources.
 
 ## The test's dbt
 

@@ -1,8 +1,13 @@
 //! Temporary tables among sessions and through failures. `sql/temporary.slt` has what one session sees.
 
+use std::time::Duration;
+
 use nix::sys::signal::Signal;
 
 use crate::harness::{Cluster, eventually};
+
+/// The catalog gives up no session sooner.
+const LEASE: Duration = Duration::from_secs(30);
 
 const CREATE: &str = "CREATE TEMP TABLE t AS SELECT generate_series(1, 1000) AS n";
 const COUNT: &str = "SELECT count(*) FROM t";
@@ -43,6 +48,7 @@ async fn temporary_tables_outlive_other_nodes_and_go_with_their_session_or_its_n
     drop(closed);
     let has_files = || (1..=3).any(|node| !cluster.segments(node).is_empty());
     assert!(has_files());
+    tokio::time::sleep(LEASE).await;
     eventually("the tables' files are deleted", async || !has_files()).await;
 
     // The name must not fall through to the permanent table.

@@ -338,7 +338,6 @@ async fn the_second_of_two_drops_that_overlap_is_a_conflict_and_can_be_run_again
     let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
     // What commits first, and what commits second.
     for (early, late) in [
-        ("DROP TABLE s.a CASCADE", "DROP TABLE s.b CASCADE"),
         ("DROP VIEW s.v", "DROP VIEW IF EXISTS s.v"),
         ("DROP TABLE s.c", "DROP TABLE IF EXISTS s.c"),
         ("DROP TABLE s.c", "DROP SCHEMA s CASCADE"),
@@ -355,18 +354,34 @@ async fn the_second_of_two_drops_that_overlap_is_a_conflict_and_can_be_run_again
 }
 
 #[tokio::test]
-async fn drops_that_overlap_all_succeed_if_each_is_a_transaction_of_its_own() {
+async fn a_cascade_passes_over_a_view_that_is_gone_and_spares_one_that_has_other_sources_by_now() {
     let cluster = Cluster::start(1).await;
-    let clients = futures::future::join_all([1; 4].map(|node| cluster.connect(node))).await;
-    let tables = ["a", "b", "c", "d"];
-    for _ in 0..20 {
-        let create = tables.map(|name| format!("CREATE TABLE {name} (n integer);")).concat();
-        clients[0].run(&format!("{create} CREATE VIEW v AS SELECT 1 FROM a, b, c, d")).await;
-        let drops =
-            clients.iter().zip(tables).map(async |(it, name)| it.run(&format!("DROP TABLE {name} CASCADE")).await);
-        futures::future::join_all(drops).await;
-        assert_eq!(clients[0].row("SELECT count(name) FROM shardline.definitions").await, "0");
+    let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
+    let reader = "CREATE VIEW v AS SELECT * FROM a, b";
+    let remade = format!("DROP VIEW a CASCADE; CREATE VIEW a AS SELECT 1 AS x; {reader}");
+    for (meanwhile, commits, left) in [
+        ("DROP VIEW b CASCADE", true, ""),
+        ("ALTER VIEW b RENAME TO c", true, "c"),
+        ("ALTER VIEW v RENAME TO c", false, "abct"),
+        (&remade, false, "abtv"),
+    ] {
+        first.run("DROP VIEW IF EXISTS a, b, c, v; DROP TABLE IF EXISTS t; CREATE TABLE t (x integer)").await;
+        first.run(&format!("CREATE VIEW a AS SELECT x FROM t; CREATE VIEW b AS SELECT 1 AS y; {reader}")).await;
+        second.run("BEGIN; DROP TABLE t CASCADE").await;
+        first.run(meanwhile).await;
+        match commits {
+            true => second.run("COMMIT").await,
+            false => assert_eq!(second.state("COMMIT").await, "40001", "{meanwhile}"),
+        }
+        let names = first.rows("SELECT name FROM shardline.definitions WHERE kind <> 'schema' ORDER BY 1").await;
+        assert_eq!(names.concat(), left, "{meanwhile}");
     }
+    // The same text may come to mean another source.
+    first.run("ALTER VIEW a RENAME TO old_a; CREATE VIEW a AS SELECT 2 AS x").await;
+    second.run("BEGIN; DROP VIEW old_a CASCADE").await;
+    first.run(&format!("DROP VIEW v; {reader}")).await;
+    assert_eq!(second.state("COMMIT").await, "40001");
+    assert_eq!(first.row("SELECT x FROM v").await, "2");
 }
 
 #[tokio::test]

@@ -94,21 +94,37 @@ pub enum Change {
     /// Makes a view follow the rename of another. Unlike a new definition, this does not conflict with a concurrent rename
     /// of another of its sources. A reader that has been dropped or given another text is passed over.
     FollowRename(Box<FollowRename>),
+    /// Drops a view by CASCADE, after what it reads. If it is gone already, it is passed over. The commit fails with 40001
+    /// if it has another text than the writer saw, or no longer lacks a source.
+    DropDependent {
+        name: FullName,
+        text: TextDigest,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FollowRename {
     pub reader: FullName,
     /// The reader's, as the writer saw it.
-    pub sql: String,
+    pub text: TextDigest,
     pub old: FullName,
     pub new: FullName,
+}
+
+/// Stands for a view's text in a change, since one statement may reach thousands of long views.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TextDigest(u64);
+
+impl TextDigest {
+    pub fn of(view: &View) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(view.sql.as_bytes()))
+    }
 }
 
 impl FollowRename {
     /// What the reader becomes, given what has its name now.
     pub fn applied_to(&self, reader: Option<Arc<View>>) -> Option<Arc<View>> {
-        reader.filter(|it| it.sql == self.sql).map(|it| Arc::new(it.following(&self.old, &self.new)))
+        reader.filter(|it| TextDigest::of(it) == self.text).map(|it| Arc::new(it.following(&self.old, &self.new)))
     }
 }
 

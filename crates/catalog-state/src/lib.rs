@@ -19,7 +19,7 @@ mod since;
 pub mod state;
 pub mod user;
 
-pub use change::{Change, FollowRename, Premise, Step, concurrent_update};
+pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
 pub use limits::Limits;
 pub use member::{Member, MemberState};
 pub use overlaps::Overlaps;

@@ -71,7 +71,8 @@ impl Change {
             Self::CommentOnSchema { .. }
             | Self::CreateCounter { .. }
             | Self::TemporarySchema(_)
-            | Self::FollowRename(_) => V2,
+            | Self::FollowRename(_)
+            | Self::DropDependent { .. } => V2,
         }
     }
 }

@@ -25,7 +25,8 @@ pub use catalog::{Catalog, unknown_outcome};
 pub use catalog_copy::{Class, HistoryMark, Needed, Snapshot, TicketLimits, owner_of};
 pub use catalog_state::{
     Change, Deletions, FollowRename, IntentId, Member, MemberState, Overlaps, Premise, Progress, Replication, Segment,
-    SegmentId, Shortfall, Size, Step, Task, User, UserChange, Verifier, concurrent_update, no_such_user, wanted_copies,
+    SegmentId, Shortfall, Size, Step, Task, TextDigest, User, UserChange, Verifier, concurrent_update, no_such_user,
+    wanted_copies,
 };
 pub use config::{Config, Start};
 pub use holdings::{Intent, Pin};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use catalog::{Change, FollowRename, Member, MemberState};
+use catalog::{Change, FollowRename, Member, MemberState, TextDigest};
 use futures::StreamExt;
-use model::{Column, Error, NodeId, Result, SqlState, Type, View, logical::Query};
+use model::{ClusterVersion, Column, Error, NodeId, Result, SqlState, Type, logical::Query};
 use planner::Goal;
 use sql::Statement;
 
@@ -114,10 +114,18 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         }
         Statement::CreateSchema { name, .. } => change_all(vec![Change::CreateSchema(name)], "CREATE SCHEMA"),
         // A table that has been renamed meanwhile is no longer the one that the client means to drop.
-        Statement::Drop { tag, views, tables, schemas } => {
+        Statement::Drop { tag, views, tables, dependents, schemas } => {
             let tables = tables.into_iter().flat_map(|it| [Change::ExpectToDrop(it.clone()), Change::DropTable(it.id)]);
             let views = views.into_iter().map(Change::DropView);
-            change_all(views.chain(tables).chain(schemas.into_iter().map(Change::DropSchema)).collect(), tag)
+            let may_pass_over = run.view.snapshot.cluster_version() >= ClusterVersion::V2;
+            let dependents = dependents.into_iter().map(|name| match run.view.snapshot.view(&name) {
+                Some(view) if may_pass_over => Change::DropDependent { name, text: TextDigest::of(&view) },
+                _ => Change::DropView(name),
+            });
+            change_all(
+                views.chain(tables).chain(dependents).chain(schemas.into_iter().map(Change::DropSchema)).collect(),
+                tag,
+            )
         }
         Statement::Truncate { tables, restarts } => {
             tables::truncate(run, transaction, tables, restarts).await.map(|()| Outcome::done("TRUNCATE TABLE"))
@@ -126,16 +134,12 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             change_all(vec![Change::CreateView { view, replace: or_replace }], "CREATE VIEW")
         }
         Statement::RenameView { old, new, readers } => {
-            let follow = |reader: &Arc<View>| {
+            let follow = |reader| {
+                let text = TextDigest::of(&*run.view.snapshot.view(&reader)?);
                 let (old, new) = (old.name.clone(), new.name.clone());
-                Change::FollowRename(Box::new(FollowRename {
-                    reader: reader.name.clone(),
-                    sql: reader.sql.clone(),
-                    old,
-                    new,
-                }))
+                Some(Change::FollowRename(Box::new(FollowRename { reader, text, old, new })))
             };
-            let follow: Vec<_> = readers.iter().map(follow).collect();
+            let follow: Vec<_> = readers.into_iter().filter_map(follow).collect();
             let (drop, create) = (Change::DropView(old.name.clone()), Change::CreateView { view: new, replace: false });
             change_all([Change::ExpectView(old), create, drop].into_iter().chain(follow).collect(), "ALTER VIEW")
         }

@@ -396,7 +396,7 @@ fn change_bytes(change: &Change) -> usize {
     let properties = |properties: &Properties| 2 * model::encoded_len(properties);
     let bytes = match change {
         Change::CommentOnSchema { text, .. } => text.as_ref().map_or(0, String::len),
-        Change::FollowRename(rename) => CHANGE_BYTES + rename.sql.len(),
+        Change::FollowRename(_) => CHANGE_BYTES,
         Change::CreateTable(table) => columns(&table.columns) + properties(&table.properties),
         Change::AlterTable(table)
         | Change::ReplaceTable { new: table, .. }

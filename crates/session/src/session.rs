@@ -1,5 +1,4 @@
 mod commands;
-mod commit;
 
 use std::{mem, sync::Arc};
 
@@ -299,8 +298,6 @@ impl Session {
     }
 
     async fn run(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
-        let is_first = self.transaction.work.pinned().is_none();
-        self.transaction.lone_drop = (is_first && parsed.is_drop()).then(|| parsed.clone());
         if let Some(command) = parsed.session_command() {
             return self.command(command).await;
         }
@@ -332,7 +329,12 @@ impl Session {
     async fn end_statement(&mut self, scope: &Scope) -> Result<()> {
         match self.block {
             Block::Statement => {
-                let committed = self.commit(scope).await;
+                let transaction = mem::replace(&mut self.transaction, UserTransaction::new(&self.temporary));
+                let temporary = transaction.work.temporary.clone();
+                let committed = transaction.commit(&self.engine, &self.login, scope).await;
+                if committed.is_ok() {
+                    self.temporary = temporary;
+                }
                 self.end_transaction(committed.is_ok());
                 committed
             }

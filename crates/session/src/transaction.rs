@@ -2,7 +2,6 @@ use access::Login;
 use catalog::Ticket;
 use coordinator::{Scope, TemporarySchema, Transaction, View};
 use model::{Result, Right};
-use sql::Parsed;
 use system::{Caller, Listing};
 
 use crate::Engine;
@@ -10,8 +9,6 @@ use crate::Engine;
 /// A transaction, with the part of it that depends on who is asking. Dropping it undoes its work.
 pub struct UserTransaction {
     pub work: Transaction,
-    /// Its statement, if that is a DROP and it has no other.
-    pub lone_drop: Option<Parsed>,
     /// Its row in `shardline.transactions`.
     listing: Option<Listing>,
     /// The most that its statements have needed.
@@ -22,7 +19,7 @@ impl UserTransaction {
     pub fn new(temporary: &TemporarySchema) -> Self {
         let mut work = Transaction::default();
         work.temporary = temporary.clone();
-        Self { work, lone_drop: None, listing: None, right: None }
+        Self { work, listing: None, right: None }
     }
 
     /// As `Transaction::view`.

@@ -63,6 +63,8 @@ pub enum Statement {
         tag: &'static str,
         views: Vec<FullName>,
         tables: Vec<Arc<Table>>,
+        /// Each comes after something that it reads.
+        dependents: Vec<FullName>,
         schemas: Vec<String>,
     },
     Truncate {
@@ -78,7 +80,7 @@ pub enum Statement {
         old: Arc<View>,
         new: Arc<View>,
         /// The views that name it.
-        readers: Vec<Arc<View>>,
+        readers: Vec<FullName>,
     },
     DrainNode {
         name: String,

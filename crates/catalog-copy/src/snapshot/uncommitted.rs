@@ -86,6 +86,7 @@ impl Snapshot {
                     self.overlay(&Change::CreateView { view, replace: true })?;
                 }
             }
+            Change::DropDependent { name, .. } => self.overlay(&Change::DropView(name.clone()))?,
             Change::DropView(name) if self.view(name).is_none() => return Err(no_such_view(name)),
             Change::DropView(name) => self.overlay.remove(ObjectKey::View(name.clone())),
             Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {

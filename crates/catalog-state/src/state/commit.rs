@@ -17,7 +17,7 @@ use super::{
     stages,
 };
 use crate::{
-    Change, IntentId, Overlaps, Segment, SegmentId,
+    Change, IntentId, Overlaps, Segment, SegmentId, TextDigest,
     change::{concurrent_update, conflict, dropped_meanwhile, table_dropped},
     quorum,
     records::{Records, Size},
@@ -154,6 +154,15 @@ impl<'base> Commit<'base> {
                     self.add(rows, Change::CreateView { view, replace: true })?;
                 }
             }
+            Change::DropDependent { name, text } => match self.objects(rows).view(&name)? {
+                None => {}
+                Some(view)
+                    if TextDigest::of(&view) == text && definitions::lacks_source(&self.objects(rows), &view)? =>
+                {
+                    self.add(rows, Change::DropView(name))?
+                }
+                Some(_) => return Err(dropped_meanwhile("view", name).into()),
+            },
             Change::DropView(name) => {
                 if self.objects(rows).view(&name)?.is_none() {
                     return Err(dropped_meanwhile("view", name).into());

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use model::{Error, FullName, Table, View};
+use model::{Error, FullName, Table, View, ViewSource};
 
 use super::{
     Fault,
@@ -71,21 +71,28 @@ pub(super) fn claim_name(objects: &Objects<Rows>, name: &FullName, replace_view:
     if objects.is_taken(name, replace_view)? { Err(name_taken(name).into()) } else { Ok(()) }
 }
 
+pub(super) fn lacks_source(objects: &Objects<Rows>, view: &View) -> Result<bool, Fault> {
+    for source in &view.sources {
+        let exists = match source.table {
+            Some(origin) => objects.table_id(&ObjectKey::TableOrigin(origin))?.is_some(),
+            None => source.name.is_system() || objects.view(&source.name)?.is_some(),
+        };
+        if !exists {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Every view must have what it reads. The writer has checked this on its snapshot, so only a race makes it fail.
 pub(super) fn check_views(rows: &Rows, draft: &Overlay, dropped_views: &BTreeSet<FullName>) -> Result<(), Fault> {
     let objects = draft.over(rows, NEWEST);
     let check = |view: &View| {
         let is_the_writers = draft.has(&ObjectKey::View(view.name.clone()));
-        for source in &view.sources {
-            let exists = match source.table {
-                Some(origin) => objects.table_id(&ObjectKey::TableOrigin(origin))?.is_some(),
-                // The writer has dropped all readers that it saw. This one means the old view, and not a new one of its name.
-                None if !is_the_writers && dropped_views.contains(&source.name) => false,
-                None => source.name.is_system() || objects.view(&source.name)?.is_some(),
-            };
-            if !exists {
-                return Err(conflict(&format!("view \"{}\" would be left without what it reads", view.name)).into());
-            }
+        // The writer has dropped all readers that it saw. This one means the old view, and not a new one of its name.
+        let is_stale = |source: &ViewSource| source.table.is_none() && dropped_views.contains(&source.name);
+        if !is_the_writers && view.sources.iter().any(is_stale) || lacks_source(&objects, view)? {
+            return Err(conflict(&format!("view \"{}\" would be left without what it reads", view.name)).into());
         }
         Ok(())
     };

@@ -88,7 +88,7 @@ impl Binder<'_> {
         };
         // Views find a table again by its id, but another view only by its name.
         let views = self.schema.views().inspect(|_| model::interrupt::poll());
-        let readers = views.filter(|view| view.reads_view(&old.name)).collect();
+        let readers = views.filter(|view| view.reads_view(&old.name)).map(|view| view.name.clone()).collect();
         Ok(Statement::RenameView { new: Arc::new(View { name, ..View::clone(&old) }), old, readers })
     }
 

@@ -36,7 +36,7 @@ impl Binder<'_> {
         if let (Some(view), false) = (views.get(named), cascade) {
             return Err(depended_on(kind, &names.iter().join(", "), view));
         }
-        Ok(Statement::Drop { tag, views, tables, schemas: Vec::new() })
+        Ok(Statement::Drop { tag, dependents: views.split_off(named), views, tables, schemas: Vec::new() })
     }
 
     pub fn drop_schemas(&self, names: &[String], if_exists: bool, cascade: bool) -> Result<Statement> {
@@ -56,8 +56,9 @@ impl Binder<'_> {
         if let (Some(name), false) = (tables.first().map(|it| it.full_name()).or(views.first().cloned()), cascade) {
             return Err(depended_on("schema", &name.schema, &name));
         }
+        let within = views.len();
         self.add_dependents(&tables, &mut views);
-        Ok(Statement::Drop { tag: "DROP SCHEMA", views, tables, schemas })
+        Ok(Statement::Drop { tag: "DROP SCHEMA", dependents: views.split_off(within), views, tables, schemas })
     }
 
     /// Adds the views that read any of these, directly or not.

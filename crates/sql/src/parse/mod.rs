@@ -135,11 +135,6 @@ impl Parsed {
         matches!(self.syntax(), Syntax::Query(_))
     }
 
-    /// Whether it drops tables, views or schemas.
-    pub fn is_drop(&self) -> bool {
-        matches!(self.syntax(), Syntax::Drop { .. } | Syntax::DropSchema { .. })
-    }
-
     /// The query that it is, or whose rows it would store or explain.
     pub fn query(&self) -> Option<&ast::Query> {
         let syntax = match self.syntax() {
