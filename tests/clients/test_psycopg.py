@@ -134,7 +134,7 @@ def test_the_text_with_which_asyncpg_resets_a_pooled_connection(connection):
 
 def rolled_up(connection, outputs, keys, value):
     text = f"select {outputs} from generate_series(1, 1) k where k + 1 > 0 group by {keys}"
-    return sorted(connection.execute(text, {"p": value, "q": 1}), key=str)
+    return sorted(connection.execute(text, {"p": value, "q": type(value)(1)}), key=str)
 
 
 @pytest.mark.parametrize(
@@ -149,13 +149,16 @@ def rolled_up(connection, outputs, keys, value):
 def test_a_parameter_does_not_make_a_key_of_a_rollup_out_of_another_expression(connection, outputs, keys, rows):
     assert rolled_up(connection, outputs, keys, 2) == rows
     with pytest.raises(psycopg.errors.FeatureNotSupported):
-        rolled_up(connection, outputs, keys, 1)
+        rolled_up(connection, outputs, keys, psycopg.types.numeric.Int4(1))
 
 
 @pytest.mark.parametrize(
     "outputs, keys, rows",
     [
         ("k + %(p)s, sum(k + 1)", "rollup (1)", [(2, 2), (None, 2)]),
+        # The parameter is a smallint, which makes another key than the integer 1 does.
+        ("k, (k + 1) * 2", "k, rollup (k + %(p)s)", [(1, 4), (1, 4)]),
+        ("k + 1 as a, k + %(p)s as b, grouping(k + 1)", "rollup (b), a", [(2, 2, 0), (2, None, 0)]),
         ("%(p)s::int, k + 1", "rollup (1, 2)", [(1, 2), (1, None), (None, None)]),
         ("case when %(p)s = 1 then k + 1 else k end, count(*)", "rollup (1)", [(2, 1), (None, 1)]),
     ],

@@ -15,7 +15,7 @@ use datafusion::{
 };
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use expression::oids;
-use model::{Generated, Right, TableColumn, Type};
+use model::{Generated, Right, TableColumn};
 
 use super::{
     directory::{DATABASE_OID, Directory, OWNER, hashed_oid},
@@ -172,7 +172,7 @@ fn pg_attribute(directory: &Directory) -> Result<RecordBatch> {
             None => SYSTEM_COLUMNS[(-number - 1) as usize],
         }
     }
-    let is_text = |column: &TableColumn| matches!(column.ty, Type::Text | Type::Varchar(_));
+    let is_text = |column: &TableColumn| column.ty.is_string();
     let own =
         |&(oid, number, _): &Row| Some((&directory.relations[&oid].properties, usize::try_from(number - 1).ok()?));
     let is_hidden = |row: &Row| own(row).is_some_and(|(properties, at)| properties.hidden.contains(&at));
