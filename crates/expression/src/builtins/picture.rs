@@ -124,14 +124,19 @@ fn write_time_of_day(micros: i64, template: &str) -> Result<Option<String>> {
             return Err(lacking(written).with_detail("A time of day has no date."));
         }
     }
-    write_time(micros, 0, template)
+    write_fields(0, micros, 0, template)
 }
 
 fn write_time(local: i64, east_seconds: i32, template: &str) -> Result<Option<String>> {
+    write_fields(calendar::day_of(local), local.rem_euclid(DAY_MICROS), east_seconds, template)
+}
+
+/// `micros` count from midnight, and for a time of day may be 24 hours.
+fn write_fields(days: i32, micros: i64, east_seconds: i32, template: &str) -> Result<Option<String>> {
     if template.is_empty() {
         return Ok(None);
     }
-    let (date, micros) = (calendar::date(calendar::day_of(local)), local.rem_euclid(DAY_MICROS));
+    let date = calendar::date(days);
     let year = i64::from(calendar::named_year(date.year()).abs());
     let (month, weekday) = (MONTHS[date.month0() as usize], WEEKDAYS[date.weekday().num_days_from_sunday() as usize]);
     let (mut out, mut tokens) = (String::new(), Tokens::new(template));
@@ -176,7 +181,7 @@ fn write_time(local: i64, east_seconds: i32, template: &str) -> Result<Option<St
             "SSSS" | "SSSSS" => number(micros / SECOND_MICROS, 1),
             "MS" => format!("{:03}", micros % SECOND_MICROS / 1000),
             "US" => format!("{:06}", micros % SECOND_MICROS),
-            "AM" | "PM" => word(if micros < 12 * HOUR_MICROS { "AM" } else { "PM" }, 2),
+            "AM" | "PM" => word(if micros % DAY_MICROS < 12 * HOUR_MICROS { "AM" } else { "PM" }, 2),
             "AD" | "BC" => word(if date.year() > 0 { "AD" } else { "BC" }, 2),
             "OF" if fill => Offset(east_seconds / 60 * 60).to_string(),
             _ => return Err(lacking(written)),
