@@ -60,7 +60,8 @@ SELECT lpad(name, 4), rpad(name, 8, 'xy'), lpad(name, -1), repeat(name, n - 3), 
 SELECT trim(name), trim(BOTH 'ie' FROM name), trim(LEADING 'n' FROM name), rtrim(name, 'de'), btrim(' ' || name) FROM c
 SELECT position('a' IN name), strpos(name, ''), split_part(name, 'a', 2), split_part(name, 'a', -1), split_part(name, '', 1), starts_with(name, 'n'), overlay(name PLACING 'x' FROM 2) FROM c
 SELECT quote_ident(name), quote_ident(t), quote_literal(name), format('%s.%s', t, name), to_hex(-n), chr(64 + n) FROM c
-SELECT format('%I.%I', t, name), format('%L', name) FROM c -- refused
+SELECT format('%I.%I', t, name), format('%L', name) FROM c
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM c -- refused
 SELECT quote_ident(w) FROM c, (VALUES ('user'), ('name'), ('int'), ('a1'), ('1a'), ('a$'), (''), ('a"b'), ('left'), ('between')) v (w) WHERE t = 'one'
 SELECT name, name LIKE 'a_b', name LIKE 'a\_b', name LIKE 'a\%b', name LIKE 'a\\b', name LIKE '_mile', name ILIKE 'NAME', name ILIKE 'é%', name NOT LIKE '%a%', name LIKE '\n%' FROM c
 SELECT name, name LIKE t, t LIKE name, name LIKE NULL, name LIKE '%%', name LIKE '', name ~~ 'i%', name !~~* 'I%' FROM c

@@ -23,8 +23,7 @@ pub fn can_fail(expr: &Expr) -> bool {
 /// Whether it can make a text of any length from a short one, so that one batch might take it minutes.
 pub fn can_swell(expr: &Expr) -> bool {
     let Expr::Call { function, args, .. } = expr else { return false };
-    let swells =
-        matches!(function, Function::Builtin(id) if matches!(builtins::get(*id).name(), "repeat" | "lpad" | "rpad"));
+    let swells = matches!(function, Function::Builtin(id) if matches!(builtins::get(*id).name(), "repeat" | "lpad" | "rpad" | "format"));
     swells || args.iter().any(can_swell)
 }
 

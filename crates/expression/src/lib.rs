@@ -12,6 +12,7 @@
 
 mod builtins;
 mod calendar;
+mod comoments;
 mod decimal;
 mod display;
 mod environment;
@@ -32,7 +33,8 @@ mod typing;
 mod unicode;
 mod zone;
 
-pub use builtins::{Constraint, checked, function_signatures, key_bucket, key_range, signatures};
+pub use builtins::{Constraint, checked, function_signatures, key_bucket, key_range, quote_ident, signatures};
+pub use comoments::CoMoments;
 pub use display::display;
 pub use environment::{Environment, LiteralClock};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
@@ -47,8 +49,8 @@ pub use moments::{LongPowerSums, Moments, PowerSums};
 pub use places::Places;
 pub use run::{Compiled, as_numeric, canonical, evaluate_constant, take, to_text};
 pub use typing::{
-    Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list, number_literal,
-    spread, sum_type, summand_type,
+    Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list, interpolate,
+    is_paired_statistic, number_literal, pair, paired_statistic, spread, sum_type, summand_type,
 };
 pub use unicode::{UNICODE_VERSION, unicode_tables};
 pub use zone::{TimeZone, zone_rules_edition};

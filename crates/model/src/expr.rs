@@ -260,6 +260,8 @@ pub enum Aggregate {
     StringAgg,
     /// As `PowerSums`, of numerics that each have their own scale.
     LongPowerSums,
+    /// Of pairs of doubles, each in a bytea: their count, sums and joint spread, in a bytea. Given those, it merges them.
+    CoMoments,
 }
 
 impl Aggregate {
@@ -268,7 +270,7 @@ impl Aggregate {
         match self {
             Self::Count | Self::SumCounts => Some(Self::SumCounts),
             Self::Moments | Self::MergeMoments => Some(Self::MergeMoments),
-            Self::Sum | Self::PowerSums | Self::LongPowerSums | Self::Min | Self::Max => Some(self),
+            Self::Sum | Self::PowerSums | Self::LongPowerSums | Self::CoMoments | Self::Min | Self::Max => Some(self),
             Self::StringAgg => None,
         }
     }

@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{array::*, datatypes::*};
-use expression::{LongPowerSums, Moments, PowerSums};
+use expression::{CoMoments, LongPowerSums, Moments, PowerSums};
 use model::{Aggregate, Error, Float, Physical, Result, SqlState, Type, Value, hash::interval_nanos};
 
 use crate::{
@@ -78,6 +78,7 @@ pub fn choose<W: WithAccumulator>(function: Aggregate, ty: Type, maker: W) -> W:
         (Aggregate::Min, _) => extreme::<W, false>(ty, maker),
         (Aggregate::Max, _) => extreme::<W, true>(ty, maker),
         (Aggregate::Moments | Aggregate::MergeMoments, _) => maker.with::<Moments>(),
+        (Aggregate::CoMoments, _) => maker.with::<CoMoments>(),
         (Aggregate::PowerSums, _) => maker.with::<PowerSums>(),
         (Aggregate::LongPowerSums, _) => maker.with::<LongPowerSums>(),
         (Aggregate::StringAgg, _) => maker.with::<Concatenation>(),
@@ -429,6 +430,6 @@ pub(crate) fn add_cells<A: Accumulator>(
     grown_bytes
 }
 
-fn out_of_range(message: &str) -> Error {
+pub(crate) fn out_of_range(message: &str) -> Error {
     Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message)
 }

@@ -13,6 +13,7 @@ mod aggregate;
 mod batch;
 mod buckets;
 mod cells;
+mod comoments;
 mod concatenation;
 mod join;
 mod limits;

@@ -8,6 +8,7 @@ mod bytes;
 mod case;
 mod constraints;
 mod fields;
+mod format;
 mod groups;
 mod kinds;
 mod like;
@@ -31,6 +32,7 @@ use model::{Error, Expr, Function, FunctionId, Result, SqlState, Type};
 
 pub use self::{
     constraints::{Constraint, checked},
+    format::quote_ident,
     pattern::IN_C_LOCALE,
     polymorphic::{key_bucket, key_range},
     regex::Regexes,
@@ -42,6 +44,9 @@ pub const CAST_IN_ZONE: &str = "cast_in_zone";
 pub const MARKED: &str = "marked";
 pub const SATURATE: &str = "saturate";
 pub const VARIANCE: &str = "variance_from_moments";
+pub const PAIR: &str = "pair";
+pub const PAIRED_STATISTIC: &str = "statistic_from_comoments";
+pub const INTERPOLATE: &str = "interpolate";
 pub const EXACT_SPREAD: &str = "spread_from_power_sums";
 pub const LONG_SPREAD: &str = "spread_from_long_power_sums";
 

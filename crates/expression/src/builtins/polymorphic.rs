@@ -8,18 +8,19 @@ use arrow::{
     datatypes::{Decimal128Type, Int64Type, TimestampMicrosecondType},
 };
 use model::{
-    Comparison, Error, Expr, Result, Type, Value,
+    Comparison, Expr, Result, Type, Value,
     hash::{key_hashes, range_of, remix},
 };
 
 use super::{
     Builtin, CAST_IN_ZONE, SATURATE, fallible,
-    kinds::{Bool, Bytea, Double, Input, Int, Numeric, Output, Push, Text, Zone, invalid, within_limit},
-    text::quote_literal,
+    format::format,
+    kinds::{Bool, Bytea, Double, Input, Int, Numeric, Output, Push, Text, Zone, within_limit},
     total,
 };
 use crate::{
-    ColumnWriter, LongPowerSums, Moments, PowerSums, TimeZone, calendar,
+    CoMoments, ColumnWriter, LongPowerSums, Moments, PowerSums, TimeZone, calendar,
+    comoments::STATISTICS,
     decimal::{self, Decimal, MAX_DIGITS},
     run::{self, Call},
     typing::is_text,
@@ -47,6 +48,10 @@ pub const ALL: &[Builtin] = &[
         LongPowerSums::from_bytes(sums).spread(of_sample, root)?),
     super::constraints::CHECKED,
     super::constraints::CHECKED_NOT_NULL,
+    total!("pair", (y: Double, x: Double) -> Bytea, CoMoments::pair(y, x).as_flattened()),
+    total!("statistic_from_comoments", (state: Bytea, which: Int) -> Double,
+        STATISTICS[which as usize].1(&CoMoments::from_bytes(state))),
+    total!("interpolate", (from: Double, to: Double, share: Double) -> Double, from + share * (to - from)),
     Builtin::new("key_bucket", &[], |call| ranges(call, |hash| remix(hash, BUCKET_SEED))).seeing_nulls(),
     Builtin::new("key_range", &[], |call| ranges(call, |hash| hash)).seeing_nulls(),
 ];
@@ -117,28 +122,6 @@ fn printing(call: &Call, combine: fn(&[Option<&str>]) -> Result<Option<String>>)
 fn joined(parts: &[Option<&str>], glue: &str) -> Result<String> {
     within_limit(glue.len() * parts.len().saturating_sub(1))?;
     Ok(parts.iter().flatten().copied().collect::<Vec<_>>().join(glue))
-}
-
-fn format(parts: &[Option<&str>]) -> Result<Option<String>> {
-    let Some(mut rest) = parts[0] else { return Ok(None) };
-    let mut args = parts[1..].iter().copied();
-    let mut next = || args.next().ok_or_else(|| invalid("too few arguments for format()"));
-    let mut text = String::new();
-    while let Some((before, after)) = rest.split_once('%') {
-        memory::check()?;
-        text.push_str(before);
-        match after.chars().next() {
-            Some('%') => text.push('%'),
-            Some('s') => text.push_str(next()?.unwrap_or_default()),
-            Some('L') => text.push_str(&next()?.map_or("NULL".into(), quote_literal)),
-            Some('I' | '-' | '*' | '0'..='9') => {
-                return Err(Error::unsupported("format() with %I, positions or widths"));
-            }
-            _ => return Err(invalid("unrecognized format() type specifier")),
-        }
-        rest = &after[1..];
-    }
-    Ok(Some(text + rest))
 }
 
 /// To or from a timestamp with time zone.

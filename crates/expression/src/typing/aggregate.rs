@@ -2,9 +2,10 @@
 
 use model::{Expr, Result, Type, Value};
 
-use super::{call, numeric, undefined};
+use super::{call, case, numeric, undefined};
 use crate::{
     Environment, builtins,
+    comoments::STATISTICS,
     decimal::{self, MAX_DIGITS},
 };
 
@@ -57,4 +58,36 @@ pub fn spread(kind: Spread, state: Expr, input: Type) -> Result<Expr> {
     args.extend(decimal::shape(input).map(|values| Expr::Literal(Value::Int(values.scale.into()), Type::Integer)));
     let name = if input == Type::LongNumeric { builtins::LONG_SPREAD } else { builtins::EXACT_SPREAD };
     Ok(builtins::special(name, args, Type::LongNumeric))
+}
+
+/// Whether `paired_statistic` knows this aggregate.
+pub fn is_paired_statistic(name: &str) -> bool {
+    STATISTICS.iter().any(|(known, _)| *known == name)
+}
+
+/// The argument of `Aggregate::CoMoments`, from two doubles. It is NULL if either is.
+pub fn pair(doubles: Vec<Expr>) -> Expr {
+    builtins::special(builtins::PAIR, doubles, Type::Bytea)
+}
+
+/// Finishes `corr` or one of its family, from the result of `Aggregate::CoMoments`.
+pub fn paired_statistic(name: &str, state: Expr) -> Result<Expr> {
+    let which = STATISTICS.iter().position(|(known, _)| *known == name);
+    let which = which.ok_or_else(|| undefined(name, &[Type::Double; 2]))?;
+    let args = vec![state, Expr::Literal(Value::Int(which as i64), Type::Integer)];
+    Ok(builtins::special(builtins::PAIRED_STATISTIC, args, Type::Double))
+}
+
+/// Finishes `percentile_cont`, from the doubles or intervals of the rows on either side of `position`.
+pub fn interpolate([from, to]: [Expr; 2], position: Expr) -> Result<Expr> {
+    let environment = &Environment::default();
+    let apply = |operator, left, right| call(operator, vec![left, right], environment);
+    let floor = call("floor", vec![position.clone()], environment)?;
+    let share = apply("-", position.clone(), floor.clone())?;
+    let between = match from.ty() {
+        // Unlike the operators, PostgreSQL's percentile raises no overflow or underflow.
+        Type::Double => builtins::special(builtins::INTERPOLATE, vec![from.clone(), to, share], Type::Double),
+        _ => apply("+", apply("*", apply("-", to, from.clone())?, share)?, from.clone())?,
+    };
+    case(vec![(apply("=", position, floor)?, from)], Some(between), environment)
 }

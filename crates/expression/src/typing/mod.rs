@@ -7,7 +7,9 @@ mod conditional;
 pub mod numeric;
 mod overload;
 
-pub use aggregate::{Spread, average, spread, sum_type, summand_type};
+pub use aggregate::{
+    Spread, average, interpolate, is_paired_statistic, pair, paired_statistic, spread, sum_type, summand_type,
+};
 pub use coerce::{Coercion, cast, common_type, common_type_of};
 use coerce::{implicit, unify};
 pub use compare::in_list;

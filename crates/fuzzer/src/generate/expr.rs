@@ -110,6 +110,10 @@ pub const AGGREGATES: &[(u64, (Kind, &str))] = &[
     (1, (Kind::Numeric, "stddev_samp(#1700000000000000000 + {small})?")),
     (1, (Kind::Numeric, "var_samp(#-1e25 + {small} * 0.001)?")),
     (1, (Kind::Numeric, "round((var_pop(#1e7::float8 + {small} % 30)?)::numeric + 0.000123, 1)")),
+    (1, (Kind::Numeric, "round((corr(#{small} % 30, 1e7::float8 + {small} % 30)?)::numeric + 0.000123, 1)")),
+    (1, (Kind::Numeric, "round((covar_samp(#{small} % 30, {small} % 30)?)::numeric + 0.000123, 2)")),
+    (1, (Kind::Numeric, "round((regr_intercept(#{small} % 30, {small} % 30)?)::numeric + 0.000123, 2)")),
+    (1, (Kind::Int, "regr_count(#{small}, {float})?")),
     (2, (Kind::Float, "sum(#{small}::float8 / 4)?")),
     (8, (Kind::Int, "min({int})?")),
     (6, (Kind::Int, "max({int})?")),
@@ -121,6 +125,17 @@ pub const AGGREGATES: &[(u64, (Kind, &str))] = &[
     (3, (Kind::Time, "max({time})?")),
     (2, (Kind::Bool, "bool_and({bool})?")),
     (2, (Kind::Bool, "bool_or({bool})?")),
+];
+
+/// These cannot be window functions.
+const ONLY_GROUPED: &[(u64, (Kind, &str))] = &[
+    (3, (Kind::Int, "count(DISTINCT ({any}, {any}))?")),
+    (2, (Kind::Float, "percentile_cont(0.5) WITHIN GROUP (ORDER BY {small})?")),
+    (1, (Kind::Float, "percentile_cont(0.25) WITHIN GROUP (ORDER BY {small} DESC)?")),
+    (2, (Kind::Int, "percentile_disc(0.9) WITHIN GROUP (ORDER BY {int})?")),
+    (1, (Kind::Time, "percentile_disc(0.3) WITHIN GROUP (ORDER BY {time} DESC)?")),
+    (1, (Kind::Text, "mode() WITHIN GROUP (ORDER BY {text})?")),
+    (1, (Kind::Int, "mode() WITHIN GROUP (ORDER BY {int} DESC)?")),
 ];
 
 pub const COMPARISONS: [&str; 6] = ["=", "<", "<>", ">=", "<=", ">"];
@@ -260,8 +275,9 @@ impl Generator<'_> {
     /// An aggregate of the wanted kind if there is one, or with `over` a window function.
     pub fn aggregate(&self, scope: &Scope, wanted: Option<Kind>, over: &str) -> Column {
         let _part = self.dice.part();
-        let fitting = AGGREGATES.iter().copied().filter(|(_, (kind, _))| Some(*kind) == wanted).collect_vec();
-        let (mut kind, template) = self.dice.weighted(if fitting.is_empty() { AGGREGATES } else { &fitting });
+        let all = [AGGREGATES, if over.is_empty() { ONLY_GROUPED } else { &[] }].concat();
+        let fitting = all.iter().copied().filter(|(_, (kind, _))| Some(*kind) == wanted).collect_vec();
+        let (mut kind, template) = self.dice.weighted(if fitting.is_empty() { &all } else { &fitting });
         // An aggregate of outer columns alone would belong to the outer query.
         let scope = Scope { depth: if self.dice.chance(15) { scope.depth } else { 0 }, ..scope.bare() };
         let distinct = if self.dice.chance(18) && over.is_empty() { "DISTINCT " } else { "" };

@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use datafusion::arrow::{array::AsArray, datatypes::Int32Type};
 use xxhash_rust::xxh3::xxh3_64;
@@ -37,8 +37,6 @@ pub struct Directory {
     /// As `pg_type` names them.
     pub types: BTreeMap<i32, String>,
     by_name: HashMap<(String, String), i32>,
-    /// The keywords that are names only in quotes.
-    reserved: HashSet<String>,
 }
 
 impl Directory {
@@ -64,10 +62,7 @@ impl Directory {
             }
             relations.insert(oid, relation);
         }
-        let (pg_type, keywords) = (&library.tables["pg_type"], &library.keywords);
-        let keywords = keywords["word"].as_string::<i32>().iter().zip(keywords["catcode"].as_string::<i32>());
-        let reserved =
-            keywords.filter(|(_, kind)| *kind != Some("U")).filter_map(|(word, _)| Some(word?.into())).collect();
+        let pg_type = &library.tables["pg_type"];
         let names = pg_type["typname"].as_string::<i32>().iter().map(|name| name.unwrap_or_default().to_owned());
         let types = pg_type["oid"].as_primitive::<Int32Type>().values().iter().copied().zip(names).collect();
         Self {
@@ -83,15 +78,12 @@ impl Directory {
             constraints,
             types,
             by_name,
-            reserved,
         }
     }
 
     /// As PostgreSQL's `quote_ident`.
     pub fn quote(&self, name: &str) -> String {
-        let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
-            && name.bytes().all(|letter| matches!(letter, b'a'..=b'z' | b'0'..=b'9' | b'_'));
-        if is_plain && !self.reserved.contains(name) { name.into() } else { sql::quote(name) }
+        expression::quote_ident(name).into()
     }
 
     pub fn schema_oid(&self, name: &str) -> Option<i32> {

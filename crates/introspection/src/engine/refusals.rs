@@ -158,6 +158,7 @@ impl Visitor for Finder {
             Expr::GroupingSets(sets) | Expr::Cube(sets) | Expr::Rollup(sets) => {
                 refuse_if(sets.iter().flatten().any(has_position), "a position within grouping sets")
             }
+            Expr::Function(function) if !function.within_group.is_empty() => ControlFlow::Break("WITHIN GROUP"),
             Expr::Function(function) => check_window_call(function),
             _ => ControlFlow::Continue(()),
         }

@@ -110,6 +110,8 @@ impl Search<'_> {
 /// Whether all nodes get the same bits from the same rows, in whatever order they meet them.
 pub fn is_repeatable(keys: &[Column], calls: &[AggregateCall]) -> bool {
     let is_exact = |column: &Column| !column.ty.has_equal_spellings();
-    let is_orderless = |call: &AggregateCall| !matches!(call.function, Aggregate::StringAgg | Aggregate::MergeMoments);
+    let is_orderless = |call: &AggregateCall| {
+        !matches!(call.function, Aggregate::StringAgg | Aggregate::MergeMoments | Aggregate::CoMoments)
+    };
     keys.iter().all(is_exact) && calls.iter().all(|call| is_orderless(call) && call.args.iter().all(is_exact))
 }

@@ -4,18 +4,21 @@ use expression::{Coercion, Spread};
 use model::{Aggregate, Column, Error, Expr, Result, SqlState, Type};
 
 use super::{
-    Binder, fail,
+    Binder,
+    comparison::row_items,
+    fail,
     function::{Call, no_such_function},
     query::Order,
     refuse,
     scope::{Block, Clause},
 };
-use crate::lower::tree;
+use crate::lower::{Candidates, tree};
 
 #[rustfmt::skip]
 pub const NAMES: &[&str] = &[
-    "avg", "bool_and", "bool_or", "count", "every", "max", "min", "stddev", "stddev_pop", "stddev_samp", "string_agg",
-    "sum", "var_pop", "var_samp", "variance",
+    "avg", "bool_and", "bool_or", "corr", "count", "covar_pop", "covar_samp", "every", "max", "min", "regr_avgx",
+    "regr_avgy", "regr_count", "regr_intercept", "regr_r2", "regr_slope", "regr_sxx", "regr_sxy", "regr_syy", "stddev",
+    "stddev_pop", "stddev_samp", "string_agg", "sum", "var_pop", "var_samp", "variance",
 ];
 
 /// GROUPING gives an integer with one bit for each.
@@ -23,11 +26,24 @@ const MAX_GROUPING_ARGUMENTS: usize = 31;
 
 /// An aggregate whose arguments are not yet columns.
 pub struct Part {
+    pub request: Request,
+    pub output: Column,
+}
+
+#[derive(PartialEq)]
+pub struct Request {
     pub function: Aggregate,
     pub args: Vec<Expr>,
     pub distinct: bool,
     pub order: Vec<Order>,
-    pub output: Column,
+    /// Of a percentile or a mode, which is a minimum or a maximum of some of the distinct values.
+    pub candidates: Option<Candidates>,
+}
+
+impl Request {
+    pub fn new(function: Aggregate, args: &[Expr]) -> Self {
+        Self { function, args: args.to_vec(), distinct: false, order: Vec::new(), candidates: None }
+    }
 }
 
 /// How to compute one of SQL's aggregates.
@@ -42,6 +58,7 @@ enum Finish {
     AsItIs,
     Average,
     Spread(Spread, Type),
+    Paired(String),
 }
 
 impl Recipe {
@@ -50,6 +67,7 @@ impl Recipe {
         match self.finish {
             Finish::AsItIs => Ok(parts[0].into()),
             Finish::Average => expression::average(parts[0].into(), parts[1].into()),
+            Finish::Paired(ref name) => expression::paired_statistic(name, parts[0].into()),
             Finish::Spread(kind, input) => expression::spread(kind, parts[0].into(), input),
         }
     }
@@ -59,7 +77,12 @@ impl Binder<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Result<Expr> {
         let (windows, had_series) = (self.block().windows.len(), self.block().has_series);
         let first_mention = self.mentions.len();
-        let (args, mut order) = (self.exprs(call.args.iter().copied())?, self.orders(call.order)?);
+        let row = match call.args[..] {
+            [only] if call.name == "count" && call.distinct && call.order.is_empty() => row_items(only),
+            _ => None,
+        };
+        let args = self.exprs(row.as_ref().unwrap_or(&call.args).iter().copied())?;
+        let mut order = self.orders(call.order)?;
         let filter = self.aggregate_filter(call)?;
         refuse(&[(self.block().has_series != had_series, "generate_series inside an aggregate")])?;
         if self.block().windows.len() > windows {
@@ -67,6 +90,12 @@ impl Binder<'_> {
         }
         let inputs = args.iter().chain(&filter).chain(order.iter().map(|key| &key.expr));
         let level = self.owner(first_mention, inputs, "aggregate functions")?;
+        if call.within_group {
+            return self.ordered_set(&call.name, level, args, order, filter);
+        }
+        if row.is_some() {
+            return self.count_distinct_rows(level, args, filter);
+        }
         let positions: Option<Vec<_>> = order.iter().map(|key| args.iter().position(|arg| *arg == key.expr)).collect();
         let recipe = self.recipe(call, args, filter)?;
         if call.distinct {
@@ -76,7 +105,8 @@ impl Binder<'_> {
             };
             order.iter_mut().zip(positions).for_each(|(key, at)| key.expr = recipe.args[at].clone());
         }
-        let is_of_floats = recipe.args.iter().any(|arg| matches!(arg.ty(), Type::Real | Type::Double));
+        let is_of_floats =
+            is_of_pairs(&call.name) || recipe.args.iter().any(|arg| matches!(arg.ty(), Type::Real | Type::Double));
         let adds = |function| !matches!(function, Aggregate::Count | Aggregate::Min | Aggregate::Max);
         let adds_floats = is_of_floats && recipe.parts.iter().any(|part| adds(part.0));
         refuse(&[(adds_floats && !order.is_empty(), "ORDER BY in a sum or an average of floats")])?;
@@ -84,25 +114,30 @@ impl Binder<'_> {
         for &(function, name, ty) in &recipe.parts {
             let distinct = call.distinct && !matches!(function, Aggregate::Min | Aggregate::Max);
             let order = if function == Aggregate::StringAgg { order.clone() } else { Vec::new() };
-            let same = |part: &&Part| {
-                (part.function, &part.args, part.distinct, &part.order) == (function, &recipe.args, distinct, &order)
-            };
-            outputs.push(self.blocks[level].aggregates.iter().find(same).map(|part| part.output).unwrap_or_else(
-                || {
-                    let output = self.part_column(name, distinct, &recipe.args, ty);
-                    self.blocks[level].aggregates.push(Part {
-                        function,
-                        args: recipe.args.clone(),
-                        distinct,
-                        order,
-                        output,
-                    });
-                    output
-                },
-            ));
+            let request = Request { distinct, order, ..Request::new(function, &recipe.args) };
+            outputs.push(self.part(level, request, name, ty));
         }
-        self.mentions.push(outputs[0]);
         recipe.finish(&outputs)
+    }
+
+    /// The column in which the block at `level` computes `request`.
+    pub fn part(&mut self, level: usize, request: Request, name: &str, ty: Type) -> Column {
+        let same = self.blocks[level].aggregates.iter().find(|part| part.request == request);
+        let output = same.map(|part| part.output).unwrap_or_else(|| {
+            let output = self.part_column(name, request.distinct && request.candidates.is_none(), &request.args, ty);
+            self.blocks[level].aggregates.push(Part { request, output });
+            output
+        });
+        self.mentions.push(output);
+        output
+    }
+
+    /// A row counts even if its fields are NULL. So what is counted is a constant, and the fields only tell rows apart.
+    fn count_distinct_rows(&mut self, level: usize, fields: Vec<Expr>, filter: Option<Expr>) -> Result<Expr> {
+        let filter = self.once(filter.unwrap_or(Expr::TRUE));
+        let args = [Expr::TRUE].into_iter().chain(fields).map(|arg| Ok(tree::when(filter.clone(), self.typed(arg)?)));
+        let request = Request { distinct: true, ..Request::new(Aggregate::Count, &args.collect::<Result<Vec<_>>>()?) };
+        Ok(self.part(level, request, "count", Type::BigInt).into())
     }
 
     pub fn aggregate_filter(&mut self, call: &Call) -> Result<Option<Expr>> {
@@ -175,10 +210,17 @@ impl Binder<'_> {
             (_, &[ty @ (Real | Double)], Some(kind)) => {
                 (vec![Double], vec![(Aggregate::Moments, "moments", Bytea)], Finish::Spread(kind, ty))
             }
+            (_, &[y, x], _) if is_of_pairs(name) && is_number(y) && is_number(x) => match name {
+                "regr_count" => (vec![Double; 2], vec![count], Finish::AsItIs),
+                _ => (vec![Double; 2], vec![(Aggregate::CoMoments, "comoments", Bytea)], Finish::Paired(name.into())),
+            },
             _ => return no_such_function(name, &args),
         };
         let args = args.into_iter().zip(wanted).map(|(arg, ty)| self.cast(arg, ty, Coercion::Implicit));
         let mut args = args.collect::<Result<Vec<_>>>()?;
+        if is_of_pairs(name) {
+            args = vec![expression::pair(args)];
+        }
         // `count(1)` counts rows. A window's constant stays, since it may repeat a key of a grouping set.
         if name == "count" && !call.distinct && call.over.is_none() {
             args.retain(|arg| !matches!(arg, Expr::Literal(value, _) if *value != model::Value::Null));
@@ -234,4 +276,14 @@ impl Binder<'_> {
 
 fn has_aggregate_among(block: &Block, columns: &[Column]) -> bool {
     block.aggregates.iter().any(|part| columns.contains(&part.output))
+}
+
+fn is_of_pairs(name: &str) -> bool {
+    name == "regr_count" || expression::is_paired_statistic(name)
+}
+
+/// Whether a function of doubles takes it.
+pub fn is_number(ty: Type) -> bool {
+    use Type::*;
+    matches!(ty, SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Real | Double | Unknown)
 }

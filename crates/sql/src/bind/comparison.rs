@@ -229,7 +229,7 @@ impl Binder<'_> {
 }
 
 /// The items of `(a, b)` or `ROW(a, b)`.
-fn row_items(expr: &ast::Expr) -> Option<Vec<&ast::Expr>> {
+pub fn row_items(expr: &ast::Expr) -> Option<Vec<&ast::Expr>> {
     match unnested(expr) {
         ast::Expr::Tuple(items) => Some(items.iter().collect()),
         other => plain_call(other, "row"),

@@ -4,7 +4,7 @@ use expression::Coercion;
 use model::{Error, Expr, Result, SqlState, Type, Value};
 use sqlparser::ast;
 
-use super::{Binder, aggregate, expr::unnested, fail, refuse, window};
+use super::{Binder, aggregate, expr::unnested, fail, ordered_set, refuse, window};
 use crate::parse::{Name, type_named};
 
 pub struct Call<'e> {
@@ -14,6 +14,8 @@ pub struct Call<'e> {
     pub star: bool,
     pub distinct: bool,
     pub order: &'e [ast::OrderByExpr],
+    /// The order is written in WITHIN GROUP, and not among the arguments.
+    pub within_group: bool,
     pub filter: Option<&'e ast::Expr>,
     pub over: Option<&'e ast::WindowType>,
 }
@@ -21,9 +23,8 @@ pub struct Call<'e> {
 /// PostgreSQL's aggregates that we lack. They are refused, where any other unknown name is undefined.
 #[rustfmt::skip]
 const OTHER_AGGREGATES: &[&str] = &[
-    "array_agg", "bit_and", "bit_or", "bit_xor", "corr", "covar_pop", "covar_samp", "json_agg", "json_object_agg",
-    "jsonb_agg", "jsonb_object_agg", "range_agg", "regr_avgx", "regr_avgy", "regr_count", "regr_intercept", "regr_r2",
-    "regr_slope", "regr_sxx", "regr_sxy", "regr_syy", "xmlagg",
+    "array_agg", "bit_and", "bit_or", "bit_xor", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg",
+    "range_agg", "xmlagg",
 ];
 
 impl<'e> Call<'e> {
@@ -34,10 +35,10 @@ impl<'e> Call<'e> {
             (*uses_odbc_syntax, "ODBC's syntax for calls"),
             (*parameters != ast::FunctionArguments::None, "a call with two lists of arguments"),
             (null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
-            (!within_group.is_empty(), "WITHIN GROUP"),
         ])?;
         let (name, filter, over) = (built_in(name)?, filter.as_deref(), over.as_ref());
-        let mut call = Self { name, args: Vec::new(), star: false, distinct: false, order: &[], filter, over };
+        let (order, within_group) = (&within_group[..], !within_group.is_empty());
+        let mut call = Self { name, args: Vec::new(), star: false, distinct: false, order, within_group, filter, over };
         let ast::FunctionArgumentList { duplicate_treatment, args, clauses } = match args {
             ast::FunctionArguments::None => return Ok(call),
             ast::FunctionArguments::Subquery(_) => return Err(Error::unsupported("an array made from a subquery")),
@@ -47,6 +48,9 @@ impl<'e> Call<'e> {
         call.star = matches!(args[..], [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]);
         if call.star && duplicate_treatment.is_some() {
             return fail(SqlState::SYNTAX_ERROR, "syntax error at or near \"*\"");
+        }
+        if within_group && (call.distinct || !clauses.is_empty()) {
+            return fail(SqlState::SYNTAX_ERROR, "cannot use DISTINCT or a second ORDER BY with WITHIN GROUP");
         }
         call.args = if call.star { Vec::new() } else { arguments(args)? };
         for clause in clauses {
@@ -74,10 +78,11 @@ impl Binder<'_> {
         let call = Call::new(function)?;
         let name = call.name.as_str();
         refuse(&[(OTHER_AGGREGATES.contains(&name), &format!("the aggregate {name}"))])?;
+        ordered_set::check_syntax(&call)?;
         if let Some(over) = call.over {
             return self.window_function(&call, over);
         }
-        if aggregate::NAMES.contains(&name) {
+        if call.within_group || aggregate::NAMES.contains(&name) {
             return self.without_origins(|binder| binder.aggregate(&call));
         }
         if window::NAMES.contains(&name) {

@@ -13,7 +13,7 @@ use sqlparser::ast;
 
 use super::{
     Binder, RowOrder,
-    aggregate::Part,
+    aggregate::{Part, Request},
     deferred::Work,
     expr::unnested,
     fail,
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     limits::{MAX_GROUPING_SETS, too_complex},
-    lower::{Columns, Question, is_one_of, tree},
+    lower::{Columns, Question, Rankings, is_one_of, tree},
     parse::identifier,
 };
 
@@ -180,11 +180,13 @@ impl Binder<'_> {
         arrival: &RowOrder,
     ) -> Result<Grouped> {
         let (hidden, parts) = (tree::delivered(plan), std::mem::take(&mut self.block().aggregates));
-        let inputs = parts.iter().flat_map(|part| part.args.iter().chain(part.order.iter().map(|key| &key.expr)));
+        let requests = parts.iter().map(|part| &part.request);
+        let inputs = requests.flat_map(|it| it.args.iter().chain(it.order.iter().map(|key| &key.expr)));
         let mut columns = self.compute(plan, exprs.iter().chain(inputs).cloned().collect())?.into_iter();
         let mut keys = columns.by_ref().take(exprs.len()).collect_vec();
-        let (mut plain, mut distinct_calls) = (Vec::new(), Vec::new());
-        for Part { function, args, distinct, order, output } in parts {
+        let (mut plain, mut distinct_calls, mut rankings) = (Vec::new(), Vec::new(), Rankings::new());
+        for Part { request: Request { function, args, distinct, order, candidates }, output } in parts {
+            rankings.extend(candidates.map(|candidates| (output, candidates)));
             let args = columns.by_ref().take(args.len()).collect_vec();
             let stated = order.iter().zip(columns.by_ref()).map(|(key, column)| key.on(column)).collect_vec();
             let order = match function {
@@ -206,7 +208,7 @@ impl Binder<'_> {
         let all_keys = set.iter().chain(&keys).copied().collect_vec();
         self.builder.add_floats_in_order(plan, &all_keys, &mut plain);
         self.builder.add_distinct_floats(plan, &all_keys, &mut distinct_calls);
-        *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls);
+        *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls, &rankings);
         let groupings = std::mem::take(&mut self.block().groupings).into_iter();
         let originals = exprs.iter().map(|key| self.original(key).clone()).collect_vec();
         let groupings = groupings.map(|(column, args)| Ok((column, grouping_value(&args, &originals, &sets, set)?)));

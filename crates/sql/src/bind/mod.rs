@@ -23,6 +23,7 @@ mod join;
 mod marks;
 mod modify;
 mod naming;
+mod ordered_set;
 mod origins;
 mod parameters;
 mod query;

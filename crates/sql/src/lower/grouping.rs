@@ -1,35 +1,47 @@
 //! DISTINCT aggregates and grouping sets. Both rest on one fact: an aggregate passes over NULL arguments.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
 use model::{
     Aggregate, AggregateCall, Column, Comparison, Expr, Function, SortKey, Type, Value,
     logical::{Bound, Frame, JoinKind, Logical, Window, WindowCall, WindowFunction},
 };
 
-use super::{Builder, bigint, tree};
+use super::{Builder, Rankings, bigint, tree};
 
 impl Builder {
-    /// An aggregation in which the calls of `distinct` see each of their arguments' values once in a group.
+    /// An aggregation in which the calls of `distinct` see each of their arguments' values once in a group. Those that
+    /// have `rankings` see only their candidates.
     pub fn aggregate(
         &mut self,
         mut input: Logical,
         keys: Vec<Column>,
         mut plain: Vec<AggregateCall>,
         mut distinct: Vec<AggregateCall>,
+        rankings: &Rankings,
     ) -> Logical {
         if distinct.is_empty() {
             return tree::aggregate(input, keys, plain);
         }
         let arguments: Vec<_> = distinct.iter().map(|call| call.args.clone()).unique().collect();
+        let is_ranked = |call: &AggregateCall| rankings.contains_key(&call.output);
+        let mut weights = HashMap::new();
         let Some(merges) = plain.iter().map(|call| call.function.merge()).collect::<Option<Vec<_>>>() else {
             // A call that cannot be computed in parts needs all rows, so repeated values are blanked instead.
             for args in arguments {
                 let partition = [&keys[..], &args].concat();
-                let number = self.number(&mut input, WindowFunction::RowNumber, partition, Vec::new());
+                let number = self.number(&mut input, WindowFunction::RowNumber, partition.clone(), Vec::new());
+                let ranked = distinct.iter().position(|call| call.args == args && is_ranked(call));
                 let first = Expr::from(number).compare(Comparison::Equal, bigint(1));
                 self.blank(&mut input, distinct.iter_mut().filter(|call| call.args == args), &first);
+                if let Some(at) = ranked {
+                    let rows = self.count_each(&mut input, partition, args[0]);
+                    weights.insert(distinct[at].args[0], self.compute(&mut input, [tree::when(first, rows.into())])[0]);
+                }
             }
-            return tree::aggregate(input, keys, [plain, distinct].concat());
+            self.keep_candidates(&mut input, &keys, &mut distinct, rankings, &weights);
+            return tree::aggregate(input, keys, [plain, without_fields(distinct)].concat());
         };
         // Each row is repeated for each list of arguments, with the other lists blanked. Grouping by all of them
         // then leaves each list's distinct values, and not the distinct combinations of the lists.
@@ -51,7 +63,17 @@ impl Builder {
             let output = std::mem::replace(&mut call.output, part);
             distinct.push(AggregateCall { function, args: vec![part], order: Vec::new(), output });
         }
-        tree::aggregate(tree::aggregate(input, fine_keys, plain), keys, distinct)
+        for value in distinct.iter().filter(|call| is_ranked(call)).map(|call| call.args[0]).unique() {
+            let counted = plain.iter().position(|call| call.function == Aggregate::Count && call.args == [value]);
+            let at = counted.unwrap_or_else(|| {
+                plain.push(self.call(Aggregate::Count, vec![value], "count", Type::BigInt));
+                plain.len() - 1
+            });
+            weights.insert(value, plain[at].output);
+        }
+        let mut values = tree::aggregate(input, fine_keys, plain);
+        self.keep_candidates(&mut values, &keys, &mut distinct, rankings, &weights);
+        tree::aggregate(values, keys, without_fields(distinct))
     }
 
     /// A sum of floats depends on the order of its terms. An aggregation has no order, but a window adds in its own. So
@@ -132,6 +154,12 @@ impl Builder {
             call.args.splice(..call.args.len().min(1), [first]);
         }
     }
+}
+
+/// A count of distinct rows has their fields as further arguments, which it needs only until repeated rows are gone.
+fn without_fields(mut calls: Vec<AggregateCall>) -> Vec<AggregateCall> {
+    calls.iter_mut().filter(|call| call.function == Aggregate::Count).for_each(|call| call.args.truncate(1));
+    calls
 }
 
 pub fn is_one_of(column: Column, numbers: impl IntoIterator<Item = usize>) -> Expr {

@@ -7,12 +7,14 @@ mod domain;
 mod grouping;
 mod nulls;
 mod pull;
+mod ranking;
 mod sharing;
 mod subquery;
 pub mod tree;
 
 use std::collections::{HashMap, HashSet};
 
+pub use self::ranking::{Candidates, Rankings, continuous_position};
 pub use grouping::is_one_of;
 use model::{
     Aggregate, AggregateCall, Column, Expr, Result, SortKey, Type, Value,

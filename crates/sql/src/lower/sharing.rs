@@ -136,7 +136,9 @@ fn passing(arguments: &[Column]) -> Option<Expr> {
 /// ties, a sum of floats rounds by its order, and either of 0 and -0 may stand for a group.
 fn is_repeatable(plan: &Logical) -> bool {
     let is_exact = |column: &Column| !column.ty.has_equal_spellings();
-    let is_orderless = |call: &AggregateCall| call.function != Aggregate::StringAgg && call.args.iter().all(is_exact);
+    let is_orderless = |call: &AggregateCall| {
+        !matches!(call.function, Aggregate::StringAgg | Aggregate::CoMoments) && call.args.iter().all(is_exact)
+    };
     let own = match plan {
         Logical::Limit { .. } | Logical::Window { .. } => false,
         Logical::Aggregate { keys, calls, .. } => keys.iter().all(is_exact) && calls.iter().all(is_orderless),

@@ -78,8 +78,6 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             continue;
         } else if is("exclude") && ends_frame {
             return Err(Error::unsupported("EXCLUDE in a window frame"));
-        } else if is("group") && last.is_some_and(|last| is_any(last, &["within"])) {
-            return Err(Error::unsupported("WITHIN GROUP"));
         } else if token.token == Token::RParen && last.is_some_and(|last| is_any(last, &["select"])) && starts_subquery
         {
             return Err(Error::unsupported("a subquery with neither columns nor FROM"));
