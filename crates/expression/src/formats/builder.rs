@@ -4,7 +4,10 @@ use arrow::array::*;
 use model::{Error, Numeric, Result, SqlState, Type};
 
 use super::{
-    DAYS_FROM_1970_TO_2000, Written, bytes, interval::read_interval, invalid_binary, number, read_utf8, time::Moment,
+    DAYS_FROM_1970_TO_2000, Written, bytes,
+    interval::read_interval,
+    invalid_binary, number, read_utf8,
+    time::{Moment, read_time},
 };
 use crate::{
     TimeZone,
@@ -12,7 +15,10 @@ use crate::{
 };
 
 /// Builds a column from fields in PostgreSQL's text or binary format. A failed append adds nothing.
-pub struct ColumnBuilder(Values);
+pub struct ColumnBuilder {
+    values: Values,
+    ty: Type,
+}
 
 enum Values {
     Boolean(BooleanBuilder),
@@ -24,8 +30,11 @@ enum Values {
     Real(Float32Builder),
     Double(Float64Builder),
     Text(StringBuilder, Option<u32>),
+    Char(StringBuilder, u32),
+    Bpchar(LargeBinaryBuilder, Vec<u8>),
     Bytea(BinaryBuilder),
     Date(Date32Builder),
+    Time(Int64Builder),
     Timestamp(TimestampMicrosecondBuilder),
     TimestampTz(TimestampMicrosecondBuilder, TimeZone),
     Interval(IntervalMonthDayNanoBuilder),
@@ -35,7 +44,7 @@ enum Values {
 macro_rules! with_builder {
     ($values:expr, $builder:ident => $body:expr) => {
         with_builder!($values, $builder => $body; Boolean SmallInt Integer BigInt Numeric LongNumeric Real Double Text Bytea Date
-            Timestamp TimestampTz Interval Uuid)
+            Char Bpchar Time Timestamp TimestampTz Interval Uuid)
     };
     ($values:expr, $builder:ident => $body:expr; $($variant:ident)*) => {
         match $values { $(Values::$variant($builder, ..) => $body,)* }
@@ -47,7 +56,7 @@ impl ColumnBuilder {
         fn empty<T: ArrowPrimitiveType>(ty: Type) -> PrimitiveBuilder<T> {
             PrimitiveBuilder::with_capacity(0).with_data_type(ty.arrow())
         }
-        Self(match ty {
+        let values = match ty {
             Type::Boolean => Values::Boolean(BooleanBuilder::with_capacity(0)),
             Type::SmallInt => Values::SmallInt(empty(ty)),
             Type::Integer => Values::Integer(empty(ty)),
@@ -58,22 +67,27 @@ impl ColumnBuilder {
             Type::Double => Values::Double(empty(ty)),
             Type::Text | Type::Unknown => Values::Text(StringBuilder::with_capacity(0, 0), None),
             Type::Varchar(limit) => Values::Text(StringBuilder::with_capacity(0, 0), limit),
+            Type::Char(length) => Values::Char(StringBuilder::with_capacity(0, 0), length),
+            Type::Bpchar => Values::Bpchar(LargeBinaryBuilder::with_capacity(0, 0), Vec::new()),
             Type::Bytea => Values::Bytea(BinaryBuilder::with_capacity(0, 0)),
+            Type::Time => Values::Time(empty(ty)),
             Type::Date => Values::Date(empty(ty)),
             Type::Timestamp => Values::Timestamp(empty(ty)),
             Type::TimestampTz => Values::TimestampTz(empty(ty), time_zone),
             Type::Interval => Values::Interval(empty(ty)),
             Type::Uuid => Values::Uuid(FixedSizeBinaryBuilder::with_capacity(0, 16)),
-        })
+            Type::Rounded(..) => Self::new(ty.unrounded(), time_zone).values,
+        };
+        Self { values, ty }
     }
 
     pub fn append_null(&mut self) {
-        with_builder!(&mut self.0, builder => builder.append_null());
+        with_builder!(&mut self.values, builder => builder.append_null());
     }
 
     /// Checks UTF-8 itself.
     pub fn append_text(&mut self, field: &[u8]) -> Result<()> {
-        match &mut self.0 {
+        match &mut self.values {
             Values::Boolean(column) => column.append_value(number::read_boolean(field)?),
             Values::SmallInt(column) => column.append_value(number::read_integer(field, Type::SmallInt)?),
             Values::Integer(column) => column.append_value(number::read_integer(field, Type::Integer)?),
@@ -86,8 +100,17 @@ impl ColumnBuilder {
             }
             Values::Real(column) => column.append_value(number::read_float(field, Type::Real)?),
             Values::Double(column) => column.append_value(number::read_float(field, Type::Double)?),
-            Values::Text(column, limit) => column.append_value(within(read_utf8(field)?, *limit)?),
+            Values::Text(column, limit) => column.append_value(within(read_utf8(field)?, *limit, self.ty)?),
+            Values::Char(column, length) => {
+                column.append_value(within(read_utf8(field)?.trim_end_matches(' '), Some(*length), self.ty)?)
+            }
+            Values::Bpchar(column, bytes) => {
+                bytes.clear();
+                model::padded_text::write(read_utf8(field)?, bytes);
+                column.append_value(bytes);
+            }
             Values::Bytea(column) => column.append_value(bytes::read_bytea(field)?),
+            Values::Time(column) => column.append_value(read_time(field)?),
             Values::Date(column) => column.append_value(Moment::parse(field, Type::Date)?.days),
             Values::Timestamp(column) => column.append_value(Moment::parse(field, Type::Timestamp)?.local()?),
             Values::TimestampTz(column, zone) => {
@@ -100,7 +123,7 @@ impl ColumnBuilder {
     }
 
     pub fn append_binary(&mut self, field: &[u8]) -> Result<()> {
-        match &mut self.0 {
+        match &mut self.values {
             Values::Boolean(column) => column.append_value(exactly(field)? != [0]),
             Values::SmallInt(column) => column.append_value(i16::from_be_bytes(exactly(field)?)),
             Values::Integer(column) => column.append_value(i32::from_be_bytes(exactly(field)?)),
@@ -110,8 +133,9 @@ impl ColumnBuilder {
             }
             Values::Real(column) => column.append_value(f32::from_be_bytes(exactly(field)?)),
             Values::Double(column) => column.append_value(f64::from_be_bytes(exactly(field)?)),
-            Values::Text(..) => self.append_text(field)?,
+            Values::Text(..) | Values::Char(..) | Values::Bpchar(..) => self.append_text(field)?,
             Values::Bytea(column) => column.append_value(field),
+            Values::Time(column) => column.append_value(calendar::checked_time(i64::from_be_bytes(exactly(field)?))?),
             Values::Date(column) => {
                 let days = i64::from(i32::from_be_bytes(exactly(field)?)) + i64::from(DAYS_FROM_1970_TO_2000);
                 column.append_value(calendar::checked_date(days)?);
@@ -133,12 +157,12 @@ impl ColumnBuilder {
 
     /// Those of its long numerics, which are the only values that can be much larger than their fields.
     pub fn swollen_bytes(&self) -> usize {
-        if let Values::LongNumeric(column) = &self.0 { column.values_slice().len() } else { 0 }
+        if let Values::LongNumeric(column) = &self.values { column.values_slice().len() } else { 0 }
     }
 
     /// Leaves the builder empty and ready for more.
     pub fn finish(&mut self) -> ArrayRef {
-        with_builder!(&mut self.0, builder => ArrayBuilder::finish(builder))
+        crate::run::round_seconds(with_builder!(&mut self.values, builder => ArrayBuilder::finish(builder)), self.ty)
     }
 }
 
@@ -147,12 +171,12 @@ fn exactly<const BYTES: usize>(field: &[u8]) -> Result<[u8; BYTES]> {
 }
 
 /// Spaces beyond a varchar's limit are dropped. Anything else there is an error.
-fn within(text: &str, limit: Option<u32>) -> Result<&str> {
+fn within(text: &str, limit: Option<u32>, ty: Type) -> Result<&str> {
     let Some(limit) = limit.filter(|&limit| text.len() > limit as usize) else { return Ok(text) };
     let (kept, excess) = text.split_at(text.char_indices().nth(limit as usize).map_or(text.len(), |(at, _)| at));
     if excess.bytes().all(|byte| byte == b' ') {
         Ok(kept)
     } else {
-        Err(Error::new(SqlState::STRING_TOO_LONG, format!("value too long for type character varying({limit})")))
+        Err(Error::new(SqlState::STRING_TOO_LONG, format!("value too long for type {ty}({limit})")))
     }
 }

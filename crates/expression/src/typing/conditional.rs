@@ -58,7 +58,7 @@ pub fn coalesce(args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
 /// Not a CASE, which would evaluate a volatile first argument twice.
 pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let own = args[0].ty();
-    if matches!(own, Type::Date | Type::Timestamp) && args[1].ty() == Type::TimestampTz {
+    if matches!(own.unrounded(), Type::Date | Type::Timestamp) && args[1].ty().unrounded() == Type::TimestampTz {
         // A local time that the clocks skipped would not come back from an instant, so only the comparison converts it.
         args.push(super::text(environment.use_zone()));
         return Ok(crate::fold::fold_call(builtins::special("nullif", args, own)));
@@ -73,6 +73,9 @@ pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
                 None => unify(vec![value, other], environment)?,
             }
         }
+        Some(Type::Bpchar) => {
+            args.into_iter().map(|arg| implicit(arg, Type::Bpchar, environment)).collect::<Result<_>>()?
+        }
         _ => comparable("=", args.remove(0), args.remove(0), environment)?.into(),
     };
     // The result has the type in which PostgreSQL's `=` takes its left side. Ours may compare in a narrower one.
@@ -81,7 +84,8 @@ pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
         (_, Some(ty)) if ty.is_numeric() => decimal::shape(own).map_or(compared, Type::Numeric),
         (_, Some(Type::Double)) if is_exact(own) => Type::Double,
         (Type::Unknown | Type::Varchar(_), _) if is_text(compared) => Type::Text,
-        (Type::Unknown, _) => compared,
+        (Type::Char(_) | Type::Bpchar, Some(Type::Text)) => Type::Text,
+        (Type::Unknown | Type::Varchar(_), _) => compared,
         _ => own,
     };
     cast(builtins::special("nullif", args, compared), ty, Coercion::Assignment, environment)

@@ -85,11 +85,10 @@ impl Binder<'_> {
 }
 
 fn result_type(name: &str, sorted: Type) -> Option<Type> {
-    match (name, sorted) {
-        ("percentile_cont", Type::Interval) => Some(Type::Interval),
+    match (name, sorted.unrounded()) {
+        ("percentile_cont", Type::Interval | Type::Time) => Some(Type::Interval),
         ("percentile_cont", ty) => is_number(ty).then_some(Type::Double),
         (_, Type::Unknown) => None,
-        (_, Type::Varchar(_)) => Some(Type::Varchar(None)),
-        (_, ty) => Some(ty),
+        (_, ty) => Some(if ty.is_numeric() { ty } else { ty.unmodified() }),
     }
 }
