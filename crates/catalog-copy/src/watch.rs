@@ -7,7 +7,9 @@ use catalog_state::MemberState;
 use futures::future::join_all;
 use health::{Ailment, Evidence, Monitor, Resource};
 use model::{Error, NodeId, Result, SqlState, Version};
-use timeouts::{EVIDENCE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT, STARVED_GIVES_UP_AFTER, UNWELL_WAIT};
+use timeouts::{
+    Deadline, EVIDENCE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT, STARVED_GIVES_UP_AFTER, UNWELL_WAIT,
+};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
@@ -62,26 +64,31 @@ impl CatalogNode {
     }
 
     /// Waits until this node's clients are better off with an error, and another node, because a resource that their
-    /// work `needs` is stalled here. The work gets a moment first, since it may not need the part that is stuck.
-    pub async fn until_unfit(&self, needs: impl Fn(&Resource) -> bool) -> Error {
-        let health = self.transport.health();
+    /// work `needs` has finished nothing here for as long as its `patience`. The work gets a moment first, since it may
+    /// not need the part that is stuck.
+    pub async fn until_unfit(&self, patience: Duration, needs: impl Fn(&Resource) -> bool) -> Error {
+        let (health, deadline, began) = (self.transport.health(), Deadline::current(), Instant::now());
         let ailment = |monitor: &Monitor| {
             // Such a node may never hear its verdict.
             let is_cut_off = monitor.is_badly_starved() && self.client.leaderless_for() >= STARVED_GIVES_UP_AFTER;
-            let disk = monitor.own_disk_hangs(self.id).then_some(Ailment::Stalled(Resource::Disk));
+            let disk = monitor.own_disk_stalls(self.id).then_some(Ailment::Stalled(Resource::Disk));
             let ailment = disk.or_else(|| monitor.certain_ailment()).or_else(|| monitor.own_ailment(self.id));
             let ailment = ailment.or(is_cut_off.then_some(Ailment::Stalled(Resource::Cpu)))?;
-            // A verdict outlasts its cause by some seconds. But a starved node has prompt wakes now and then.
-            let is_cpu = *ailment.resource() == Resource::Cpu;
-            let lasts = if is_cpu { monitor.is_badly_starved() } else { monitor.symptom().is_some() };
-            (lasts && matches!(&ailment, Ailment::Stalled(resource) if needs(resource))).then_some(ailment)
+            // A verdict outlasts its cause, and a node that is only overloaded gets one too.
+            let has_stopped = match ailment.resource() {
+                Resource::Cpu => {
+                    monitor.is_badly_starved() && deadline.idle_since(began) + UNWELL_WAIT >= STARVED_GIVES_UP_AFTER
+                }
+                Resource::Link => monitor.symptom().is_some(),
+                _ => monitor.stalled_for() >= patience,
+            };
+            (has_stopped && matches!(&ailment, Ailment::Stalled(resource) if needs(resource))).then_some(ailment)
         };
-        let began = Instant::now();
         loop {
             let found = health.until(ailment).await;
-            // A hang that needs no verdict is old already, so the time that the work has had counts.
-            let is_certain = health.read(Monitor::certain_ailment).is_some_and(|it| it.resource().is_disk());
-            let ends = if is_certain { began } else { Instant::now() } + UNWELL_WAIT;
+            // A hang is old by now, so the time that the work has had counts.
+            let is_hang = !matches!(found.resource(), Resource::Cpu | Resource::Link);
+            let ends = if is_hang { began } else { Instant::now() } + UNWELL_WAIT;
             if timeout_at(ends, health.until(|monitor| ailment(monitor).is_none().then_some(()))).await.is_err() {
                 let error = Error::new(SqlState::NODE_UNAVAILABLE, format!("this node is unwell: {found}"));
                 return error.with_hint("Connect to another node.");
@@ -89,12 +96,12 @@ impl CatalogNode {
         }
     }
 
-    /// Waits until the feed is complete through `version`, but not for long on a node that is unwell.
+    /// Waits until the feed is complete through `version`, unless this node has stopped making progress.
     pub async fn reach(&self, version: Version) -> Result<()> {
         tokio::select! {
             biased;
             reached = self.follower.reach(version) => reached,
-            error = self.until_unfit(|_| true) => Err(error),
+            error = self.until_unfit(timeouts::UNWELL_GIVES_UP_AFTER, |_| true) => Err(error),
         }
     }
 

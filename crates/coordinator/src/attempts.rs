@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Run, Tracker, Wait,
-    failover::{Failover, Failure},
-    retry::{Retries, Work, neighbours_of},
+    failover::Failure,
+    retry::{Retries, Setback, Work, neighbours_of},
     stages::Planned,
 };
 
@@ -25,38 +25,41 @@ const PLAN_KEPT: Duration = Duration::from_millis(20);
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
         let (node, snapshot) = (self.scope.node.clone(), self.view.snapshot.clone());
-        let mut retries = Retries::new(Failover::new(snapshot.shard_map(), self.doubted_nodes()), node.catalog.clone());
+        let mut retries = Retries::new(&snapshot, &self.view, node.catalog.clone());
         let mut clocks = Clocks::start(&self.scope.tracker);
         loop {
             let is_retried_write = work.writes() && retries.failover.has_failed();
-            retries.time_for_catalog = is_retried_write.then(|| clocks.time_for_catalog(&retries));
-            match node.unless_unfit(Box::pin(self.try_once(&work, &retries))).await {
-                Ok(Some(finished)) => {
-                    Deadline::current().set_left(clocks.time_for_catalog(&retries).max(LEAST_TIME_FOR_COMMIT));
+            retries.time_for_catalog = is_retried_write.then(|| clocks.time_for_catalog(&work, &retries));
+            let outcome = tokio::select! {
+                biased;
+                outcome = Box::pin(self.try_once(&work, &retries)) => outcome,
+                error = node.until_unfit() => Err(error.into()),
+            };
+            match outcome {
+                Ok(finished) => {
+                    Deadline::current().set_left(clocks.time_for_catalog(&work, &retries).max(LEAST_TIME_FOR_COMMIT));
                     return Ok(finished);
                 }
                 // It was preempted. That is no failure, so the time that it ran counts against nobody.
-                Ok(None) => {
+                Err(Setback::GaveWay) => {
                     self.ticket.give_way();
                     clocks.attempt.restart();
                 }
-                Err(error) => {
+                Err(Setback::Moved) => {
+                    let (conditions, ran_for, deadline) =
+                        (retries.conditions(), clocks.attempt.outside_queue(), Deadline::current());
+                    deadline.set_left(retries.failover.after_move(&conditions, ran_for, deadline.left()));
+                    clocks.attempt.restart();
+                }
+                Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;
-                    self.fail_over(error, culprit, &mut retries.failover, &mut clocks).await?;
+                    self.fail_over(error, culprit, &mut retries, &mut clocks).await?;
                 }
             }
         }
     }
 
-    /// Those that even the first attempt avoids if it can. The last are the least likely to work.
-    fn doubted_nodes(&self) -> Vec<NodeId> {
-        let suspected = self.scope.node.catalog.suspected();
-        let neighbours: Vec<_> = suspected.iter().flat_map(|&node| neighbours_of(&self.view.snapshot, node)).collect();
-        [self.view.slow(), &neighbours, &suspected, self.view.down()].concat()
-    }
-
-    /// One attempt. None if the statement was asked to give up its ticket.
-    async fn try_once(&mut self, work: &Work, retries: &Retries<'_>) -> Result<Option<Finished>> {
+    async fn try_once(&mut self, work: &Work, retries: &Retries<'_>) -> Result<Finished, Setback> {
         let avoided = retries.avoided();
         match work {
             Work::Query(query, goal) => {
@@ -64,23 +67,23 @@ impl Run {
                 let wanted_back = ticket.wanted_back();
                 let planned = kept.map_or_else(|| self.plan(query, goal, avoided), Ok)?;
                 tokio::select! {
-                    finished = self.run_stages(planned, None, avoided) => finished.map(Some),
-                    () = wanted_back => Ok(None),
-                    error = retries.bad_news(work) => Err(error),
+                    finished = self.run_stages(planned, None, avoided) => Ok(finished?),
+                    () = wanted_back => Err(Setback::GaveWay),
+                    setback = retries.bad_news(work) => Err(setback),
                 }
             }
             Work::Load(query, goal, rows) => {
                 let planned = self.plan(query, goal, avoided)?;
                 tokio::select! {
-                    finished = self.run_stages(planned, Some(rows.read()), avoided) => finished.map(Some),
-                    error = retries.bad_news(work) => Err(error),
+                    finished = self.run_stages(planned, Some(rows.read()), avoided) => Ok(finished?),
+                    setback = retries.bad_news(work) => Err(setback),
                 }
             }
             Work::Analyze(stage, table) => {
                 let mut attempt = self.start_attempt(Class::Heavy, avoided, None, &[*table])?;
                 tokio::select! {
-                    finished = attempt.run(stage) => finished.map(Some),
-                    error = retries.bad_news(work) => Err(error),
+                    finished = attempt.run(stage) => Ok(finished?),
+                    setback = retries.bad_news(work) => Err(setback),
                 }
             }
         }
@@ -108,7 +111,7 @@ impl Run {
         let culprit = error.culprit.filter(|_| work.can_start_again()).ok_or_else(|| error.clone())?;
         tracing::warn!(query = %self.id, %error, "an attempt failed");
         // Such a node needs seconds for each step, so the deadline would pass unnoticed.
-        if clocks.statement.elapsed() >= STARVED_GIVES_UP_AFTER && catalog.health().read(Monitor::is_badly_starved) {
+        if clocks.idle() >= STARVED_GIVES_UP_AFTER && catalog.health().read(Monitor::is_badly_starved) {
             return Err(error.clone().with_hint("This node is starved of CPU. Connect to another."));
         }
         Ok(culprit)
@@ -119,7 +122,7 @@ impl Run {
         &mut self,
         error: Error,
         culprit: NodeId,
-        failover: &mut Failover<'_>,
+        retries: &mut Retries<'_>,
         clocks: &mut Clocks,
     ) -> Result<()> {
         let (catalog, deadline) = (&self.scope.node.catalog, Deadline::current());
@@ -131,14 +134,14 @@ impl Run {
             ran_for: clocks.attempt.outside_queue(),
             since_last: clocks.failure.elapsed(),
             neighbours,
-            suspected: catalog.suspected(),
+            suspected: retries.suspected(),
             has_hung_for_long: catalog.health().read(|monitor| monitor.has_hung_for_long(culprit)),
             time_left: deadline.left(),
         };
         clocks.attempt.restart();
         clocks.failure.restart();
 
-        let retry = failover.after(failure)?;
+        let retry = retries.failover.after(failure)?;
         deadline.set_left(retry.time_left);
         if retry.is_news {
             catalog.suspect(accused);
@@ -165,8 +168,15 @@ impl Clocks {
         Self { statement: now.clone(), attempt: now.clone(), failure: now }
     }
 
-    fn time_for_catalog(&self, retries: &Retries) -> Duration {
+    /// Since the statement last advanced.
+    fn idle(&self) -> Duration {
+        Deadline::current().idle_since(self.statement.started)
+    }
+
+    fn time_for_catalog(&self, work: &Work, retries: &Retries) -> Duration {
         let age = self.statement.outside_queue();
+        // A load that was still taking rows was not waiting for a fault to be noticed.
+        let age = if matches!(work, Work::Load(..)) { age.min(self.idle()) } else { age };
         let waited_for_a_disk = retries.catalog.health().read(|monitor| monitor.has_met_a_hang(age));
         retries.failover.time_for_catalog(age, retries.catalog.leaderless_for(), waited_for_a_disk)
     }

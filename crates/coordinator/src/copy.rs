@@ -61,8 +61,8 @@ impl CopyIn {
         let write = memory::spawn(TheNode, async move {
             let _ends = ends;
             let scope = run.scope.clone();
-            let work = deadline.within(write_in_rounds(&mut run, query, Arc::new(drawer), received));
-            let written = scope.guard(work).await;
+            let work = write_in_rounds(&mut run, query, Arc::new(drawer), received);
+            let written = deadline.within(scope.guard(work)).await;
             on_end(written.as_ref().err());
             written
         });
@@ -120,7 +120,8 @@ async fn write_in_rounds(
             Poll::Ready(next)
         });
         let (started, rest) = (Instant::now(), one_round(rest, wanted_back, worked));
-        let input = stream::iter([first]).chain(rest).map(Ok).boxed();
+        let deadline = Deadline::current();
+        let input = stream::iter([first]).chain(rest).inspect(move |_| deadline.advance()).map(Ok).boxed();
         written.merge(run.write(query.clone(), drawer.table.clone(), Some(drawer.clone().number(input))).await?);
         reserve_for(&mut memory, &written.segments)?;
         worked += started.elapsed();

@@ -120,12 +120,12 @@ impl Judge {
     pub fn take_bulletin(&mut self) -> Option<Bulletin> {
         let unwell: Vec<_> = self.progress.unwell().map(|(node, ailment)| (node, ailment.clone())).collect();
         let (silent, lossy) = (self.reachability.take_silent(), take(&mut self.unpublished));
-        let is_due = !unwell.is_empty() && self.now >= self.published.1 + BULLETIN_EVERY;
+        let is_due = !unwell.is_empty() && self.now >= self.published.1 + BULLETIN_EVERY || self.progress.is_urgent();
         if silent.is_empty() && lossy.is_empty() && unwell == self.published.0 && !is_due {
             return None;
         }
         self.published = (unwell.clone(), self.now);
-        Some(Bulletin { silent, lossy, unwell })
+        Some(Bulletin { silent, lossy, unwell, advancing: self.progress.take_advancing() })
     }
 
     /// Of all nodes that have one. A node gets the gravest that applies.
