@@ -256,6 +256,11 @@ impl Catalog {
         Ok(TableId(u32::try_from(self.propose(Command::ReserveTableId).await?).map_err(Error::internal)?))
     }
 
+    /// Takes `count` values of a sequence for good, and gives the number of those that were taken before.
+    pub async fn draw(&self, counter: model::CounterId, count: u32) -> Result<u64> {
+        self.propose(Command::Draw { counter, count }).await
+    }
+
     /// All of the changes or none, and never twice: committing an intent again gives the first outcome.
     ///
     /// After `STALE_HOLDERS` or `UNCHECKED_DELETIONS` the intent is still open and `latest` is up to date: commit again
@@ -400,9 +405,10 @@ impl Catalog {
         memory::spawn_blocking_on(&self.node.transport.io_runtime(), TheNode, || ()).await.is_ok()
     }
 
-    /// Gives the error for this node's clients, once a resource that their work `needs` has been found stalled here.
-    pub async fn until_unfit(&self, needs: impl Fn(&Resource) -> bool) -> Error {
-        self.node.until_unfit(needs).await
+    /// Gives the error for this node's clients, once a resource that their work `needs` has been found stalled here,
+    /// and has finished nothing for as long as the work's `patience`.
+    pub async fn until_unfit(&self, patience: Duration, needs: impl Fn(&Resource) -> bool) -> Error {
+        self.node.until_unfit(patience, needs).await
     }
 
     /// For how long this node's calls have found no leader. A statement that is running renews its lease, and so calls.
@@ -413,6 +419,11 @@ impl Catalog {
     /// Nodes that are unwell, or have kept some node waiting in the last seconds. A pin's `down` may not list them yet.
     pub fn suspected(&self) -> Vec<NodeId> {
         self.health().read(Monitor::suspected)
+    }
+
+    /// Whether the node is unwell, but makes progress.
+    pub fn is_only_slow(&self, node: NodeId) -> bool {
+        self.health().read(|monitor| monitor.condition(node) == health::Condition::Slow)
     }
 
     /// Those of `suspected` that have not answered.

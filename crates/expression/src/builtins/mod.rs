@@ -6,6 +6,7 @@
 mod alphabet;
 mod bytes;
 mod case;
+mod constraints;
 mod fields;
 mod groups;
 mod kinds;
@@ -29,6 +30,7 @@ use arrow::array::ArrayRef;
 use model::{Error, Expr, Function, FunctionId, Result, SqlState, Type};
 
 pub use self::{
+    constraints::{Constraint, checked},
     pattern::IN_C_LOCALE,
     polymorphic::{key_bucket, key_range},
     regex::Regexes,
@@ -38,6 +40,7 @@ use crate::run::Call;
 /// Names that no SQL can call, for the functions that only typing inserts.
 pub const CAST_IN_ZONE: &str = "cast_in_zone";
 pub const MARKED: &str = "marked";
+pub const PADDED: &str = "with_padding";
 pub const SATURATE: &str = "saturate";
 pub const VARIANCE: &str = "variance_from_moments";
 pub const EXACT_SPREAD: &str = "spread_from_power_sums";

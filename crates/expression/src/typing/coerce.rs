@@ -33,6 +33,16 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
     let explicit = coercion == Coercion::Explicit;
     let converted = match (expr, to) {
         (Expr::Literal(Value::Null, _), _) => return Ok(Expr::Literal(Value::Null, to)),
+        (expr, _) if from.is_padded() || to.is_padded() => {
+            return super::padded::padded_cast(expr, to, coercion, environment);
+        }
+        (expr, Type::Rounded(..)) => {
+            Expr::call(Function::Cast, [cast(expr, to.unrounded(), coercion, environment)?], to)
+        }
+        (expr, _) if from != from.unrounded() => {
+            let unrounded = crate::fold::fold_call(Expr::call(Function::Cast, [expr], from.unrounded()));
+            return cast(unrounded, to, coercion, environment);
+        }
         (expr, Type::Varchar(Some(limit))) if explicit && (is_quoted || from != Type::Unknown) => {
             let limit = Expr::Literal(Value::Int(limit.into()), Type::Integer);
             let cut = call("left", vec![cast(expr, Type::Text, coercion, environment)?, limit], environment)?;
@@ -68,19 +78,24 @@ fn rank(ty: Type) -> Option<(&'static str, u8)> {
         Type::Date => ("time", 0),
         Type::Timestamp => ("time", 1),
         Type::TimestampTz => ("time", 2),
-        Type::Text | Type::Varchar(_) => ("text", 0),
+        _ if ty.is_string() => ("text", 0),
         _ => return None,
     })
 }
 
 pub fn least_coercion(from: Type, to: Type) -> Option<Coercion> {
+    let (from, to) = (from.unrounded(), to.unrounded());
     match (rank(from), rank(to)) {
         _ if from == to || from == Type::Unknown => Some(Coercion::Implicit),
         (Some(from), Some(to)) if from.0 == to.0 => {
             Some(if from <= to { Coercion::Implicit } else { Coercion::Assignment })
         }
-        _ if is_text(to) => Some(Coercion::Assignment),
-        _ if is_text(from) => Some(Coercion::Explicit),
+        _ if (from, to) == (Type::Time, Type::Interval) => Some(Coercion::Implicit),
+        _ if matches!((from, to), (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time)) => {
+            Some(Coercion::Assignment)
+        }
+        _ if to.is_string() => Some(Coercion::Assignment),
+        _ if from.is_string() => Some(Coercion::Explicit),
         _ => matches!((from, to), (Type::Boolean, Type::Integer) | (Type::Integer, Type::Boolean))
             .then_some(Coercion::Explicit),
     }
@@ -90,8 +105,11 @@ fn wider(a: Type, b: Type) -> Option<Type> {
     match (a, b) {
         _ if a == b => Some(a),
         (Type::Unknown, known) | (known, Type::Unknown) => Some(known),
+        (Type::Rounded(..), _) | (_, Type::Rounded(..)) => wider(a.unrounded(), b.unrounded()),
         (Type::Varchar(_), Type::Varchar(_)) => Some(Type::Varchar(None)),
         _ if is_text(a) && is_text(b) => Some(Type::Text),
+        // Each converts to the other, so the first decides.
+        _ if a.is_string() && b.is_string() => Some(a.unmodified()),
         _ => match (rank(a)?, rank(b)?) {
             (first, second) if first.0 != second.0 => None,
             (first, second) => match if first < second { b } else { a } {
@@ -104,7 +122,15 @@ fn wider(a: Type, b: Type) -> Option<Type> {
 
 /// The type in which an operator takes both sides. A real meets any other number as a double.
 pub fn operand_type(a: Type, b: Type) -> Option<Type> {
-    wider(a, b).map(|ty| if ty == Type::Real && a != b && is_number(a) && is_number(b) { Type::Double } else { ty })
+    let has = |ty| [a.unmodified(), b.unmodified()].contains(&ty);
+    if has(Type::Time) && has(Type::Interval) {
+        return Some(Type::Interval);
+    }
+    if has(Type::Bpchar) {
+        return wider(a, b).map(|_| if has(Type::Text) { Type::Text } else { Type::Bpchar });
+    }
+    wider(a.unrounded(), b.unrounded())
+        .map(|ty| if ty == Type::Real && a != b && is_number(a) && is_number(b) { Type::Double } else { ty })
 }
 
 /// The type of a UNION, CASE or VALUES column. Text if all are unknown.
@@ -119,8 +145,8 @@ pub fn common_type(types: &[Type]) -> Result<Type> {
         Type::Text if matches!(types.iter().find(|&&ty| ty != Type::Unknown), Some(Type::Varchar(_))) => {
             Type::Varchar(None)
         }
-        // A quoted literal may be longer than the others' limit.
-        Type::Varchar(_) if types.contains(&Type::Unknown) => Type::Varchar(None),
+        // A quoted literal may be longer or more precise than the others.
+        _ if !common.is_numeric() && types.contains(&Type::Unknown) => common.unmodified(),
         ty => ty,
     })
 }

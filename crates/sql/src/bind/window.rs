@@ -141,7 +141,7 @@ impl Binder<'_> {
             return no_such_function(name, &args);
         };
         // A function's result has no declared length, so a column that is made from it cuts nothing.
-        let ty = if let Type::Varchar(_) = ty { Type::Varchar(None) } else { ty };
+        let ty = if ty.is_numeric() { ty } else { ty.unmodified() };
         let values = values.into_iter().map(|value| self.cast(value.clone(), ty, Coercion::Implicit));
         Ok((function, values.collect::<Result<_>>()?, ty))
     }
@@ -271,7 +271,7 @@ impl Binder<'_> {
         Ok(counted(steps.map_or(0, |steps| if preceding { -steps } else { steps })))
     }
 
-    fn range_end(&mut self, distance: Expr, preceding: bool, order: &mut [Order]) -> Result<End> {
+    fn range_end(&mut self, mut distance: Expr, preceding: bool, order: &mut [Order]) -> Result<End> {
         use Type::*;
         let [key] = order else {
             let message = "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column";
@@ -279,7 +279,7 @@ impl Binder<'_> {
         };
         key.expr = self.once(key.expr.clone());
         // Integers are widened, so that a limit beyond the key's own range is no overflow.
-        let (key_type, distance_type) = match (key.expr.ty(), distance.ty()) {
+        let (key_type, distance_type) = match (key.expr.ty().unrounded(), distance.ty().unrounded()) {
             (SmallInt | Integer, SmallInt | Integer | Unknown) => (BigInt, BigInt),
             (SmallInt | Integer | BigInt, SmallInt | Integer | BigInt | Unknown) => (Type::numeric(19, 0), BigInt),
             (key @ (Numeric(_) | LongNumeric), given @ (SmallInt | Integer | BigInt | Numeric(_) | LongNumeric)) => {
@@ -290,6 +290,13 @@ impl Binder<'_> {
                 (Double, Double)
             }
             (key @ (Date | Timestamp | TimestampTz | Interval), Interval | Unknown) => (key, Interval),
+            // A frame does not wrap around midnight, and heeds only the hours of its offset.
+            (Time, Interval | Unknown) => {
+                let whole = self.cast(distance, Interval, Coercion::Implicit)?;
+                let days = self.call("date_trunc", vec![super::expr::quoted("day"), whole.clone()])?;
+                distance = self.call("-", vec![whole, days])?;
+                (Interval, Interval)
+            }
             (key, given) => return Err(Error::unsupported(format!("RANGE over {key} with an offset of type {given}"))),
         };
         let distance = self.cast(distance, distance_type, Coercion::Implicit)?;
