@@ -39,6 +39,7 @@ mod pairs;
 mod planning;
 mod protocol;
 mod raw_client;
+mod regret;
 mod repair;
 mod restores;
 mod routing;

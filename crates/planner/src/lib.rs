@@ -66,6 +66,9 @@ impl Context {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Settings {
     pub join_strategy: JoinStrategy,
+    /// Joins in the order and nesting of the FROM clause. It gains nothing in general, so it is off. Turn it on to try another
+    /// order than the planner's, as the measurement of regret does (journal 1124).
+    pub keeps_join_order: bool,
     /// Whether a side is measured before it is broadcast.
     pub adaptive: bool,
     /// Multiplies the estimate of every filtered scan.
@@ -80,6 +83,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             join_strategy: JoinStrategy::Auto,
+            keeps_join_order: false,
             adaptive: true,
             estimate_scale: 1.0,
             size_scale: 1.0,

@@ -50,6 +50,12 @@ const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "shardline.keep_join_order",
+        default: "off",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut settings.planner.keeps_join_order, value),
+    },
+    Setting {
         name: "shardline.adaptive",
         default: "on",
         expected: "on or off",

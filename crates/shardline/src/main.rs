@@ -15,6 +15,7 @@ mod long_turns;
 mod machine;
 mod node;
 mod options;
+mod regret;
 mod runtimes;
 mod security;
 mod size;
@@ -57,7 +58,13 @@ enum Command {
     /// Tell voters that wait for a node that it is gone for good. Commits that only its disk had are lost
     Gone(security::Gone),
     /// Load a workload, ask its queries, check the answers against DuckDB, and report waits, bytes and memory
-    Bench(bench::Arguments),
+    #[command(args_conflicts_with_subcommands = true)]
+    Bench {
+        #[command(subcommand)]
+        other: Option<regret::Command>,
+        #[command(flatten)]
+        arguments: Box<bench::Arguments>,
+    },
     /// Ask random queries of random tables, under every strategy, and check the answers against PostgreSQL
     Fuzz(fuzz::Arguments),
     /// Print the versions of the formats that this build reads and writes, to plan an upgrade
@@ -94,7 +101,8 @@ fn run() -> ExitCode {
     machine::raise_open_files_limit();
     let outcome = parse().and_then(|command| match command {
         Command::Demo(arguments) => demo::run(arguments),
-        Command::Bench(arguments) => bench::run(arguments),
+        Command::Bench { other: None, arguments } => bench::run(*arguments),
+        Command::Bench { other: Some(regret::Command::Regret(arguments)), .. } => regret::run(arguments),
         Command::Fuzz(arguments) => fuzz::run(arguments),
         #[cfg(feature = "pg-catalog")]
         Command::Clerk { memory_bytes } => introspection::serve(memory_bytes).map_err(Into::into),

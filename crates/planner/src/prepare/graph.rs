@@ -28,6 +28,8 @@ const MAX_JOINS: usize = 60;
 pub struct Graph {
     pub id: usize,
     pub relations: Vec<Relation>,
+    /// The left and right side of each join as the query wrote it, inner ones first.
+    pub written: Vec<(Set, Set)>,
     /// Columns of unattached relations that inner joins make equal, each with its relation.
     pub classes: Vec<Vec<(Set, Column)>>,
     /// Every other condition, with the relations that it reads.
@@ -231,6 +233,13 @@ struct Parts {
     conditions: Vec<Expr>,
     read: Vec<Column>,
     joins: usize,
+    written: Vec<(Set, Set)>,
+}
+
+impl Parts {
+    fn all(&self) -> Set {
+        (1 << self.relations.len()) - 1
+    }
 }
 
 impl Lowering<'_> {
@@ -247,6 +256,7 @@ impl Lowering<'_> {
         let mut graph = Graph {
             id: self.numbered,
             relations: vec![],
+            written: parts.written,
             classes: vec![],
             predicates: vec![],
             output: output.to_vec(),
@@ -290,13 +300,16 @@ impl Lowering<'_> {
             Logical::Join { .. } if has_room && Graph::can_hold(&logical) => {
                 parts.joins += 1;
                 let (kind, left, right, on) = self.name_keys(logical, parts);
+                let before = parts.all();
                 self.dissolve(left, parts);
+                let with_left = parts.all();
                 if kind == JoinKind::Inner {
                     parts.conditions.extend(on);
                     self.dissolve(right, parts);
                 } else {
                     parts.relations.push((right, Some(Attachment { kind, on, needs: 0 })));
                 }
+                parts.written.push((with_left & !before, parts.all() & !with_left));
             }
             other => parts.relations.push((other, None)),
         }

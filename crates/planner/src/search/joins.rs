@@ -31,9 +31,11 @@ impl Search<'_> {
         let mut groups: HashMap<Set, Group> = self.units(graph).into_iter().map(|group| (group.set, group)).collect();
         let mut sets = groups.keys().copied().sorted().collect_vec();
         let kept = self.knowledge.order.iter().filter(|it| it.graph == graph.id).unique();
-        for it in kept.sorted_by_key(|it| (it.left | it.right).count_ones()) {
-            if groups.contains_key(&it.left) && groups.contains_key(&it.right) {
-                self.join_sets(graph, &mut groups, it.left, it.right);
+        let kept =
+            kept.map(|it| (it.left, it.right)).sorted_by_key(|(left, right)| (left | right).count_ones()).collect();
+        for &(left, right) in if self.context.settings.keeps_join_order { &graph.written } else { &kept } {
+            if groups.contains_key(&left) && groups.contains_key(&right) {
+                self.join_sets(graph, &mut groups, left, right);
             }
         }
         if let Some(all) = groups.remove(&graph.all()) {

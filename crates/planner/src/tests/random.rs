@@ -34,7 +34,7 @@ const MAX_ROWS: usize = 150;
 fn planned_queries_give_the_rows_of_the_query_as_written() {
     let queries = std::env::var("PLANNER_QUERIES").map_or(6000, |count| count.parse().unwrap());
     let mut seen = BTreeMap::new();
-    (0..queries).for_each(|seed| check(seed, &mut seen));
+    (0..queries).for_each(|seed| check(seed, false, &mut seen));
     println!("{seen:?}");
     let features =
         ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "superseded", "write", "padded copies"]
@@ -44,7 +44,12 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
     }
 }
 
-fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
+#[test]
+fn so_do_queries_that_keep_their_join_order() {
+    (0..1500).for_each(|seed| check(seed, true, &mut BTreeMap::new()));
+}
+
+fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) {
     let mut rng = StdRng::seed_from_u64(seed);
     let tables: HashMap<_, _> = (0..TABLES).map(|id| (TableId(id), table(&mut rng, id))).collect();
     let stats = (0..TABLES).map(TableId).filter_map(|id| Some((id, false_stats(&mut rng, &tables[&id].0)?))).collect();
@@ -55,6 +60,7 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
     context.coordinator = NodeId(rng.random_range(1..4));
     context.seed = rng.random();
     context.replicated_from = context.assignment.owners().last().copied().filter(|_| context.seed.is_multiple_of(8));
+    context.settings.keeps_join_order = keeps_join_order;
     context.settings.adaptive = rng.random_bool(0.7);
     let forced = *[JoinStrategy::Broadcast, JoinStrategy::Shuffle].choose(&mut rng).unwrap();
     context.settings.join_strategy = if rng.random_bool(0.25) { forced } else { JoinStrategy::Auto };
