@@ -15,12 +15,13 @@ use hyper_util::{
 };
 use memory::TheNode;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
+    sync::oneshot,
+    task::JoinHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
-use tokio_util::task::AbortOnDropHandle;
 
 /// One more ends the oldest of the address that has most, so connections that merely sit there cannot keep a health check out.
 const CONNECTIONS: usize = 64;
@@ -46,28 +47,46 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(30);
 /// The first byte of every TLS connection.
 const TLS_HANDSHAKE: u8 = 0x16;
 
-const TLS_NEEDED: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 13\r\n\r\nUse https://\n";
-
 pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
-    let mut open = VecDeque::<(IpAddr, AbortOnDropHandle<_>)>::new();
+    let mut open = VecDeque::new();
     let most = CONNECTIONS.min(transport::share_of_descriptors(CONNECTIONS_DESCRIPTORS_DIVISOR));
     loop {
         let (socket, from) = transport::accept(&listener).await;
-        open.retain(|(_, connection)| !connection.is_finished());
-        let crowd = |at: &usize| open.iter().filter(|(host, _)| *host == open[*at].0).count();
-        if open.len() == most
-            && let Some((_, oldest)) = (0..most).rev().max_by_key(crowd).and_then(|at| open.remove(at))
-        {
-            oldest.abort();
-            let _ = oldest.await;
-        }
-        let connection = timeout(CONNECTION_LIFE, greet(socket, from, tls.clone(), routes.clone()));
-        open.push_back((transport::host_of(from), AbortOnDropHandle::new(memory::spawn(TheNode, connection))));
+        make_room(&mut open, most).await;
+        let (stay, evicted) = oneshot::channel();
+        let served = timeout(CONNECTION_LIFE, greet(socket, from, tls.clone(), routes.clone()));
+        let task = memory::spawn(TheNode, async {
+            // A connection that is evicted before it has run still gets one turn, which is enough for a health check.
+            tokio::select! {
+                biased;
+                _ = served => {}
+                _ = evicted => {}
+            }
+        });
+        open.push_back(Connection { host: transport::host_of(from), stay, task });
+    }
+}
+
+struct Connection {
+    host: IpAddr,
+    /// Dropping it ends the task.
+    stay: oneshot::Sender<Infallible>,
+    task: JoinHandle<()>,
+}
+
+async fn make_room(open: &mut VecDeque<Connection>, most: usize) {
+    open.retain(|connection| !connection.task.is_finished());
+    let crowd = |at: &usize| open.iter().filter(|other| other.host == open[*at].host).count();
+    if open.len() == most
+        && let Some(oldest) = (0..most).rev().max_by_key(crowd).and_then(|at| open.remove(at))
+    {
+        drop(oldest.stay);
+        let _ = oldest.task.await;
     }
 }
 
 /// With a certificate, only this machine may do without TLS.
-async fn greet(mut socket: TcpStream, from: IpAddr, tls: Option<Arc<ServerConfig>>, routes: Router) -> Option<()> {
+async fn greet(socket: TcpStream, from: IpAddr, tls: Option<Arc<ServerConfig>>, routes: Router) -> Option<()> {
     let Some(tls) = tls else { return answer(socket, from, routes).await };
     let mut first = [0];
     timeout(HEAD_WAIT, socket.peek(&mut first)).await.ok()?.ok()?;
@@ -76,9 +95,7 @@ async fn greet(mut socket: TcpStream, from: IpAddr, tls: Option<Arc<ServerConfig
     } else if from.to_canonical().is_loopback() {
         answer(socket, from, routes).await
     } else {
-        // Closing with the request unread would reset the connection, and lose the answer.
-        let _ = socket.try_read(&mut vec![0; HEAD_BYTES]);
-        socket.write_all(TLS_NEEDED).await.ok()
+        answer(socket, from, routes.layer(axum::Extension(crate::routes::LacksTls))).await
     }
 }
 
@@ -96,9 +113,10 @@ async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, from: IpAddr, route
         tokio::io::copy(&mut (&mut reader).take(MOST_SENT_BYTES as u64), &mut for_head).await.ok();
         sleep(LAST_WORD).await;
     };
+    // The copy goes first, so that a request which has arrived is read and answered in one turn.
     tokio::select! {
         biased;
-        served = http.serve_connection(TokioIo::new(tokio::io::join(head, writer)), with_address) => served.ok(),
         () = until_gone => None,
+        served = http.serve_connection(TokioIo::new(tokio::io::join(head, writer)), with_address) => served.ok(),
     }
 }
