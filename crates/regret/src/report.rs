@@ -10,6 +10,9 @@ use crate::{
 
 const WORST_SHOWN: usize = 5;
 
+/// The table counts the queries with a factor over each of these.
+const BOUNDS: [f64; 2] = [2.0, 5.0];
+
 /// One of the things that a contest measures, if it could.
 type Figure<'a> = (String, Box<dyn Fn(&Contest) -> Option<f64> + 'a>);
 
@@ -34,11 +37,12 @@ fn factor(factor: f64) -> String {
     if factor.is_finite() { format!("{factor:.2}") } else { "cut off".into() }
 }
 
-/// The plans of the chosen entry and of those that beat it, for which they run once more, and the figures of all.
+/// The figures of every entry, and the plans of the chosen one, those that beat it and those that were misled. These run again.
 pub async fn details(contest: &Contest, runner: &Runner) -> Result<String> {
     let mut lines = Vec::new();
     let winners = [Some(&contest.chosen), contest.regret().1, contest.cpu_regret().1];
-    for entry in winners.into_iter().flatten().unique_by(|entry| &entry.name) {
+    let misled = contest.misled.iter().enumerate().filter(|&(at, _)| contest.misled_bytes(at) > Some(BOUNDS[0]));
+    for entry in winners.into_iter().flatten().chain(misled.map(|(_, entry)| entry)).unique_by(|entry| &entry.name) {
         let setting = entry.setting.iter().map(|(name, value)| format!("SET shardline.{name} = '{value}';\n")).join("");
         lines.push(format!("\n-- {}\n{setting}{};", entry.name, entry.sql));
         let explain = if entry.outcome.rows().is_some() { "EXPLAIN ANALYZE" } else { "EXPLAIN" };
@@ -98,7 +102,7 @@ fn distribution((name, figure): &Figure, contests: &[Contest]) -> Option<String>
     let sorted = contests.iter().filter_map(figure).sorted_by(f64::total_cmp).collect_vec();
     sorted.first()?;
     let percentiles = [50, 90, 99, 100].map(|percent| factor(sorted[(sorted.len() * percent).div_ceil(100) - 1]));
-    let over = [2.0, 5.0].map(|limit| sorted.iter().filter(|&&value| value > limit).count().to_string());
+    let over = BOUNDS.map(|limit| sorted.iter().filter(|&&value| value > limit).count().to_string());
     Some(row(name, [sorted.len().to_string()].into_iter().chain(percentiles).chain(over)))
 }
 
