@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import uuid
-from datetime import date, datetime, timezone
+from datetime import date, datetime, time, timezone
 from decimal import Decimal
 
 import adbc_driver_flightsql.dbapi as flightsql
@@ -26,11 +26,15 @@ TYPES = [
     ("double precision", "1e100", 1e100),
     ("text", "naïve 雪", "naïve 雪"),
     ("varchar(3)", "abc", "abc"),
+    ("char(3)", "é", "é  "),
+    ("bpchar", "a ", "a "),
     ("bytea", "\\x00ff", b"\x00\xff"),
     ("date", "1969-12-31", date(1969, 12, 31)),
     ("timestamp", "2024-02-29 01:02:03.000004", datetime(2024, 2, 29, 1, 2, 3, 4)),
     ("timestamptz", "2024-06-30 12:00+02", datetime(2024, 6, 30, 10, tzinfo=timezone.utc)),
     ("interval", "1 year 2 days 3 seconds", pa.MonthDayNano([12, 2, 3 * 10**9])),
+    ("timestamptz(0)", "2024-06-30 11:59:59.5+02", datetime(2024, 6, 30, 10, tzinfo=timezone.utc)),
+    ("time", "23:02:03.000004", time(23, 2, 3, 4)),
     ("uuid", str(UUID), UUID),
 ]
 
@@ -313,6 +317,13 @@ def test_a_catalog_too_wide_to_describe_at_once_is_listed_and_described_by_the_t
         assert connection.adbc_get_table_schema("w239").names == names
 
 
+def test_padding_of_more_than_the_budget_comes_out(cluster, cursor):
+    count = BUDGET // 8192
+    with within_budget(cluster):
+        cursor.execute(f"SELECT c, c, c, c FROM (SELECT ''::char(4096) AS c FROM generate_series(1, {count})) q")
+        assert sum(pc.sum(pc.utf8_length(batch[3])).as_py() for batch in cursor.fetch_record_batch()) == count * 4096
+
+
 def test_more_than_the_budget_goes_in_and_comes_out(cluster, cursor):
     # Each batch is just under the 16 MiB that the Flight SQL driver sends at most.
     ids = pa.arange(0, 148_000)
@@ -345,3 +356,13 @@ def test_a_query_stops_when_its_client_gives_up(cluster, cursor):
         canceller.join()
         eventually(lambda: not is_running())
     assert rows(cursor, "SELECT 1") == [(1,)]
+
+
+def test_ingest_fills_in_defaults_and_meets_constraints(cursor):
+    cursor.execute("CREATE TABLE t (id serial, gone int, x bigint CHECK (x > 0), note text DEFAULT 'none')")
+    cursor.execute("ALTER TABLE t DROP gone")
+    cursor.adbc_ingest("t", pa.table({"x": [7, 8]}), mode="append")
+    assert rows(cursor, "SELECT * FROM t ORDER BY x") == [(1, 7, "none"), (2, 8, "none")]
+    assert cursor.connection.adbc_get_table_schema("t").names == ["id", "x", "note"]
+    with pytest.raises(Error, match="t_x_check"):
+        cursor.adbc_ingest("t", pa.table({"x": [0]}), mode="append")

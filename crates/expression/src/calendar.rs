@@ -13,6 +13,9 @@ pub const MINUTE_MICROS: i64 = 60 * SECOND_MICROS;
 pub const HOUR_MICROS: i64 = 60 * MINUTE_MICROS;
 pub const DAY_MICROS: i64 = 24 * HOUR_MICROS;
 
+/// PostgreSQL counts time from here, so this is the zero from which it rounds a half away.
+pub const YEAR_2000_MICROS: i64 = 10_957 * DAY_MICROS;
+
 /// 24 November 4714 BC, as in PostgreSQL.
 const FIRST_DAY: i64 = -2_440_588;
 /// 31 December 262000, a little short of where chrono ends. So every date is also a timestamp.
@@ -39,6 +42,10 @@ pub fn checked_date(days: i64) -> Result<i32> {
 pub fn checked_timestamp(micros: i64) -> Result<i64> {
     let range = FIRST_DAY * DAY_MICROS..(LAST_DAY + 1) * DAY_MICROS;
     if range.contains(&micros) { Ok(micros) } else { Err(out_of_range("timestamp")) }
+}
+
+pub fn checked_time(micros: i64) -> Result<i64> {
+    if (0..=DAY_MICROS).contains(&micros) { Ok(micros) } else { Err(out_of_range("time")) }
 }
 
 /// For shifts between zones, which can leave the range only by hours at its very ends.

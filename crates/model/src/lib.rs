@@ -15,12 +15,15 @@ pub mod interrupt;
 mod lineage;
 pub mod logical;
 pub mod long_numeric;
+pub mod padded_text;
 mod physical;
 pub mod plan;
+mod properties;
 mod right;
 mod row_id;
 mod shard_map;
 mod stats;
+mod stored;
 mod table;
 mod types;
 mod value;
@@ -31,12 +34,13 @@ pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Fun
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId, ShardId, SplitId, TableId, Version};
 pub use lineage::Lineage;
 pub use physical::Physical;
+pub use properties::{CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, Properties, Sequence};
 pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
-pub use types::{Numeric, Type, schema_of};
+pub use types::{Numeric, Temporal, Type, schema_of};
 pub use value::{Float, Value};
 
 /// Rows on their way from one operator to the next. Columns go by position: field names mean nothing.

@@ -10,7 +10,8 @@ use super::{
     long,
 };
 use crate::{
-    ColumnBuilder, ColumnWriter, TimeZone, calendar,
+    ColumnBuilder, ColumnWriter, TimeZone,
+    calendar::{self, DAY_MICROS},
     decimal::{self, Decimal},
     formats::Written,
     typing::numeric::holds,
@@ -21,7 +22,12 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
     use Type::*;
     match (from, to) {
         _ if from == to => Ok(array.clone()),
-        (Text | Varchar(_) | Unknown, Text | Varchar(None)) => Ok(array.clone()),
+        (Rounded(..), _) => cast(array, from.unrounded(), to),
+        (_, Rounded(..)) => Ok(super::round_seconds(cast(array, from, to.unrounded())?, to)),
+        (Text | Varchar(_) | Char(_) | Unknown, Text | Varchar(None)) => Ok(array.clone()),
+        // A char of any length holds just the text.
+        (Bpchar, Text) => from_text(&with_padding(array, from)?, Char(u32::MAX), TimeZone::default()),
+        (Char(_), Bpchar) => from_text(&with_padding(array, from)?, to, TimeZone::default()),
         (Text | Varchar(_) | Unknown, _) => from_text(array, to, TimeZone::default()),
         (_, Varchar(Some(_))) => cast(&cast(array, from, Text)?, Text, to),
         (Boolean, Text | Varchar(None) | Integer) | (Integer, Boolean) | (Real, Double) => {
@@ -40,6 +46,15 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
         (Double, _) => from_float::<Float64Type>(array, f64::DIGITS, to),
         (Date, Timestamp) => map::<Date32Type, TimestampMicrosecondType>(array, to, |day| Ok(calendar::midnight(day))),
         (Timestamp, Date) => map::<TimestampMicrosecondType, Date32Type>(array, to, |time| Ok(calendar::day_of(time))),
+        (Timestamp, Time) => {
+            map::<TimestampMicrosecondType, Int64Type>(array, to, |time| Ok(time.rem_euclid(DAY_MICROS)))
+        }
+        (Interval, Time) => map::<IntervalMonthDayNanoType, Int64Type>(array, to, |span| {
+            Ok((span.nanoseconds / 1000).rem_euclid(DAY_MICROS))
+        }),
+        (Time, Interval) => map::<Int64Type, IntervalMonthDayNanoType>(array, to, |time| {
+            Ok(IntervalMonthDayNano::new(0, 0, time.wrapping_mul(1000)))
+        }),
         _ => Err(no_cast(to)),
     }
 }
@@ -54,6 +69,14 @@ pub fn from_text(array: &ArrayRef, to: Type, zone: TimeZone) -> Result<ArrayRef>
         within_limit(builder.swollen_bytes().saturating_sub(text_bytes))?;
     }
     Ok(builder.finish())
+}
+
+/// Values of a `char` as texts that keep their trailing spaces.
+pub fn with_padding(array: &ArrayRef, from: Type) -> Result<ArrayRef> {
+    if let Type::Char(length) = from {
+        within_limit(array.len() * length as usize)?;
+    }
+    Ok(to_text(array, from, TimeZone::default()))
 }
 
 pub fn to_text(array: &ArrayRef, from: Type, zone: TimeZone) -> ArrayRef {
