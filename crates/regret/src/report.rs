@@ -22,7 +22,11 @@ pub fn line(contest: &Contest) -> String {
     let misled = (0..WRONG_SCALES.len()).map(|at| contest.misled_bytes(at).map_or("-".into(), factor)).join(" and ");
     let traits = contest.traits.iter().filter(|(_, has)| *has).map(|(name, _)| name).join(" ");
     let (number, chosen, by_cpu) = (contest.number, figures(&contest.chosen), contest.cpu_regret().0);
-    format!("query {number}: regret {regret:.2} ({chosen}{winner}), by CPU {by_cpu:.2}, misled {misled} [{traits}]")
+    // Faults are told at once, since a long run may be interrupted before its summary.
+    let faults = contest.faults().iter().map(|fault| format!("\nWRONG: {fault}")).join("");
+    format!(
+        "query {number}: regret {regret:.2} ({chosen}{winner}), by CPU {by_cpu:.2}, misled {misled} [{traits}]{faults}"
+    )
 }
 
 fn figures(Entry { name, outcome, .. }: &Entry) -> String {
