@@ -1,11 +1,12 @@
 use std::{
     path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
+    time::Duration,
 };
 
 use catalog::{Catalog, Segment, Snapshot};
 use futures::{FutureExt, StreamExt};
-use health::Monitor;
+use health::{Condition, Monitor};
 use memory::{Account, Governor};
 use model::{Batches, Distribution, Error, NodeId, Replica, Result, SegmentKind, ShardId, SqlState, Table, TableId};
 use storage::{Disk, Groups, Repair, ScanRequest, Scanner, SegmentFile};
@@ -17,6 +18,7 @@ use tokio::{
 use transport::{Service, Transport};
 
 use crate::{
+    pacing::Backlog,
     piece::{NO_HASHES, deletions_within, narrowed, request_for, stored_columns, widen},
     place::{FileId, fingerprint},
     room::Room,
@@ -30,6 +32,12 @@ use crate::{
 /// The share of the pool that keeps segments' indexes, and the share that keeps which of their rows are deleted. At
 /// 250 bytes for a column of 8,192 rows, little goes a long way.
 const INDEX_CACHE_ONE_IN: usize = 16;
+
+/// Long enough for a verdict, unless the peers' queues are long too.
+const MOVING_QUEUE_WAIT: Duration = timeouts::PROBE_STALLED_AFTER.saturating_mul(2);
+
+/// Well under the tick in which probes are timed.
+const SYNC_QUEUE_POLL: Duration = Duration::from_millis(100);
 
 /// The segments on this node's disk, and the way to those on others.
 #[derive(Clone)]
@@ -55,6 +63,7 @@ pub(crate) struct StorageNode {
     pub cut_short: CutShort,
     /// Each write that is running holds a clone.
     pub writing: Arc<()>,
+    pub backlog: Backlog,
     /// Whether this process has told the catalog which files its disk has lost.
     pub has_reported_losses: AtomicBool,
     pub account: Account,
@@ -89,6 +98,7 @@ impl Shards {
             stalls: Stalls::default(),
             cut_short: CutShort::default(),
             writing: Arc::default(),
+            backlog: Backlog::default(),
             has_reported_losses: AtomicBool::new(false),
             account,
             workers,
@@ -137,6 +147,18 @@ impl Shards {
         let failure = self.0.disk.probe().err().map(|error| error.state);
         self.0.room.probed(&self.0.disk, failure == Some(SqlState::DISK_FULL));
         failure != Some(SqlState::IO_ERROR)
+    }
+
+    /// Waits as long as a new segment would for its turn to be synced, so that a slow disk shows in the node's vitals.
+    /// But a queue that moves is waited for only a while, or it would be taken for one that has stopped.
+    pub async fn probe_sync_queue(&self) {
+        let disk = &self.0.disk;
+        let (began, last, finished) = (Instant::now(), disk.queued_syncs().end, disk.finished_syncs());
+        while disk.queued_syncs().start < last
+            && (began.elapsed() < MOVING_QUEUE_WAIT || disk.finished_syncs() == finished)
+        {
+            sleep(SYNC_QUEUE_POLL).await;
+        }
     }
 
     /// Blocks until a new file has been synced, and says whether that worked.
@@ -243,13 +265,43 @@ impl StorageNode {
         self.transport.health().read(|monitor| monitor.is_shunned(node)) || self.has_stalled(node)
     }
 
+    pub fn is_unwell(&self, node: NodeId) -> bool {
+        self.transport.health().read(|monitor| monitor.unwell().contains_key(&node))
+    }
+
+    /// Whether the request may have failed only for the node's verdict, so that it is worth it to `insist`.
+    pub fn was_cut_short(&self, node: NodeId, error: &Error) -> bool {
+        error.state == SqlState::NODE_UNAVAILABLE
+            && !error.is_overdue
+            && self.transport.health().read(|monitor| {
+                matches!(monitor.condition(node), Condition::Slow | Condition::Stalled)
+                    && !monitor.silent().contains(&node)
+            })
+    }
+
     /// Makes a request of `node`, and takes note of whether it could be reached. A node that is unwell may keep the
     /// connection alive and never answer, so it gets only a short time, and hardly any once its disk has let a request down.
     pub async fn request<T>(&self, node: NodeId, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.insist(node, std::future::ready(()), request).await
+    }
+
+    /// As `request`, for work that has no way around the node until it is `spared`. Until then a verdict does not end
+    /// the wait, unless the node's progress has stopped.
+    pub async fn insist<T>(
+        &self,
+        node: NodeId,
+        spared: impl Future<Output = ()>,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let in_vain = async {
-            let is_hopeless = self.transport.health().read(|monitor| monitor.is_hopeless(node));
-            sleep(if is_hopeless { SUSPECT_WAIT } else { UNWELL_WAIT }).await;
-            self.transport.health().until_unwell(|unwell, _| *unwell == node).await
+            let health = self.transport.health();
+            sleep(if health.read(|monitor| monitor.is_hopeless(node)) { SUSPECT_WAIT } else { UNWELL_WAIT }).await;
+            tokio::select! {
+                biased;
+                () = spared => {}
+                () = health.until(|monitor| (monitor.condition(node) == Condition::Stopped).then_some(())) => {}
+            }
+            health.until_unwell(|unwell, _| *unwell == node).await
         };
         let outcome = tokio::select! {
             biased;
