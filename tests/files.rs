@@ -367,6 +367,10 @@ async fn a_list_without_a_header_keeps_what_looks_like_a_delimiter() {
     assert!(load_text(&cluster, "sep=;\nx\n", "--no-header").await.unwrap_err().contains("--skip 0"));
     load_text(&cluster, "sep=;\nx,y\n", "--no-header --truncate --skip 1").await.unwrap();
     assert_eq!(client.rows("TABLE t").await, ["x,y"]);
+
+    tool(&cluster, &["export", "SELECT chr(65279) || 'x'", "marked.csv", "--no-header"]).await.unwrap();
+    tool(&cluster, &["load", "t", "marked.csv", "--no-header", "--truncate"]).await.unwrap();
+    assert_eq!(client.rows("TABLE t").await, ["\u{feff}x"]);
 }
 
 #[tokio::test]

@@ -7,6 +7,6 @@ A first row `sep=;` was dropped without a word. b0da9c4 loads both.
 
 **Fix.** No delimiter is looked for if a file has no header and its table has one column. A first line `sep=;` of such a file can be read in two ways, so the load asks for `--skip 1` or `--skip 0`.
 
-**Left as it was.** A byte order mark at the start of the first value is taken for the file's, as at b0da9c4.
+**An older fault of the same kind.** A byte order mark at the start of the first value was taken for the file's, and dropped. An export now puts another before it.
 
 **Test.** `a_list_without_a_header_keeps_what_looks_like_a_delimiter` in [files.rs](../../tests/files.rs).

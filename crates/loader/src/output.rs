@@ -12,7 +12,7 @@ use tokio::task::block_in_place;
 
 use crate::{
     connection::Connection,
-    csv::Dialect,
+    csv::{BYTE_ORDER_MARK, Dialect},
     new_file::{self, NewFile},
     parquet::ParquetWriter,
     rows::Rows,
@@ -127,6 +127,10 @@ impl Output {
             Some(parquet) => parquet.write(batch),
             None => csv_lines(&options, columns, Some(batch)),
         })?;
+        // Readers drop a mark at the start of a file, so a value that begins with one needs another before it.
+        if file.bytes == 0 && bytes.starts_with(BYTE_ORDER_MARK) {
+            file.write(BYTE_ORDER_MARK.to_vec()).await?;
+        }
         file.write(bytes).await?;
         let bytes = file.bytes + parquet.as_ref().map_or(0, ParquetWriter::held_bytes);
         if self.file_bytes.is_some_and(|limit| bytes >= limit) { self.end_file().await } else { Ok(()) }

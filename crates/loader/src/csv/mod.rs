@@ -20,6 +20,7 @@ pub use layout::Layout;
 use records::{Blocks, Quoting};
 use spelling::DateOrder;
 use sql::{CopyFormat, CopyOptions};
+pub use text::BYTE_ORDER_MARK;
 
 use crate::store::File;
 

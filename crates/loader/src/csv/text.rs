@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use encoding_rs::{Decoder, DecoderResult, Encoding};
 
 const READ_BYTES: usize = 128 << 10;
-const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// Undoes gzip or Zstandard, whatever the file is called.
 pub fn open(bytes: impl Read + 'static, encoding: Option<&'static Encoding>) -> io::Result<Box<dyn BufRead>> {
