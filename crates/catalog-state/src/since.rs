@@ -68,7 +68,11 @@ impl Change {
             | Self::ConfirmedAt(_)
             | Self::Stage(_)
             | Self::PublishStage => V1,
-            Self::CommentOnSchema { .. } | Self::CreateCounter { .. } => V2,
+            Self::CommentOnSchema { .. }
+            | Self::CreateCounter { .. }
+            | Self::TemporarySchema(_)
+            | Self::FollowRename(_)
+            | Self::DropDependent { .. } => V2,
         }
     }
 }

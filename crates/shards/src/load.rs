@@ -12,6 +12,7 @@ use storage::slices;
 
 use crate::{
     Shards, Written,
+    pacing::Pacer,
     piece::{Piece, divide, row_hashes, starts},
 };
 
@@ -37,6 +38,7 @@ pub(crate) struct Load<'a> {
     starts: Vec<u64>,
     pieces: BTreeMap<Slot, Piece>,
     copying: Tasks<Result<Segment>>,
+    pacer: Pacer,
     segments: Vec<Segment>,
     statistics: Collector,
     reservation: Reservation,
@@ -63,6 +65,7 @@ impl<'a> Load<'a> {
             starts: starts(snapshot),
             pieces: BTreeMap::new(),
             copying: Tasks::default(),
+            pacer: Pacer::default(),
             segments: Vec::new(),
             statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
             reservation: account.reservation(),
@@ -163,10 +166,12 @@ impl<'a> Load<'a> {
     async fn end_segment(&mut self, slot: Slot) -> Result<()> {
         let Some(piece) = self.pieces.remove(&slot) else { return Ok(()) };
         self.wait_for_replicas(SEGMENTS_IN_FLIGHT - 1).await?;
+        let unconfirmed = self.pacer.admit(&self.shards.0.backlog).await;
         // A counter would start again after a restart, which an intent can outlive.
         let id = SegmentId { intent: self.intent, writer: self.shards.0.me, number: rand::random() };
         let (segment, file) = piece.finish(id, |hash| self.snapshot.shard_at(hash).id)?;
-        self.copying.spawn(Caller, self.shards.clone().replicate(self.snapshot.clone(), segment, file));
+        let replicate = self.shards.clone().replicate(self.snapshot.clone(), segment, file, unconfirmed);
+        self.copying.spawn(Caller, replicate);
         Ok(())
     }
 

@@ -37,6 +37,7 @@ pub enum Statement {
         table: Table,
         if_not_exists: bool,
         query: Option<Query>,
+        on_commit: Option<OnCommit>,
     },
     /// The names that it takes are left to the catalog. With IF EXISTS there may be no table.
     AlterTable(Option<Box<Alteration>>),
@@ -62,6 +63,8 @@ pub enum Statement {
         tag: &'static str,
         views: Vec<FullName>,
         tables: Vec<Arc<Table>>,
+        /// Each comes after something that it reads.
+        dependents: Vec<FullName>,
         schemas: Vec<String>,
     },
     Truncate {
@@ -76,6 +79,8 @@ pub enum Statement {
     RenameView {
         old: Arc<View>,
         new: Arc<View>,
+        /// The views that name it.
+        readers: Vec<FullName>,
     },
     DrainNode {
         name: String,
@@ -94,6 +99,13 @@ pub enum Statement {
     },
     Session(SessionCommand),
     User(UserCommand),
+}
+
+/// What a commit does to a temporary table that does not preserve its rows.
+#[derive(Clone, Copy, Debug)]
+pub enum OnCommit {
+    DeleteRows,
+    Drop,
 }
 
 /// In `Alter`, no name means the session's own user.
@@ -186,6 +198,7 @@ pub enum SessionCommand {
         name: Option<String>,
     },
     DiscardAll,
+    DiscardTemporary,
     /// It does nothing, since there is no LISTEN. Pools send it when they take a connection back.
     Unlisten,
     /// Without `gives_rows`, it is MOVE.

@@ -31,6 +31,11 @@ impl Snapshot {
     fn overlay(&mut self, change: &Change) -> Result<()> {
         match change {
             Change::Stage(stage) => self.stage = Some(*stage),
+            Change::TemporarySchema(owner) => {
+                // The snapshot may be older than the schema.
+                self.overlay.put(ObjectKey::Schema(owner.temporary_schema()), Object::Schema);
+                self.temporary_schema = Some(owner.temporary_schema());
+            }
             Change::CreateSchema(name) if self.is_hidden(&ObjectKey::staged_schema(name)) => {
                 return Err(being_restored(name));
             }
@@ -76,6 +81,12 @@ impl Snapshot {
                 self.claim_name(&view.name, *replace)?;
                 self.overlay.put(ObjectKey::View(view.name.clone()), Object::View(view.clone()));
             }
+            Change::FollowRename(rename) => {
+                if let Some(view) = rename.applied_to(self.view(&rename.reader)) {
+                    self.overlay(&Change::CreateView { view, replace: true })?;
+                }
+            }
+            Change::DropDependent { name, .. } => self.overlay(&Change::DropView(name.clone()))?,
             Change::DropView(name) if self.view(name).is_none() => return Err(no_such_view(name)),
             Change::DropView(name) => self.overlay.remove(ObjectKey::View(name.clone())),
             Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {
