@@ -21,7 +21,7 @@ use timeouts::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Shards, node::StorageNode, transfer::Request};
+use crate::{Shards, commit::waited_in_vain, node::StorageNode, transfer::Request};
 
 const PROBES_AT_ONCE: usize = 8;
 
@@ -102,7 +102,9 @@ impl Shards {
                     return Ok(());
                 }
                 // A node is shunned for being slow, or beside one that is down. That must not cost a segment its third copy.
+                let asked = Instant::now();
                 let more = self.nodes_in_reach(&latest, |node| lacks(node) && !answering.contains(&node)).await;
+                waited_in_vain(asked);
                 if more.is_empty() {
                     return Ok(());
                 }
@@ -134,7 +136,11 @@ impl Shards {
             let Some(stand_in) = find(&latest) else { continue };
             tried.insert(node);
             let limit = if self.0.has_stalled(node) { SHORT_TRY } else { STRAGGLER_WAIT };
-            match timeout(limit, copy(stand_in)).await {
+            let (asked, copied) = (Instant::now(), timeout(limit, copy(stand_in)).await);
+            if copied != Ok(Ok(())) {
+                waited_in_vain(asked);
+            }
+            match copied {
                 Ok(Ok(())) => {
                     self.0.note_copy(node);
                     holders.push(stand_in);
@@ -183,8 +189,7 @@ impl Shards {
         holders: &mut Vec<Replica>,
         waited: Duration,
     ) -> Result<()> {
-        let limit = (STALL_LIMIT + LEAST_TIME_FOR_STAND_INS).saturating_sub(waited);
-        let limit = limit.clamp(LEAST_TIME_FOR_STAND_INS, STALL_LIMIT);
+        let limit = time_after_majority_failed(waited);
         let (deadline, awaited) = (&Deadline::with_left(limit), &Mutex::new(None));
         let copy = |stand_in: Replica| async move {
             let left = deadline.left();
@@ -255,6 +260,12 @@ impl Shards {
             nodes.retain(|node| !pin.down().contains(node));
         }
     }
+}
+
+/// For how long a write may still go without progress, once it has `waited` in vain for a majority.
+pub(crate) fn time_after_majority_failed(waited: Duration) -> Duration {
+    let left = (STALL_LIMIT + LEAST_TIME_FOR_STAND_INS).saturating_sub(waited);
+    Duration::from_secs(left.as_secs()).clamp(LEAST_TIME_FOR_STAND_INS, STALL_LIMIT)
 }
 
 /// The node that would add most to these holders, if they need any. All who ask choose alike, so a shard gets few stand-ins.

@@ -17,7 +17,7 @@ use super::{
     stages,
 };
 use crate::{
-    Change, IntentId, Overlaps, Segment, SegmentId,
+    Change, IntentId, Overlaps, Segment, SegmentId, TextDigest,
     change::{concurrent_update, conflict, dropped_meanwhile, table_dropped},
     quorum,
     records::{Records, Size},
@@ -30,6 +30,8 @@ pub(super) struct Commit<'a> {
     intent: IntentId,
     /// The one that it is a piece of.
     pub stage: Option<IntentId>,
+    /// The one whose temporary schema it creates.
+    pub owner: Option<IntentId>,
     pub draft: Draft,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
@@ -62,6 +64,7 @@ impl<'base> Commit<'base> {
             base,
             intent,
             stage: None,
+            owner: None,
             draft,
             named,
             cleared,
@@ -146,6 +149,20 @@ impl<'base> Commit<'base> {
                 definitions::claim_name(&self.objects(rows), &view.name, replace)?;
                 self.draft.objects.put(ObjectKey::View(view.name.clone()), Object::View(view));
             }
+            Change::FollowRename(rename) => {
+                if let Some(view) = rename.applied_to(self.objects(rows).view(&rename.reader)?) {
+                    self.add(rows, Change::CreateView { view, replace: true })?;
+                }
+            }
+            Change::DropDependent { name, text } => match self.objects(rows).view(&name)? {
+                None => {}
+                Some(view)
+                    if TextDigest::of(&view) == text && definitions::lacks_source(&self.objects(rows), &view)? =>
+                {
+                    self.add(rows, Change::DropView(name))?
+                }
+                Some(_) => return Err(dropped_meanwhile("view", name).into()),
+            },
             Change::DropView(name) => {
                 if self.objects(rows).view(&name)?.is_none() {
                     return Err(dropped_meanwhile("view", name).into());
@@ -157,6 +174,10 @@ impl<'base> Commit<'base> {
             Change::ConfirmedAt(version) => self.confirmed = version,
             Change::KeepThreeHolders => self.keeps_three_holders = true,
             Change::Stage(stage) => self.stage = Some(stage),
+            Change::TemporarySchema(owner) => {
+                self.owner = Some(owner);
+                definitions::create_schema(rows, &mut self.draft.objects, owner.temporary_schema())?
+            }
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
             Change::Require { premise, since } => premises::check(rows, &premise, since)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,

@@ -1,6 +1,7 @@
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use datafusion::arrow::{array::AsArray, datatypes::Int32Type};
+use model::temporary;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{library::Library, types::SQL_NAMES};
@@ -37,8 +38,7 @@ pub struct Directory {
     /// As `pg_type` names them.
     pub types: BTreeMap<i32, String>,
     by_name: HashMap<(String, String), i32>,
-    /// The keywords that are names only in quotes.
-    reserved: HashSet<String>,
+    pub temporary_schema: Option<String>,
 }
 
 impl Directory {
@@ -64,13 +64,11 @@ impl Directory {
             }
             relations.insert(oid, relation);
         }
-        let (pg_type, keywords) = (&library.tables["pg_type"], &library.keywords);
-        let keywords = keywords["word"].as_string::<i32>().iter().zip(keywords["catcode"].as_string::<i32>());
-        let reserved =
-            keywords.filter(|(_, kind)| *kind != Some("U")).filter_map(|(word, _)| Some(word?.into())).collect();
+        let pg_type = &library.tables["pg_type"];
         let names = pg_type["typname"].as_string::<i32>().iter().map(|name| name.unwrap_or_default().to_owned());
         let types = pg_type["oid"].as_primitive::<Int32Type>().values().iter().copied().zip(names).collect();
         Self {
+            temporary_schema: schemas.values().find(|name| temporary::is_temporary(name)).cloned(),
             user,
             database,
             settings,
@@ -83,15 +81,12 @@ impl Directory {
             constraints,
             types,
             by_name,
-            reserved,
         }
     }
 
     /// As PostgreSQL's `quote_ident`.
     pub fn quote(&self, name: &str) -> String {
-        let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
-            && name.bytes().all(|letter| matches!(letter, b'a'..=b'z' | b'0'..=b'9' | b'_'));
-        if is_plain && !self.reserved.contains(name) { name.into() } else { sql::quote(name) }
+        expression::quote_ident(name).into()
     }
 
     pub fn schema_oid(&self, name: &str) -> Option<i32> {
@@ -99,10 +94,11 @@ impl Directory {
     }
 
     pub fn relation_oid(&self, name: &[String]) -> Option<i32> {
-        let within = |schema: &String, name: &String| self.by_name.get(&(schema.clone(), name.clone())).copied();
+        let within = |schema: &str, name: &String| self.by_name.get(&(schema.into(), name.clone())).copied();
+        let own = self.temporary_schema.as_deref();
         match name {
-            [name] => self.search_path.iter().find_map(|schema| within(schema, name)),
-            [.., schema, name] => within(schema, name),
+            [name] => temporary::lookup_path(&self.search_path, own).find_map(|schema| within(schema, name)),
+            [.., schema, name] => within(temporary::resolve(schema, own), name),
             [] => None,
         }
     }
