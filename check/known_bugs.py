@@ -1,4 +1,4 @@
-"""Breaches that the README lists as known issues. Each shows only in some runs, so it is reported, and fails none."""
+"""Breaches that docs/known-issues.md lists. Each shows only in some runs, so it is reported, and fails none."""
 
 from typing import NamedTuple
 

@@ -1,6 +1,6 @@
 # The journal
 
-One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. [Bugs](bugs/README.md) have a folder of their own.
 
 **The job, and the whole**
 - [001](001-job-and-target.md) The job and the target
@@ -24,7 +24,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [850](850-a-stuck-learner-is-passed-over.md) A dead voter's vote waited for a node that could not take it
 - [900](900-a-drain-of-the-wrong-namesake.md) A drain of the wrong namesake
 - [907](907-a-late-join-and-a-running-node.md) A late join and a running node
-- [858](858-a-drain-that-was-forgotten.md) A drain is forgotten after a start without the disk (open)
+- [858](858-a-drain-that-was-forgotten.md) A drain is forgotten after a start without the disk
 
 **Storage and statistics**
 - [030](030-segment-format.md) Parquet files, read by our own page decoder
@@ -168,3 +168,65 @@ One entry for each key decision: the problem, the options with their numbers, th
 **Builds, formats and other people's files**
 - [335](335-format-versions.md) Format versions that nobody has to remember
 - [336](336-tables-that-look-like-folders.md) Tables that look like folders
+
+**Formats and upgrades**
+- [1000](1000-formats-only-grow.md) An upgrade converts nothing
+- [1001](1001-cluster-version.md) The cluster version
+
+**Drains, and the parts of the catalog**
+- [1020](1020-no-copy-goes-while-a-file-is-unaccounted-for.md) No copy goes while a file of its shard is unaccounted for
+- [1021](1021-a-drain-is-recorded-for-good.md) A drain is recorded apart from its member's state
+- [1022](1022-damage-is-noted-on-the-disk.md) Damage is noted on the node's own disk
+- [1025](1025-the-catalog-in-four-crates.md) The catalog in four crates
+
+**Overload**
+- [1040](1040-a-verdict-is-advice.md) A verdict is advice, and only the end of progress fails a statement
+- [1041](1041-pacing-and-shared-syncs.md) Why a load of 400 nodes stalled: one lock, and syncs without a limit
+
+**Loading files**
+- [1060](1060-a-guessed-type-changes-no-value.md) A guessed type changes no value
+- [1061](1061-csv-as-people-save-it.md) CSV as people save it
+- [1062](1062-an-export-is-named-when-whole.md) An export has its name only once it is whole
+- [1063](1063-the-loader-connects-as-psql-does.md) The loader connects where psql would
+- [1064](1064-parquet-as-its-writer-meant-it.md) Parquet as its writer meant it
+
+**Transactions over Flight, and encryption**
+- [1081](1081-flight-tokens-carry-an-epoch.md) Flight tokens say what their client has heard
+- [1082](1082-encrypted-by-default.md) Beyond loopback, traffic is encrypted by default
+
+**Texts, times and types**
+- [1100](1100-letter-case-is-unicodes.md) Letter case is Unicode's
+- [1101](1101-time-zones-from-jiff.md) Time zones from jiff
+- [1103](1103-three-descriptions-of-a-column.md) Three descriptions of a column
+- [1104](1104-char-time-and-rounded-times.md) char(n), time, and precisions of seconds
+
+**Sources, sinks and runs**
+- [1120](1120-sources-and-sinks.md) A scan names a source, and each worker has its own sink
+- [1121](1121-metering-every-run.md) Metering every run: rows and own CPU for each operator
+- [1122](1122-stopping-a-run.md) Stopping a run without its attempt
+
+**Benchmarks**
+- [1124](1124-regret.md) A harness for regret, and what it first found
+- [1140](1140-checking-live-answers.md) Checking answers while 200 transactions commit each second
+- [1141](1141-a-mix-that-reuse-cannot-flatter.md) A mix that reuse cannot flatter
+- [1142](1142-where-three-benchmarks-start.md) Where three benchmarks start
+- [1143](1143-earlier-runs-on-one-machine.md) Earlier runs on one machine
+- [1144](1144-earlier-runs-on-many-machines.md) Earlier runs on many machines
+
+**Table definitions**
+- [1160](1160-where-a-tables-properties-live.md) Where a table's defaults, constraints and comments live
+- [1161](1161-hidden-columns.md) Dropped columns and random distribution are both hidden columns
+- [1162](1162-sequences.md) A sequence is a counter in the catalog, and the coordinator numbers the rows
+- [1180](1180-temporary-tables.md) Temporary tables are ordinary tables in a schema that ends with an intent
+- [1181](1181-views-follow-renames.md) A view keeps its text when a view that it reads is renamed
+
+**Checks**
+- [1200](1200-the-changes-since-b0da9c4-checked.md) The changes since b0da9c4, checked from outside
+
+**Analysts' functions**
+- [1220](1220-the-state-of-a-correlation.md) The state of a correlation
+- [1221](1221-percentiles-from-counted-values.md) Percentiles from counted values
+
+**Builds and CI**
+- [1240](1240-a-short-loop.md) A short loop
+- [1241](1241-ci-side-by-side.md) CI runs its stages side by side

@@ -176,7 +176,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [859](859-a-subquery-in-a-key-of-a-window.md) A subquery in a key of a ROLLUP and of a window
 - [929](929-keys-that-are-equal-once-folded.md) Keys that are equal once folded
 - [930](930-small-things-of-clients-and-tools.md) Small things of the clients and the tools
-- [861](861-keys-that-differ-in-a-constants-type.md) Keys that differ only in a constant's type (open)
+- [861](861-keys-that-differ-in-a-constants-type.md) Keys that differ only in a constant's type
 
 **Numerics**
 - [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type
@@ -291,7 +291,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [941](941-files-of-older-snapshots.md) Files that only older snapshots read were never mended
 - [970](970-damage-that-was-forgotten.md) Damage that a query found, and that was forgotten
 - [972](972-damage-found-by-a-scan-that-was-dropped.md) Damage was forgotten if its scan was dropped
-- [862](862-a-last-copy-that-seemed-absent.md) A drain deleted a last copy that seemed absent (open)
+- [862](862-a-last-copy-that-seemed-absent.md) A drain deleted a last copy that seemed absent
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack
@@ -413,10 +413,20 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [830](830-one-limit-for-all-stand-ins.md) A write without a majority has one limit for all of its stand-ins
 - [831](831-clients-left-while-their-messages-waited.md) Clients that had left were served if their messages waited for room
 - [832](832-the-wait-for-a-third-copy.md) A write that has its majority waits long for a third copy (open)
-- [833](833-an-uneven-overload.md) An uneven overload got sound nodes blamed (open)
+- [833](833-an-uneven-overload.md) An uneven overload got sound nodes blamed
 - [839](839-a-stand-in-that-had-little-time.md) A stand-in that had little time was taken for stalled
 - [851](851-many-stalls-are-an-overload.md) Many stalls at once as a sign of overload: an attempt that was taken back
 - [852](852-a-stand-in-beside-a-slow-replica.md) A write waited 30 seconds for its third replica although a stand-in was free
 - [853](853-a-deposed-leader-erased-verdicts.md) A deposed leader erased its successor's verdicts
 - [971](971-a-lost-link-after-a-cut-off.md) A link that was lost soon after a cut-off
-- [863](863-a-reset-during-a-flood-of-the-http-port.md) A reset during a flood of the HTTP port (open)
+- [863](863-a-reset-during-a-flood-of-the-http-port.md) A reset during a flood of the HTTP port
+
+**Others**
+- [1023](1023-a-lapsed-lease-passed-for-lost-data.md) A lapsed lease still passed for lost data
+- [1024](1024-the-sweep-overtook-other-upkeep.md) The sweep overtook other upkeep, which then reported damage
+- [1042](1042-a-commit-waited-twice.md) A commit waited for a hung disk, and then for the catalog
+- [1065](1065-zstandard-with-a-skippable-frame.md) Zstandard that begins with a skippable frame
+- [1080](1080-a-begin-in-an-unread-text.md) A BEGIN in a text that the node could not read opened nothing
+- [1083](1083-four-unsafe-defaults.md) Any database name, others' statements, old options and the host's memory
+- [1102](1102-doubles-rounded-at-other-steps.md) Doubles were rounded at other steps than PostgreSQL's
+- [1201](1201-a-list-without-a-header.md) A list without a header lost a row, or was refused
