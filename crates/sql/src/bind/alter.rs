@@ -81,16 +81,15 @@ impl Binder<'_> {
     fn rename_view(&self, old: Arc<View>, actions: &[Action]) -> Result<Statement> {
         let name = match actions {
             [Action::Rename(name)] => FullName::new(&old.name.schema, name),
-            [Action::SetSchema(schema)] => self.check_schema(schema).map(|()| FullName::new(schema, &old.name.name))?,
+            [Action::SetSchema(schema)] => {
+                self.check_permanent_schema(schema, "a view in").map(|()| FullName::new(schema, &old.name.name))?
+            }
             _ => return Err(Error::unsupported(format!("changing more than the name of the view \"{}\"", old.name))),
         };
         // Views find a table again by its id, but another view only by its name.
-        let reads_it = |view: &Arc<View>| view.sources.iter().any(|it| it.table.is_none() && it.name == old.name);
-        if let Some(reader) = self.schema.views().find(reads_it) {
-            return Err(Error::unsupported("renaming a view that another view reads")
-                .with_detail(format!("{} depends on it.", reader.name)));
-        }
-        Ok(Statement::RenameView { new: Arc::new(View { name, ..View::clone(&old) }), old })
+        let views = self.schema.views().inspect(|_| model::interrupt::poll());
+        let readers = views.filter(|view| view.reads_view(&old.name)).map(|view| view.name.clone()).collect();
+        Ok(Statement::RenameView { new: Arc::new(View { name, ..View::clone(&old) }), old, readers })
     }
 
     fn apply<'a>(&mut self, action: &'a Action, altering: &mut Altering<'a>) -> Result<()> {
@@ -109,7 +108,8 @@ impl Binder<'_> {
             }
             Action::Rename(name) => table.name.clone_from(name),
             Action::SetSchema(schema) => {
-                self.check_schema(schema)?;
+                self.check_permanent_schema(&table.schema, "moving a table out of")?;
+                self.check_permanent_schema(schema, "moving a table into")?;
                 table.schema.clone_from(schema);
             }
             Action::RenameColumn { old, new } => match (table.position(old), table.position(new)) {
