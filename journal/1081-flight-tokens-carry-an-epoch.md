@@ -34,3 +34,6 @@ The second guess, that the driver only stored the token late, was wrong too: a r
 the trailers are held back. So a token proves that a client has heard, and its absence proves nothing. Direct connections keep their pings and resets for that case. Behind a proxy the write is refused.
 
 **Cost.** Behind a proxy, about one transaction in a hundred must be repeated if it has a write that does not name it, and a session that has had a transaction cannot write in autocommit. A proxy that drops the trailer gets the driver's unnamed writes refused. Clients on other gRPC libraries must name their transactions, or take the tokens.
+
+**A test that took the token for granted.** `test_a_write_that_was_held_up_does_not_join_the_next_transaction` failed once in CI behind the imitated proxy, since it expected the repeated write to succeed.
+In 610 runs, 10 writes were refused, and each time the traffic showed that the driver had presented its old token. The test now demands that nothing is saved in that case, and counts only a run in which the token was taken.

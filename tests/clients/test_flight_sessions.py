@@ -529,18 +529,29 @@ def test_no_write_joins_a_transaction_whose_beginning_was_not_heard(cluster, ids
 @pytest.mark.parametrize("like_nginx", [False, True])
 @pytest.mark.parametrize("command", WRITES)
 def test_a_write_that_was_held_up_does_not_join_the_next_transaction(cluster, ids, command, like_nginx):
-    proxy = Proxy(cluster, like_nginx)
-    connection = proxy.connect()
-    cursor = connection.cursor()
-    proxy.fault = ("late", command)
-    with pytest.raises(Error):
-        WRITES[command](cursor)
-    connection.rollback()
-    WRITES[command](cursor)
-    proxy.mend()
-    proxy.answered.wait()
-    connection.commit()
-    assert ids() == [1]
+    """If the traffic shows that the driver has dropped its new token, the second write must be refused too.
+    Then neither may be saved, and the run does not count."""
+    for _ in range(5):
+        proxy = Proxy(cluster, like_nginx)
+        connection = proxy.connect()
+        cursor = connection.cursor()
+        proxy.fault = ("late", command)
+        with pytest.raises(Error):
+            WRITES[command](cursor)
+        connection.rollback()
+        newest, is_void = proxy.given.last, False
+        try:
+            WRITES[command](cursor)
+        except Error as error:
+            is_void = "cannot tell which transaction" in str(error) and proxy.presented.last != newest
+            assert is_void
+        proxy.mend()
+        proxy.answered.wait()
+        connection.commit()
+        assert ids() == ([] if is_void else [1])
+        if not is_void:
+            return
+    pytest.fail("the driver takes no new tokens")
 
 
 @pytest.mark.parametrize("end", [COMMIT, ROLLBACK])
