@@ -21,6 +21,8 @@ My first guess (691429c) was to run a DROP again if it is its transaction's only
 a seed by CASCADE within the transaction that loads it. So that is removed, and the catalog now passes over a dependent view that is gone. It drops one that is still there
 only if it has the text that the writer saw and has just lost a source, since a view may have been made again from the same text with other sources.
 
+The model in `tests/pairs.rs` had demanded that a CASCADE drops every view that it saw, and so took four of its 1,280 races for wrong. It now excuses a dependent view that no longer exists, and nothing else.
+
 ## The test's dbt
 
 dbt-core 1.10 needs older versions of `pathspec` than the type checker does, and of `python-dateutil` than the other clients get, so it has an environment of its own.

@@ -1,8 +1,9 @@
 //! Every pair of writes and schema changes, in every order of their steps, with a third commit among them.
 //!
 //! A model runs the transactions that committed one after the other. In some order it must end as the cluster did, and
-//! each must then empty, drop, rename or replace exactly what it saw in its snapshot. The transactions are chosen so
-//! that no write skew can come of them, which snapshot isolation would allow.
+//! each must then empty, drop, rename or replace exactly what it saw in its snapshot. As in PostgreSQL, CASCADE may
+//! find that another has dropped a view for it. The transactions are chosen so that no write skew can come of them,
+//! which snapshot isolation would allow.
 
 use std::{cell::RefCell, collections::BTreeMap};
 
@@ -78,6 +79,12 @@ enum Relation {
 #[derive(Clone, Default)]
 struct Model(BTreeMap<Name, Relation>);
 
+/// All that a transaction has emptied, dropped, renamed or replaced.
+struct Taken {
+    by_name: Vec<Relation>,
+    by_cascade: BTreeMap<Name, Relation>,
+}
+
 #[tokio::test]
 async fn any_two_transactions_end_as_one_after_the_other_would_or_one_is_refused() {
     let cluster = Cluster::start_with(1, "--memory 512MiB --threads 4").await;
@@ -149,7 +156,7 @@ async fn race(clients: &[Client], schema: &str, transactions: [&[Step]; 3], orde
     let explains = |order: &[usize; 3]| {
         let mut model = start.clone();
         let mut serial = order.iter().filter_map(|&at| committed.get(at));
-        serial.all(|(steps, seen)| seen.is_some() && model.run(steps) == *seen)
+        serial.all(|(steps, seen)| seen.as_ref().is_some_and(|seen| model.repeats(steps, seen)))
             && NAMES.map(|name| model.rows(name))[..] == found
     };
     let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
@@ -186,9 +193,16 @@ impl Step {
 }
 
 impl Model {
-    /// Gives all that the steps have emptied, dropped, renamed or replaced, or None if one of them fails.
-    fn run(&mut self, steps: &[Step]) -> Option<Vec<Relation>> {
-        let mut taken = Vec::new();
+    /// Runs the steps. Says whether they take just what they had seen, less the dependent views that no longer exist.
+    fn repeats(&mut self, steps: &[Step], seen: &Taken) -> bool {
+        let mut dependents = seen.by_cascade.clone();
+        dependents.retain(|name, _| self.0.contains_key(name));
+        self.run(steps).is_some_and(|taken| taken.by_name == seen.by_name && taken.by_cascade == dependents)
+    }
+
+    /// Gives None if one of the steps fails.
+    fn run(&mut self, steps: &[Step]) -> Option<Taken> {
+        let (mut taken, mut by_cascade) = (Vec::new(), BTreeMap::new());
         for &step in steps {
             match step {
                 Create(name) => self.add(name, Relation::Table(Vec::new()))?,
@@ -210,7 +224,7 @@ impl Model {
                 Drop(_, name) => {
                     taken.push(self.0.remove(name)?);
                     while let Some(&orphan) = self.0.keys().find(|name| self.rows(name).is_none()) {
-                        taken.extend(self.0.remove(orphan));
+                        by_cascade.extend(self.0.remove_entry(orphan));
                     }
                 }
                 Rename(old, new) => taken.push(self.rename(old, new)?),
@@ -228,7 +242,7 @@ impl Model {
                 }
             }
         }
-        Some(taken)
+        Some(Taken { by_name: taken, by_cascade })
     }
 
     fn add(&mut self, name: Name, relation: Relation) -> Option<()> {
