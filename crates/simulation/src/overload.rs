@@ -7,7 +7,7 @@ use model::Value;
 use rand::seq::IndexedRandom;
 use timeouts::PROMISED_ERROR;
 
-use crate::{cluster::Cluster, hung_disks::troubles, runner::Runner, scenarios::Scene};
+use crate::{cluster::Cluster, hung_disks::troubles, known_bug, runner::Runner, scenarios::Scene};
 
 const STALL_SECONDS: usize = 12;
 
@@ -74,4 +74,24 @@ fn waves_that_stall_all_replicas_of_a_shard_fail_no_statement() {
         cluster.execute(1, text).unwrap().concat().into_iter().map(crate::hung_disks::number).collect()
     }
     Runner::new(0..4).expect_no_failure(|seed, root| fails_no_statement(seed, root, 8, 3, replicas));
+}
+
+/// Five disks of eight stall, so the write cannot go around them. They work again before it has spent 20 seconds without
+/// progress. The stall is longer than 14 seconds, since a node counts only from the first call that it sees waiting.
+#[test]
+fn a_long_stall_of_the_coordinators_disk_fails_no_statement() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let Scene { mut cluster, .. } = Scene::new(seed, root, 8);
+        cluster.execute(1, "CREATE TABLE spread (k bigint)").unwrap();
+        (4..=8).for_each(|machine| cluster.set_disk_hung(machine, true));
+        let write = cluster.submit(8, WRITES[0]);
+        cluster.run_for(Duration::from_secs(19));
+        (4..=8).for_each(|machine| cluster.set_disk_hung(machine, false));
+        cluster.run_for(PROMISED_ERROR);
+        let error = write.get().expect("it still waits").1.clone().err();
+        assert!(error.iter().all(|error| error.message == "this node is unwell: its disk hangs"), "{error:?}");
+        let rows = if error.is_some() { 0 } else { 200 };
+        assert_eq!(cluster.execute(8, "SELECT count(k) FROM spread").unwrap(), [[Value::Int(rows)]]);
+        known_bug::shows("a write outlasts a stall of 19 seconds on its coordinator's disk", error.is_none());
+    });
 }

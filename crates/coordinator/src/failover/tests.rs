@@ -169,3 +169,17 @@ fn a_replica_that_has_stopped_is_left_for_those_that_are_only_unwell() {
     assert!(after(1).is_ok() && after(2).is_ok());
     assert_eq!(after(3).unwrap_err().message, "shard 0 has no reachable replica");
 }
+
+/// Both other replicas of the third node's shard are well. If the attempt is not dropped, it waits until the node has stopped.
+#[test]
+fn a_third_node_that_turns_unwell_under_a_long_statement_is_left() {
+    let map = map();
+    let mut failover = Failover::new(&map, []);
+    for (node, nodes) in [(1, "x-----"), (2, "xx----")] {
+        assert!(failover.should_move_off(NodeId(node), &conditions(nodes), LONG_ATTEMPT));
+        failover.after_move(&conditions(nodes), LONG_ATTEMPT, STALL_LIMIT);
+    }
+    let when_due = LONG_ATTEMPT + timeouts::PROMISED_AVOIDANCE;
+    let is_left = failover.should_move_off(NodeId(4), &conditions("xx-x--"), when_due);
+    crate::known_bug::shows("a long statement goes around a third unwell node within 10 seconds", is_left);
+}
