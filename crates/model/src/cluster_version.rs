@@ -19,8 +19,9 @@ impl ClusterVersion {
     /// That of a cluster which has recorded none: catalog format 12 and segment format 3.
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
     /// The last that this build has.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// The first version that has all of these.
     pub fn of_all(versions: impl IntoIterator<Item = Self>) -> Self {
