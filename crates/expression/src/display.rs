@@ -82,8 +82,12 @@ fn show(expr: &Expr, names: &Names) -> (String, Binding) {
             let builtin = builtins::get(id);
             let shown = &args[..args.len() - usize::from(builtin.takes_zone())];
             match (builtin.name(), shown) {
-                (builtins::SATURATE, _) => show(&args[0], names),
-                (builtins::CAST_IN_ZONE, _) => cast(),
+                (builtins::SATURATE | builtins::RETYPED, _) => show(&args[0], names),
+                (builtins::CAST_IN_ZONE | builtins::CAST_ELEMENTS, _) => cast(),
+                ("array", _) => (format!("ARRAY[{}]", list(args)), Binding::Atom),
+                ("subscript", _) => {
+                    (format!("{}[{}]", inside(&args[0], Binding::Atom, true), list(&args[1..])), Binding::Atom)
+                }
                 (name, [_]) if builtins::is_operator(name) => prefix(name),
                 (name, [left, right]) if builtins::is_operator(name) => {
                     let word = [("~~", "LIKE"), ("~~*", "ILIKE")].into_iter().find(|&(symbol, _)| symbol == name);
@@ -116,6 +120,7 @@ fn type_name(ty: Type) -> String {
         Type::Varchar(Some(limit)) => format!("varchar({limit})"),
         Type::Char(length) => format!("char({length})"),
         Type::Bpchar => "bpchar".into(),
+        Type::Array(element) => type_name(element.ty()) + "[]",
         Type::Time => "time".into(),
         Type::Timestamp => "timestamp".into(),
         Type::TimestampTz => "timestamptz".into(),

@@ -23,7 +23,8 @@ pub fn can_fail(expr: &Expr) -> bool {
 /// Whether it can make a text of any length from a short one, so that one batch might take it minutes.
 pub fn can_swell(expr: &Expr) -> bool {
     let Expr::Call { function, args, .. } = expr else { return false };
-    let swells = matches!(function, Function::Builtin(id) if matches!(builtins::get(*id).name(), "repeat" | "lpad" | "rpad" | "format"));
+    let swells = matches!(function, Function::Builtin(id) if matches!(builtins::get(*id).name(), "repeat" | "lpad" | "rpad" | "format"
+        | "array_fill" | "integer_series" | "numeric_series" | "time_series"));
     swells || args.iter().any(can_swell)
 }
 
@@ -65,7 +66,7 @@ fn cast_can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
         _ if from == to => false,
         (_, Type::Varchar(Some(limit))) => !matches!(from, Type::Varchar(Some(own)) if own <= limit),
-        (_, Type::Text | Type::Varchar(None) | Type::Bpchar) => false,
+        (_, Type::Text | Type::Varchar(None) | Type::Bpchar | Type::Name | Type::Letter) => false,
         _ if is_text(from) || from == Type::Unknown => true,
         (_, Type::LongNumeric) => decimal::shape(from).is_none(),
         (Type::LongNumeric, _) => true,

@@ -3,6 +3,7 @@
 //! - `typing` turns names and arguments into a `model::Expr` in which every cast is explicit.
 //! - `facts`, `fold` and `display` tell the planner about an expression.
 //! - `run` evaluates one over Arrow batches, and `builtins` lists the functions.
+//! - `array` and `json` have the bytes of arrays and documents.
 //! - `formats` reads and writes PostgreSQL's text and binary formats, and `oids` has its numbers for our types.
 //!
 //! It never knows SQL's syntax, tables, or where an expression runs.
@@ -10,6 +11,7 @@
 //! One invariant is shared with every crate that makes arrays: a `Type::Numeric` never has more digits than its
 //! precision. Arithmetic skips its overflow checks on the strength of that.
 
+pub mod array;
 mod builtins;
 mod calendar;
 mod comoments;
@@ -19,6 +21,7 @@ mod environment;
 mod facts;
 mod fold;
 mod formats;
+mod json;
 mod limit;
 mod long;
 pub mod marks;
@@ -26,6 +29,7 @@ mod moments;
 pub mod oids;
 mod places;
 mod run;
+mod spelling;
 #[cfg(test)]
 mod tests;
 mod transcendental;
@@ -49,8 +53,10 @@ pub use moments::{LongPowerSums, Moments, PowerSums};
 pub use places::Places;
 pub use run::{Compiled, as_numeric, canonical, evaluate_constant, take, to_text};
 pub use typing::{
-    Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list, interpolate,
-    is_paired_statistic, number_literal, pair, paired_statistic, spread, sum_type, summand_type,
+    Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, coalesce, common_type, common_type_of,
+    compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function, json_object_of_row,
+    json_record_field, number_literal, pair, paired_statistic, require_order, set_call, several_dimensions, slice,
+    spread, subscript, sum_type, summand_type,
 };
 pub use unicode::{UNICODE_VERSION, unicode_tables};
 pub use zone::{TimeZone, zone_rules_edition};

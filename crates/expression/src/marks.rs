@@ -36,7 +36,7 @@ pub fn is_in_c(operands: &[Expr], column_is_in_c: &impl Fn(&Column) -> bool) -> 
             Expr::Column(column) => (false, of_column(column)),
             Expr::Literal(..) => (false, false),
         };
-        operands.iter().filter(|operand| operand.ty().is_string()).map(own).max().unwrap_or_default()
+        operands.iter().filter(|operand| operand.ty().scalar().is_string()).map(own).max().unwrap_or_default()
     }
     collation(operands, column_is_in_c).1
 }

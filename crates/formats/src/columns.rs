@@ -9,8 +9,11 @@ use arrow::{
 };
 use model::{Error, Result, SqlState, Type};
 
+use crate::lists;
+
 /// Arrow's name for 16 bytes that are a uuid.
 const UUID: &str = "arrow.uuid";
+const JSON: &str = "arrow.json";
 const EXTENSION_KEY: &str = "ARROW:extension:name";
 
 /// A field has this key if Arrow has no word for its SQL type.
@@ -34,7 +37,11 @@ pub fn field(name: String, ty: Type) -> Field {
         Type::LongNumeric => {
             Field::new(name, DataType::Utf8, true).with_metadata(HashMap::from([(TYPE_KEY.into(), ty.to_string())]))
         }
-        Type::Bpchar => Field::new(name, DataType::Utf8, true),
+        Type::Json | Type::Jsonb => {
+            Field::new(name, DataType::Utf8, true).with_metadata(HashMap::from([(EXTENSION_KEY.into(), JSON.into())]))
+        }
+        Type::Bpchar | Type::Reg(_) => Field::new(name, DataType::Utf8, true),
+        Type::Array(element) => lists::field(name, element.ty()),
         _ => Field::new(name, ty.arrow(), true),
     }
 }
@@ -45,7 +52,7 @@ pub fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
 
 /// Whether a client gets its values as they are printed.
 pub fn is_sent_as_text(ty: Type) -> bool {
-    ty == Type::LongNumeric || ty.is_padded()
+    matches!(ty, Type::LongNumeric | Type::Jsonb | Type::Reg(_)) || ty.is_padded()
 }
 
 /// The batch in the layout that `field` promises. Padding can make it far larger, so it comes in pieces.
@@ -61,6 +68,7 @@ pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item 
         let (piece, mut types) = (batch.slice(0, rows), types.iter());
         Some(Ok(model::form::map_columns(&piece, |array| match types.next() {
             Some(&ty) if is_sent_as_text(ty) => as_text(array, ty),
+            Some(Type::Array(element)) => lists::for_client(array, element.ty()),
             _ => array.clone(),
         })))
     })
@@ -101,6 +109,9 @@ pub fn sql_type(field: &Field) -> Result<Type> {
         Timestamp(_, None) => Type::Timestamp,
         Timestamp(_, Some(_)) => Type::TimestampTz,
         Duration(_) | Interval(_) => Type::Interval,
+        List(ref item) | LargeList(ref item) | FixedSizeList(ref item, 1..) if values == field.data_type() => {
+            lists::sql_type(item)?
+        }
         _ => return Err(Error::unsupported(format!("the Arrow type {values}"))),
     })
 }
@@ -130,6 +141,9 @@ fn value_bytes(array: &dyn Array, at: usize) -> usize {
         DataType::Utf8View => array.as_string_view().views()[at] as u32 as usize,
         DataType::BinaryView => array.as_binary_view().views()[at] as u32 as usize,
         DataType::FixedSizeBinary(bytes) => *bytes as usize,
+        DataType::List(_) => lists::bytes(&array.as_list::<i32>().value(at)),
+        DataType::LargeList(_) => lists::bytes(&array.as_list::<i64>().value(at)),
+        DataType::FixedSizeList(..) => lists::bytes(&array.as_fixed_size_list().value(at)),
         _ => 0,
     }
 }
@@ -144,6 +158,7 @@ pub fn convert(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
         None => take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?,
     };
     let array: ArrayRef = match *array.data_type() {
+        _ if let Some(element) = ty.element() => return lists::convert(&array, element),
         DataType::Timestamp(unit, _) => Arc::new(micros(&array, unit)?.with_data_type(ty.arrow())),
         DataType::Time32(unit) | DataType::Time64(unit) => {
             Arc::new(micros(&array, unit)?.reinterpret_cast::<Int64Type>())

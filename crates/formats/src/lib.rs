@@ -8,6 +8,7 @@ pub mod columns;
 mod encoder;
 mod fields;
 mod lines;
+pub mod lists;
 mod parser;
 #[cfg(test)]
 mod tests;

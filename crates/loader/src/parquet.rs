@@ -108,6 +108,12 @@ impl ParquetFile {
                 ));
             }
             let array_type = match (info.logical_type_ref(), info.converted_type()) {
+                _ if field.data_type().is_nested() => {
+                    bail!(
+                        "column {name}: {}",
+                        model::Error::unsupported(format!("the Arrow type {}", field.data_type()))
+                    )
+                }
                 (Some(LogicalType::Uuid), _) => Type::Uuid,
                 (Some(LogicalType::Enum), _) | (_, ConvertedType::ENUM) => Type::Text,
                 _ => columns::sql_type(&field).map_err(|error| anyhow!("column {name}: {error}"))?,
@@ -256,6 +262,9 @@ fn range_index(footer: &ParquetMetaData) -> Option<String> {
 /// The types that Parquet has no word for, by their declarations.
 fn declared(text: &str) -> Option<Type> {
     match text.strip_suffix(')').and_then(|text| text.split_once('(')) {
+        _ if let Some(ty) = sql::declared_type(text).ok().filter(|ty| ty.since() > model::ClusterVersion::V2) => {
+            Some(ty)
+        }
         Some((name, number)) => expression::oids::type_named(name)?.modified(number.parse().ok()?),
         None => [Type::Varchar(None), Type::Bpchar, Type::Interval, Type::LongNumeric]
             .into_iter()
@@ -326,7 +335,9 @@ impl ParquetWriter {
     /// Gives the bytes that are ready.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
         let stored = |((array, &ty), field): ((&ArrayRef, &Type), &Arc<Field>)| match ty {
-            _ if ty.unrounded() == Type::Interval || columns::is_sent_as_text(ty) => Ok(columns::as_text(array, ty)),
+            _ if ty.unrounded() == Type::Interval || ty.is_array() || columns::is_sent_as_text(ty) => {
+                Ok(columns::as_text(array, ty))
+            }
             _ => arrow::compute::cast(array, field.data_type()),
         };
         let arrays = batch.columns().iter().zip(&self.types).zip(self.schema.fields()).map(stored);
@@ -357,7 +368,7 @@ impl ParquetWriter {
 
 /// Parquet's own INTERVAL has neither a sign nor microseconds, so ours are text.
 fn field(column: &TableColumn) -> Field {
-    let stored = if column.ty.unrounded() == Type::Interval { Type::Text } else { column.ty };
+    let stored = if column.ty.unrounded() == Type::Interval || column.ty.is_array() { Type::Text } else { column.ty };
     let (field, declaration) = (columns::field(column.name.clone(), stored), sql::declaration(column.ty));
     match declared(&declaration) {
         Some(_) => field.with_metadata(HashMap::from([(TYPE_KEY.into(), declaration)])),

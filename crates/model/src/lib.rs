@@ -5,6 +5,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
 mod cluster_version;
+mod element;
 mod error;
 mod expr;
 pub mod form;
@@ -30,6 +31,7 @@ mod types;
 mod value;
 
 pub use cluster_version::ClusterVersion;
+pub use element::Element;
 pub use error::{Error, Result, SqlState};
 pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, SortKey};
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId, ShardId, SplitId, TableId, Version};
@@ -41,7 +43,7 @@ pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
-pub use types::{Numeric, Temporal, Type, schema_of};
+pub use types::{Numeric, Registry, Temporal, Type, schema_of};
 pub use value::{Float, Value};
 
 /// Rows on their way from one operator to the next. Columns go by position: field names mean nothing.

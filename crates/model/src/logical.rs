@@ -81,6 +81,10 @@ pub enum Logical {
         inputs: Vec<(Logical, Vec<Column>)>,
         columns: Vec<Column>,
     },
+    Unnest {
+        input: Box<Logical>,
+        unnest: Unnest,
+    },
 }
 
 /// What a scan reads, with all that binding and planning need to know of it. Nodes are sent a `plan::Source`.
@@ -127,6 +131,29 @@ pub struct Series {
     pub start: i64,
     pub stop: i64,
     pub step: i64,
+}
+
+/// Repeats each row for the members of its sets, which are read side by side. One that ends early gives NULLs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unnest {
+    /// Each pairs a column of the input, which `expression::Members` can read, with the column for its members.
+    pub sets: Vec<(Column, Column)>,
+    /// Numbers the copies of each row from one.
+    pub ordinality: Column,
+    /// Whether a row without members is delivered once all the same, with NULL in every new column.
+    pub keeps_empty: bool,
+    /// A guess at how often a row is repeated.
+    pub rows_each: u64,
+}
+
+impl Unnest {
+    pub fn reads(&self) -> Vec<Column> {
+        self.sets.iter().map(|&(set, _)| set).collect()
+    }
+
+    pub fn outputs(&self) -> Vec<Column> {
+        self.sets.iter().map(|&(_, member)| member).chain([self.ordinality]).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -234,6 +261,7 @@ impl Clone for Logical {
             Self::Limit { input, order, offset, count } => {
                 Self::Limit { input: input.clone(), order: order.clone(), offset: *offset, count: *count }
             }
+            Self::Unnest { input, unnest } => Self::Unnest { input: input.clone(), unnest: unnest.clone() },
             Self::Union { inputs, columns } => Self::Union { inputs: inputs.clone(), columns: columns.clone() },
         };
         crate::interrupt::poll();
@@ -254,6 +282,7 @@ impl Logical {
             Self::Shared { columns, .. } => columns.iter().map(|&(_, column)| column).collect(),
             Self::Values { columns, .. } | Self::Input { columns } | Self::Union { columns, .. } => columns.clone(),
             Self::Series(series) => vec![series.column],
+            Self::Unnest { input, unnest } => with(input.columns(), unnest.outputs()),
             Self::Filter { input, .. } | Self::Limit { input, .. } => input.columns(),
             Self::Map { input, exprs } => with(input.columns(), exprs.iter().map(|&(column, _)| column)),
             Self::Join { kind: JoinKind::Semi | JoinKind::Anti, left, .. } => left.columns(),
@@ -274,6 +303,7 @@ impl Logical {
             | Self::Map { input, .. }
             | Self::Aggregate { input, .. }
             | Self::Window { input, .. }
+            | Self::Unnest { input, .. }
             | Self::Limit { input, .. } => vec![input],
             Self::Join { left, right, .. } => vec![left, right],
             Self::Union { inputs, .. } => inputs.iter().map(|(input, _)| input).collect(),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
     Value,
-    logical::{JoinKind, Series, Window},
+    logical::{JoinKind, Series, Unnest, Window},
 };
 
 /// The root of a broadcast sorts up to this much of its rows together, which the planner's prices rely on.
@@ -142,6 +142,8 @@ pub enum Operator {
     },
     /// Every input has the delivered columns' types, in order.
     Union,
+    /// Keeps the order of its input.
+    Unnest(Unnest),
 }
 
 /// The rows in this node's splits of a source.

@@ -3,7 +3,7 @@ use std::{fmt, sync::Arc};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use crate::Physical;
+use crate::{Element, Physical};
 
 /// A SQL type: what values mean, and how they are read and printed. `physical` says how they are held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +40,29 @@ pub enum Type {
     Char(u32),
     /// A `char` whose values each have their own length, as where two lengths meet. See `padded_text`.
     Bpchar,
+    /// Of one dimension, numbered from one. The `expression` crate describes its bytes, and those of a `Jsonb`.
+    Array(Element),
+    /// Valid JSON, as it was written.
+    Json,
+    Jsonb,
+    /// The number of an object in `pg_catalog`: 32 bits without a sign.
+    Oid,
+    /// A text of at most 63 bytes.
+    Name,
+    /// `"char"`: one byte, held as the text that it prints as.
+    Letter,
+    /// Such as `regclass`: an OID that prints as a name. It is held as the OID in four bytes, and then the name.
+    Reg(Registry),
+}
+
+/// What the OID of a `Type::Reg` stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Registry {
+    Class,
+    Type,
+    Namespace,
+    Role,
+    Proc,
 }
 
 /// The types that count microseconds.
@@ -59,6 +82,8 @@ pub struct Numeric {
 }
 
 impl Type {
+    pub const TEXTS: Self = Self::Array(Element::Text);
+
     pub const fn numeric(precision: u8, scale: u8) -> Self {
         Self::Numeric(Numeric { precision, scale })
     }
@@ -72,7 +97,7 @@ impl Type {
     }
 
     pub fn is_string(self) -> bool {
-        matches!(self, Self::Text | Self::Varchar(_)) || self.is_padded()
+        matches!(self, Self::Text | Self::Varchar(_) | Self::Name) || self.is_padded()
     }
 
     pub fn physical(self) -> Physical {
@@ -80,13 +105,14 @@ impl Type {
             Self::Boolean => Physical::Boolean,
             Self::SmallInt => Physical::Int16,
             Self::Integer => Physical::Int32,
-            Self::BigInt | Self::Time => Physical::Int64,
+            Self::BigInt | Self::Time | Self::Oid => Physical::Int64,
             Self::Numeric(numeric) => Physical::Decimal(numeric),
-            Self::LongNumeric | Self::Bpchar => Physical::KeyedBytes,
+            Self::LongNumeric | Self::Bpchar | Self::Array(_) | Self::Jsonb => Physical::KeyedBytes,
             Self::Real => Physical::Float32,
             Self::Double => Physical::Float64,
             Self::Text | Self::Varchar(_) | Self::Char(_) | Self::Unknown => Physical::Utf8,
-            Self::Bytea => Physical::Bytes,
+            Self::Json | Self::Name | Self::Letter => Physical::Utf8,
+            Self::Bytea | Self::Reg(_) => Physical::Bytes,
             Self::Date => Physical::Days,
             Self::Timestamp => Physical::Timestamp { is_utc: false },
             Self::TimestampTz => Physical::Timestamp { is_utc: true },
@@ -102,7 +128,8 @@ impl Type {
     }
 
     pub fn has_equal_spellings(self) -> bool {
-        self.physical().has_equal_spellings()
+        // Within an array, a `char(n)` keeps its spaces, but all have the same length.
+        self.scalar().physical().has_equal_spellings()
     }
 
     /// Without its length, precision or scale.
@@ -111,6 +138,7 @@ impl Type {
             Self::Numeric(_) => Self::LongNumeric,
             Self::Varchar(_) => Self::Varchar(None),
             Self::Char(_) => Self::Bpchar,
+            Self::Array(element) => element.ty().unmodified().array().unwrap_or(self),
             _ => self.unrounded(),
         }
     }
@@ -146,6 +174,7 @@ impl Type {
             Self::Numeric(Numeric { precision, scale }) => format!("({precision},{scale})"),
             Self::Varchar(Some(length)) | Self::Char(length) => format!("({length})"),
             Self::Rounded(_, digits) => format!("({digits})"),
+            Self::Array(element) => element.ty().modifier_text(),
             _ => String::new(),
         }
     }
@@ -192,6 +221,17 @@ impl fmt::Display for Type {
             Self::Time => "time without time zone",
             Self::Uuid => "uuid",
             Self::Unknown => "unknown",
+            Self::Json => "json",
+            Self::Jsonb => "jsonb",
+            Self::Oid => "oid",
+            Self::Name => "name",
+            Self::Letter => "\"char\"",
+            Self::Reg(Registry::Class) => "regclass",
+            Self::Reg(Registry::Type) => "regtype",
+            Self::Reg(Registry::Namespace) => "regnamespace",
+            Self::Reg(Registry::Role) => "regrole",
+            Self::Reg(Registry::Proc) => "regproc",
+            Self::Array(element) => return write!(f, "{}[]", element.ty()),
             Self::Rounded(..) => return self.unrounded().fmt(f),
         })
     }

@@ -23,6 +23,7 @@ mod sort;
 mod streaming;
 #[cfg(test)]
 mod tests;
+mod unnest;
 mod window;
 mod workers;
 
@@ -86,6 +87,7 @@ fn run_within(
         (Operator::Filter(condition), [input]) => streaming::filter(plan, condition, take(input), limits),
         (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, take(input), limits),
         (Operator::Limit { offset, count }, [input]) => Ok(vec![streaming::limit(plan, *offset, *count, take(input))?]),
+        (Operator::Unnest(unnest), [input]) => unnest::run(plan, unnest, take(input), limits),
         (Operator::Union, inputs) => Ok(streaming::union(inputs.iter_mut().map(take).collect())),
         (Operator::Join(join), [left, right]) => join::run(plan, join, [take(left), take(right)], limits, filter),
         (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, take(input), limits),

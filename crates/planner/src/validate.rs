@@ -189,6 +189,7 @@ impl Validator {
                 return Some(Rows::on(homes.into_iter().flatten(), &[]));
             }
             Operator::Values(_) | Operator::Series(_) | Operator::Sort { count: None, .. } => true,
+            Operator::Unnest(_) => true,
             Operator::Stamp(stamp) => {
                 rows.stamp = Some(*stamp);
                 !replicated
@@ -398,6 +399,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
             it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.args)).copied().collect(),
             it.keys.iter().copied().chain(it.calls.iter().map(|call| call.output)).collect(),
         ),
+        Operator::Unnest(unnest) => (unnest.reads(), and(unnest.outputs())),
         Operator::Window(window) => (window_reads(window), and(window.calls.iter().map(|call| call.output).collect())),
         Operator::Sort { order, .. } => (order.iter().map(|key| key.column).collect(), and(vec![])),
     };

@@ -60,10 +60,6 @@ pub const MAX_GROUPING_SETS: usize = 4096;
 /// As many as the protocol can carry.
 pub const MAX_PARAMETERS: usize = u16::MAX as usize;
 
-/// For all of a statement's series of timestamps or numerics, which are written out in the plan. One of integers has
-/// no limit.
-pub const MAX_LISTED_SERIES_ROWS: usize = 100_000;
-
 /// Room for the recursion that `interrupt::poll` allows, and for what the limits above allow between two polls. Only the
 /// pages that are touched cost memory.
 pub const STACK_BYTES: usize = 64 << 20;

@@ -216,6 +216,7 @@ fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {
 /// The type with its length, or its precision and scale.
 pub fn declaration(ty: Type) -> String {
     match ty.modifier_text() {
+        _ if let Some(element) = ty.element() => declaration(element) + "[]",
         // A bare `character` would be one of a single character.
         modifier if modifier.is_empty() && ty != Type::Bpchar => expression::oids::without_modifier(ty).to_string(),
         modifier => format!("{}{modifier}", expression::oids::type_name(ty)),

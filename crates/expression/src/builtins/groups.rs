@@ -66,8 +66,18 @@ impl Groups {
     }
 }
 
-pub fn has_groups(pattern: &Ast) -> bool {
+fn has_groups(pattern: &Ast) -> bool {
     has_group_up_to(pattern, u32::MAX)
+}
+
+pub fn group_count(pattern: &Ast) -> usize {
+    match pattern {
+        Ast::Group(group) => usize::from(group.is_capturing()) + group_count(&group.ast),
+        Ast::Concat(parts) => parts.asts.iter().map(group_count).sum(),
+        Ast::Alternation(branches) => branches.asts.iter().map(group_count).sum(),
+        Ast::Repetition(repeated) => group_count(&repeated.ast),
+        _ => 0,
+    }
 }
 
 fn has_group_up_to(pattern: &Ast, last: u32) -> bool {

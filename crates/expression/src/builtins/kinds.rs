@@ -1,6 +1,6 @@
 //! How a function of one row reads its arguments and writes its result.
 
-use std::marker::PhantomData;
+use std::{borrow::Cow, marker::PhantomData};
 
 use arrow::{array::*, buffer::NullBuffer, datatypes::*};
 use model::{Error, Result, SqlState, Type};
@@ -8,8 +8,13 @@ use model::{Error, Result, SqlState, Type};
 pub use crate::limit::within_limit;
 use crate::{
     Long, TimeZone,
+    array::Draft,
     calendar::{self, Unit},
     decimal::{self, Decimal},
+    json::{
+        binary::{Binary, seal},
+        text::Written,
+    },
     run::Call,
 };
 
@@ -87,6 +92,11 @@ kinds! {
         i64 = TimestampMicrosecondArray::value;
     Interval: Type::Interval, IntervalMonthDayNanoArray, IntervalMonthDayNanoBuilder = fixed,
         calendar::Interval = |array, row| array.value(row).into();
+    /// An array of texts, or of any type for a function that typing chooses itself.
+    List: Type::TEXTS, LargeBinaryArray, LargeBinaryBuilder = varying, &'a [u8] = LargeBinaryArray::value;
+    Json: Type::Json, StringArray, StringBuilder = varying, Written<'a> = |array, row| Written::new(array.value(row));
+    /// As it is stored.
+    Jsonb: Type::Jsonb, LargeBinaryArray, LargeBinaryBuilder = varying, &'a [u8] = LargeBinaryArray::value;
     /// The connection's time zone.
     Zone: Type::Unknown, StringArray, StringBuilder = varying,
         TimeZone = |array, row| TimeZone::parse(array.value(row)).expect("a zone reads back from its own name");
@@ -118,6 +128,12 @@ impl<'a, K: Kind> Input<'a, K> {
         self.nulls.is_some_and(|nulls| nulls.is_null(row))
     }
 
+    /// For a function that sees NULLs, whose constants may be NULL too.
+    #[inline]
+    pub fn optional(&self, row: usize) -> Option<K::Item<'a>> {
+        (!self.is_null(if self.constant.is_some() { 0 } else { row })).then(|| self.get(row))
+    }
+
     #[inline]
     pub fn get(&self, row: usize) -> K::Item<'a> {
         self.constant.unwrap_or_else(|| K::read(self.array, row))
@@ -129,12 +145,13 @@ pub struct Output<K: Kind> {
     ty: Type,
     /// For the bytes of one value.
     scratch: Vec<u8>,
+    draft: Draft,
     kind: PhantomData<K>,
 }
 
 impl<K: Kind> Output<K> {
     pub fn new(call: &Call) -> Self {
-        Self { builder: K::builder(call), ty: call.ty, scratch: Vec::new(), kind: PhantomData }
+        Self { builder: K::builder(call), ty: call.ty, scratch: Vec::new(), draft: Draft::default(), kind: PhantomData }
     }
 
     pub fn push_null(&mut self) {
@@ -194,11 +211,28 @@ pushes! {
         Some(value) => out.push(value)?,
         None => out.push_null(),
     };
-    Text: &str, String => |out, value| {
+    Text: &str, String, Cow<'_, str> => |out, value| {
         within_limit(out.builder.values_slice().len() + value.len())?;
         out.builder.append_value(value)
     };
-    Text: Option<&str>, Option<String> => |out, value| match value {
+    Text: Option<&str>, Option<String>, Option<Cow<'_, str>> => |out, value| match value {
+        Some(value) => out.push(value)?,
+        None => out.push_null(),
+    };
+    Bool: Option<bool> => |out, value| out.builder.append_option(value);
+    Int: Option<i32> => |out, value| out.builder.append_option(value);
+    Numeric: &[u8] => |out, value| out.builder.append_value(value);
+    Json: Option<Written<'_>> => |out, value| {
+        out.builder.append_option(value.map(|node| node.0));
+        within_limit(out.builder.values_slice().len())?
+    };
+    Jsonb: Binary<'_> => |out, value| {
+        out.scratch.clear();
+        seal(value.0, &mut out.scratch);
+        within_limit(out.builder.values_slice().len() + out.scratch.len())?;
+        out.builder.append_value(&out.scratch)
+    };
+    Jsonb: Option<Binary<'_>> => |out, value| match value {
         Some(value) => out.push(value)?,
         None => out.push_null(),
     };
@@ -206,6 +240,40 @@ pushes! {
         within_limit(out.builder.values_slice().len() + value.len())?;
         out.builder.append_value(value)
     };
+}
+
+/// An array, by what adds its elements to a draft.
+pub fn filled<F: FnOnce(&mut Draft) -> Result<()>>(fill: F) -> Option<F> {
+    Some(fill)
+}
+
+impl<F: FnOnce(&mut Draft) -> Result<()>> Push<Option<F>> for Output<List> {
+    #[inline]
+    fn push(&mut self, fill: Option<F>) -> Result<()> {
+        match fill {
+            Some(fill) => {
+                fill(&mut self.draft).map(|()| self.draft.finish(|array| self.builder.append_value(array)))?
+            }
+            None => self.push_null(),
+        }
+        within_limit(self.builder.values_slice().len())
+    }
+}
+
+/// A column of texts, which `write` appends to. It returns false for a NULL.
+pub fn written(call: &Call, mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<bool>) -> Result<ArrayRef> {
+    let (mut bytes, mut ends, mut nulls) = (Vec::new(), vec![0], NullBufferBuilder::new(call.rows));
+    let is_long = call.has_long_values();
+    for row in 0..call.rows {
+        if is_long {
+            memory::check()?;
+        }
+        nulls.append(write(row, &mut bytes)?);
+        within_limit(bytes.len())?;
+        ends.push(bytes.len() as i32);
+    }
+    let ends = arrow::buffer::OffsetBuffer::new(ends.into());
+    Ok(std::sync::Arc::new(StringArray::try_new(ends, bytes.into(), nulls.finish())?))
 }
 
 pub fn invalid(message: impl Into<String>) -> Error {

@@ -19,7 +19,7 @@ use regex_automata::{
 use regex_syntax::ast::{Ast, parse::Parser};
 
 use super::{
-    groups::{Groups, Spans, has_groups},
+    groups::{Groups, Spans, group_count},
     match_length::MatchLength,
     pattern::invalid_regex,
 };
@@ -38,7 +38,7 @@ pub struct Matcher {
     source: (String, syntax::Config),
     library: meta::Regex,
     cache: meta::Cache,
-    has_groups: bool,
+    group_count: usize,
     /// The library may search a text of this length.
     pub(super) short_bytes: usize,
     /// Made for the first text that is longer.
@@ -62,7 +62,7 @@ impl Matcher {
             length: MatchLength::wanted_by(&parsed),
             source: (translated, syntax),
             cache: library.create_cache(),
-            has_groups: has_groups(&parsed),
+            group_count: group_count(&parsed),
             short_bytes: MOST_STEPS / (library.memory_usage() / STATE_BYTES + 1),
             library,
             walker: None,
@@ -75,8 +75,12 @@ impl Matcher {
         (&self.source.0, self.source.1)
     }
 
+    pub fn group_count(&self) -> usize {
+        self.group_count
+    }
+
     pub fn has_groups(&self) -> bool {
-        self.has_groups
+        self.group_count > 0
     }
 
     pub fn is_match(&mut self, text: &str) -> Result<bool> {

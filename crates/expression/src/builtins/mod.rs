@@ -4,12 +4,16 @@
 //! do for one row. A row with a NULL argument gives NULL.
 
 mod alphabet;
+mod arrays;
 mod bytes;
 mod case;
+mod catalog;
 mod constraints;
 mod fields;
 mod format;
 mod groups;
+mod json;
+mod json_builders;
 mod kinds;
 mod like;
 mod match_length;
@@ -22,6 +26,7 @@ mod polymorphic;
 mod reach;
 mod read_time;
 mod regex;
+mod sets;
 mod text;
 mod time;
 
@@ -43,6 +48,9 @@ use crate::run::Call;
 pub const CAST_IN_ZONE: &str = "cast_in_zone";
 pub const MARKED: &str = "marked";
 pub const PADDED: &str = "with_padding";
+/// Its argument, under another type that has the same bytes.
+pub const RETYPED: &str = "retyped";
+pub const CAST_ELEMENTS: &str = "cast_elements";
 pub const SATURATE: &str = "saturate";
 pub const VARIANCE: &str = "variance_from_moments";
 pub const PAIR: &str = "pair";
@@ -51,8 +59,8 @@ pub const INTERPOLATE: &str = "interpolate";
 pub const EXACT_SPREAD: &str = "spread_from_power_sums";
 pub const LONG_SPREAD: &str = "spread_from_long_power_sums";
 
-/// The last list holds the functions that take any type, and that `special` finds.
-const LISTS: [&[Builtin]; 10] = [
+/// The lists from `FIRST_SPECIAL` on hold the functions that typing chooses itself, and that `special` finds.
+const LISTS: [&[Builtin]; 16] = [
     text::ALL,
     case::ALL,
     pattern::ALL,
@@ -62,8 +70,15 @@ const LISTS: [&[Builtin]; 10] = [
     time::ALL,
     fields::ALL,
     picture::ALL,
+    json::ALL,
+    sets::SPLITTING,
     polymorphic::ALL,
+    arrays::ALL,
+    json_builders::ALL,
+    sets::SPECIAL,
+    catalog::ALL,
 ];
+const FIRST_SPECIAL: usize = 11;
 
 pub struct Builtin {
     /// Its name, and any other names, with spaces between them.
@@ -165,12 +180,14 @@ fn named_in(list: usize, name: &str) -> impl Iterator<Item = &'static Builtin> {
 }
 
 pub fn overloads(name: &str) -> impl Iterator<Item = &'static Builtin> {
-    (0..LISTS.len() - 1).flat_map(|list| named_in(list, name)).filter(|builtin| !builtin.is_fixed_form())
+    (0..FIRST_SPECIAL).flat_map(|list| named_in(list, name)).filter(|builtin| !builtin.is_fixed_form())
 }
 
 /// A call of a function whose arguments the caller has typed itself.
 pub fn special(name: &str, args: Vec<Expr>, ty: Type) -> Expr {
-    let builtin = named_in(LISTS.len() - 1, name).next().expect("typing asks only for functions that exist");
+    let builtin = (FIRST_SPECIAL..LISTS.len())
+        .find_map(|list| named_in(list, name).next())
+        .expect("typing asks only for functions that exist");
     Expr::call(Function::Builtin(builtin.id()), args, ty)
 }
 
@@ -196,7 +213,7 @@ macro_rules! fallible {
             $(let $arg = $crate::builtins::kinds::Input::<$kind>::new($arg);)*
             let mut out = Output::<$out>::new(call);
             $(let $regex = &mut call.regexes.borrow();)?
-            let is_long = (false $(|| matches!(<$kind as Kind>::TYPE, model::Type::Text | model::Type::Bytea))*)
+            let is_long = (false $(|| <$kind as Kind>::TYPE.physical().varies_in_length())*)
                 && call.has_long_values()
                 $(|| matches!(<$kind as Kind>::TYPE, model::Type::LongNumeric))*;
             for _row in 0..call.rows {
@@ -224,7 +241,29 @@ macro_rules! total {
     };
 }
 
-use {fallible, total};
+/// As `total!`, for a function that is given each argument as an `Option`.
+macro_rules! seeing_nulls {
+    ($names:literal, ($($arg:ident: $kind:ident),*) -> $out:ident, $body:expr) => {{
+        use $crate::builtins::kinds::{Input, Kind, Output, Push};
+        $crate::builtins::Builtin::new($names, &[$(<$kind as Kind>::TYPE),*], |call| {
+            let [$($arg),*] = call.args else { return Err(model::Error::internal("wrong number of arguments")) };
+            $(let $arg = Input::<$kind>::new($arg);)*
+            let (mut out, is_long) = (Output::<$out>::new(call), call.has_long_values());
+            for row in 0..call.rows {
+                if is_long {
+                    memory::check()?;
+                }
+                $(let $arg = $arg.optional(row);)*
+                out.push($body)?;
+            }
+            Ok(out.finish())
+        })
+        .returning(|_| <$out as Kind>::TYPE)
+        .seeing_nulls()
+    }};
+}
+
+use {fallible, seeing_nulls, total};
 
 #[cfg(test)]
 mod tests {

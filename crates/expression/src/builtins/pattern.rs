@@ -362,7 +362,7 @@ fn nth_match<'a>(text: &'a str, regex: &mut Regex, from: i32, nth: i32) -> Resul
 }
 
 /// Where to search next. As in PostgreSQL, an empty match may come right after another match.
-fn after(text: &str, found: &Range<usize>) -> usize {
+pub fn after(text: &str, found: &Range<usize>) -> usize {
     found.end + if found.is_empty() { text[found.end..].chars().next().map_or(1, char::len_utf8) } else { 0 }
 }
 

@@ -40,6 +40,7 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("format", &[], |call| printing(call, format)).seeing_nulls().failing(|_| true),
     Builtin::new(CAST_IN_ZONE, &[], cast_in_zone).failing(|args| is_text(args[0].ty())),
     Builtin::new(super::MARKED, &[], |call| Ok(call.args[0].clone())),
+    Builtin::new(super::RETYPED, &[], |call| Ok(call.args[0].clone())),
     Builtin::new(super::PADDED, &[], |call| run::with_padding(&call.args[0], call.types[0])),
     Builtin::new(SATURATE, &[], saturate),
     total!("variance_from_moments", (moments: Bytea, of_sample: Bool) -> Double, Moments::from_bytes(moments).variance(of_sample)),
@@ -134,7 +135,7 @@ fn cast_in_zone(call: &Call) -> Result<ArrayRef> {
         Arc::new(times.unary::<_, TimestampMicrosecondType>(shift).with_data_type(ty.arrow()))
     };
     match call.ty {
-        Type::TimestampTz if is_text(from) => run::from_text(array, call.ty, zone),
+        _ if is_text(from) => run::from_text(array, call.ty, zone),
         Type::TimestampTz => Ok(shifted(&run::cast(array, from, Type::Timestamp)?, call.ty, TimeZone::to_instant)),
         Type::Text => Ok(run::to_text(array, from, zone)),
         to => run::cast(&shifted(array, Type::Timestamp, TimeZone::to_local), Type::Timestamp, to),

@@ -91,6 +91,10 @@ impl Regex {
         Ok(Self { pattern: pattern.into(), flags: flags.into(), plain, recoded: options.only_ascii.then_some(None) })
     }
 
+    pub fn group_count(&self) -> usize {
+        self.plain.group_count()
+    }
+
     pub fn has_groups(&self) -> bool {
         self.plain.has_groups()
     }

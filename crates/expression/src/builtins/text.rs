@@ -49,6 +49,7 @@ pub const ALL: &[Builtin] = &[
     total!("translate", (text: Text, old: Text, new: Text) -> Text, translate(text, old, new)?),
     fallible!("split_part", (text: Text, separator: Text, nth: Int) -> Text, split_part(text, separator, nth)?)
         .failing(|args| !matches!(args[2], Expr::Literal(Value::Int(nth), _) if nth != 0)),
+    total!("quote_ident", (name: Text) -> Text, super::quote_ident(name)),
     total!("quote_literal", (text: Text) -> Text, quote_literal(text)),
     total!("to_hex", (number: Int) -> Text, format!("{number:x}")),
     total!("to_hex", (number: Big) -> Text, format!("{number:x}")),

@@ -4,14 +4,16 @@ use arrow::array::*;
 use model::{Error, Numeric, Result, SqlState, Type};
 
 use super::{
-    DAYS_FROM_1970_TO_2000, Written, bytes,
+    DAYS_FROM_1970_TO_2000, Written, bytes, catalog,
     interval::read_interval,
     invalid_binary, number, read_utf8,
     time::{Moment, read_time},
 };
 use crate::{
     TimeZone,
+    array::ArrayReader,
     calendar::{self, Interval},
+    json,
 };
 
 /// Builds a column from fields in PostgreSQL's text or binary format. A failed append adds nothing.
@@ -39,15 +41,25 @@ enum Values {
     TimestampTz(TimestampMicrosecondBuilder, TimeZone),
     Interval(IntervalMonthDayNanoBuilder),
     Uuid(FixedSizeBinaryBuilder),
+    Array(Box<ArrayReader>),
+    Json(StringBuilder),
+    Jsonb(LargeBinaryBuilder, json::Parser),
+    Oid(Int64Builder),
+    Name(StringBuilder),
+    Letter(StringBuilder),
+    Reg(BinaryBuilder),
 }
 
 macro_rules! with_builder {
-    ($values:expr, $builder:ident => $body:expr) => {
-        with_builder!($values, $builder => $body; Boolean SmallInt Integer BigInt Numeric LongNumeric Real Double Text Bytea Date
-            Char Bpchar Time Timestamp TimestampTz Interval Uuid)
+    ($values:expr, $builder:ident => $body:expr, $of_arrays:ident) => {
+        with_builder!($values, $builder => $body, $of_arrays; Boolean SmallInt Integer BigInt Numeric LongNumeric Real Double Text Bytea Date
+            Char Bpchar Time Timestamp TimestampTz Interval Uuid Json Jsonb Oid Name Letter Reg)
     };
-    ($values:expr, $builder:ident => $body:expr; $($variant:ident)*) => {
-        match $values { $(Values::$variant($builder, ..) => $body,)* }
+    ($values:expr, $builder:ident => $body:expr, $of_arrays:ident; $($variant:ident)*) => {
+        match $values {
+            $(Values::$variant($builder, ..) => $body,)*
+            Values::Array(reader) => reader.$of_arrays(),
+        }
     };
 }
 
@@ -76,13 +88,20 @@ impl ColumnBuilder {
             Type::TimestampTz => Values::TimestampTz(empty(ty), time_zone),
             Type::Interval => Values::Interval(empty(ty)),
             Type::Uuid => Values::Uuid(FixedSizeBinaryBuilder::with_capacity(0, 16)),
+            Type::Array(element) => Values::Array(Box::new(ArrayReader::new(element.ty(), time_zone))),
+            Type::Json => Values::Json(StringBuilder::with_capacity(0, 0)),
+            Type::Jsonb => Values::Jsonb(LargeBinaryBuilder::with_capacity(0, 0), json::Parser::default()),
+            Type::Oid => Values::Oid(empty(ty)),
+            Type::Name => Values::Name(StringBuilder::with_capacity(0, 0)),
+            Type::Letter => Values::Letter(StringBuilder::with_capacity(0, 0)),
+            Type::Reg(_) => Values::Reg(BinaryBuilder::with_capacity(0, 0)),
             Type::Rounded(..) => Self::new(ty.unrounded(), time_zone).values,
         };
         Self { values, ty }
     }
 
     pub fn append_null(&mut self) {
-        with_builder!(&mut self.values, builder => builder.append_null());
+        with_builder!(&mut self.values, builder => builder.append_null(), append_null);
     }
 
     /// Checks UTF-8 itself.
@@ -118,6 +137,22 @@ impl ColumnBuilder {
             }
             Values::Interval(column) => column.append_value(read_interval(field)?.into()),
             Values::Uuid(column) => column.append_value(bytes::read_uuid(field)?)?,
+            Values::Array(reader) => reader.append_text(field)?,
+            Values::Json(column) => {
+                let text = read_utf8(field)?;
+                json::validate(text)?;
+                column.append_value(text);
+            }
+            Values::Jsonb(column, parser) => column.append_value(parser.parse(read_utf8(field)?)?),
+            Values::Oid(column) => column.append_value(catalog::read_oid(field)?.into()),
+            Values::Name(column) => {
+                let text = read_utf8(field)?;
+                column.append_value(&text[..text.floor_char_boundary(catalog::MAX_NAME_BYTES)]);
+            }
+            Values::Letter(column) => {
+                column.append_value(catalog::letter_text(catalog::read_letter(read_utf8(field)?.as_bytes())))
+            }
+            Values::Reg(column) => column.append_value(catalog::read_named_oid(read_utf8(field)?)?),
         }
         Ok(())
     }
@@ -151,18 +186,34 @@ impl ColumnBuilder {
                 column.append_value(Interval::new(months.into(), days.into(), micros)?.into());
             }
             Values::Uuid(column) => column.append_value(exactly::<16>(field)?)?,
+            Values::Array(reader) => reader.append_binary(field)?,
+            Values::Name(_) if field.len() > catalog::MAX_NAME_BYTES => {
+                return Err(Error::new(SqlState::NAME_TOO_LONG, "identifier too long"));
+            }
+            Values::Json(_) | Values::Name(_) => self.append_text(field)?,
+            Values::Jsonb(..) => {
+                self.append_text(field.strip_prefix(&[json::FORMAT_VERSION]).ok_or_else(invalid_binary)?)?
+            }
+            Values::Oid(column) => column.append_value(u32::from_be_bytes(exactly(field)?).into()),
+            Values::Letter(column) => column.append_value(catalog::letter_text(exactly::<1>(field)?[0])),
+            Values::Reg(column) => column.append_value(exactly::<4>(field)?),
         }
         Ok(())
     }
 
-    /// Those of its long numerics, which are the only values that can be much larger than their fields.
+    /// Those of its values that can be much larger than their fields, as a numeric with an exponent is.
     pub fn swollen_bytes(&self) -> usize {
-        if let Values::LongNumeric(column) = &self.values { column.values_slice().len() } else { 0 }
+        match &self.values {
+            Values::LongNumeric(column) | Values::Jsonb(column, _) => column.values_slice().len(),
+            Values::Array(reader) => reader.swollen_bytes(),
+            _ => 0,
+        }
     }
 
     /// Leaves the builder empty and ready for more.
     pub fn finish(&mut self) -> ArrayRef {
-        crate::run::round_seconds(with_builder!(&mut self.values, builder => ArrayBuilder::finish(builder)), self.ty)
+        let array = with_builder!(&mut self.values, builder => ArrayBuilder::finish(builder), finish);
+        crate::run::round_seconds(array, self.ty)
     }
 }
 

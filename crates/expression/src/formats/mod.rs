@@ -2,6 +2,7 @@
 
 mod builder;
 mod bytes;
+pub(crate) mod catalog;
 pub(crate) mod digits;
 mod foreign;
 mod interval;
@@ -31,7 +32,7 @@ pub fn parse_text(field: &[u8], ty: Type, environment: &Environment) -> Result<V
     let clock = environment.literal_clock.as_ref();
     let (now, time_zone) = clock.map_or((environment.now, environment.time_zone), |it| (it.now, it.time_zone));
     let relative = relative_time(field, ty, now, time_zone);
-    if let Some(clock) = clock.filter(|_| relative.is_some() || ty == Type::TimestampTz) {
+    if let Some(clock) = clock.filter(|_| relative.is_some() || ty.scalar() == Type::TimestampTz) {
         clock.was_read.store(true, Relaxed);
     }
     if let Some(value) = relative {
@@ -81,7 +82,7 @@ fn invalid(field: &[u8], ty: Type) -> Error {
     Error::new(state, format!("invalid input syntax for type {ty}: \"{}\"", String::from_utf8_lossy(field)))
 }
 
-fn invalid_binary() -> Error {
+pub fn invalid_binary() -> Error {
     Error::new(SqlState::INVALID_BINARY, "incorrect binary data format")
 }
 

@@ -6,11 +6,16 @@ use model::{
     long_numeric::{self, Parts},
 };
 
-use super::{DAYS_FROM_1970_TO_2000, bytes, digits::write_integer, interval::write_interval, number, time};
+use super::{DAYS_FROM_1970_TO_2000, bytes, catalog, digits::write_integer, interval::write_interval, number, time};
 use crate::{
     TimeZone,
+    array::ArrayWriter,
     calendar::{self, Interval},
     decimal::Decimal,
+    json::{
+        self,
+        binary::{Binary, open},
+    },
 };
 
 /// Appends a column's values to a buffer in PostgreSQL's text or binary format, with no length and no escaping.
@@ -37,6 +42,11 @@ enum Values {
     Timestamp(TimestampMicrosecondArray, Option<TimeZone>),
     Interval(IntervalMonthDayNanoArray),
     Uuid(FixedSizeBinaryArray),
+    Array(Box<ArrayWriter>),
+    Jsonb(LargeBinaryArray),
+    Oid(Int64Array),
+    Letter(StringArray),
+    Reg(BinaryArray),
 }
 
 impl ColumnWriter {
@@ -52,7 +62,9 @@ impl ColumnWriter {
             Type::LongNumeric => Values::LongNumeric(array.as_binary().clone()),
             Type::Real => Values::Real(array.as_primitive().clone()),
             Type::Double => Values::Double(array.as_primitive().clone()),
-            Type::Text | Type::Varchar(_) | Type::Unknown => Values::Text(array.as_string().clone()),
+            Type::Text | Type::Varchar(_) | Type::Unknown | Type::Json | Type::Name => {
+                Values::Text(array.as_string().clone())
+            }
             Type::Char(length) => Values::Char(array.as_string().clone(), length),
             Type::Bpchar => Values::Bpchar(array.as_binary().clone()),
             Type::Bytea => Values::Bytea(array.as_binary().clone()),
@@ -61,10 +73,19 @@ impl ColumnWriter {
             Type::Timestamp => Values::Timestamp(array.as_primitive().clone(), None),
             Type::TimestampTz => Values::Timestamp(array.as_primitive().clone(), Some(time_zone)),
             Type::Interval => Values::Interval(array.as_primitive().clone()),
+            Type::Array(element) => Values::Array(Box::new(ArrayWriter::new(&array, element.ty(), time_zone))),
+            Type::Jsonb => Values::Jsonb(array.as_binary().clone()),
+            Type::Oid => Values::Oid(array.as_primitive().clone()),
+            Type::Letter => Values::Letter(array.as_string().clone()),
+            Type::Reg(_) => Values::Reg(array.as_binary().clone()),
             Type::Rounded(..) => return Self::new(&array, ty.unrounded(), time_zone),
             Type::Uuid => Values::Uuid(array.as_fixed_size_binary().clone()),
         };
         Self { values, nulls: array.nulls().cloned() }
+    }
+
+    pub(crate) fn arrays(&self) -> Option<&ArrayWriter> {
+        if let Values::Array(arrays) = &self.values { Some(arrays) } else { None }
     }
 
     #[inline]
@@ -77,13 +98,13 @@ impl ColumnWriter {
         match &self.values {
             Values::SmallInt(column) => write_integer(column.value(row).into(), out),
             Values::Integer(column) => write_integer(column.value(row).into(), out),
-            Values::BigInt(column) => write_integer(column.value(row), out),
+            Values::BigInt(column) | Values::Oid(column) => write_integer(column.value(row), out),
             Values::Boolean(column) => out.push(if column.value(row) { b't' } else { b'f' }),
             Values::Numeric(column, numeric) => Decimal::new(column.value(row), numeric.scale).write(out),
             Values::LongNumeric(column) => Parts::of(column.value(row)).write_text(out),
             Values::Real(column) => number::write_float(column.value(row), 1e6, out),
             Values::Double(column) => number::write_float(column.value(row), 1e15, out),
-            Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
+            Values::Text(column) | Values::Letter(column) => out.extend_from_slice(column.value(row).as_bytes()),
             Values::Char(column, length) => {
                 let text = column.value(row);
                 write_padded((text.as_bytes(), (*length as usize).saturating_sub(text.chars().count())), out);
@@ -98,6 +119,9 @@ impl ColumnWriter {
             Values::Timestamp(column, zone) => time::write_timestamp(column.value(row), *zone, out),
             Values::Interval(column) => write_interval(column.value(row).into(), out),
             Values::Uuid(column) => bytes::write_uuid(column.value(row), out),
+            Values::Array(arrays) => arrays.write_text(row, out),
+            Values::Jsonb(column) => Binary(&open(column.value(row))).write_text(out),
+            Values::Reg(column) => catalog::write_named_oid(column.value(row), out),
         }
     }
 
@@ -127,6 +151,14 @@ impl ColumnWriter {
                 out.extend(micros.to_be_bytes().into_iter().chain(days.to_be_bytes()).chain(months.to_be_bytes()));
             }
             Values::Uuid(column) => out.extend_from_slice(column.value(row)),
+            Values::Array(arrays) => arrays.write_binary(row, out),
+            Values::Jsonb(_) => {
+                out.push(json::FORMAT_VERSION);
+                self.write_text(row, out);
+            }
+            Values::Oid(column) => out.extend((column.value(row) as u32).to_be_bytes()),
+            Values::Letter(column) => out.push(catalog::read_letter(column.value(row).as_bytes())),
+            Values::Reg(column) => out.extend(catalog::oid_and_name(column.value(row)).0.to_be_bytes()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use model::{Error, Expr, Function, Result, SqlState, Type, Value};
 
-use super::{call, is_number, is_text, numeric, text};
+use super::{call, is_number, is_text, is_zoned, numeric, text};
 use crate::{Environment, builtins, parse_text};
 
 /// How much the user has asked for a cast. Each allows more than the one before.
@@ -36,6 +36,16 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
         (expr, _) if from.is_padded() || to.is_padded() => {
             return super::padded::padded_cast(expr, to, coercion, environment);
         }
+        (expr, Type::Array(_)) if from.is_array() => super::arrays::cast(expr, to, coercion, environment),
+        (expr, Type::Array(_)) if to != to.unmodified() => {
+            return cast(cast(expr, to.unmodified(), coercion, environment)?, to, coercion, environment);
+        }
+        (expr, _) if matches!(from, Type::Json | Type::Jsonb) && !to.is_string() => {
+            return super::json::cast(expr, to, environment);
+        }
+        (expr, _) if super::catalog::has_own_cast(from, to) => {
+            return super::catalog::cast(expr, to, coercion, environment);
+        }
         (expr, Type::Rounded(..)) => {
             Expr::call(Function::Cast, [cast(expr, to.unrounded(), coercion, environment)?], to)
         }
@@ -51,10 +61,10 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
         (Expr::Literal(Value::Text(text), Type::Unknown), _) => {
             return parse_text(text.as_bytes(), to, environment).map(|value| Expr::Literal(value, to));
         }
-        (expr, Type::Varchar(_)) if from == Type::TimestampTz => {
+        (expr, Type::Varchar(_)) if is_zoned(from) => {
             Expr::call(Function::Cast, [cast(expr, Type::Text, coercion, environment)?], to)
         }
-        (expr, _) if from != Type::Unknown && (from == Type::TimestampTz || to == Type::TimestampTz) => {
+        (expr, _) if from != Type::Unknown && (is_zoned(from) || is_zoned(to)) => {
             builtins::special(builtins::CAST_IN_ZONE, vec![expr, text(environment.use_zone())], to)
         }
         (expr, _) => Expr::call(Function::Cast, [expr], to),
@@ -94,6 +104,10 @@ pub fn least_coercion(from: Type, to: Type) -> Option<Coercion> {
         _ if matches!((from, to), (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time)) => {
             Some(Coercion::Assignment)
         }
+        _ if let (Some(from), Some(to)) = (from.element(), to.element()) => least_coercion(from, to),
+        _ if let Some(coercion) = super::catalog::least_coercion(from, to) => Some(coercion),
+        _ if matches!((from, to), (Type::Json, Type::Jsonb) | (Type::Jsonb, Type::Json)) => Some(Coercion::Assignment),
+        _ if from == Type::Jsonb && (is_number(to) || to == Type::Boolean) => Some(Coercion::Explicit),
         _ if to.is_string() => Some(Coercion::Assignment),
         _ if from.is_string() => Some(Coercion::Explicit),
         _ => matches!((from, to), (Type::Boolean, Type::Integer) | (Type::Integer, Type::Boolean))
@@ -106,6 +120,8 @@ fn wider(a: Type, b: Type) -> Option<Type> {
         _ if a == b => Some(a),
         (Type::Unknown, known) | (known, Type::Unknown) => Some(known),
         (Type::Rounded(..), _) | (_, Type::Rounded(..)) => wider(a.unrounded(), b.unrounded()),
+        (Type::Array(a), Type::Array(b)) => wider(a.ty(), b.ty())?.unmodified().array(),
+        _ if let Some(ty) = super::catalog::common(a, b) => Some(ty),
         (Type::Varchar(_), Type::Varchar(_)) => Some(Type::Varchar(None)),
         _ if is_text(a) && is_text(b) => Some(Type::Text),
         // Each converts to the other, so the first decides.
@@ -125,6 +141,12 @@ pub fn operand_type(a: Type, b: Type) -> Option<Type> {
     let has = |ty| [a.unmodified(), b.unmodified()].contains(&ty);
     if has(Type::Time) && has(Type::Interval) {
         return Some(Type::Interval);
+    }
+    if a.is_array() && b.is_array() {
+        return (a.unmodified() == b.unmodified()).then(|| a.unmodified());
+    }
+    if matches!((a, b), (Type::Reg(_), _) | (_, Type::Reg(_))) {
+        return wider(a, b).map(|_| Type::Oid);
     }
     if has(Type::Bpchar) {
         return wider(a, b).map(|_| if has(Type::Text) { Type::Text } else { Type::Bpchar });

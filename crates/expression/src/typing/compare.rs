@@ -1,6 +1,6 @@
 //! Brings the two sides of a comparison to one Arrow form, without changing its answer.
 
-use model::{Comparison, Expr, Function, Result, Type, Value};
+use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
 
 use super::{
     coerce::{implicit, operand_type},
@@ -17,7 +17,7 @@ use crate::{
 /// Where it can, it converts a constant and leaves the column bare, because scans prune by bare columns.
 pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environment) -> Result<[Expr; 2]> {
     let types = [left.ty(), right.ty()];
-    let ty = match operand_type(types[0], types[1]) {
+    let ty = match operand_type(types[0], types[1]).filter(|&ty| require_order(ty).is_ok()) {
         Some(ty) if ty == Type::Unknown || is_text(ty) => Type::Text,
         Some(Type::Bpchar) => {
             let trimmed = |side| super::padded::without_padding(side, environment);
@@ -29,12 +29,13 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
     };
     let prepare = |side: Expr| match (side.ty(), ty) {
         (Type::Unknown, _) if ty.is_numeric() => numeric::own(side, environment),
-        (Type::Unknown | Type::Bpchar, _) => implicit(side, ty, environment),
+        (Type::Unknown, _) if types.contains(&Type::Name) => implicit(side, Type::Name, environment),
+        (Type::Unknown | Type::Bpchar | Type::Reg(_), _) => implicit(side, ty, environment),
         _ if side.columns().is_empty() => Ok(fold(side)),
         _ => Ok(side),
     };
     let (left, right) = (prepare(left)?, prepare(right)?);
-    if ty == Type::Text || left.ty().unrounded() == right.ty().unrounded() {
+    if ty == Type::Text || ty.is_array() || left.ty().unrounded() == right.ty().unrounded() {
         Ok([left, right])
     } else if let Some(right) = narrowed(&right, left.ty(), environment) {
         Ok([left, right])
@@ -46,6 +47,15 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
     } else {
         Ok([implicit(left, ty, environment)?, implicit(right, ty, environment)?])
     }
+}
+
+/// Fails unless values of this type can be sorted and grouped.
+pub fn require_order(ty: Type) -> Result<()> {
+    if ty.scalar() != Type::Json {
+        return Ok(());
+    }
+    Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("could not identify an equality operator for type {ty}"))
+        .with_hint("Cast it to jsonb."))
 }
 
 /// The literal as a value of type `to`, if there is one that equals it.

@@ -1,23 +1,30 @@
 //! From names and arguments to expressions in which every cast is explicit.
 
 mod aggregate;
+mod arrays;
+mod catalog;
 mod coerce;
 mod compare;
 mod conditional;
+mod json;
 pub mod numeric;
 mod overload;
 mod padded;
+mod sets;
 
 pub use aggregate::{
     Spread, average, interpolate, is_paired_statistic, pair, paired_statistic, spread, sum_type, summand_type,
 };
+pub use arrays::{array_of, compare_with_elements, elements_of, several_dimensions, slice, subscript};
 pub use coerce::{Coercion, cast, common_type, common_type_of};
 use coerce::{implicit, unify};
-pub use compare::in_list;
+pub use compare::{in_list, require_order};
 pub use conditional::{case, coalesce};
+pub use json::{Gathering, json_object_of_row, json_record_field};
 use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
 pub use numeric::number_literal;
 pub use padded::with_padding;
+pub use sets::{SetColumn, is_set_function, set_call};
 
 use crate::{Environment, builtins, calendar, decimal};
 
@@ -43,6 +50,9 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
     if let Some(constant) = connection_value(name, environment).filter(|_| args.is_empty()) {
         return Ok(constant);
     }
+    if let Some(typed) = arrays::call(name, &args, environment).or_else(|| json::call(name, &args, environment)) {
+        return typed;
+    }
     match (name, args.len()) {
         ("and", _) => conditional::logical(Function::And, "AND", args, environment),
         ("or", _) => conditional::logical(Function::Or, "OR", args, environment),
@@ -60,6 +70,7 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
         ("greatest" | "least", 1..) => {
             let args = unify(args, environment)?;
             let ty = args[0].ty();
+            require_order(ty)?;
             Ok(builtins::special(name, args, ty))
         }
         ("concat" | "concat_ws" | "format", 1..) => printing(name, args, environment),
@@ -156,7 +167,7 @@ fn arithmetic(function: Function, args: Vec<Expr>, ty: Type, environment: &Envir
 /// Beside a text, `||` takes a value of any type as text.
 fn concatenated(args: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>> {
     let has = |wanted: fn(Type) -> bool| args.iter().any(|arg| wanted(arg.ty()));
-    if has(Type::is_string) || has(|ty| ty == Type::Unknown) && !has(|ty| ty == Type::Bytea) {
+    if has(Type::is_string) || has(|ty| ty == Type::Unknown) && !has(|ty| matches!(ty, Type::Bytea | Type::Jsonb)) {
         return args.into_iter().map(|arg| cast(arg, Type::Text, Coercion::Explicit, environment)).collect();
     }
     Ok(args)
@@ -164,7 +175,7 @@ fn concatenated(args: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>>
 
 /// The functions that print arguments of any type.
 fn printing(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
-    let printable = |(at, arg): (usize, Expr)| match arg.ty().unrounded() {
+    let printable = |(at, arg): (usize, Expr)| match arg.ty().scalar().unrounded() {
         _ if at == 0 && name != "concat" => implicit(arg, Type::Text, environment),
         Type::Unknown | Type::TimestampTz => cast(arg, Type::Text, Coercion::Explicit, environment),
         _ => Ok(arg),
@@ -174,6 +185,24 @@ fn printing(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Ex
 
 pub fn text(value: impl ToString) -> Expr {
     Expr::Literal(Value::Text(value.to_string()), Type::Text)
+}
+
+fn integer(value: i32) -> Expr {
+    Expr::Literal(Value::Int(value.into()), Type::Integer)
+}
+
+fn retyped(expr: Expr, ty: Type) -> Expr {
+    crate::fold::fold_call(builtins::special(builtins::RETYPED, vec![expr], ty))
+}
+
+/// Whether its text depends on the time zone.
+fn is_zoned(ty: Type) -> bool {
+    ty.scalar().unrounded() == Type::TimestampTz
+}
+
+/// The argument that tells a function the time zone, which is looked at only if one of these types needs it.
+fn zone_for(types: impl IntoIterator<Item = Type>, environment: &Environment) -> Expr {
+    text(if types.into_iter().any(is_zoned) { environment.use_zone() } else { Default::default() })
 }
 
 /// An integer or a numeric.
@@ -186,7 +215,7 @@ fn is_number(ty: Type) -> bool {
 }
 
 pub fn is_text(ty: Type) -> bool {
-    matches!(ty, Type::Text | Type::Varchar(_))
+    matches!(ty, Type::Text | Type::Varchar(_) | Type::Name)
 }
 
 /// Describes a call as PostgreSQL's errors do.

@@ -56,7 +56,7 @@ pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limi
                 ty: Type::Bytea,
             });
             entries.push(Entries::new(call, columns)?);
-            strings.push(keys.len() + at);
+            strings.push((keys.len() + at, call.output.ty));
         }
     }
     if !entries.is_empty() {
@@ -73,8 +73,8 @@ pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limi
     let states = Task::new(spec, *partial, limits, Level::FIRST, input.len()).start(input);
     let finished = each_batch(states, move |states| {
         let mut arrays = states.columns().to_vec();
-        for &at in &strings {
-            arrays[at] = string_agg::finish(&arrays[at])?;
+        for &(at, ty) in &strings {
+            arrays[at] = string_agg::finish(&arrays[at], ty)?;
         }
         projection.pick(&arrays, states.num_rows())
     });

@@ -3,10 +3,10 @@
 use std::{cell::Cell, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BinaryBuilder, RecordBatch, StringArray},
+    array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, RecordBatch, StringArray},
     buffer::OffsetBuffer,
 };
-use model::{AggregateCall, Column, Result, interrupt};
+use model::{AggregateCall, Column, Result, Type, interrupt};
 
 use crate::{batch::position, cells::Cells, sort::Order};
 
@@ -46,12 +46,13 @@ impl Entries {
     }
 }
 
-/// Each group's text. Sorting one group of millions takes many seconds, so it can be stopped on the way.
-pub fn finish(states: &ArrayRef) -> Result<ArrayRef> {
-    interrupt::watched(memory::check, || texts_of(states))
+/// Each group's text or bytea. Sorting one group of millions takes many seconds, so it can be stopped on the way.
+pub fn finish(states: &ArrayRef, ty: Type) -> Result<ArrayRef> {
+    let bytes = interrupt::watched(memory::check, || texts_of(states))?;
+    Ok(if ty == Type::Bytea { Arc::new(bytes) } else { Arc::new(StringArray::try_from_binary(bytes)?) })
 }
 
-fn texts_of(states: &ArrayRef) -> Result<ArrayRef> {
+fn texts_of(states: &ArrayRef) -> Result<BinaryArray> {
     let (states, reads) = (states.as_binary::<i32>(), &Cell::new(0_usize));
     let entry_at = move |state, start| {
         reads.set(reads.get() + 1);
@@ -82,7 +83,7 @@ fn texts_of(states: &ArrayRef) -> Result<ArrayRef> {
         lengths.push(bytes.len() - before);
     }
     let nulls = states.iter().map(|state| state.is_some_and(|state| !state.is_empty())).collect();
-    Ok(Arc::new(StringArray::try_new(OffsetBuffer::from_lengths(lengths), bytes.into(), Some(nulls))?))
+    Ok(BinaryArray::try_new(OffsetBuffer::from_lengths(lengths), bytes.into(), Some(nulls))?)
 }
 
 /// The key, separator and text of the entry that starts there, and where the next one starts.
@@ -100,7 +101,6 @@ fn entry_at(state: &[u8], start: u32) -> Option<([&[u8]; 3], u32)> {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::BinaryArray;
     use memory::Governor;
     use model::{Error, SqlState};
 
@@ -118,7 +118,7 @@ mod tests {
             checks += 1;
             if checks >= 100 { Err(Error::new(SqlState::QUERY_CANCELED, "canceled")) } else { Ok(()) }
         });
-        _ = watch.run(|| finish(&states).map(|_| has_ended = true));
+        _ = watch.run(|| finish(&states, Type::Text).map(|_| has_ended = true));
         has_ended
     }
 

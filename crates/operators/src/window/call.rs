@@ -47,7 +47,7 @@ impl<'a> Call<'a> {
                 };
                 most_result_bytes =
                     most_result_bytes.saturating_mul(frame_rows.min(tape.longest_partition_rows) as usize);
-                Some(sliding::strings(tape, args[0], args[1]))
+                Some(sliding::strings(tape, args[0], args[1], ty))
             }
             WindowFunction::Aggregate(function) => Some(sliding::aggregate(tape, function, first_arg, ty)),
             WindowFunction::Ntile(0) => {

@@ -1,8 +1,8 @@
 //! Aggregates over frames whose ends only move forward.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, ops::Range};
 
-use arrow::array::{ArrayRef, AsArray, StringBuilder};
+use arrow::array::{ArrayRef, BinaryBuilder};
 use futures::{FutureExt, future::BoxFuture};
 use memory::Reservation;
 use model::{Aggregate, Error, Result, SqlState, Type};
@@ -10,6 +10,7 @@ use model::{Aggregate, Error, Result, SqlState, Type};
 use super::tape::{Cursor, Tape};
 use crate::{
     accumulator::{self, Accumulator, WithAccumulator},
+    cells::Cells,
     workers::yield_if_due,
 };
 
@@ -238,25 +239,26 @@ impl<'a, A: Accumulator> Singles<'a, A> {
     }
 }
 
-pub fn strings(tape: &Tape, text: usize, separator: usize) -> Box<dyn Sliding + '_> {
+pub fn strings(tape: &Tape, text: usize, separator: usize, ty: Type) -> Box<dyn Sliding + '_> {
     let (texts, separators) = (Cursor::new(tape, text), Cursor::new(tape, separator));
     let reservation = tape.account().reservation();
-    Box::new(Strings { texts, separators, entries: VecDeque::new(), entries_bytes: 0, end: 0, reservation })
+    Box::new(Strings { ty, texts, separators, entries: VecDeque::new(), entries_bytes: 0, end: 0, reservation })
 }
 
 /// `string_agg` keeps its frame, which is no larger than one result.
 struct Strings<'a> {
+    ty: Type,
     texts: Cursor<'a>,
     separators: Cursor<'a>,
     /// The row, separator and text of each row in the frame whose text is not NULL.
-    entries: VecDeque<(u64, String, String)>,
+    entries: VecDeque<(u64, Vec<u8>, Vec<u8>)>,
     entries_bytes: usize,
     end: u64,
     reservation: Reservation,
 }
 
 impl Strings<'_> {
-    const ENTRY_BYTES: usize = 2 * size_of::<(u64, String, String)>();
+    const ENTRY_BYTES: usize = 2 * size_of::<(u64, Vec<u8>, Vec<u8>)>();
 
     async fn enter(&mut self, row: u64) -> Result<()> {
         memory::check()?;
@@ -264,7 +266,7 @@ impl Strings<'_> {
         self.separators.load(row).await?;
         let value = |cursor: &Cursor| {
             let at = cursor.index(row);
-            cursor.array.is_valid(at).then(|| cursor.array.as_string::<i32>().value(at).to_owned())
+            cursor.array.is_valid(at).then(|| Cells::new(&cursor.array.slice(at, 1)).get(0).to_vec())
         };
         if let Some(text) = value(&self.texts) {
             let separator = value(&self.separators).unwrap_or_default();
@@ -285,7 +287,7 @@ impl Strings<'_> {
 impl Sliding for Strings<'_> {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
         let work = async move {
-            let mut results = StringBuilder::new();
+            let mut results = BinaryBuilder::new();
             for frame in frames {
                 memory::check()?;
                 while let Some((_, separator, text)) = self.entries.pop_front_if(|(row, ..)| *row < frame.start) {
@@ -295,10 +297,10 @@ impl Sliding for Strings<'_> {
                     self.enter(row).await?;
                 }
                 self.end = frame.end;
-                let parts = self.entries.iter().flat_map(|(_, separator, text)| [separator.as_str(), text]);
-                results.append_option((!self.entries.is_empty()).then(|| parts.skip(1).collect::<String>()));
+                let parts = self.entries.iter().flat_map(|(_, separator, text)| [separator.as_slice(), text]);
+                results.append_option((!self.entries.is_empty()).then(|| parts.skip(1).collect::<Vec<_>>().concat()));
             }
-            Ok(Arc::new(results.finish()) as ArrayRef)
+            Ok(arrow::compute::cast(&results.finish(), &self.ty.arrow())?)
         };
         work.boxed()
     }

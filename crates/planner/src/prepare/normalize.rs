@@ -23,6 +23,7 @@ pub fn normalize(node: Logical) -> Logical {
         }
         Logical::Aggregate { input, keys, calls } => Logical::Aggregate { input: below(input), keys, calls },
         Logical::Window { input, window } => Logical::Window { input: below(input), window },
+        Logical::Unnest { input, unnest } => Logical::Unnest { input: below(input), unnest },
         // Clients ask for no rows to learn a query's columns, and expect neither a wait nor an error.
         Logical::Limit { input, count: Some(0), .. } => Logical::Values { columns: input.columns(), rows: vec![] },
         Logical::Limit { input, order, offset, count } => Logical::Limit { input: below(input), order, offset, count },
@@ -84,6 +85,12 @@ pub fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
         Logical::Window { input, window } => {
             let down = take(&mut conditions, |condition| drops_whole_groups(condition, &window.partition));
             Logical::Window { input: Box::new(push(*input, down)), window }
+        }
+        // As in PostgreSQL, a row's own conditions come first, and so guard the functions that make its sets.
+        Logical::Unnest { input, unnest } => {
+            let own = input.columns();
+            let down = take(&mut conditions, |condition| !is_volatile(condition) && reads_only(condition, &own));
+            Logical::Unnest { input: Box::new(push(*input, down)), unnest }
         }
         Logical::Union { inputs, columns } => {
             let down = take(&mut conditions, |condition| !is_volatile(condition));

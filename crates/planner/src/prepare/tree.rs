@@ -6,7 +6,7 @@ use expression::is_volatile;
 use itertools::Itertools;
 use model::{
     AggregateCall, Column, Expr, SortKey, TableId, TableStats, Value,
-    logical::{Bound, JoinKind, Logical, Names, Series, Source, Window},
+    logical::{Bound, JoinKind, Logical, Names, Series, Source, Unnest, Window},
 };
 
 use crate::{
@@ -39,6 +39,7 @@ pub enum Kind {
     Joins(Graph),
     Aggregate(Box<LogicalNode>, Arc<Grouping>),
     Window(Box<LogicalNode>, Window),
+    Unnest(Box<LogicalNode>, Unnest),
     Limit(Limit),
     /// Each input comes with the columns that become the delivered ones.
     Union(Vec<(LogicalNode, Vec<Column>)>),
@@ -62,6 +63,7 @@ impl LogicalNode {
             Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, _) => {
                 input.scans()
             }
+            Kind::Unnest(input, _) => input.scans(),
             Kind::Limit(limit) => limit.inputs.iter().flat_map(LogicalNode::scans).collect(),
             Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.scans()).collect(),
             Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.scans()).collect(),
@@ -188,6 +190,9 @@ impl Lowering<'_> {
                     return self.lower(*input, wanted);
                 }
                 Kind::Window(Box::new(self.lower(*input, &and(window_reads(&window)))), window)
+            }
+            Logical::Unnest { input, unnest } => {
+                Kind::Unnest(Box::new(self.lower(*input, &and(unnest.reads()))), unnest)
             }
             Logical::Limit { input, order, offset, count } => {
                 let limit = Limit { inputs: vec![], trial: None, order, offset, count };

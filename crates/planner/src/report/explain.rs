@@ -252,6 +252,9 @@ impl<'a> Explainer<'a> {
         let clause = |word: &str, text: String| if text.is_empty() { text } else { format!(" {word} {text}") };
         match operator {
             Operator::Filter(condition) => format!("Filter {}", self.expr(condition)),
+            Operator::Unnest(it) => {
+                format!("Unnest {}", it.reads().iter().map(|&set| self.expr(&set.into())).join(", "))
+            }
             Operator::Stamp(_) => "Stamp with the node".into(),
             Operator::Map(exprs) if exprs.is_empty() => "Choose columns".into(),
             Operator::Map(exprs) => format!("Compute {}", exprs.iter().map(|(_, expr)| self.expr(expr)).join(", ")),

@@ -98,6 +98,11 @@ impl Search<'_> {
                 let mapped = Arc::unwrap_or_clone(input.project(columns, exprs.clone()));
                 Arc::new(Candidate { estimate: self.knowledge.with_sampled_keys(mapped.estimate), ..mapped })
             }),
+            Kind::Unnest(input, unnest) => each(input, nothing, &|input| {
+                let rows = input.rows() * unnest.rows_each as f64;
+                let estimate = Estimate { rows, most_rows: f64::INFINITY, ..input.estimate.clone() };
+                Arc::new(input.then(Operator::Unnest(unnest.clone()), estimate.project(columns, &[])))
+            }),
             Kind::Joins(graph) => self.joins(graph),
             Kind::Aggregate(input, grouping) => {
                 let learned = if self.uses(Technique::PassedKeys) { learned } else { nothing };

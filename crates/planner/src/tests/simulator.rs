@@ -55,7 +55,7 @@ impl Simulator {
                 let rows = inputs.iter().flat_map(|(input, own)| of(input).project(own).rows).collect();
                 Rows { columns: columns.clone(), rows }
             }
-            Logical::Series(_) | Logical::Input { .. } => unimplemented!(),
+            Logical::Series(_) | Logical::Input { .. } | Logical::Unnest { .. } => unimplemented!(),
         }
     }
 
@@ -121,7 +121,7 @@ impl Simulator {
             Operator::Sort { order, count } => input(0).sort(order).limit(0, *count),
             Operator::Limit { offset, count } => input(0).limit(*offset, *count),
             Operator::Union => literal((0..plan.inputs.len()).flat_map(|at| input(at).rows).collect()),
-            Operator::Series(_) | Operator::Input => unimplemented!(),
+            Operator::Series(_) | Operator::Input | Operator::Unnest(_) => unimplemented!(),
         };
         rows.project(&plan.columns)
     }

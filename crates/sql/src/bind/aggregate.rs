@@ -1,6 +1,6 @@
 //! SQL's aggregates, each as an expression over one or two of the few that nodes can compute.
 
-use expression::{Coercion, Spread};
+use expression::{Coercion, Gathering, Spread};
 use model::{Aggregate, Column, Error, Expr, Result, SqlState, Type};
 
 use super::{
@@ -16,6 +16,7 @@ use crate::lower::{Candidates, tree};
 
 #[rustfmt::skip]
 pub const NAMES: &[&str] = &[
+    "array_agg", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg",
     "avg", "bool_and", "bool_or", "corr", "count", "covar_pop", "covar_samp", "every", "max", "min", "regr_avgx",
     "regr_avgy", "regr_count", "regr_intercept", "regr_r2", "regr_slope", "regr_sxx", "regr_sxy", "regr_syy", "stddev",
     "stddev_pop", "stddev_samp", "string_agg", "sum", "var_pop", "var_samp", "variance",
@@ -59,6 +60,7 @@ enum Finish {
     Average,
     Spread(Spread, Type),
     Paired(String),
+    Gathered(Gathering, Box<expression::Environment>),
 }
 
 impl Recipe {
@@ -66,6 +68,7 @@ impl Recipe {
     pub fn finish(&self, parts: &[Column]) -> Result<Expr> {
         match self.finish {
             Finish::AsItIs => Ok(parts[0].into()),
+            Finish::Gathered(ref gathering, ref environment) => gathering.finish(parts[0].into(), environment),
             Finish::Average => expression::average(parts[0].into(), parts[1].into()),
             Finish::Paired(ref name) => expression::paired_statistic(name, parts[0].into()),
             Finish::Spread(kind, input) => expression::spread(kind, parts[0].into(), input),
@@ -75,16 +78,19 @@ impl Recipe {
 
 impl Binder<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Result<Expr> {
-        let (windows, had_series) = (self.block().windows.len(), self.block().has_series);
+        let (windows, sets) = (self.block().windows.len(), self.block().sets.calls.len());
         let first_mention = self.mentions.len();
         let row = match call.args[..] {
             [only] if call.name == "count" && call.distinct && call.order.is_empty() => row_items(only),
             _ => None,
         };
-        let args = self.exprs(row.as_ref().unwrap_or(&call.args).iter().copied())?;
+        let args = if let Some(row) = &row { self.exprs(row.iter().copied())? } else { self.arguments(call)? };
         let mut order = self.orders(call.order)?;
         let filter = self.aggregate_filter(call)?;
-        refuse(&[(self.block().has_series != had_series, "generate_series inside an aggregate")])?;
+        refuse(&[(self.block().sets.calls.len() > sets, "a set-returning function inside an aggregate")])?;
+        args.iter()
+            .filter(|_| call.distinct && !call.name.starts_with("json"))
+            .try_for_each(|arg| expression::require_order(arg.ty()))?;
         if self.block().windows.len() > windows {
             return fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
         }
@@ -103,11 +109,13 @@ impl Binder<'_> {
                 let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
                 return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
             };
-            order.iter_mut().zip(positions).for_each(|(key, at)| key.expr = recipe.args[at].clone());
+            let first = if matches!(recipe.finish, Finish::Gathered(..)) { 2 } else { 0 };
+            order.iter_mut().zip(positions).for_each(|(key, at)| key.expr = recipe.args[first + at].clone());
         }
         let is_of_floats =
             is_of_pairs(&call.name) || recipe.args.iter().any(|arg| matches!(arg.ty(), Type::Real | Type::Double));
-        let adds = |function| !matches!(function, Aggregate::Count | Aggregate::Min | Aggregate::Max);
+        let adds =
+            |function| !matches!(function, Aggregate::Count | Aggregate::Min | Aggregate::Max | Aggregate::StringAgg);
         let adds_floats = is_of_floats && recipe.parts.iter().any(|part| adds(part.0));
         refuse(&[(adds_floats && !order.is_empty(), "ORDER BY in a sum or an average of floats")])?;
         let mut outputs = Vec::new();
@@ -152,7 +160,7 @@ impl Binder<'_> {
         column
     }
 
-    pub fn recipe(&mut self, call: &Call, args: Vec<Expr>, filter: Option<Expr>) -> Result<Recipe> {
+    pub fn recipe(&mut self, call: &Call, mut args: Vec<Expr>, filter: Option<Expr>) -> Result<Recipe> {
         use Type::*;
         let name = call.name.as_str();
         let spread = match name {
@@ -192,9 +200,12 @@ impl Binder<'_> {
                 let ty = expression::summand_type(ty);
                 (vec![ty], vec![sum(ty)?, count], Finish::Average)
             }
-            ("min" | "max", [Unknown | Varchar(_)], _) => (vec![Text], vec![extreme(Text)], Finish::AsItIs),
+            ("min" | "max", [Unknown | Varchar(_) | Name | Letter], _) => {
+                (vec![Text], vec![extreme(Text)], Finish::AsItIs)
+            }
+            ("min" | "max", [Reg(_)], _) => (vec![Oid], vec![extreme(Oid)], Finish::AsItIs),
             ("min" | "max", [Char(_)], _) => (vec![Bpchar], vec![extreme(Bpchar)], Finish::AsItIs),
-            ("min" | "max", &[ty], _) if !matches!(ty, Boolean | Bytea | Uuid) => {
+            ("min" | "max", &[ty], _) if !matches!(ty, Boolean | Bytea | Uuid | Jsonb) && ty.scalar() != Json => {
                 (vec![ty], vec![extreme(ty)], Finish::AsItIs)
             }
             ("bool_and" | "every" | "bool_or", [Boolean | Unknown], _) => {
@@ -203,7 +214,13 @@ impl Binder<'_> {
             ("string_agg", [_, _], _) if types.iter().all(|&ty| ty.is_string() || ty == Unknown) => {
                 (vec![Text, Text], vec![(Aggregate::StringAgg, "string_agg", Text)], Finish::AsItIs)
             }
-            ("string_agg", [Bytea, _], _) => return Err(Error::unsupported("string_agg of bytea")),
+            ("string_agg", [Bytea | Unknown, Bytea | Unknown], _) => {
+                (vec![Bytea; 2], vec![(Aggregate::StringAgg, "string_agg", Bytea)], Finish::AsItIs)
+            }
+            _ if let Some(name) = Gathering::NAMES.into_iter().find(|known| *known == name) => {
+                let finish = self.gathering(call, &mut args)?;
+                (args.iter().map(Expr::ty).collect(), vec![(Aggregate::StringAgg, name, Bytea)], finish)
+            }
             (_, &[ty @ (SmallInt | Integer | BigInt | Numeric(_))], Some(kind)) => {
                 (vec![ty], vec![(Aggregate::PowerSums, "power sums", Bytea)], Finish::Spread(kind, ty))
             }
@@ -234,6 +251,17 @@ impl Binder<'_> {
         }
         let args = args.into_iter().map(|arg| if expression::is_volatile(&arg) { self.once(arg) } else { arg });
         Ok(Recipe { args: args.collect(), parts, finish })
+    }
+
+    /// Makes `args` those of a `string_agg`. The user's own follow, if distinct rows are to be sorted by them.
+    fn gathering(&mut self, call: &Call, args: &mut Vec<Expr>) -> Result<Finish> {
+        let own: Vec<_> = args.drain(..).map(|arg| self.once(arg)).collect();
+        let is_of_rows = call.args.iter().any(|arg| self.is_row(arg));
+        let (gathering, part) = Gathering::new(&call.name, &own, is_of_rows, &self.environment)?;
+        refuse(&[(call.distinct && part.ty().scalar() == Type::Json, &format!("DISTINCT in this {}", call.name))])?;
+        args.extend([self.parameters.learn(part), tree::null(Type::Bytea)]);
+        args.extend(own.into_iter().filter(|_| call.distinct && !call.order.is_empty()));
+        Ok(Finish::Gathered(gathering, Box::new(self.environment.clone())))
     }
 
     pub fn grouping(&mut self, call: &Call) -> Result<Expr> {

@@ -14,10 +14,7 @@ use super::{
     marks::is_constant,
     scope::Clause,
 };
-use crate::{
-    lower::{Question, Scale, Subquery, tree},
-    parse::sql_type,
-};
+use crate::lower::{Question, Scale, Subquery, tree};
 
 impl Binder<'_> {
     /// Any binary operator. Only comparisons accept rows.
@@ -114,7 +111,7 @@ impl Binder<'_> {
             // This cast keeps the scale of each.
             Ok(ty) if ty.is_numeric() => Type::LongNumeric,
             Ok(ty) if types.iter().any(|ty| ty.is_padded()) => ty.unmodified(),
-            Ok(Type::Text | Type::Varchar(_)) | Err(_) => return Ok(()),
+            Ok(Type::Text | Type::Varchar(_) | Type::Array(_)) | Err(_) => return Ok(()),
             Ok(ty) => ty,
         };
         // Unlike `=`, a list meets a real as reals and not as doubles.
@@ -126,37 +123,22 @@ impl Binder<'_> {
         Ok(())
     }
 
-    pub fn quantified(
-        &mut self,
-        left: &ast::Expr,
-        op: &ast::BinaryOperator,
-        right: &ast::Expr,
-        all: bool,
-    ) -> Result<Expr> {
+    pub fn quantified(&mut self, left: &ast::Expr, operator: &str, right: &ast::Expr, all: bool) -> Result<Expr> {
         match unnested(right) {
-            ast::Expr::Subquery(query) => self.against_subquery(left, &op.to_string(), query, all),
-            array => self.against_array(left, &op.to_string(), array, all),
+            ast::Expr::Subquery(query) => self.against_subquery(left, operator, query, all),
+            array => self.against_array(left, operator, array, all),
         }
     }
 
-    pub fn against_array(&mut self, left: &ast::Expr, operator: &str, array: &ast::Expr, all: bool) -> Result<Expr> {
-        use ast::{ArrayElemTypeDef::SquareBracket, DataType, Expr as E};
-        let (array, declared) = match unnested(array) {
-            E::Cast { expr, data_type: DataType::Array(SquareBracket(ty, _)), .. } => (&**expr, Some(sql_type(ty)?)),
-            array => (array, None),
-        };
-        let E::Array(ast::Array { elem, named: true }) = unnested(array) else {
-            return Err(Error::unsupported("ANY or ALL over anything but a subquery or ARRAY[..]"));
-        };
-        let (value, items) = (self.expr(left)?, self.exprs(elem)?);
-        let (ty, coercion) = match declared {
-            Some(ty) => (ty, Coercion::Explicit),
-            None if items.is_empty() => {
-                return fail(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array");
-            }
-            None => (expression::common_type_of(&items, &self.environment)?, Coercion::Implicit),
-        };
-        let items = items.into_iter().map(|item| self.cast(item, ty, coercion)).collect::<Result<Vec<_>>>()?;
+    /// ANY or ALL over an array whose elements, of type `ty`, are known one by one.
+    pub fn against_items(
+        &mut self,
+        value: Expr,
+        operator: &str,
+        items: Vec<Expr>,
+        ty: Type,
+        all: bool,
+    ) -> Result<Expr> {
         // Unlike an IN list, an array keeps its type, and a real meets other numbers as a double.
         let is_widened = value.ty() == Type::Real && ty != Type::Real;
         let value = if is_widened { self.cast(value, Type::Double, Coercion::Implicit)? } else { value };

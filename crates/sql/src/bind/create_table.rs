@@ -161,6 +161,11 @@ pub fn check_columns(table: &Table) -> Result<()> {
     check_unique(table.visible().map(|(_, column)| &column.name))?;
     if table.visible().next().is_none() {
         return Err(Error::unsupported("a table with no columns"));
+    } else if let Some(column) = table.columns.iter().find(|column| matches!(column.ty.scalar(), model::Type::Reg(_))) {
+        // Its values hold names, which a rename would outdate.
+        return Err(
+            Error::unsupported(format!("a stored column of type {}", column.ty)).with_hint("Cast it to text or oid.")
+        );
     } else if table.columns.len() > MAX_COLUMNS {
         return fail(SqlState::TOO_MANY_COLUMNS, format!("tables can have at most {MAX_COLUMNS} columns"));
     }

@@ -3,12 +3,9 @@
 //! While an expression is bound, nobody knows yet whether it runs before or after its block's aggregation. So such
 //! a part is only a placeholder column, until `resolve` is told which rows it is evaluated for.
 
-use model::{
-    Column, Expr, Function, Result,
-    logical::{JoinKind, Logical},
-};
+use model::{Column, Expr, Function, Result, logical::Logical};
 
-use super::{Binder, RowOrder, guards::Guarded};
+use super::{Binder, guards::Guarded};
 use crate::{
     limits::MAX_INLINED_NODES,
     lower::{Question, Subquery, tree},
@@ -28,21 +25,16 @@ pub enum Work {
     Subquery(Subquery),
     /// An expression that is mentioned several times and must be evaluated once.
     Once(Expr),
-    /// A function in the select list that gives several rows: they, their one column, and whether its values fall.
-    Series {
-        plan: Logical,
-        column: Column,
-        falling: bool,
-    },
+    /// A function in the select list that gives several rows.
+    Set(expression::SetColumn),
 }
 
 impl Binder<'_> {
     pub fn defer(&mut self, name: &str, work: Work) -> Expr {
         let ty = match &work {
             Work::Subquery(Subquery { question: Question::Any(expr), .. }) | Work::Once(expr) => expr.ty(),
-            Work::Subquery(Subquery { question: Question::Value(column), .. }) | Work::Series { column, .. } => {
-                column.ty
-            }
+            Work::Subquery(Subquery { question: Question::Value(column), .. }) => column.ty,
+            Work::Set(column) => column.ty,
         };
         let placeholder = self.builder.names.column(name, ty);
         let source = match &work {
@@ -81,7 +73,7 @@ impl Binder<'_> {
         let through = |column: Column| match self.deferred.get(&column).map(|deferred| &deferred.work) {
             None => vec![column],
             Some(Work::Once(expr)) => self.reads(expr),
-            Some(Work::Series { .. }) => Vec::new(),
+            Some(Work::Set(column)) => self.reads(&column.set),
             Some(Work::Subquery(Subquery { plan, question: Question::Value(_) })) => tree::outer_columns(plan),
             Some(Work::Subquery(Subquery { plan, question: Question::Any(test) })) => {
                 let (own, mut read) = (tree::delivered(plan), self.reads(test));
@@ -111,11 +103,21 @@ impl Binder<'_> {
 
     /// Adds to `plan` what the placeholders of `expr` need, and returns `expr` without them.
     pub fn resolve(&mut self, plan: &mut Logical, mut expr: Expr) -> Result<Expr> {
+        self.attach_sets(plan, [&expr])?;
         self.guard_subqueries(plan, &mut expr, &[]);
         for placeholder in self.placeholders(&expr) {
             expr = self.resolve_one(plan, expr, placeholder, false)?;
         }
         Ok(expr)
+    }
+
+    pub fn is_resolved(&self, placeholder: Column, plan: &Logical) -> bool {
+        let is_present = |added: &[Column]| tree::delivered(plan).is_superset(&added.iter().copied().collect());
+        self.deferred[&placeholder].resolved.as_ref().is_some_and(|(_, added)| is_present(added))
+    }
+
+    pub fn note_resolved(&mut self, placeholder: Column, value: Column) {
+        self.deferred.entry(placeholder).and_modify(|deferred| deferred.resolved = Some((value.into(), vec![value])));
     }
 
     pub fn resolve_one(
@@ -145,12 +147,7 @@ impl Binder<'_> {
     fn attach(&mut self, plan: &mut Logical, work: Work, in_filter: bool) -> Result<Expr> {
         let value = match work {
             Work::Once(expr) => return Ok(self.compute(plan, vec![expr])?[0].into()),
-            Work::Series { plan: series, column, falling } => {
-                let (series, renaming) = self.builder.copy(&series)?;
-                *plan = tree::join(JoinKind::Inner, tree::take(plan), series, []);
-                self.block().series_order = Some(RowOrder::as_generated(renaming[&column], falling));
-                renaming[&column].into()
-            }
+            Work::Set(_) => return Err(model::Error::unsupported("a set-returning function in this place")),
             Work::Subquery(subquery) => match self.instantiate(plan, &subquery)? {
                 (inner, Question::Value(column)) => self.builder.scalar(plan, inner, column)?,
                 (inner, Question::Any(test)) => self.builder.any(plan, inner, test, in_filter)?,
@@ -172,6 +169,7 @@ impl Binder<'_> {
 
     /// Columns of `plan` that hold `exprs`.
     pub fn compute(&mut self, plan: &mut Logical, exprs: Vec<Expr>) -> Result<Vec<Column>> {
+        self.attach_sets(plan, &exprs)?;
         let resolved = exprs.into_iter().map(|expr| {
             let expr = self.typed(expr)?;
             self.resolve(plan, expr)

@@ -18,10 +18,10 @@ impl Binder<'_> {
     }
 
     pub fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        let has_series = |binder: &Self| binder.blocks.last().is_some_and(|block| block.has_series);
-        let had_series = has_series(self);
+        let sets = |binder: &Self| binder.blocks.last().map(|block| block.sets.calls.len());
+        let sets_before = sets(self);
         let bound = self.with_origin(expr, |binder| binder.expr_of_any_kind(expr))?;
-        if has_series(self) && !had_series {
+        if sets(self) > sets_before {
             check_takes_series(expr)?;
         }
         Ok(bound)
@@ -46,11 +46,15 @@ impl Binder<'_> {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,
                 data_type,
-                array: false,
+                array,
                 format: None,
             } => {
                 let target = sql_type(data_type)?;
-                let value = self.expr_for(expr, target)?;
+                let target = target.array().filter(|_| *array).unwrap_or(target);
+                let value = match (unnested(expr), target.element()) {
+                    (E::Array(list), element @ Some(_)) => self.array(list, element)?,
+                    _ => self.expr_for(expr, target)?,
+                };
                 self.cast(value, target, Coercion::Explicit)
             }
             E::UnaryOp { op: UnaryOperator::Not, expr } => Ok(tree::not(self.condition(expr, "NOT")?)),
@@ -73,8 +77,10 @@ impl Binder<'_> {
             E::IsNotDistinctFrom(left, right) => self.comparison(left, "is not distinct from", right),
             E::InList { expr, list, negated } => Ok(negate_if(*negated, self.in_list(expr, list)?)),
             E::Between { expr, negated, low, high } => Ok(negate_if(*negated, self.between(expr, low, high, false)?)),
-            E::AnyOp { left, compare_op, right, is_some: _ } => self.quantified(left, compare_op, right, false),
-            E::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),
+            E::AnyOp { left, compare_op, right, is_some: _ } => {
+                self.quantified(left, &compare_op.to_string(), right, false)
+            }
+            E::AllOp { left, compare_op, right } => self.quantified(left, &compare_op.to_string(), right, true),
             E::InSubquery { .. } | E::Exists { .. } | E::Subquery(_) => self.subquery(expr),
             E::Like { negated, any, expr, pattern, escape_char } => {
                 self.like(if *negated { "!~~" } else { "~~" }, *any, expr, pattern, escape_char)
@@ -113,7 +119,8 @@ impl Binder<'_> {
             }
             E::Function(function) => self.function(function),
             E::Tuple(_) => Err(Error::unsupported("a row as a value, outside a comparison,")),
-            E::Array(_) => Err(Error::unsupported("an array, outside ANY and ALL,")),
+            E::Array(list) => self.array(list, None),
+            E::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             other => Err(Error::unsupported(format!("the expression {other}"))),
         }
     }
@@ -260,9 +267,12 @@ impl Binder<'_> {
         pattern: &ast::Expr,
         escape: &Option<ast::ValueWithSpan>,
     ) -> Result<Expr> {
-        if any {
-            refuse(&[(escape.is_some(), "LIKE ANY with ESCAPE")])?;
-            return self.against_array(value, operator, pattern, false);
+        // The parser takes ALL for a function.
+        let all = super::function::plain_call(pattern, "all")
+            .and_then(|args| args.first().copied().filter(|_| args.len() == 1));
+        if any || all.is_some() {
+            refuse(&[(escape.is_some(), "LIKE ANY or ALL with ESCAPE")])?;
+            return self.quantified(value, operator, all.unwrap_or(pattern), !any);
         }
         let (value, mut pattern) = (self.expr(value)?, self.expr(pattern)?);
         if let Some(escape) = escape {

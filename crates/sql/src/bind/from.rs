@@ -57,21 +57,30 @@ impl Binder<'_> {
                 index_hints,
             } => {
                 refuse(&[
-                    (sample.is_some(), "TABLESAMPLE"),
-                    (*with_ordinality, "WITH ORDINALITY"),
+                    (sample.is_some() && args.is_some(), "TABLESAMPLE of a function"),
+                    (*with_ordinality && args.is_none(), "WITH ORDINALITY of a table"),
                     (!with_hints.is_empty() || !index_hints.is_empty(), "a hint on a table"),
                     (version.is_some() || !partitions.is_empty() || json_path.is_some(), "reading part of a table"),
                 ])?;
                 match args {
-                    None => self.named_relation(name, alias),
+                    None => self.named_relation(name, alias).and_then(|relation| self.sampled(relation, sample)),
                     Some(ast::TableFunctionArgs { args, settings: _ }) => {
-                        self.table_function(name, args, alias, to_left)
+                        self.table_function(name, args, *with_ordinality, alias, to_left)
                     }
                 }
             }
             ast::TableFactor::Function { lateral: _, name, args, with_ordinality, alias } => {
-                refuse(&[(*with_ordinality, "WITH ORDINALITY")])?;
-                self.table_function(name, args, alias, to_left)
+                self.table_function(name, args, *with_ordinality, alias, to_left)
+            }
+            ast::TableFactor::UNNEST {
+                alias,
+                array_exprs,
+                with_offset: false,
+                with_offset_alias: _,
+                with_ordinality,
+            } => {
+                let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(array_exprs))?;
+                self.set_function("unnest", args, *with_ordinality, alias)
             }
             ast::TableFactor::Derived { alias: None, .. } => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "subquery in FROM must have an alias")
@@ -154,6 +163,7 @@ impl Binder<'_> {
         &mut self,
         name: &ast::ObjectName,
         args: &[ast::FunctionArg],
+        with_ordinality: bool,
         alias: &Option<ast::TableAlias>,
         to_left: &Scope,
     ) -> Result<Relation> {
@@ -161,7 +171,8 @@ impl Binder<'_> {
         let describes = written.schema.as_deref() == Some("shardline")
             && ["columns_of", "definition_of", "objects"].contains(&written.name.as_str());
         let name = if describes { written.name } else { built_in(name)? };
-        refuse(&[(!describes && name != "generate_series", &format!("the function {name} in FROM"))])?;
+        let is_of_records = super::json::RECORD_FUNCTIONS.contains(&name.as_str());
+        refuse(&[(with_ordinality && (describes || is_of_records), &format!("WITH ORDINALITY of {name}"))])?;
         let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
         let label = alias.as_ref().map_or(name.clone(), |alias| identifier(&alias.name));
         if describes {
@@ -172,9 +183,11 @@ impl Binder<'_> {
             };
             return self.labelled(plan, fields, label, alias);
         }
-        let (plan, column, falling) = self.series(&label, args)?;
-        let relation = self.labelled(plan, vec![Field { name: label.clone(), column }], label, alias)?;
-        Ok(Relation { order: RowOrder::as_generated(column, falling), ..relation })
+        if is_of_records {
+            self.records(&name, args, alias)
+        } else {
+            self.set_function(&name, args, with_ordinality, alias)
+        }
     }
 
     fn relation(&mut self, rows: Rows, name: &str, alias: &Option<ast::TableAlias>) -> Result<Relation> {
@@ -193,7 +206,7 @@ impl Binder<'_> {
         Ok(relation)
     }
 
-    fn labelled(
+    pub fn labelled(
         &mut self,
         plan: Logical,
         mut fields: Vec<Field>,

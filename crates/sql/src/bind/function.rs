@@ -21,11 +21,7 @@ pub struct Call<'e> {
 }
 
 /// PostgreSQL's aggregates that we lack. They are refused, where any other unknown name is undefined.
-#[rustfmt::skip]
-const OTHER_AGGREGATES: &[&str] = &[
-    "array_agg", "bit_and", "bit_or", "bit_xor", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg",
-    "range_agg", "xmlagg",
-];
+const OTHER_AGGREGATES: &[&str] = &["bit_and", "bit_or", "bit_xor", "range_agg", "xmlagg"];
 
 impl<'e> Call<'e> {
     fn new(function: &'e ast::Function) -> Result<Self> {
@@ -41,7 +37,9 @@ impl<'e> Call<'e> {
         let mut call = Self { name, args: Vec::new(), star: false, distinct: false, order, within_group, filter, over };
         let ast::FunctionArgumentList { duplicate_treatment, args, clauses } = match args {
             ast::FunctionArguments::None => return Ok(call),
-            ast::FunctionArguments::Subquery(_) => return Err(Error::unsupported("an array made from a subquery")),
+            ast::FunctionArguments::Subquery(_) => {
+                return Err(Error::unsupported("a subquery as an argument, without brackets of its own,"));
+            }
             ast::FunctionArguments::List(list) => list,
         };
         call.distinct = *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
@@ -75,6 +73,11 @@ impl<'e> Call<'e> {
 
 impl Binder<'_> {
     pub fn function(&mut self, function: &ast::Function) -> Result<Expr> {
+        if let ast::FunctionArguments::Subquery(query) = &function.args
+            && built_in(&function.name)? == "array"
+        {
+            return self.array_of_query(query);
+        }
         let call = Call::new(function)?;
         let name = call.name.as_str();
         refuse(&[(OTHER_AGGREGATES.contains(&name), &format!("the aggregate {name}"))])?;
@@ -96,16 +99,22 @@ impl Binder<'_> {
             return self.grouping(&call);
         }
         let borrowed_type = call.args.first().filter(|_| name == "pg_typeof").and_then(|arg| catalog_type(arg));
-        let mut args = self.exprs(call.args)?;
+        let args = self.arguments(&call)?;
         if let (Some(ty), [_]) = (borrowed_type, &args[..]) {
             return Ok(Expr::Literal(Value::Text(ty.into()), Type::Text));
         }
+        match name {
+            _ if expression::is_set_function(name) => self.set_in_select_list(name, args, None),
+            "row_to_json" if matches!(call.args[..], [row] if self.is_row(row)) => self.call("to_json", args),
+            _ => self.scalar_function(name, args),
+        }
+    }
+
+    pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         match (name, type_named(name)) {
-            ("generate_series", _) => self.series_in_select_list(args),
             // Pools call it when they take a connection back. No session can have such a lock.
             ("pg_advisory_unlock_all", _) if args.is_empty() => Ok(Expr::Literal(Value::Text("".into()), Type::Text)),
             ("row", _) => Err(Error::unsupported("a row as a value, outside a comparison,")),
-            ("all", _) => Err(Error::unsupported("LIKE ALL")),
             // These mention an argument twice.
             ("nullif" | "greatest" | "least", _) => {
                 let args = args.into_iter().map(|arg| self.once(arg)).collect();

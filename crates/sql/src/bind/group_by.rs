@@ -61,6 +61,8 @@ type Keys = Vec<(Expr, HashSet<Spelling>)>;
 
 type Spelling = Vec<(Discriminant<ast::Expr>, Option<String>)>;
 
+pub const IN_GROUP_BY: Clause = Clause::Plain("GROUP BY");
+
 impl Binder<'_> {
     /// In `SELECT x AS a, x AS b .. GROUP BY a, ROLLUP (b)` there are two keys, and a grouping set may leave out one of
     /// them. So each repetition of an output gets a placeholder of its own. So does a constant, which as a key must not
@@ -93,7 +95,7 @@ impl Binder<'_> {
     pub fn group_by(&mut self, items: &[ast::Expr], outputs: &[(String, Expr)]) -> Result<GroupBy> {
         let (mut keys, mut sets) = (Vec::new(), vec![Vec::new()]);
         for item in items {
-            let more = self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.sets(item, outputs, &mut keys))?;
+            let more = self.in_clause(IN_GROUP_BY, |binder| binder.sets(item, outputs, &mut keys))?;
             check_count(sets.len() * more.len())?;
             sets = sets.iter().cartesian_product(&more).map(|(set, more)| union(&[set, more])).collect();
         }
@@ -151,6 +153,7 @@ impl Binder<'_> {
                 }
                 _ => self.output_or_expr(item, outputs, "GROUP BY")?,
             };
+            expression::require_order(key.ty())?;
             let (read, block) = (self.reads(&key), self.block());
             let aggregates = block.aggregates.iter().map(|part| part.output);
             if aggregates.chain(block.groupings.iter().map(|(column, _)| *column)).any(|column| read.contains(&column))
@@ -257,7 +260,7 @@ impl Binder<'_> {
         let mut work = self.deferred[&placeholder].work.clone();
         match &mut work {
             Work::Once(expr) => *expr = self.regroup(expr, grouped)?,
-            Work::Series { .. } => {}
+            Work::Set(column) => column.set = self.regroup(&column.set, grouped)?,
             Work::Subquery(subquery) => {
                 let mut renaming = tree::Renaming::new();
                 for column in tree::outer_columns(&subquery.plan) {

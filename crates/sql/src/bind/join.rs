@@ -86,6 +86,13 @@ impl Binder<'_> {
             _ => !matches!(ours, Expr::Column(_)) && matches!(theirs, Expr::Column(_)),
         };
         let shows_right = common.iter().map(shows_right).collect_vec();
+        let (left_items, right_items) = scope.tables.split_at_mut(left.scope.tables.len());
+        for (items, plan, padded_by) in [(left_items, &left.plan, Kind::Right), (right_items, &right.plan, Kind::Left)]
+        {
+            if kind == padded_by || kind == Kind::Full {
+                self.note_padded(items, plan, if kind == Kind::Full { &[] } else { &on });
+            }
+        }
         let mut plan = self.join_plans(kind, left.plan, right.plan, Expr::all(on))?;
         let merged = common.iter().zip(shows_right).map(|((_, [left, right]), shows_right)| match kind {
             Kind::Inner if shows_right => right.clone(),

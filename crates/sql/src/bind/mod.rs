@@ -4,6 +4,7 @@ mod aggregate;
 mod alter;
 mod alter_column;
 mod annotations;
+mod arrays;
 mod column_uses;
 mod columns_of;
 mod comparison;
@@ -20,6 +21,7 @@ mod function;
 mod group_by;
 mod guards;
 mod join;
+mod json;
 mod marks;
 mod modify;
 mod naming;
@@ -29,9 +31,11 @@ mod parameters;
 mod query;
 mod relations;
 mod row_order;
+mod sample;
 mod scope;
 mod select;
 mod series;
+mod set_functions;
 mod set_operation;
 mod statements;
 mod stored_types;
@@ -95,8 +99,7 @@ struct Binder<'a> {
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
     is_outlining: bool,
     deferred: HashMap<Column, deferred::Deferred>,
-    /// What a short text has been written out to: the rows of series, and constants, parameters and views.
-    series_rows: usize,
+    /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
 }
 
@@ -126,7 +129,6 @@ impl<'a> Binder<'a> {
             listed_sources: Vec::new(),
             is_outlining: false,
             deferred: HashMap::new(),
-            series_rows: 0,
             written_out_bytes: 0,
         }
     }

@@ -41,6 +41,11 @@ impl Binder<'_> {
         order: Vec<Order>,
         filter: Option<Expr>,
     ) -> Result<Expr> {
+        if let ([fractions], [_]) = (&args[..], &order[..])
+            && fractions.ty().element().is_some_and(is_number)
+        {
+            return self.percentiles(name, level, fractions.clone(), order, filter);
+        }
         let ty = match &order[..] {
             [key] if args.len() == usize::from(name != "mode") && args.iter().all(|arg| is_number(arg.ty())) => {
                 result_type(name, key.expr.ty())
@@ -71,6 +76,25 @@ impl Binder<'_> {
                 expression::interpolate(ends, continuous_position(&fraction, rows))
             }
         }
+    }
+
+    /// An array with the percentile of each fraction, or NULL if there are no rows.
+    fn percentiles(
+        &mut self,
+        name: &str,
+        level: usize,
+        fractions: Expr,
+        mut order: Vec<Order>,
+        filter: Option<Expr>,
+    ) -> Result<Expr> {
+        let (ty, constant) = (fractions.ty(), self.constant(fractions, &format!("the fractions of {name}"))?);
+        order[0].expr = self.once(tree::when(filter.unwrap_or(Expr::TRUE), order[0].expr.clone()));
+        let mut one = |fraction| self.ordered_set(name, level, vec![fraction], order.clone(), None);
+        let least = one(Expr::Literal(Value::Float(Float(0.0)), Type::Double))?;
+        let each = expression::elements_of(&constant, ty)?.into_iter().map(one).collect::<Result<_>>()?;
+        let array = expression::array_of(each, least.ty().unmodified())?;
+        let is_given = if constant == Value::Null { Expr::FALSE } else { tree::not(tree::is_null(least)) };
+        Ok(tree::when(is_given, array))
     }
 
     fn fraction(&mut self, name: &str, arg: Expr) -> Result<Expr> {

@@ -30,6 +30,7 @@ impl Order {
     pub fn new(expr: Expr, item: &ast::OrderByExpr) -> Result<Self> {
         let ast::OrderByExpr { expr: _, options: ast::OrderByOptions { asc, nulls_first }, with_fill } = item;
         refuse(&[(with_fill.is_some(), "WITH FILL")])?;
+        expression::require_order(expr.ty())?;
         let descending = *asc == Some(false);
         Ok(Self { expr, descending, nulls_first: nulls_first.unwrap_or(descending) })
     }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use model::{Column, Error, Expr, Result, SqlState};
 use sqlparser::ast;
 
-use super::{Binder, RowOrder, aggregate::Part, fail, origins::Origins, window::WindowPart};
+use super::{Binder, aggregate::Part, fail, origins::Origins, series::Sets, window::WindowPart};
 
 /// One level of a query: the names of its FROM, and what its expressions have asked of it so far.
 pub struct Block {
@@ -22,9 +22,7 @@ pub struct Block {
     pub subqueries: Vec<(ast::Expr, Expr, Range<usize>)>,
     /// The keys of its windows. Each is evaluated once, however many calls are ordered or partitioned by it.
     pub window_keys: Vec<(ast::Expr, Expr)>,
-    pub has_series: bool,
-    /// The order of the select list's series, once that has been joined to the rows.
-    pub series_order: Option<RowOrder>,
+    pub sets: Sets,
     /// Present only under grouping sets, and filled only in a statement that has parameters.
     pub origins: Option<Origins>,
 }
@@ -53,7 +51,18 @@ pub struct Item {
     /// Of a table or a view that has no alias.
     pub schema: Option<String>,
     name: String,
-    fields: Vec<Field>,
+    pub fields: Vec<Field>,
+    /// It is a function with one column, for which its own name stands too.
+    pub is_scalar: bool,
+    pub presence: Presence,
+}
+
+/// How to tell whether an item has a row, or an outer join has put NULLs in its place.
+#[derive(Clone, Copy)]
+pub enum Presence {
+    Always,
+    UnlessNull(Column),
+    Unknown,
 }
 
 #[derive(Clone, PartialEq)]
@@ -64,7 +73,10 @@ pub struct Field {
 
 impl Scope {
     pub fn of_table(name: String, fields: Vec<Field>) -> Self {
-        Self { fields: fields.clone(), tables: vec![Item { schema: None, name, fields }] }
+        Self {
+            fields: fields.clone(),
+            tables: vec![Item { schema: None, name, fields, is_scalar: false, presence: Presence::Always }],
+        }
     }
 
     pub fn append(&mut self, other: Self) -> Result<()> {
@@ -102,8 +114,7 @@ impl Binder<'_> {
             named_windows: Vec::new(),
             subqueries: Vec::new(),
             window_keys: Vec::new(),
-            has_series: false,
-            series_order: None,
+            sets: Sets::default(),
             origins: None,
         });
         let result = bind(self);
@@ -135,13 +146,20 @@ impl Binder<'_> {
                 return Ok(column);
             }
         }
-        if self.table_fields(parts).is_ok() {
+        if let Ok(item) = self.item(parts) {
+            if item.is_scalar {
+                return Ok(item.fields[0].column);
+            }
             return Err(Error::unsupported(format!("using the whole row of \"{name}\" as a value")));
         }
         fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"))
     }
 
     pub fn table_fields(&self, parts: &[String]) -> Result<&[Field]> {
+        Ok(&self.item(parts)?.fields)
+    }
+
+    pub fn item(&self, parts: &[String]) -> Result<&Item> {
         let is_meant = |item: &&Item| match parts {
             [name] => item.name == *name,
             [schema, name] => item.name == *name && item.schema.as_deref() == Some(self.resolve_schema(schema)),
@@ -155,7 +173,7 @@ impl Binder<'_> {
         let name = || parts.join(".");
         for block in self.blocks.iter().rev() {
             match block.scope.tables.iter().filter(is_meant).at_most_one() {
-                Ok(Some(item)) => return Ok(&item.fields),
+                Ok(Some(item)) => return Ok(item),
                 Ok(None) => {}
                 Err(_) => {
                     return fail(SqlState::AMBIGUOUS_ALIAS, format!("table reference \"{}\" is ambiguous", name()));

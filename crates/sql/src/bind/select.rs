@@ -67,9 +67,11 @@ impl Binder<'_> {
         }
         let mut distinct_on = self.distinct(&select.distinct, &outputs, &order)?;
         refuse(&[(
-            self.block().has_series && !distinct_on.is_empty(),
-            "generate_series in a select list with DISTINCT ON",
+            !self.block().sets.calls.is_empty() && !distinct_on.is_empty(),
+            "a set-returning function in a select list with DISTINCT ON",
         )])?;
+        let mut compared = outputs.iter().map(|(_, expr)| expr).filter(|_| distinct).chain(&distinct_on);
+        compared.try_for_each(|expr| expression::require_order(expr.ty()))?;
         let keys = self.group_by(group_by, &outputs)?;
         self.check_origins(&keys)?;
         if group_by.is_empty() {
@@ -146,10 +148,9 @@ impl Binder<'_> {
         let keys = keys.collect_vec();
         // But a series that is itself sorted or made distinct comes first, so that each copy of a row draws anew.
         if keys.iter().any(|(_, key)| expression::is_volatile(key) && !self.has_series(key)) {
-            let compared = keys.iter().map(|(_, key)| &**key).chain(outputs.iter().map(|it| &it.1).filter(|_| !shares));
-            let mut parts = compared.flat_map(|expr| self.placeholders(expr)).collect_vec().into_iter().map(Expr::from);
-            if let Some(series) = parts.find(|part| self.has_series(part)) {
-                self.resolve(plan, series)?;
+            let (keys, outputs) = (keys.iter().map(|(_, key)| &**key), outputs.iter().map(|(_, output)| output));
+            if keys.clone().chain(outputs.clone().filter(|_| !shares)).any(|compared| self.has_series(compared)) {
+                self.attach_sets(plan, outputs.chain(keys))?;
             }
         }
         // Each with the position of its output, or one past the last.

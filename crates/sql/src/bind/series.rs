@@ -1,46 +1,98 @@
-//! `generate_series`, whose arguments must be constants.
+//! Functions that return sets, in a select list. They repeat each row, and those of one list run side by side.
 
-use expression::Coercion;
+use expression::SetColumn;
 use itertools::Itertools;
 use model::{
-    Column, Error, Expr, Result, SqlState, Type, Value,
-    logical::{Logical, Series, WindowFunction},
-    long_numeric,
+    Column, Expr, Result, SqlState,
+    logical::{Logical, WindowFunction},
 };
 use sqlparser::ast;
 
 use super::{
-    Binder, RowOrder,
-    deferred::Work,
-    expr::{quoted, unnested},
-    fail,
-    function::{no_such_function, plain_call},
-    query::Order,
-    refuse,
-    scope::Clause,
+    Binder, RowOrder, deferred::Work, expr::unnested, fail, function::plain_call, group_by::IN_GROUP_BY, query::Order,
+    refuse, scope::Clause,
 };
 use crate::{
-    limits::MAX_LISTED_SERIES_ROWS,
     lower::{Question, Subquery, tree},
     parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC},
 };
 
-const UNUSED: &str = "a generate_series whose values are not used";
+const UNUSED: &str = "a set-returning function whose values are not used";
+
+/// The sets of one select list.
+#[derive(Default)]
+pub struct Sets {
+    /// Each call with its placeholder, so that GROUP BY and ORDER BY can repeat it and mean the same.
+    pub calls: Vec<(SetColumn, Expr)>,
+    /// Once the rows have been repeated: the order of their copies, and the columns of the members.
+    repeated: Option<(RowOrder, Vec<Column>)>,
+}
 
 impl Binder<'_> {
-    pub fn series_in_select_list(&mut self, args: Vec<Expr>) -> Result<Expr> {
-        let block = self.block();
-        refuse(&[
-            (block.clause != Clause::Output, "generate_series outside FROM and the select list"),
-            (std::mem::replace(&mut block.has_series, true), "more than one generate_series in a select list"),
-        ])?;
-        let (plan, column, falling) = self.series("generate_series", args)?;
-        Ok(self.defer("generate_series", Work::Series { plan, column, falling }))
+    /// `field` names one column of a function that has several, as in `(jsonb_each(x)).key`.
+    pub fn set_in_select_list(&mut self, name: &str, args: Vec<Expr>, field: Option<&str>) -> Result<Expr> {
+        let is_allowed = [Clause::Output, IN_GROUP_BY].contains(&self.block().clause);
+        refuse(&[(!is_allowed, &format!("{name} outside FROM and the select list"))])?;
+        if name == "unnest" && args.len() > 1 {
+            return super::function::no_such_function(name, &args);
+        }
+        let mut columns = self.set_call(name, args)?;
+        if let Some(field) = field {
+            let is_row = columns.len() > 1;
+            columns.retain(|column| is_row && column.name == Some(field));
+            if columns.is_empty() {
+                return fail(SqlState::UNDEFINED_COLUMN, format!("{name} has no column \"{field}\""));
+            }
+        }
+        refuse(&[(columns.len() > 1, &format!("the whole row of {name} as a value"))])?;
+        let column = columns.remove(0);
+        let earlier = self.block().sets.calls.iter().find(|it| it.0 == column && !expression::is_volatile(&column.set));
+        let placeholder = earlier.map(|it| it.1.clone()).unwrap_or_else(|| self.defer(name, Work::Set(column.clone())));
+        self.block().sets.calls.push((column, placeholder.clone()));
+        Ok(placeholder)
+    }
+
+    /// Repeats the rows of `plan` for the sets in `exprs`. Those among the arguments of others come first.
+    pub fn attach_sets<'e>(&mut self, plan: &mut Logical, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
+        let (mut levels, mut order, mut members) = (Vec::new(), RowOrder::default(), Vec::new());
+        exprs.into_iter().for_each(|expr| _ = self.find_sets(plan, expr, &mut levels));
+        for level in levels {
+            let named =
+                |(placeholder, set): &(Column, SetColumn)| (self.builder.names.of(*placeholder).into(), set.clone());
+            let unnest = self.unnest(plan, level.iter().map(named).collect())?;
+            for ((placeholder, _), (_, member)) in level.into_iter().zip(unnest.sets) {
+                self.note_resolved(placeholder, member);
+                members.push(member);
+            }
+            order = order.joined(RowOrder::as_generated(unnest.ordinality, false));
+            self.block().sets.repeated = Some((order.clone(), members.clone()));
+        }
+        Ok(())
+    }
+
+    /// Adds the sets of `expr` that `plan` lacks to `levels`, and says how deeply they are nested.
+    fn find_sets(&self, plan: &Logical, expr: &Expr, levels: &mut Vec<Vec<(Column, SetColumn)>>) -> usize {
+        let depth = |placeholder: Column| match &self.deferred[&placeholder].work {
+            Work::Subquery(Subquery { question: Question::Value(_), .. }) => 0,
+            _ if self.is_resolved(placeholder, plan) => 0,
+            Work::Once(inner) | Work::Subquery(Subquery { question: Question::Any(inner), .. }) => {
+                self.find_sets(plan, inner, levels)
+            }
+            Work::Set(column) => {
+                let level = self.find_sets(plan, &column.set, levels);
+                levels.resize(levels.len().max(level + 1), Vec::new());
+                if levels[level].iter().all(|(other, _)| *other != placeholder) {
+                    levels[level].push((placeholder, column.clone()));
+                }
+                level + 1
+            }
+        };
+        self.placeholders(expr).into_iter().map(depth).max().unwrap_or(0)
     }
 
     pub fn has_series(&self, expr: &Expr) -> bool {
         self.placeholders(expr).iter().any(|placeholder| match &self.deferred[placeholder].work {
-            Work::Series { .. } => true,
+            Work::Set(_) => true,
             Work::Once(inner) | Work::Subquery(Subquery { question: Question::Any(inner), .. }) => {
                 self.has_series(inner)
             }
@@ -57,14 +109,14 @@ impl Binder<'_> {
         order: &[Order],
         may_look_alike: bool,
     ) -> Result<Vec<Column>> {
-        if !self.block().has_series {
+        if self.block().sets.calls.is_empty() {
             return Ok(Vec::new());
         }
         // PostgreSQL simplifies `generate_series(1, 3) + NULL` to one NULL, but not every expression that we simplify.
         let is_lost = |expr: &Expr| self.has_series(expr) && !self.has_series(&expression::fold(expr.clone()));
         let mut exprs = outputs.iter().map(|(_, expr)| expr).chain(order.iter().map(|key| &key.expr));
         refuse(&[(exprs.any(is_lost), UNUSED)])?;
-        let is_pending = self.block().series_order.is_none();
+        let is_pending = self.block().sets.repeated.is_none();
         let present = tree::delivered(plan);
         let read = outputs.iter().flat_map(|(_, output)| self.reads(output));
         let mut shown = read.filter(|it| present.contains(it)).unique().collect_vec();
@@ -82,79 +134,17 @@ impl Binder<'_> {
         let repeated = repeated.into_iter().filter(|column| present.contains(column));
         let rows =
             repeated.fold(RowOrder::default(), |rows, column| rows.joined(RowOrder::as_generated(column, false)));
-        let block = self.block();
-        refuse(&[(block.has_series && block.series_order.is_none(), UNUSED)])?;
-        Ok(match block.series_order.take() {
-            Some(series) if series.columns().all(|it| present.contains(&it) && !order.columns().contains(&it)) => {
+        let sets = &mut self.block().sets;
+        refuse(&[(!sets.calls.is_empty() && sets.repeated.is_none(), UNUSED)])?;
+        Ok(match sets.repeated.take() {
+            Some((series, members))
+                if series.columns().all(|it| present.contains(&it))
+                    && !order.columns().any(|it| members.contains(&it)) =>
+            {
                 order.repeated(rows.joined(series))
             }
             _ => order,
         })
-    }
-
-    /// The rows, their column, and whether its values fall.
-    pub fn series(&mut self, name: &str, mut args: Vec<Expr>) -> Result<(Logical, Column, bool)> {
-        use Type::*;
-        let types = args.iter().map(|arg| arg.ty().unrounded()).collect_vec();
-        let ends = expression::common_type(types.get(..2).unwrap_or_default());
-        let (ty, step_type) = match (ends, expression::common_type_of(&args, &self.environment), &types[..]) {
-            (_, Ok(SmallInt | Integer), [_, _] | [_, _, _]) => (Integer, Integer),
-            (_, Ok(BigInt), [_, _] | [_, _, _]) => (BigInt, BigInt),
-            (_, Ok(ty @ (Numeric(_) | LongNumeric)), [_, _] | [_, _, _]) => (ty, LongNumeric),
-            (Ok(Timestamp), _, [_, _, Interval | Unknown]) => (Timestamp, Interval),
-            (Ok(Date | TimestampTz), _, [_, _, Interval | Unknown]) | (_, _, [Unknown, Unknown, Interval]) => {
-                (TimestampTz, Interval)
-            }
-            _ => return no_such_function("generate_series", &args),
-        };
-        if args.len() == 2 {
-            args.push(quoted("1"));
-        }
-        let mut values = Vec::new();
-        for (arg, ty) in args.into_iter().zip([ty, ty, step_type]) {
-            let arg = self.cast(arg, ty, Coercion::Implicit)?;
-            values.push(self.constant(arg, "an argument of generate_series")?);
-        }
-        let column = self.builder.names.column(name, ty);
-        if values.contains(&Value::Null) {
-            return Ok((Logical::Values { columns: vec![column], rows: Vec::new() }, column, false));
-        }
-        let (step, zero) =
-            (Expr::Literal(values[2].clone(), step_type), self.cast(quoted("0"), step_type, Coercion::Implicit)?);
-        let mut step_is = |operator| {
-            Ok::<_, Error>(self.evaluate(operator, step.clone(), zero.clone(), Boolean)? == Value::Boolean(true))
-        };
-        let (rising, falling) = (step_is(">")?, step_is("<")?);
-        if !rising && !falling {
-            return fail(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero");
-        }
-        if let (Integer | BigInt, &[Value::Int(start), Value::Int(stop), Value::Int(step)]) = (ty, &values[..]) {
-            return Ok((Logical::Series(Series { column, start, stop, step }), column, falling));
-        }
-        // Each value comes from the one before, since a month is not always as long.
-        let (mut rows, mut next, stop) = (Vec::new(), values[0].clone(), &values[1]);
-        let order = |next: &Value| match (next, stop) {
-            (Value::LongNumeric(next), Value::LongNumeric(stop)) => {
-                long_numeric::key(next).cmp(long_numeric::key(stop))
-            }
-            _ => next.cmp(stop),
-        };
-        while if rising { order(&next).is_le() } else { order(&next).is_ge() } {
-            self.series_rows += 1;
-            let too_long = self.series_rows > MAX_LISTED_SERIES_ROWS;
-            refuse(&[(too_long, "so long a series of anything but integers")])?;
-            self.write_out(expression::text_bytes(&next))?;
-            rows.push(vec![next.clone()]);
-            next = self.evaluate("+", Expr::Literal(next, ty), step.clone(), ty)?;
-        }
-        Ok((Logical::Values { columns: vec![column], rows }, column, falling))
-    }
-
-    fn evaluate(&mut self, operator: &str, left: Expr, right: Expr, ty: Type) -> Result<Value> {
-        let result = self.call(operator, vec![left, right])?;
-        // The step past the end of a series may have one digit more than the series' type.
-        let ty = if let Type::Numeric(numeric) = ty { Type::numeric(38, numeric.scale) } else { ty };
-        expression::evaluate_constant(&self.cast(result, ty, Coercion::Assignment)?)
     }
 }
 
@@ -163,7 +153,7 @@ pub fn check_takes_series(expr: &ast::Expr) -> Result<()> {
     use ast::{BinaryOperator as Op, Expr as E};
     let is_row = |side| matches!(unnested(side), E::Tuple(_)) || plain_call(unnested(side), "row").is_some();
     let is_conditional = matches!(expr, E::Case { .. }) || plain_call(expr, "coalesce").is_some();
-    refuse(&[(is_conditional, "generate_series inside CASE or coalesce")])?;
+    refuse(&[(is_conditional, "a set-returning function inside CASE or coalesce")])?;
     let is_condition = match expr {
         E::BinaryOp { op: Op::And | Op::Or, .. } => true,
         E::BinaryOp { op: Op::Custom(name), .. } => name == BETWEEN_SYMMETRIC || name == NOT_BETWEEN_SYMMETRIC,
@@ -176,7 +166,7 @@ pub fn check_takes_series(expr: &ast::Expr) -> Result<()> {
         E::InList { expr, list, .. } => {
             // A list of constants is one operation. PostgreSQL's answer for any other depends on what it reads.
             let is_listed = !is_row(expr) && list.iter().all(|item| matches!(item, E::Value(_))) && list.len() > 1;
-            return refuse(&[(!is_listed, "generate_series with IN, unless the list has several constants,")]);
+            return refuse(&[(!is_listed, "a set-returning function with IN, unless the list has several constants,")]);
         }
         _ => false,
     };

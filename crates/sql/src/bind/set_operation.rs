@@ -43,6 +43,7 @@ impl Binder<'_> {
         let types = izip!(&left.outputs, &right.outputs)
             .map(|((_, a), (_, b))| expression::common_type_of([a, b], &self.environment));
         let types = types.collect::<Result<Vec<_>>>()?;
+        types.iter().filter(|_| !all || op != SetOperator::Union).try_for_each(|&ty| expression::require_order(ty))?;
         let scale = |((_, a), (_, b)): (&(String, Expr), &(String, Expr))| {
             self.scale_of(a).filter(|&own| Some(own) == self.scale_of(b) && a.ty() == b.ty())
         };

@@ -75,7 +75,7 @@ impl Binder<'_> {
             (!call.order.is_empty(), "ORDER BY among a window function's arguments"),
         ])?;
         let (name, inside) = (call.name.as_str(), Clause::Grouped("the arguments or the window of a window function"));
-        let args = self.in_clause(inside, |binder| binder.exprs(call.args.iter().copied()))?;
+        let args = self.in_clause(inside, |binder| binder.arguments(call))?;
         let over = self.in_clause(inside, |binder| binder.over(over))?;
         if aggregate::NAMES.contains(&name) {
             let filter = call.filter.map(|filter| self.in_clause(inside, |binder| binder.condition(filter, "FILTER")));

@@ -109,6 +109,10 @@ impl Builder {
                 let on = domain.same(&all_keys, &keys);
                 (tree::map(tree::join(JoinKind::Left, all, tree::aggregate(input, keys, calls), on), counts), all_keys)
             }
+            Logical::Unnest { input, unnest } if domain.affects(&plan) => {
+                let (input, keys) = self.push(*input, domain)?;
+                (Logical::Unnest { input: Box::new(input), unnest }, keys)
+            }
             Logical::Window { input, mut window } if domain.affects(&plan) => {
                 let (input, keys) = self.push(*input, domain)?;
                 window.partition.extend(&keys);

@@ -8,6 +8,7 @@ mod grouping;
 mod nulls;
 mod pull;
 mod ranking;
+mod sets;
 mod sharing;
 mod subquery;
 pub mod tree;
@@ -20,6 +21,7 @@ use model::{
     Aggregate, AggregateCall, Column, Expr, Result, SortKey, Type, Value,
     logical::{Bound, Frame, Logical, Names, Window, WindowCall, WindowFunction},
 };
+pub use nulls::add_required;
 pub use subquery::{Question, Subquery};
 
 use crate::limits::{MAX_RELATIONS, too_complex};

@@ -22,6 +22,7 @@ impl Builder {
                 .filter(|&at| rows.iter().all(|row| row[at] != Value::Null))
                 .map(|at| columns[at])
                 .collect(),
+            Logical::Unnest { input, .. } => self.never_null(input),
             Logical::Series(series) => Columns::from([series.column]),
             Logical::Input { .. } | Logical::Join { kind: JoinKind::Full, .. } => Columns::new(),
             Logical::Filter { input, condition } => {

@@ -116,6 +116,9 @@ impl Builder {
             *side = self.lateral(kind, tree::take(side), right, Expr::TRUE)?;
             return Ok(tree::filter(left, [on]));
         }
+        if super::sets::can_follow(kind, &right, &on) {
+            return Ok(tree::filter(super::sets::follow(kind, left, right), [on]));
+        }
         let mut pulled = match self.attach_row(&mut left, &right)? {
             Some(row) => row,
             None => self.unnest(&mut left, right)?,

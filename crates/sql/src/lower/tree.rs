@@ -147,6 +147,7 @@ pub fn walk_mut(plan: &mut Logical, visit: &mut impl FnMut(&mut Logical)) {
         | Logical::Map { input, .. }
         | Logical::Aggregate { input, .. }
         | Logical::Window { input, .. }
+        | Logical::Unnest { input, .. }
         | Logical::Limit { input, .. } => walk_mut(input, visit),
         Logical::Join { left, right, .. } => [left, right].into_iter().for_each(|input| walk_mut(input, visit)),
         Logical::Union { inputs, .. } => inputs.iter_mut().for_each(|(input, _)| walk_mut(input, visit)),
@@ -188,6 +189,7 @@ pub fn produced(plan: &Logical) -> Vec<Column> {
         Logical::Join { kind: JoinKind::Mark(mark), .. } => columns.push(*mark),
         Logical::Aggregate { calls, .. } => columns.extend(calls.iter().map(|call| call.output)),
         Logical::Window { window, .. } => columns.extend(window.calls.iter().map(|call| call.output)),
+        Logical::Unnest { unnest, .. } => columns.extend(unnest.outputs()),
         Logical::Filter { .. } | Logical::Join { .. } | Logical::Limit { .. } => {}
         source => columns.extend(source.columns()),
     });
@@ -232,6 +234,10 @@ fn columns_mut(operator: &mut Logical) -> Vec<&mut Column> {
         Logical::Scan { columns, .. } => found.extend(columns.iter_mut().map(|(_, column)| column)),
         Logical::Shared { columns, .. } => found.extend(columns.iter_mut().map(|(_, column)| column)),
         Logical::Values { columns, .. } | Logical::Input { columns } => found.extend(columns),
+        Logical::Unnest { unnest, .. } => {
+            found
+                .extend(unnest.sets.iter_mut().flat_map(|(set, member)| [set, member]).chain([&mut unnest.ordinality]));
+        }
         Logical::Series(series) => found.push(&mut series.column),
         Logical::Map { exprs, .. } => found.extend(exprs.iter_mut().map(|(column, _)| column)),
         Logical::Join { kind: JoinKind::Mark(mark), .. } => found.push(mark),

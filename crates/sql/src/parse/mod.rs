@@ -35,7 +35,7 @@ pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Element, Including, Lifetime};
-pub use types::{sql_type, type_name, type_named};
+pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
 use crate::{

@@ -91,6 +91,17 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             if tokens.iter().nth_back(1).is_some_and(|it| is_any(&it.token, &["group"])) {
                 continue;
             }
+        } else if matches!(&token.token, Token::Placeholder(mark) if mark == "?") {
+            // These are operators of `jsonb`, and no parameters.
+            token.token =
+                match raw.as_slice().first().filter(|next| next.span.start == token.span.end).map(|next| &next.token) {
+                    Some(Token::Pipe) => Token::QuestionPipe,
+                    Some(Token::Ampersand) => Token::QuestionAnd,
+                    _ => Token::Question,
+                };
+            if token.token != Token::Question {
+                raw.next();
+            }
         } else if is("by") && before(&["distinct"]) {
             return Err(Error::unsupported("GROUP BY DISTINCT"));
         } else if let Token::Word(word) = &mut token.token

@@ -2,7 +2,7 @@
 
 pub use expression::oids::{type_name, type_named};
 use model::{Error, Result, SqlState, Type};
-use sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 
 use super::Name;
 
@@ -15,10 +15,15 @@ const MAX_CHAR_CHARS: u64 = 4096;
 /// Types that PostgreSQL has and `sqlparser` does not know: they are refused, where any other name is undefined.
 #[rustfmt::skip]
 const OTHER_TYPES: &[&str] = &[
-    "bigserial", "box", "char", "cidr", "circle", "daterange", "inet", "int4range", "int8range", "line",
-    "macaddr", "money", "name", "numrange", "oid", "point", "polygon", "regproc", "regtype", "serial", "serial4",
+    "bigserial", "box", "cidr", "circle", "daterange", "inet", "int4range", "int8range", "line",
+    "macaddr", "money", "numrange", "point", "polygon", "jsonpath", "serial", "serial4",
     "serial8", "smallserial", "timetz", "tsrange", "tstzrange", "xml",
 ];
+
+/// The type that a text such as `numeric(12,2)[]` declares.
+pub fn declared_type(text: &str) -> Result<Type> {
+    sql_type(&super::reader::read_all(text, |reader| reader.data_type())?)
+}
 
 pub fn sql_type(data_type: &DataType) -> Result<Type> {
     use DataType::*;
@@ -73,11 +78,23 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
         Timestamp(digits, _) => rounded(Type::TimestampTz, digits),
         Interval { fields: None, precision } => rounded(Type::Interval, precision),
         Uuid => Type::Uuid,
+        JSON => Type::Json,
+        JSONB => Type::Jsonb,
+        Regclass => Type::Reg(model::Registry::Class),
+        // As in PostgreSQL, declared lengths and dimensions mean nothing.
+        Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
+            sql_type(element)?.scalar().array().ok_or_else(unsupported)?
+        }
         Custom(name, modifiers) => {
             let name = Name::new(name)?;
             let built_in = name.schema.as_ref().is_none_or(|schema| schema == "pg_catalog");
             match type_named(&name.name) {
                 Some(ty) if built_in && modifiers.is_empty() => ty,
+                None if built_in
+                    && let Some(array) = name.name.strip_prefix('_').and_then(type_named).and_then(Type::array) =>
+                {
+                    array
+                }
                 Some(Type::Bpchar)
                     if built_in
                         && let [length] = &modifiers[..]

@@ -1,0 +1,203 @@
+//! Functions of arrays of any type. An element that is an argument comes as an array of one, so most never decode any.
+
+use std::cmp::Ordering;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use hashbrown::HashSet;
+use model::{Column, ColumnId, Error, Result, SqlState, schema_of};
+
+use super::{Builtin, CAST_ELEMENTS, fallible, kinds::*, seeing_nulls, total};
+use crate::{
+    Coercion, Compiled, Environment,
+    array::{ArrayWriter, Decoder, Encoder, Item, arrays_in, from_elements, items},
+    run::Call,
+};
+
+/// Where both arrays are longer than this, the elements of one are put into a table.
+const SHORT_ARRAY_BYTES: usize = 256;
+
+#[rustfmt::skip]
+pub const ALL: &[Builtin] = &[
+    Builtin::new("array", &[], construct).seeing_nulls(),
+    Builtin::new("subscript", &[], subscript),
+    Builtin::new(CAST_ELEMENTS, &[], cast_elements).failing(|_| true),
+    Builtin::new("array_to_string", &[], join).seeing_nulls(),
+    total!("cardinality", (array: List) -> Int, items(array).count() as i32),
+    total!("array_length array_upper", (array: List, dimension: Int) -> Int, length(array).filter(|_| dimension == 1)),
+    total!("array_lower", (array: List, dimension: Int) -> Int, items(array).next().filter(|_| dimension == 1).map(|_| 1)),
+    total!("array_ndims", (array: List) -> Int, items(array).next().map(|_| 1)),
+    total!("array_dims", (array: List) -> Text, length(array).map(|length| format!("[1:{length}]"))),
+    total!("slice", (array: List, from: Int, to: Int) -> List,
+        filled(|out| out.extend(items(array).take(to.max(0) as usize).skip(from.max(1) as usize - 1)))),
+    fallible!("trim_array", (array: List, count: Int) -> List,
+        filled(|out| out.extend(items(array).take(trimmed_length(array, count)?)))),
+    seeing_nulls!("array_cat", (first: List, second: List) -> List,
+        first.or(second).and(filled(|out| [first, second].into_iter().flatten().try_for_each(|it| out.extend(items(it)))))),
+    total!("array_position", (array: List, one: List) -> Int, positions(array, one).next()),
+    seeing_nulls!("array_position_from", (array: List, one: List, from: Int) -> Int, position_from(array, one, from)?)
+        .failing(|_| true),
+    total!("array_positions", (array: List, one: List) -> List, filled(|out| {
+        positions(array, one).for_each(|position| out.push_integer(position.into()));
+        Ok(())
+    })),
+    total!("array_remove", (array: List, one: List) -> List, {
+        let unwanted = only(one);
+        filled(move |out| out.extend(items(array).filter(|item| !item.equals(unwanted))))
+    }),
+    total!("array_replace", (array: List, old: List, new: List) -> List, {
+        let (old, new) = (only(old), only(new));
+        filled(move |out| out.extend(items(array).map(|item| if item.equals(old) { new } else { item })))
+    }),
+    seeing_nulls!("array_fill", (one: List, lengths: List) -> List,
+        filled(|out| out.extend(std::iter::repeat_n(only(one.unwrap_or_default()), filled_length(lengths)?))))
+        .failing(|_| true),
+    total!("@>", (outer: List, inner: List) -> Bool, !has_any(outer, inner, false)),
+    total!("&&", (ours: List, theirs: List) -> Bool, has_any(ours, theirs, true)),
+    total!("any_element", (one: List, array: List, orders: Int) -> Bool, any_element(only(one), array, orders)),
+    total!("array_of_parts", (parts: Bytea) -> List, filled(|out| out.extend(arrays_in(parts).flat_map(items)))),
+];
+
+#[inline]
+fn only(array: &[u8]) -> Item<'_> {
+    items(array).next().unwrap_or(Item::NULL)
+}
+
+/// An empty array has no dimension, and so no length.
+fn length(array: &[u8]) -> Option<i32> {
+    Some(items(array).count() as i32).filter(|&length| length > 0)
+}
+
+fn trimmed_length(array: &[u8], count: i32) -> Result<usize> {
+    let length = items(array).count();
+    usize::try_from(count).ok().and_then(|count| length.checked_sub(count)).ok_or_else(|| {
+        Error::new(SqlState::SUBSCRIPT_ERROR, format!("number of elements to trim must be between 0 and {length}"))
+    })
+}
+
+fn filled_length(lengths: Option<&[u8]>) -> Result<usize> {
+    let null = || Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, "dimension values cannot be null");
+    let mut lengths = items(lengths.ok_or_else(null)?);
+    let length = lengths.next().map_or(Some(0), Item::integer).ok_or_else(null)?;
+    if lengths.next().is_some() {
+        return Err(crate::several_dimensions());
+    }
+    within_limit(length as usize).map(|()| length as usize)
+}
+
+#[inline]
+fn positions<'a>(array: &'a [u8], one: &'a [u8]) -> impl Iterator<Item = i32> {
+    let wanted = only(one);
+    items(array).zip(1..).filter(move |(item, _)| item.equals(wanted)).map(|(_, position)| position)
+}
+
+fn position_from(array: Option<&[u8]>, one: Option<&[u8]>, from: Option<i32>) -> Result<Option<i32>> {
+    let (array, one) = (array.unwrap_or_default(), one.unwrap_or_default());
+    match from {
+        Some(from) => Ok(positions(array, one).find(|&position| position >= from)),
+        None if items(array).all(|item| only(one).is_null() && !item.is_null()) => Ok(None),
+        None => Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, "initial position must not be null")),
+    }
+}
+
+/// Whether some element of `wanted` is among those of `array` or, without `is_present`, is not. A NULL equals none.
+#[inline]
+fn has_any(array: &[u8], wanted: &[u8], is_present: bool) -> bool {
+    if array.len().min(wanted.len()) <= SHORT_ARRAY_BYTES {
+        return items(wanted).any(|item| (!item.is_null() && items(array).any(|own| own.equals(item))) == is_present);
+    }
+    let keys: HashSet<_> = items(array).map(|item| item.key).collect();
+    items(wanted).any(|item| (!item.is_null() && keys.contains(item.key)) == is_present)
+}
+
+/// `value op ANY (array)`. The bits of `orders` say whether the operator holds for less, for equal and for greater.
+#[inline]
+fn any_element(value: Item, array: &[u8], orders: i32) -> Option<bool> {
+    let mut answer = Some(false);
+    for item in items(array) {
+        let order = match orders {
+            0b010 | 0b101 if value.equals(item) => Ordering::Equal,
+            0b010 | 0b101 => Ordering::Less,
+            _ => value.key.cmp(item.key),
+        };
+        if value.is_null() || item.is_null() {
+            answer = None;
+        } else if orders >> (1 - order as i32) & 1 == 1 {
+            return Some(true);
+        }
+    }
+    answer
+}
+
+fn construct(call: &Call) -> Result<ArrayRef> {
+    let encoder = |(arg, &ty): (&ArrayRef, _)| (Encoder::new(arg, ty), arg.len() - 1);
+    let mut encoders: Vec<_> = call.args.iter().zip(call.types).map(encoder).collect();
+    let mut out = Output::<List>::new(call);
+    for row in 0..call.rows {
+        out.push(filled(|draft| {
+            encoders.iter_mut().try_for_each(|(encoder, last)| {
+                encoder.push(row.min(*last), draft);
+                draft.check()
+            })
+        }))?;
+    }
+    Ok(out.finish())
+}
+
+fn subscript(call: &Call) -> Result<ArrayRef> {
+    let (arrays, positions) = (Input::<List>::new(&call.args[0]), Input::<Int>::new(&call.args[1]));
+    let (mut decoder, is_long) = (Decoder::new(call.ty), call.has_long_values());
+    for row in 0..call.rows {
+        let at = positions.optional(row).and_then(|position| usize::try_from(position).ok()?.checked_sub(1));
+        decoder.push(arrays.optional(row).zip(at).and_then(|(array, at)| items(array).nth(at)).unwrap_or(Item::NULL));
+        if is_long {
+            memory::check()?;
+            within_limit(decoder.bytes())?;
+        }
+    }
+    Ok(decoder.finish())
+}
+
+/// Its arguments are the arrays, whether the cast is explicit, and the time zone.
+fn cast_elements(call: &Call) -> Result<ArrayRef> {
+    let (arrays, to) = (Input::<List>::new(&call.args[0]), call.ty.scalar());
+    let column = Column { id: ColumnId(0), ty: call.types[0].scalar() };
+    let coercion = if Input::<Bool>::new(&call.args[1]).get(0) { Coercion::Explicit } else { Coercion::Assignment };
+    let environment = Environment { time_zone: Input::<Zone>::new(&call.args[2]).get(0), ..Default::default() };
+    let cast = Compiled::new(&crate::cast(column.into(), to, coercion, &environment)?, &[column])?;
+    let padding_bytes = if let model::Type::Char(length) = to { length as usize } else { 0 };
+    let (mut decoder, mut rows) = (Decoder::new(column.ty), Vec::with_capacity(call.rows));
+    for row in 0..call.rows {
+        let start = decoder.rows();
+        for item in items(arrays.optional(row).unwrap_or_default()) {
+            decoder.push(item);
+            within_limit(decoder.bytes() / 4 + decoder.rows() * padding_bytes)?;
+        }
+        rows.push(arrays.optional(row).map(|_| start..decoder.rows()));
+    }
+    let elements = cast.evaluate(&RecordBatch::try_new(schema_of([column.ty]), vec![decoder.finish()])?)?;
+    Ok(from_elements(&elements, to, rows.into_iter()))
+}
+
+/// Its arguments are the arrays, the separator, what stands for a NULL, and the time zone.
+fn join(call: &Call) -> Result<ArrayRef> {
+    let writer = ArrayWriter::new(&call.args[0], call.types[0].scalar(), Input::<Zone>::new(&call.args[3]).get(0));
+    let (arrays, last) = (Input::<List>::new(&call.args[0]), call.args[0].len() - 1);
+    let [separators, nulls] = [1, 2].map(|at| Input::<Text>::new(&call.args[at]));
+    written(call, |row, out| {
+        let Some((_, separator)) = arrays.optional(row).zip(separators.optional(row)) else { return Ok(false) };
+        let (null, mut is_first) = (nulls.optional(row), true);
+        writer.each(row.min(last), |elements, at| {
+            if elements.is_null(at) && null.is_none() || out.len() > crate::value_limit_bytes() {
+                return;
+            }
+            if !std::mem::take(&mut is_first) {
+                out.extend_from_slice(separator.as_bytes());
+            }
+            match null.filter(|_| elements.is_null(at)) {
+                Some(null) => out.extend_from_slice(null.as_bytes()),
+                None => elements.write_text(at, out),
+            }
+        });
+        Ok(true)
+    })
+}
