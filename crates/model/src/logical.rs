@@ -144,6 +144,8 @@ pub struct Unnest {
     pub keeps_empty: bool,
     /// A guess at how often a row is repeated.
     pub rows_each: u64,
+    /// Whether each row's sets are equally long, and no longer than `rows_each`. Those that nobody reads can then be dropped.
+    pub is_regular: bool,
 }
 
 impl Unnest {

@@ -191,7 +191,10 @@ impl Lowering<'_> {
                 }
                 Kind::Window(Box::new(self.lower(*input, &and(window_reads(&window)))), window)
             }
-            Logical::Unnest { input, unnest } => {
+            Logical::Unnest { input, mut unnest } => {
+                let first = unnest.sets.first().copied();
+                unnest.sets.retain(|(_, member)| !unnest.is_regular || columns.contains(member));
+                unnest.sets.extend(first.filter(|_| unnest.sets.is_empty()));
                 Kind::Unnest(Box::new(self.lower(*input, &and(unnest.reads()))), unnest)
             }
             Logical::Limit { input, order, offset, count } => {

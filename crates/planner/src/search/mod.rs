@@ -100,7 +100,12 @@ impl Search<'_> {
             }),
             Kind::Unnest(input, unnest) => each(input, nothing, &|input| {
                 let rows = input.rows() * unnest.rows_each as f64;
-                let estimate = Estimate { rows, most_rows: f64::INFINITY, ..input.estimate.clone() };
+                let most_rows = if unnest.is_regular {
+                    input.estimate.most_rows * unnest.rows_each.max(1) as f64
+                } else {
+                    f64::INFINITY
+                };
+                let estimate = Estimate { rows, most_rows, ..input.estimate.clone() };
                 Arc::new(input.then(Operator::Unnest(unnest.clone()), estimate.project(columns, &[])))
             }),
             Kind::Joins(graph) => self.joins(graph),

@@ -68,7 +68,9 @@ impl Binder<'_> {
 
     /// Repeats the rows of `plan` for the members of these sets, each of which comes with the name of its column.
     pub fn unnest(&mut self, plan: &mut Logical, columns: Vec<(String, SetColumn)>) -> Result<Unnest> {
-        let rows_each = columns.iter().map(|(_, it)| self.counted_members(it).unwrap_or(GUESSED_MEMBERS)).max();
+        let counts: Vec<_> = columns.iter().map(|(_, column)| self.counted_members(column)).collect();
+        let rows_each = counts.iter().map(|count| count.unwrap_or(GUESSED_MEMBERS)).max().unwrap_or(0);
+        let is_regular = counts.iter().all(|&count| count == Some(rows_each));
         let sets = self.compute(plan, columns.iter().map(|(_, column)| column.set.clone()).collect())?;
         let mut member = |set, (name, column): (String, SetColumn)| {
             let member = self.builder.names.column(name, column.ty);
@@ -77,7 +79,7 @@ impl Binder<'_> {
         };
         let sets = sets.into_iter().zip(columns).map(|(set, column)| member(set, column)).collect();
         let ordinality = self.builder.names.column("ordinality", Type::BigInt);
-        let unnest = Unnest { sets, ordinality, keeps_empty: false, rows_each: rows_each.unwrap_or(0) };
+        let unnest = Unnest { sets, ordinality, keeps_empty: false, rows_each, is_regular };
         *plan = Logical::Unnest { input: Box::new(tree::take(plan)), unnest: unnest.clone() };
         Ok(unnest)
     }
