@@ -16,7 +16,6 @@ const ODDITIES: &[(&str, &str, &str)] = &[
         "0.12037037037037038",
     ),
     ("SELECT n FROM (SELECT nspname, count(*) n FROM pg_namespace GROUP BY nspname) q GROUP BY nspname", "42803", "1"),
-    ("SELECT regclass FROM (SELECT 'pg_class'::regclass) q", "pg_class", "42703"),
     ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY b", "42P10", "1"),
     ("SELECT count(*) FROM generate_series(1, 3) k GROUP BY k > (SELECT 2) HAVING k > (SELECT 2)", "1", "42803"),
     ("DECLARE c CURSOR FOR SELECT 1; FETCH c", "1", "25P01"),

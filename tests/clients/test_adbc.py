@@ -227,7 +227,7 @@ def test_ingest_converts_to_the_table_and_refuses_what_it_cannot_hold(cursor):
         ("id", [True], "42804"),
         ("code", ["abc"], "22001"),
         ("code", ["\0"], "22021"),
-        ("code", [["a"]], "0A000"),
+        ("code", [[["a"]]], "0A000"),
         ("price", overfull, "22003"),
         ("day", pa.array([2**31 - 1], pa.date32()), "22008"),
         ("nothing", [1], "42703"),

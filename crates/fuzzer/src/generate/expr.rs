@@ -211,9 +211,15 @@ impl Generator<'_> {
 
     pub fn fill(&self, template: &str, scope: &Scope, same: Kind, size: usize) -> String {
         let _part = self.dice.part();
-        let mut pieces = template.split(['{', '}']);
+        let mut pieces = template.split('{');
         let mut sql = pieces.next().unwrap_or_default().to_string();
-        for (hole, text) in pieces.tuples() {
+        for piece in pieces {
+            // A template may hold the literal of an array or a document.
+            let is_hole = |(name, _): &(&str, &str)| !name.is_empty() && name.bytes().all(|it| it.is_ascii_lowercase());
+            let Some((hole, text)) = piece.split_once('}').filter(is_hole) else {
+                sql.extend(["{", piece]);
+                continue;
+            };
             let expr = |kind| self.expr(scope, kind, size);
             sql += &match hole {
                 "same" => expr(same),
@@ -270,7 +276,7 @@ impl Generator<'_> {
             (1, Template("({int} = ANY (({ints})::bigint[]))")),
             (1, Template("({text} < ALL (({texts})::text[]))")),
             (1, Template("({ints} && {ints})")),
-            (1, Template("({jsonb} @> {jsonb})")),
+            (1, Template("jsonb_contains({jsonb}, {jsonb})")),
             (12 * nested, Template("({bool} OR {bool})")),
             (3 * nested, Template("({bool} AND {bool} OR {bool} AND {bool})")),
             (4 * nested, Template("(NOT {bool})")),

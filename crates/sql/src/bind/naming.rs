@@ -25,7 +25,7 @@ pub fn column_name(expr: &ast::Expr) -> String {
         E::Cast { data_type, .. } | E::TypedString(ast::TypedString { data_type, .. }) => {
             sql_type(data_type).map_or("?column?", type_name).into()
         }
-        E::Collate { expr, .. } => column_name(expr),
+        E::Collate { expr, .. } | E::CompoundFieldAccess { root: expr, .. } => column_name(expr),
         E::Interval(_) => "interval".into(),
         E::Case { .. } => "case".into(),
         _ => "?column?".into(),
