@@ -9,7 +9,6 @@ mod identities;
 mod order;
 mod scales;
 mod select;
-mod sets;
 mod subquery;
 mod warehouse;
 
