@@ -62,8 +62,8 @@ impl Reader<'_> {
         let Some(names) = self.column_names()? else {
             let name = self.word()?;
             if *self.peek(0) == Token::LBracket {
- return Err(model::Error::unsupported("setting a part of an array or a document"));
- }
+                return Err(model::Error::unsupported("setting a part of an array or a document"));
+            }
             self.expect_token(Token::Eq)?;
             let value = if self.eat("default") { Cell::Default } else { Cell::Expr(Box::new(self.expr()?)) };
             return Ok(vec![(name, value)]);
