@@ -17,10 +17,13 @@ pub enum Kind {
     TimeOfDay,
     /// Not a `Text`, since `concat` and patterns would show which of two equal values stands for a group.
     Char,
+    Ints,
+    Texts,
+    Jsonb,
 }
 
 impl Kind {
-    pub const WEIGHTED: [(u64, Kind); 11] = [
+    pub const WEIGHTED: [(u64, Kind); 14] = [
         (30, Kind::Int),
         (12, Kind::Numeric),
         (8, Kind::Float),
@@ -32,6 +35,9 @@ impl Kind {
         (2, Kind::Bytes),
         (2, Kind::TimeOfDay),
         (5, Kind::Char),
+        (3, Kind::Ints),
+        (2, Kind::Texts),
+        (3, Kind::Jsonb),
     ];
 
     pub fn compares_with(self, other: Kind) -> bool {
@@ -55,6 +61,11 @@ impl Kind {
             Kind::Bool => at.is_multiple_of(2).to_string(),
             Kind::Interval => format!("{} hours", number * 12),
             Kind::Uuid => format!("{:016x}{at:016x}", mix(at as u64)),
+            Kind::Ints => format!("{{{number}{}}}", ["", ",1", ",NULL,2", ",0,0"][at % 4]),
+            Kind::Texts => format!("{{\"{}\"{}}}", Kind::Text.nth(at), ["", ",a0", ",NULL"][at % 3]),
+            Kind::Jsonb => {
+                ["#", r#"{"a": #, "b": [1, "a0"]}"#, r#"[#, {"a": 1}]"#][at % 3].replace('#', &number.to_string())
+            }
             Kind::Bytes => format!("\\x{at:04x}"),
         }
     }
@@ -123,5 +134,8 @@ const TYPES: &[Type] = &[
     of(Kind::Bool, "boolean", "true"),
     of(Kind::Interval, "interval", "1 day|1 mon|30 days|720 hours|1 day -24 hours|-1 day +36 hours|1 year|360 days"),
     of(Kind::Uuid, "uuid", "00000000000000000000000000000000|ffffffffffffffffffffffffffffffff"),
+    of(Kind::Ints, "bigint[]", "{}|{NULL}|{1,1}|{1,1,NULL}|{-9223372036854775808,255,256}"),
+    of(Kind::Texts, "text[]", r#"{}|{NULL}|{""}|{"NULL"}|{a,0}|{é,"a,b"}"#),
+    of(Kind::Jsonb, "jsonb", r#"[]|{}|null|true|"a0"|-0.5|[[]]|{"a": null}|{"b": 1, "aa": {"a": 2}}"#),
     of(Kind::Bytes, "bytea", "|\\x00|\\x000000|\\xff"),
 ];

@@ -28,6 +28,8 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "abs({small})",
             "({int})::bigint",
             "length({text})",
+            "cardinality({ints})",
+            "({ints})[{small} % 3]",
             "({bool})::integer",
             "extract(month FROM {time})::integer",
         ],
@@ -60,6 +62,8 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "rtrim({text})",
             "({int})::text",
             "concat({text}, {int})",
+            "array_to_string({texts}, ',')",
+            "({jsonb} ->> 'a')",
         ],
         Kind::Time => &[
             "({time})::date",
@@ -71,6 +75,16 @@ fn templates(kind: Kind) -> &'static [&'static str] {
         Kind::Interval => &["(-{same})", "({small} * interval '1 day')"],
         Kind::TimeOfDay => &["({same} + interval '23 hours')", "({same})::time(0)", "({time})::timestamp::time"],
         Kind::Char => &["({text})::char(2)", "({text})::bpchar", "({same})::char(3)", "coalesce({same}, 'a0 ')"],
+        Kind::Ints => {
+            &["ARRAY[{int}, {small}]::bigint[]", "({same} || {same})", "({same})[2:]", "array_remove({same}, 1)"]
+        }
+        Kind::Texts => &["string_to_array({text}, '0')", "({same} || ({text})::text)", "({ints})::text[]"],
+        Kind::Jsonb => &[
+            "({same} -> 'a')",
+            "({same} || {same})",
+            "to_jsonb({ints})",
+            "jsonb_build_object('a', {int}, 'b', {text})",
+        ],
         Kind::Bool | Kind::Uuid | Kind::Bytes => OF_ANY_KIND,
     }
 }
@@ -132,6 +146,8 @@ pub const AGGREGATES: &[(u64, (Kind, &str))] = &[
 /// These cannot be window functions.
 const ONLY_GROUPED: &[(u64, (Kind, &str))] = &[
     (3, (Kind::Int, "count(DISTINCT ({any}, {any}))?")),
+    (2, (Kind::Ints, "(array_agg(DISTINCT {small}::bigint % 20)?)")),
+    (1, (Kind::Jsonb, "(jsonb_agg(DISTINCT left({text}, 1))?)")),
     (2, (Kind::Float, "percentile_cont(0.5) WITHIN GROUP (ORDER BY {small})?")),
     (1, (Kind::Float, "percentile_cont(0.25) WITHIN GROUP (ORDER BY {small} DESC)?")),
     (2, (Kind::Int, "percentile_disc(0.9) WITHIN GROUP (ORDER BY {int})?")),
@@ -195,9 +211,15 @@ impl Generator<'_> {
 
     pub fn fill(&self, template: &str, scope: &Scope, same: Kind, size: usize) -> String {
         let _part = self.dice.part();
-        let mut pieces = template.split(['{', '}']);
+        let mut pieces = template.split('{');
         let mut sql = pieces.next().unwrap_or_default().to_string();
-        for (hole, text) in pieces.tuples() {
+        for piece in pieces {
+            // A template may hold the literal of an array or a document.
+            let is_hole = |(name, _): &(&str, &str)| !name.is_empty() && name.bytes().all(|it| it.is_ascii_lowercase());
+            let Some((hole, text)) = piece.split_once('}').filter(is_hole) else {
+                sql.extend(["{", piece]);
+                continue;
+            };
             let expr = |kind| self.expr(scope, kind, size);
             sql += &match hole {
                 "same" => expr(same),
@@ -208,6 +230,9 @@ impl Generator<'_> {
                 "float" => expr(Kind::Float),
                 "text" => expr(Kind::Text),
                 "time" => expr(Kind::Time),
+                "ints" => expr(Kind::Ints),
+                "texts" => expr(Kind::Texts),
+                "jsonb" => expr(Kind::Jsonb),
                 "bool" => self.condition(scope, size),
                 _ => unreachable!("{hole} in {template}"),
             };
@@ -248,6 +273,10 @@ impl Generator<'_> {
             (3, Template("({int} % 10 = 2)")),
             (2, Template("({text} LIKE 'a%')")),
             (1, Template("({text} NOT ILIKE '%B_')")),
+            (1, Template("({int} = ANY (({ints})::bigint[]))")),
+            (1, Template("({text} < ALL (({texts})::text[]))")),
+            (1, Template("({ints} && {ints})")),
+            (1, Template("jsonb_contains({jsonb}, {jsonb})")),
             (12 * nested, Template("({bool} OR {bool})")),
             (3 * nested, Template("({bool} AND {bool} OR {bool} AND {bool})")),
             (4 * nested, Template("(NOT {bool})")),

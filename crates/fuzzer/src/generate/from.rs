@@ -133,7 +133,9 @@ impl Generator<'_> {
         let kind = self.dice.weighted(&[(40, "JOIN"), (28, "LEFT JOIN"), (12, "RIGHT JOIN"), (14, "FULL JOIN")]);
         let full = kind == "FULL JOIN";
         if self.dice.chance(10) && around.depth > 0 && matches!(kind, "JOIN" | "LEFT JOIN") {
-            let right = self.derived(&around.with(left.columns.clone(), left.rows).inside());
+            let scope = around.with(left.columns.clone(), left.rows);
+            let right =
+                if self.dice.chance(30) { self.set_function(&scope.bare()) } else { self.derived(&scope.inside()) };
             let columns = [&left.columns[..], &right.columns].concat();
             let on = self.dice.maybe(30, || self.condition(&around.with(columns.clone(), 1.0).bare(), 0));
             let sql = format!("{} {kind} LATERAL {} ON {}", left.sql, right.sql, on.unwrap_or("true".into()));

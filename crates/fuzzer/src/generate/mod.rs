@@ -9,6 +9,7 @@ mod identities;
 mod order;
 mod scales;
 mod select;
+mod sets;
 mod subquery;
 mod warehouse;
 
