@@ -84,6 +84,7 @@ fn show(expr: &Expr, names: &Names) -> (String, Binding) {
             match (builtin.name(), shown) {
                 (builtins::SATURATE | builtins::RETYPED, _) => show(&args[0], names),
                 (builtins::CAST_IN_ZONE | builtins::CAST_ELEMENTS, _) => cast(),
+                ("look_up", _) => (format!("look_up({})", list(&args[..2])), Binding::Atom),
                 ("array", _) => (format!("ARRAY[{}]", list(args)), Binding::Atom),
                 ("subscript", _) => {
                     (format!("{}[{}]", inside(&args[0], Binding::Atom, true), list(&args[1..])), Binding::Atom)

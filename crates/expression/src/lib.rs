@@ -37,13 +37,13 @@ mod typing;
 mod unicode;
 mod zone;
 
-pub use builtins::{Constraint, checked, function_signatures, key_bucket, key_range, quote_ident, signatures};
+pub use builtins::{plain_functions, Constraint, checked, function_signatures, key_bucket, key_range, quote_ident, signatures};
 pub use comoments::CoMoments;
 pub use display::display;
 pub use environment::{Environment, LiteralClock};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::{fold, fold_around_marks};
-pub use formats::{ColumnBuilder, ColumnWriter, admit, exponent_bytes, parse_binary, parse_text};
+pub use formats::{catalog::named_oid, ColumnBuilder, ColumnWriter, admit, exponent_bytes, parse_binary, parse_text};
 pub use limit::{
     VALUES_PER_BUDGET, check_row_lengths, is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,
     values_bytes, within_limit,
@@ -53,7 +53,7 @@ pub use moments::{LongPowerSums, Moments, PowerSums};
 pub use places::Places;
 pub use run::{Compiled, as_numeric, canonical, evaluate_constant, take, to_text};
 pub use typing::{
-    Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, coalesce, common_type, common_type_of,
+catalog_call, least_coercion, retyped,    Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, coalesce, common_type, common_type_of,
     compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function, json_object_of_row,
     json_record_field, number_literal, pair, paired_statistic, require_order, set_call, several_dimensions, slice,
     spread, subscript, sum_type, summand_type,

@@ -367,6 +367,7 @@ impl Session {
     }
 
     fn request(&self) -> Request {
+        let settings = self.settings.clone();
         Request {
             engine: self.engine.clone(),
             login: self.login(),
@@ -375,9 +376,9 @@ impl Session {
                 environment: self.environment(),
                 user_id: self.login.user_id(),
                 is_hidden: self.is_hidden,
+                settings: Box::new(move || settings.all().map(|(name, value)| (name.into(), value.into())).collect()),
+                cursors: self.cursors.list(),
             },
-            settings: self.settings.clone(),
-            cursors: self.cursors.list(),
         }
     }
 }

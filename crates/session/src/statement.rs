@@ -5,13 +5,12 @@ use std::sync::Arc;
 use access::{Login, users};
 use catalog::Change;
 use coordinator::{CopyIn, Outcome, Run, View, Wait};
-use introspection::Answer;
 use model::{Error, Result, Right, Type, temporary::is_temporary};
 use sql::{Parameters, Parsed, Statement, UserCommand};
-use system::{Caller, SessionState, Viewer};
+use system::{Caller, Viewer};
 use tracing::Instrument;
 
-use crate::{Engine, settings::Settings, transaction::UserTransaction};
+use crate::{Engine, transaction::UserTransaction};
 
 /// What a statement takes and gives.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,9 +24,6 @@ pub struct Request {
     pub engine: Arc<Engine>,
     pub login: Login,
     pub caller: Caller,
-    /// What `pg_settings` and `pg_cursors` list.
-    pub settings: Settings,
-    pub cursors: Vec<(String, bool)>,
 }
 
 impl Request {
@@ -41,15 +37,8 @@ impl Request {
         let view = transaction.work.peek(&engine.coordinator).await?;
         login.require(engine.authenticator(), Right::Read)?;
         let parameters = Parameters::Declared(declared);
-        match system::bind(&engine.system, caller, self.viewer(), &view, parsed, parameters, &mut None).await {
-            Ok((bound, _)) => {
-                Ok(Description { parameters: bound.parameter_types, columns: coordinator::columns_of(bound.statement) })
-            }
-            Err(refusal) => {
-                let answer = self.ask_pg_catalog(&view, parsed, parameters, refusal).await?;
-                Ok(Description { parameters: answer.parameters, columns: Some(answer.columns) })
-            }
-        }
+        let (bound, _) = system::bind(&engine.system, caller, self.viewer(), &view, parsed, parameters, &mut None).await?;
+        Ok(Description { parameters: bound.parameter_types, columns: coordinator::columns_of(bound.statement) })
     }
 
     pub async fn execute(
@@ -65,22 +54,10 @@ impl Request {
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
             transaction.require(engine, login, parsed.right())?;
-            Ok((
-                system::bind(&engine.system, caller, self.viewer(), &view, parsed, parameters, &mut ticket).await,
-                view,
-                ticket,
-            ))
+            let (bound, reading) = system::bind(&engine.system, caller, self.viewer(), &view, parsed, parameters, &mut ticket).await?;
+            Ok((bound.statement, reading, view, ticket))
         };
-        let (bound, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
-        let (statement, reading) = match bound {
-            Ok((bound, reading)) => (bound.statement, reading),
-            Err(refusal) => {
-                drop(ticket);
-                let answer = self.ask_pg_catalog(&view, parsed, parameters, refusal).await;
-                record.end(answer.as_ref().err());
-                return answer.map(|answer| Outcome::Rows { columns: answer.columns, batches: answer.batches });
-            }
-        };
+        let (statement, reading, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
         // An admin must be able to see which statements have taken the tickets.
         if reading.is_some() && login.require(engine.authenticator(), Right::Admin).is_ok() {
             ticket = Some(engine.catalog().ticket_out_of_turn(login.name()));
@@ -142,20 +119,5 @@ impl Request {
         // Fails here as the commit would.
         transaction.work.peek(&self.engine.coordinator).await?;
         Ok(Outcome::done(tag))
-    }
-
-    async fn ask_pg_catalog(
-        &self,
-        view: &View,
-        parsed: &Parsed,
-        parameters: Parameters<'_>,
-        refusal: Error,
-    ) -> Result<Answer> {
-        // The clerk does not say whether it needed the zone.
-        self.caller.environment.use_zone();
-        let settings = self.settings.all().map(|(name, value)| (name.into(), value.into())).collect();
-        let session = SessionState { settings, cursors: self.cursors.clone() };
-        system::answer_from_pg_catalog(&self.engine.system, &self.caller, session, view, parsed, parameters, refusal)
-            .await
     }
 }

@@ -70,10 +70,6 @@ enum Command {
     Fuzz(fuzz::Arguments),
     /// Print the versions of the formats that this build reads and writes, to plan an upgrade
     Formats,
-    /// What a node starts to answer queries on pg_catalog
-    #[cfg(feature = "pg-catalog")]
-    #[command(name = introspection::SUBCOMMAND, hide = true)]
-    Clerk { memory_bytes: u64 },
 }
 
 /// What a shell reports of a command that SIGPIPE has ended.
@@ -105,8 +101,6 @@ fn run() -> ExitCode {
         Command::Bench { other: None, arguments } => bench::run(*arguments),
         Command::Bench { other: Some(regret::Command::Regret(arguments)), .. } => regret::run(arguments),
         Command::Fuzz(arguments) => fuzz::run(arguments),
-        #[cfg(feature = "pg-catalog")]
-        Command::Clerk { memory_bytes } => introspection::serve(memory_bytes).map_err(Into::into),
         Command::Node(arguments) => node::run(*arguments),
         Command::Load(arguments) => arguments.run(),
         Command::Export(arguments) => arguments.run(),

@@ -8,6 +8,7 @@ mod bind;
 mod limits;
 mod lower;
 mod parse;
+mod pg_catalog;
 mod schema;
 mod script;
 mod statement;
@@ -21,7 +22,7 @@ pub use parse::{
     MAX_NAME_BYTES, Parsed, controls_transaction, declared_type, defaulted_columns, has_begin, identifier,
     memory_needed, names_in_list, parse, quote_name, sql_type, statements_in,
 };
-pub use schema::{MemorySchema, Schema, SystemTable};
+pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};
 pub use script::{
     check_restorable, create_table, create_view, declaration, distribution_text, index_definition, quote,
     quote_full_name, schema_definition, table_definition, view_definition,

@@ -51,8 +51,28 @@ pub trait Schema {
         None
     }
 
+    /// For `pg_catalog`.
+    fn surroundings(&self) -> Surroundings {
+        Surroundings::default()
+    }
+
+    /// For `pg_catalog`: a table's rows, and the bytes of one replica.
+    fn size(&self, _table: TableId) -> (u64, u64) {
+        (0, 0)
+    }
+
     /// Its schema is one of `SYSTEM_SCHEMAS`.
     fn system_table(&self, name: &FullName) -> Option<SystemTable>;
+}
+
+/// What `pg_catalog` lists besides tables and views.
+#[derive(Default)]
+pub struct Surroundings {
+    pub schemas: Vec<String>,
+    pub users: Vec<(String, model::Right)>,
+    pub settings: Vec<(String, String)>,
+    /// Each with whether it outlives its transaction.
+    pub cursors: Vec<(String, bool)>,
 }
 
 #[derive(Clone, Debug)]

@@ -7,7 +7,7 @@ use coordinator::View;
 use model::{CounterId, FullName, Result, Table, TableId};
 use parking_lot::Mutex;
 use scheduler::Reading;
-use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
+use sql::{Bound, Parameters, Parsed, Schema, Surroundings, SystemTable};
 
 use crate::{
     Caller, System, Viewer, advice,
@@ -29,7 +29,7 @@ pub async fn bind(
     ticket: &mut Option<Ticket>,
 ) -> Result<(Bound, Option<Reading>)> {
     let (scope, peers) = (&caller.scope, &system.peers);
-    let mut names = Visible::new(view);
+    let mut names = Visible::new(view, caller);
     let mut bound = scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters))?;
     let named = std::mem::take(names.named.get_mut());
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
@@ -80,24 +80,16 @@ pub async fn bind(
     Ok((scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters))?, reading))
 }
 
-/// The query of `defined` in today's names, or as it was written if that cannot be had.
-pub fn definition(caller: &Caller, view: &View, defined: &Arc<model::View>) -> String {
-    let names = Visible::new(view);
-    caller
-        .scope
-        .watched(|| sql::definition(defined, &names, &caller.environment))
-        .unwrap_or_else(|_| defined.sql.clone())
-}
-
 struct Visible<'a> {
     facts: Facts<'a>,
+    caller: &'a Caller,
     /// The views in `shardline` that the binder has asked for.
     named: Mutex<BTreeSet<String>>,
 }
 
 impl<'a> Visible<'a> {
-    fn new(view: &'a View) -> Self {
-        Self { facts: Facts { view, heard: Heard::default() }, named: Mutex::default() }
+    fn new(view: &'a View, caller: &'a Caller) -> Self {
+        Self { facts: Facts { view, heard: Heard::default() }, caller, named: Mutex::default() }
     }
 }
 
@@ -144,6 +136,20 @@ impl Schema for Visible<'_> {
 
     fn objects(&self, first: usize, count: usize) -> Option<SystemTable> {
         Some(crate::views::objects(&self.facts.view.snapshot, first, count))
+    }
+
+    fn surroundings(&self) -> Surroundings {
+        let snapshot = &self.facts.view.snapshot;
+        Surroundings {
+            schemas: snapshot.schemas().collect(),
+            users: snapshot.users().map(|user| (user.name.clone(), user.right)).collect(),
+            settings: (self.caller.settings)(),
+            cursors: self.caller.cursors.clone(),
+        }
+    }
+
+    fn size(&self, table: TableId) -> (u64, u64) {
+        (self.facts.view.snapshot.rows(table), self.facts.view.snapshot.size(table).bytes)
     }
 
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {

@@ -10,6 +10,9 @@ pub struct Caller {
     pub user_id: Option<u64>,
     /// It is kept out of the history.
     pub is_hidden: bool,
+    /// What `pg_settings` and `pg_cursors` list. Few statements ask.
+    pub settings: Box<dyn Fn() -> Vec<(String, String)> + Send + Sync>,
+    pub cursors: Vec<(String, bool)>,
 }
 
 /// Who asks about statements. It goes with each question to other nodes, which send nothing that it may not see.

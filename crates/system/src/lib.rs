@@ -1,4 +1,4 @@
-//! How the cluster describes itself: the views in the schema `shardline`, `pg_catalog` and `information_schema`.
+//! How the cluster describes itself: the views in the schema `shardline`, and what `pg_catalog` is told.
 //!
 //! Each node records its own statements (`history`, `fingerprints`, `tally`) and open transactions. `bind` resolves a
 //! statement's names, and if some are of `views`, first asks the other nodes (`peers`) for what those show.
@@ -15,7 +15,6 @@ mod naming;
 mod node;
 mod open_transactions;
 mod peers;
-mod pg_catalog;
 mod replication;
 mod skew;
 mod tally;
@@ -29,6 +28,5 @@ pub use history::History;
 pub use naming::with_node_names;
 pub use node::System;
 pub use open_transactions::{Listing, OpenTransactions};
-pub use pg_catalog::{SessionState, answer_from_pg_catalog};
 pub use tally::{BUCKET_SECONDS, Counts, Tally};
 pub use vitals::Vitals;

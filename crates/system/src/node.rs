@@ -1,7 +1,6 @@
 use std::sync::Arc;
 
 use catalog::{Catalog, Replication, Snapshot};
-use introspection::Clerk;
 use memory::Governor;
 use model::{QueryId, Result};
 use scheduler::RequestLimiter;
@@ -20,7 +19,6 @@ pub struct System {
     pub history: Arc<History>,
     pub transactions: Arc<OpenTransactions>,
     pub(crate) peers: Peers,
-    pub(crate) clerk: Clerk,
     pub(crate) limiter: Arc<RequestLimiter>,
     catalog: Catalog,
     replication: LatestReport,
@@ -35,9 +33,8 @@ impl System {
         limiter: Arc<RequestLimiter>,
     ) -> Self {
         let (history, transactions) = (History::new(catalog.me()), Arc::<OpenTransactions>::default());
-        serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor.clone());
-        let (peers, clerk) = (Peers(transport), Clerk::new(governor));
-        Self { history, transactions, peers, clerk, limiter, catalog, replication: LatestReport::default() }
+        serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor);
+        Self { history, transactions, peers: Peers(transport), limiter, catalog, replication: LatestReport::default() }
     }
 
     /// None unless this node leads the catalog, so that a cluster reports its figures once.

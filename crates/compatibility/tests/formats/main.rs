@@ -10,7 +10,7 @@ use std::{
 };
 
 /// What these crates serialize never reaches another node. Whatever any other crate serializes is taken to.
-const NOT_BETWEEN_NODES: [&str; 5] = ["fuzzer/", "introspection/", "loader/", "shardline/", "workloads/"];
+const NOT_BETWEEN_NODES: [&str; 4] = ["fuzzer/", "loader/", "shardline/", "workloads/"];
 
 /// What these files declare is sent and not stored. Whatever else the catalog serializes is taken to be stored.
 const CATALOG_MESSAGES: [&str; 5] = [

@@ -141,33 +141,39 @@ pub struct Decoder {
     /// Values of any other type, as Arrow lays them out.
     bytes: Vec<u8>,
     ends: Vec<i32>,
-    nulls: NullBufferBuilder,
+    is_integer: bool,
+    rows: usize,
+    null_rows: Vec<u32>,
 }
 
 impl Decoder {
     pub fn new(ty: Type) -> Self {
-        let (integers, bytes, nulls) = (Vec::new(), Vec::new(), NullBufferBuilder::new(0));
-        Self { ty, physical: ty.physical(), integers, bytes, ends: vec![0], nulls }
+        let (physical, integers, bytes, null_rows) = (ty.physical(), Vec::new(), Vec::new(), Vec::new());
+        Self { ty, physical, integers, bytes, ends: vec![0], is_integer: physical.is_integer(), rows: 0, null_rows }
     }
 
-    #[inline]
+    #[inline(always)]
+    fn count(&mut self, is_null: bool) {
+        if is_null {
+            self.null_rows.push(self.rows as u32);
+        }
+        self.rows += 1;
+    }
+
+    #[inline(always)]
     pub fn push_integer(&mut self, integer: Option<i64>) {
-        self.nulls.append(integer.is_some());
+        self.count(integer.is_none());
         self.integers.push(integer.unwrap_or(0));
     }
 
     #[inline(always)]
     pub fn push(&mut self, item: Item) {
-        if self.physical.is_integer() {
+        if self.is_integer {
             return self.push_integer(item.integer());
         }
-        self.nulls.append(!item.is_null());
-        if self.physical == Physical::Utf8 {
-            self.bytes.extend_from_slice(item.string())
-        } else {
-            self.write(item)
-        }
-        if self.physical.varies_in_length() {
+        self.count(item.is_null());
+        if let Physical::Utf8 = self.physical { self.bytes.extend_from_slice(item.string()) } else { self.write(item) }
+        if let Physical::Utf8 | Physical::Bytes | Physical::KeyedBytes = self.physical {
             self.ends.push(self.bytes.len() as i32);
         }
     }
@@ -198,7 +204,7 @@ impl Decoder {
     }
 
     pub fn rows(&self) -> usize {
-        self.nulls.len()
+        self.rows
     }
 
     pub fn bytes(&self) -> usize {
@@ -207,8 +213,10 @@ impl Decoder {
 
     /// Leaves it empty and ready for more.
     pub fn finish(&mut self) -> ArrayRef {
-        let Self { ty, physical, integers, bytes, ends, mut nulls } = std::mem::replace(self, Self::new(self.ty));
-        let (rows, nulls) = (nulls.len(), nulls.finish());
+        let Self { ty, physical, integers, bytes, ends, rows, null_rows, .. } = std::mem::replace(self, Self::new(self.ty));
+        let mut nulls = NullBufferBuilder::new_with_len(rows);
+        null_rows.into_iter().for_each(|row| nulls.set_bit(row as usize, false));
+        let nulls = nulls.finish();
         let values = match physical {
             Physical::Utf8 => return Arc::new(StringArray::new(OffsetBuffer::new(ends.into()), bytes.into(), nulls)),
             Physical::Bytes | Physical::KeyedBytes => {

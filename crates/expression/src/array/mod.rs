@@ -19,6 +19,7 @@ mod members;
 #[cfg(test)]
 mod tests;
 
+use arrow::array::LargeBinaryArray;
 pub use elements::{Decoder, Encoder, from_elements, to_elements};
 pub use formats::{ArrayReader, ArrayWriter};
 pub use members::{Members, integer_series};
@@ -103,6 +104,35 @@ impl<'a> Iterator for Items<'a> {
             _ => usize::from(ZERO - 1 - tag),
         };
         Some(Item { key: self.keys.split_off(..=length)?, spelling: spelling::next(&mut self.trailer) })
+    }
+}
+
+/// The elements of an array of integers. It reads whole words, and so needs no loop or branch on an item's length.
+#[derive(Clone)]
+pub struct Integers<'a>(&'a [u8]);
+
+impl<'a> Integers<'a> {
+    /// Of a row that is not NULL. The later rows' bytes stay in sight, so that a word can be read at the array's end too.
+    #[inline]
+    pub fn of(arrays: &'a LargeBinaryArray, row: usize) -> Self {
+        Self(&arrays.value_data()[arrays.value_offsets()[row] as usize + 1..])
+    }
+}
+
+impl Iterator for Integers<'_> {
+    type Item = Option<i64>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Option<i64>> {
+        let (&tag, rest) = self.0.split_first().filter(|(tag, _)| **tag != END)?;
+        let sign = u64::from(tag >> 7).wrapping_sub(1);
+        let length = if tag == NULL { 0 } else { usize::from((tag ^ sign as u8) & !ZERO) };
+        let integer = match rest.first_chunk() {
+            Some(&word) => ((u64::from_be_bytes(word) ^ sign).unbounded_shr(64 - 8 * length as u32) ^ sign) as i64,
+            None => Item { key: self.0.get(..=length)?, spelling: &[] }.integer().unwrap_or(0),
+        };
+        self.0 = rest.get(length..)?;
+        Some((tag != NULL).then_some(integer))
     }
 }
 

@@ -2,14 +2,14 @@
 
 use std::cmp::Ordering;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use hashbrown::HashSet;
 use model::{Column, ColumnId, Error, Result, SqlState, schema_of};
 
 use super::{Builtin, CAST_ELEMENTS, fallible, kinds::*, seeing_nulls, total};
 use crate::{
     Coercion, Compiled, Environment,
-    array::{ArrayWriter, Decoder, Encoder, Item, arrays_in, from_elements, items},
+    array::{ArrayWriter, Decoder, Encoder, Integers, Item, arrays_in, from_elements, items},
     run::Call,
 };
 
@@ -33,34 +33,24 @@ pub const ALL: &[Builtin] = &[
         filled(|out| out.extend(items(array).take(trimmed_length(array, count)?)))),
     seeing_nulls!("array_cat", (first: List, second: List) -> List,
         first.or(second).and(filled(|out| [first, second].into_iter().flatten().try_for_each(|it| out.extend(items(it)))))),
-    total!("array_position", (array: List, one: List) -> Int, positions(array, one).next()),
-    seeing_nulls!("array_position_from", (array: List, one: List, from: Int) -> Int, position_from(array, one, from)?)
+    total!("array_position", (array: List, one: One) -> Int, positions(array, one).next()),
+    seeing_nulls!("array_position_from", (array: List, one: One, from: Int) -> Int, position_from(array, one, from)?)
         .failing(|_| true),
-    total!("array_positions", (array: List, one: List) -> List, filled(|out| {
+    total!("array_positions", (array: List, one: One) -> List, filled(|out| {
         positions(array, one).for_each(|position| out.push_integer(position.into()));
         Ok(())
     })),
-    total!("array_remove", (array: List, one: List) -> List, {
-        let unwanted = only(one);
-        filled(move |out| out.extend(items(array).filter(|item| !item.equals(unwanted))))
-    }),
-    total!("array_replace", (array: List, old: List, new: List) -> List, {
-        let (old, new) = (only(old), only(new));
-        filled(move |out| out.extend(items(array).map(|item| if item.equals(old) { new } else { item })))
-    }),
-    seeing_nulls!("array_fill", (one: List, lengths: List) -> List,
-        filled(|out| out.extend(std::iter::repeat_n(only(one.unwrap_or_default()), filled_length(lengths)?))))
+    total!("array_remove", (array: List, one: One) -> List, filled(|out| out.extend(items(array).filter(|it| !it.equals(one))))),
+    total!("array_replace", (array: List, old: One, new: One) -> List,
+        filled(|out| out.extend(items(array).map(|item| if item.equals(old) { new } else { item })))),
+    seeing_nulls!("array_fill", (one: One, lengths: List) -> List,
+        filled(|out| out.extend(std::iter::repeat_n(one.unwrap_or(Item::NULL), filled_length(lengths)?))))
         .failing(|_| true),
     total!("@>", (outer: List, inner: List) -> Bool, !has_any(outer, inner, false)),
     total!("&&", (ours: List, theirs: List) -> Bool, has_any(ours, theirs, true)),
-    total!("any_element", (one: List, array: List, orders: Int) -> Bool, any_element(only(one), array, orders)),
+    total!("any_element", (one: One, array: List, orders: Int) -> Bool, any_element(one, array, orders)),
     total!("array_of_parts", (parts: Bytea) -> List, filled(|out| out.extend(arrays_in(parts).flat_map(items)))),
 ];
-
-#[inline]
-fn only(array: &[u8]) -> Item<'_> {
-    items(array).next().unwrap_or(Item::NULL)
-}
 
 /// An empty array has no dimension, and so no length.
 fn length(array: &[u8]) -> Option<i32> {
@@ -85,16 +75,15 @@ fn filled_length(lengths: Option<&[u8]>) -> Result<usize> {
 }
 
 #[inline]
-fn positions<'a>(array: &'a [u8], one: &'a [u8]) -> impl Iterator<Item = i32> {
-    let wanted = only(one);
+fn positions<'a>(array: &'a [u8], wanted: Item<'a>) -> impl Iterator<Item = i32> {
     items(array).zip(1..).filter(move |(item, _)| item.equals(wanted)).map(|(_, position)| position)
 }
 
-fn position_from(array: Option<&[u8]>, one: Option<&[u8]>, from: Option<i32>) -> Result<Option<i32>> {
-    let (array, one) = (array.unwrap_or_default(), one.unwrap_or_default());
+fn position_from(array: Option<&[u8]>, one: Option<Item>, from: Option<i32>) -> Result<Option<i32>> {
+    let (array, one) = (array.unwrap_or_default(), one.unwrap_or(Item::NULL));
     match from {
         Some(from) => Ok(positions(array, one).find(|&position| position >= from)),
-        None if items(array).all(|item| only(one).is_null() && !item.is_null()) => Ok(None),
+        None if items(array).all(|item| one.is_null() && !item.is_null()) => Ok(None),
         None => Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, "initial position must not be null")),
     }
 }
@@ -145,16 +134,29 @@ fn construct(call: &Call) -> Result<ArrayRef> {
 
 fn subscript(call: &Call) -> Result<ArrayRef> {
     let (arrays, positions) = (Input::<List>::new(&call.args[0]), Input::<Int>::new(&call.args[1]));
+    let (column, last, is_integer) = (call.args[0].as_binary(), call.args[0].len() - 1, call.ty.physical().is_integer());
     let (mut decoder, is_long) = (Decoder::new(call.ty), call.has_long_values());
     for row in 0..call.rows {
         let at = positions.optional(row).and_then(|position| usize::try_from(position).ok()?.checked_sub(1));
-        decoder.push(arrays.optional(row).zip(at).and_then(|(array, at)| items(array).nth(at)).unwrap_or(Item::NULL));
+        match arrays.optional(row).zip(at) {
+            Some((_, at)) if is_integer => decoder.push_integer(nth(Integers::of(column, row.min(last)), at).flatten()),
+            wanted => decoder.push(wanted.and_then(|(array, at)| nth(items(array), at)).unwrap_or(Item::NULL)),
+        }
         if is_long {
             memory::check()?;
             within_limit(decoder.bytes())?;
         }
     }
     Ok(decoder.finish())
+}
+
+/// Unlike `Iterator::nth` it is inlined, so the elements that it passes over are not decoded.
+#[inline(always)]
+fn nth<T>(mut elements: impl Iterator<Item = T>, at: usize) -> Option<T> {
+    for _ in 0..at {
+        elements.next()?;
+    }
+    elements.next()
 }
 
 /// Its arguments are the arrays, whether the cast is explicit, and the time zone.

@@ -8,7 +8,7 @@ use model::{Error, Result, SqlState, Type};
 pub use crate::limit::within_limit;
 use crate::{
     Long, TimeZone,
-    array::Draft,
+    array::{Draft, Item, items},
     calendar::{self, Unit},
     decimal::{self, Decimal},
     json::{
@@ -94,6 +94,9 @@ kinds! {
         calendar::Interval = |array, row| array.value(row).into();
     /// An array of texts, or of any type for a function that typing chooses itself.
     List: Type::TEXTS, LargeBinaryArray, LargeBinaryBuilder = varying, &'a [u8] = LargeBinaryArray::value;
+    /// The only element of such an array.
+    One: Type::TEXTS, LargeBinaryArray, LargeBinaryBuilder = varying,
+        Item<'a> = |array, row| items(array.value(row)).next().unwrap_or(Item::NULL);
     Json: Type::Json, StringArray, StringBuilder = varying, Written<'a> = |array, row| Written::new(array.value(row));
     /// As it is stored.
     Jsonb: Type::Jsonb, LargeBinaryArray, LargeBinaryBuilder = varying, &'a [u8] = LargeBinaryArray::value;
@@ -236,6 +239,7 @@ pushes! {
         Some(value) => out.push(value)?,
         None => out.push_null(),
     };
+    Bytea: Option<Vec<u8>> => |out, value| out.builder.append_option(value);
     Bytea: &[u8], Vec<u8> => |out, value| {
         within_limit(out.builder.values_slice().len() + value.len())?;
         out.builder.append_value(value)

@@ -200,6 +200,22 @@ pub fn signatures() -> impl Iterator<Item = (&'static str, &'static [Type])> {
         .map(|builtin| (builtin.name(), builtin.visible_params()))
 }
 
+pub fn catalog_helper(name: &str) -> Option<&'static Builtin> {
+    catalog::ALL.iter().find(|builtin| builtin.name() == name)
+}
+
+/// The functions that SQL can call with fixed types. Each has its name, its parameters, its result, and whether it is strict
+/// and volatile.
+pub fn plain_functions() -> impl Iterator<Item = (&'static str, &'static [Type], Type, bool, bool)> {
+    LISTS[..FIRST_SPECIAL].iter().copied().flatten().filter(|builtin| !builtin.is_fixed_form()).flat_map(|builtin| {
+        let nulls: Vec<_> = builtin.params.iter().map(|&ty| Expr::Literal(model::Value::Null, ty)).collect();
+        let result = (builtin.returns)(&nulls);
+        let is_set = |name: &str| name.strip_suffix("_set").is_some_and(crate::is_set_function);
+        let names = builtin.names.split(' ').filter(move |name| !is_operator(name) && !is_set(name));
+        names.map(move |name| (name, builtin.visible_params(), result, builtin.strict, builtin.volatile))
+    })
+}
+
 pub fn is_operator(name: &str) -> bool {
     name.starts_with(|c: char| c.is_ascii_punctuation() && c != '_')
 }

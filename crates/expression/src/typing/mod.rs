@@ -16,7 +16,8 @@ pub use aggregate::{
     Spread, average, interpolate, is_paired_statistic, pair, paired_statistic, spread, sum_type, summand_type,
 };
 pub use arrays::{array_of, compare_with_elements, elements_of, several_dimensions, slice, subscript};
-pub use coerce::{Coercion, cast, common_type, common_type_of};
+pub use catalog::catalog_call;
+pub use coerce::{least_coercion, Coercion, cast, common_type, common_type_of};
 use coerce::{implicit, unify};
 pub use compare::{in_list, require_order};
 pub use conditional::{case, coalesce};
@@ -191,7 +192,8 @@ fn integer(value: i32) -> Expr {
     Expr::Literal(Value::Int(value.into()), Type::Integer)
 }
 
-fn retyped(expr: Expr, ty: Type) -> Expr {
+/// `expr` under another type that has the same bytes.
+pub fn retyped(expr: Expr, ty: Type) -> Expr {
     crate::fold::fold_call(builtins::special(builtins::RETYPED, vec![expr], ty))
 }
 

@@ -215,15 +215,15 @@ impl Connection {
         let mut memory = vec![self.hold(&statement.text, bytes, "another portal")?];
 
         let (environment, mut parameters) = (self.session.environment(), Vec::with_capacity(supplied));
-        let mut parse = |(at, (bytes, &(oid, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
+        let mut parse = |(at, (bytes, &(_, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
             memory::check()?;
             let value = match bytes {
                 None => Ok(Value::Null),
-                Some(bytes) => types::parameter(bytes, given.is_binary(at), (oid, ty), &environment),
+                Some(bytes) => types::parameter(bytes, given.is_binary(at), ty, &environment),
             };
             let value = value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?;
             // An exponent makes kilobytes of a numeric of a few characters.
-            if ty == Type::LongNumeric && expression::text_bytes(&value) > size_of::<Value>() {
+            if ty.physical() == Type::LongNumeric.physical() && expression::text_bytes(&value) > size_of::<Value>() {
                 memory
                     .push(self.session.memory().hold(expression::text_bytes(&value) + ENTRY_BYTES, "another portal")?);
             }

@@ -36,7 +36,7 @@ impl Binder<'_> {
         properties.comments.remove(&column);
         properties.comments.extend(text.clone().map(|text| (column, text)));
         match (named, on) {
-            (Named::System(_), _) => permission_denied(&source.name.schema),
+            (Named::System(_) | Named::Catalog(_), _) => permission_denied(&source.name.schema),
             (Named::Table(_), Commented::Relation { is_view: true, .. }) => {
                 fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{relation}\" is not a view"))
             }

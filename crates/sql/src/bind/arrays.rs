@@ -71,13 +71,14 @@ impl Binder<'_> {
             (_, []) => self.expr(root)?,
             (_, [field])
                 if let ast::Expr::Function(function) = unnested(root)
-                    && let name = built_in(&function.name)?
+                    && let Ok(name) = built_in(&function.name)
                     && let Some(args) =
                         plain_call(unnested(root), &name).filter(|_| expression::is_set_function(&name)) =>
             {
                 let args = self.exprs(args)?;
                 self.set_in_select_list(&name, args, Some(&identifier(field)))?
             }
+            (_, [field]) => self.expr(root).and_then(|row| self.field_of_expanded(row, &identifier(field)))?,
             _ => return Err(Error::unsupported("a field of a row")),
         };
         let picked = match chain {
@@ -118,6 +119,7 @@ impl Binder<'_> {
             let ty = match value.ty() {
                 Type::Unknown | Type::Varchar(_) => Type::Text,
                 ty if ty.is_string() && operator.contains('~') => Type::Text,
+                Type::Reg(_) => Type::Oid,
                 ty => ty.unmodified(),
             };
             array = self.cast(array, ty.array().ok_or_else(expression::several_dimensions)?, Coercion::Implicit)?;

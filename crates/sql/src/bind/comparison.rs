@@ -115,7 +115,7 @@ impl Binder<'_> {
             Ok(ty) => ty,
         };
         // Unlike `=`, a list meets a real as reals and not as doubles.
-        if constants.len() > 1 && (ty != value || ty == Type::Real || ty.is_string()) {
+        if constants.len() > 1 && (ty != value || matches!(ty, Type::Real | Type::Reg(_)) || ty.is_string()) {
             for item in &mut constants {
                 **item = self.cast((*item).clone(), ty, Coercion::Explicit)?;
             }

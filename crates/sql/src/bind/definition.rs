@@ -50,7 +50,7 @@ fn today(source: &ViewSource, named: &Named, has_alias: bool) -> Option<String> 
     let name = match named {
         Named::Table(table) => table.full_name(),
         Named::View(view) => view.name.clone(),
-        Named::System(_) => source.name.clone(),
+        Named::System(_) | Named::Catalog(_) => source.name.clone(),
     };
     let has_same_columns = named.columns().iter().map(|column| &column.name).eq(&source.columns);
     if has_same_columns && name == source.name && (source.is_qualified || name.schema == PUBLIC) {

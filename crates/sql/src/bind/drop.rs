@@ -23,7 +23,7 @@ impl Binder<'_> {
                     name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
                     return fail(SqlState::UNDEFINED_TABLE, format!("{kind} \"{name}\" does not exist"));
                 }
-                Some((full, Named::System(_))) => return permission_denied(&full.schema),
+                Some((full, Named::System(_) | Named::Catalog(_))) => return permission_denied(&full.schema),
                 Some((_, Named::Table(table))) if !of_views => tables.push(table),
                 Some((full, Named::View(_))) if of_views => views.push(full),
                 Some(_) => return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}")),

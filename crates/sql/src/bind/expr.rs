@@ -160,6 +160,9 @@ impl Binder<'_> {
         if expr.ty() == ty {
             return Ok(expr);
         }
+        if let Type::Reg(_) = ty {
+            return self.cast_to_registry(expr, ty, coercion);
+        }
         Ok(self.parameters.learn(expression::cast(expr, ty, coercion, &self.environment)?))
     }
 

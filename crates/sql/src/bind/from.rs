@@ -144,6 +144,11 @@ impl Binder<'_> {
                 let columns = fields.iter().map(|field| field.column).collect();
                 self.labelled(Logical::Values { columns, rows: table.rows }, fields, label, alias)?
             }
+            Named::Catalog(relation) => {
+                let mut rows = self.catalog_relation(relation)?;
+                rows.outputs.truncate(source.columns.len());
+                self.relation(rows, &name.name, alias)?
+            }
             Named::View(view) if self.is_outlining => {
                 let fields = fields_for(&view.columns);
                 let columns = fields.iter().map(|field| field.column).collect();
@@ -175,6 +180,9 @@ impl Binder<'_> {
         refuse(&[(with_ordinality && (describes || is_of_records), &format!("WITH ORDINALITY of {name}"))])?;
         let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
         let label = alias.as_ref().map_or(name.clone(), |alias| identifier(&alias.name));
+        if let Some(relation) = Self::catalog_table_function(&name).filter(|_| args.is_empty() && !with_ordinality) {
+            return self.catalog_relation(relation).and_then(|rows| self.relation(rows, &name, alias));
+        }
         if describes {
             let (plan, fields) = match name.as_str() {
                 "columns_of" => self.columns_of(&label, &args)?,

@@ -23,6 +23,8 @@ pub struct Call<'e> {
 /// PostgreSQL's aggregates that we lack. They are refused, where any other unknown name is undefined.
 const OTHER_AGGREGATES: &[&str] = &["bit_and", "bit_or", "bit_xor", "range_agg", "xmlagg"];
 
+const EXPAND_ARRAY: &str = "_pg_expandarray";
+
 impl<'e> Call<'e> {
     fn new(function: &'e ast::Function) -> Result<Self> {
         let ast::Function { name, uses_odbc_syntax, parameters, args, filter, null_treatment, over, within_group } =
@@ -80,6 +82,8 @@ impl Binder<'_> {
         }
         let call = Call::new(function)?;
         let name = call.name.as_str();
+        // Their argument names a sequence, and ours have no names.
+        refuse(&[(matches!(name, "nextval" | "currval" | "setval"), name)])?;
         refuse(&[(OTHER_AGGREGATES.contains(&name), &format!("the aggregate {name}"))])?;
         ordered_set::check_syntax(&call)?;
         if let Some(over) = call.over {
@@ -105,12 +109,16 @@ impl Binder<'_> {
         }
         match name {
             _ if expression::is_set_function(name) => self.set_in_select_list(name, args, None),
+            EXPAND_ARRAY => self.expand_array(args),
             "row_to_json" if matches!(call.args[..], [row] if self.is_row(row)) => self.call("to_json", args),
             _ => self.scalar_function(name, args),
         }
     }
 
     pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+        if let Some(value) = self.catalog_function(name, &args) {
+            return value;
+        }
         match (name, type_named(name)) {
             // Pools call it when they take a connection back. No session can have such a lock.
             ("pg_advisory_unlock_all", _) if args.is_empty() => Ok(Expr::Literal(Value::Text("".into()), Type::Text)),
@@ -148,6 +156,7 @@ pub fn built_in(name: &ast::ObjectName) -> Result<String> {
         Name { database: None, schema, name } if schema.as_ref().is_none_or(|schema| schema == "pg_catalog") => {
             Ok(name)
         }
+        Name { schema: Some(schema), name, .. } if schema == "information_schema" && name == EXPAND_ARRAY => Ok(name),
         name => fail(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")),
     }
 }

@@ -28,6 +28,7 @@ mod naming;
 mod ordered_set;
 mod origins;
 mod parameters;
+mod pg_catalog;
 mod query;
 mod relations;
 mod row_order;
@@ -98,6 +99,7 @@ struct Binder<'a> {
     listed_sources: Vec<ListedSource>,
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
     is_outlining: bool,
+    catalog: pg_catalog::State<'a>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
@@ -128,6 +130,7 @@ impl<'a> Binder<'a> {
             column_uses: None,
             listed_sources: Vec::new(),
             is_outlining: false,
+            catalog: Default::default(),
             deferred: HashMap::new(),
             written_out_bytes: 0,
         }

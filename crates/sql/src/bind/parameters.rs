@@ -28,6 +28,11 @@ impl<'a> Inference<'a> {
         matches!(self.given, Parameters::Declared(_)) && !self.types.is_empty()
     }
 
+    /// If not, the statement is only being described.
+    pub fn will_run(&self) -> bool {
+        matches!(self.given, Parameters::Values(_))
+    }
+
     pub fn has_values(&self) -> bool {
         matches!(self.given, Parameters::Values([_, ..]))
     }
@@ -66,9 +71,18 @@ impl Binder<'_> {
         };
         let missing = || Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"));
         let at = number.checked_sub(1).filter(|at| *at < MAX_PARAMETERS).ok_or_else(missing)?;
+        if let Some(arguments) = self.catalog.arguments.last() {
+            return arguments.get(at).cloned().ok_or_else(missing);
+        }
         let Inference { given, types, stand_ins } = &mut self.parameters;
         if let Parameters::Values(values) = given {
             let (value, ty) = values.get(at).ok_or_else(missing)?;
+            // A client's `regclass` has a name or an OID, and the other is still to be looked up.
+            if let Type::Reg(_) = ty.scalar() {
+                let (sent, ty) = (Expr::Literal(value.clone(), *ty), *ty);
+                let text = self.cast(sent, Type::Text, expression::Coercion::Explicit)?;
+                return self.cast(text, ty, expression::Coercion::Explicit);
+            }
             let exponent_bytes = if let Value::Text(text) = value { expression::exponent_bytes(text) } else { 0 };
             return self
                 .write_out(expression::text_bytes(value) + exponent_bytes)

@@ -7,12 +7,13 @@ use model::{
 };
 
 use super::{Binder, fail};
-use crate::{SystemTable, parse::Name};
+use crate::{SystemTable, parse::Name, pg_catalog};
 
 pub enum Named {
     Table(Arc<Table>),
     View(Arc<View>),
     System(SystemTable),
+    Catalog(&'static pg_catalog::Relation),
 }
 
 impl Named {
@@ -21,6 +22,7 @@ impl Named {
             Self::Table(table) => &table.columns,
             Self::View(view) => &view.columns,
             Self::System(table) => &table.columns,
+            Self::Catalog(relation) => relation.table_columns(),
         }
     }
 
@@ -36,7 +38,7 @@ impl Named {
         match self {
             Self::Table(table) => Cow::Borrowed(&table.properties),
             Self::View(view) => Cow::Borrowed(&view.properties),
-            Self::System(_) => Cow::default(),
+            Self::System(_) | Self::Catalog(_) => Cow::default(),
         }
     }
 }
@@ -44,7 +46,10 @@ impl Named {
 impl Binder<'_> {
     pub fn look_up(&self, name: &Name) -> Option<(FullName, Named)> {
         self.check_database(name).ok()?;
-        self.schemas_for(name).into_iter().find_map(|schema| {
+        let mut schemas = self.schemas_for(name);
+        // A user's table may have any name, and then hides the catalog's.
+        schemas.sort_by_key(|schema| *schema == "pg_catalog");
+        schemas.into_iter().find_map(|schema| {
             let full = FullName::new(schema, &name.name);
             self.find(&full).map(|named| (full, named))
         })
@@ -66,7 +71,8 @@ impl Binder<'_> {
         // A definition may have to be read from disk, and a statement can name thousands.
         model::interrupt::poll();
         if name.is_system() {
-            return self.schema.system_table(name).map(Named::System);
+            let of_cluster = || self.schema.system_table(name).map(Named::System);
+            return pg_catalog::relation(name).map(Named::Catalog).or_else(of_cluster);
         }
         self.schema.table(name).map(Named::Table).or_else(|| self.schema.view(name).map(Named::View))
     }
@@ -77,6 +83,12 @@ impl Binder<'_> {
         let is_written = |full: &FullName, is_qualified: bool| {
             full.name == name.name && is_qualified.then_some(&full.schema) == name.schema.as_ref()
         };
+        if self.catalog.is_in_view {
+            let full = FullName::new("pg_catalog", &name.name);
+            let named = self.find(&full).ok_or_else(|| no_such_relation(name))?;
+            let columns = named.columns().iter().map(|column| column.name.clone()).collect();
+            return Ok((ViewSource { name: full, is_qualified: false, table: None, columns }, named));
+        }
         if let Some(view) = self.open_views.last() {
             let found = view.sources_as_written().find(|(written, source)| is_written(written, source.is_qualified));
             let found = found.and_then(|(written, source)| Some((source.called(written), self.bound_to(source)?)));
@@ -84,10 +96,7 @@ impl Binder<'_> {
         }
         let listed = self.listed_sources.iter().find(|listed| is_written(&listed.name, listed.is_qualified));
         let meant = listed.map_or(name, |listed| &listed.meant);
-        let (full, named) = self.look_up(meant).ok_or_else(|| match meant.schema.as_deref() {
-            Some("pg_catalog" | "information_schema") => Error::unsupported(format!("the table {meant}")),
-            _ => no_such_relation(meant),
-        })?;
+        let (full, named) = self.look_up(meant).ok_or_else(|| no_such_relation(meant))?;
         // PostgreSQL would make the view temporary too.
         if self.defined_view.is_some() && temporary::is_temporary(&full.schema) {
             return Err(Error::unsupported("a view that reads a temporary table"));
@@ -128,7 +137,7 @@ impl Binder<'_> {
         match self.look_up(name) {
             Some((_, Named::Table(table))) => Ok(table),
             Some((_, Named::View(_))) => Err(Error::unsupported(format!("changing the view \"{name}\""))),
-            Some((full, Named::System(_))) => permission_denied(&full.schema),
+            Some((full, Named::System(_) | Named::Catalog(_))) => permission_denied(&full.schema),
             None => Err(no_such_relation(name)),
         }
     }

@@ -41,14 +41,15 @@ FROM pg_views;
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
     attnum::int AS ordinal_position, adbin AS column_default,
-    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, NULL) AS data_type,
+    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
+    CASE typcategory WHEN 'A' THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
     (CASE WHEN typname IN ('varchar', 'bpchar') AND atttypmod >= 0 THEN atttypmod - 4 END)::int AS character_maximum_length,
     (CASE WHEN typname IN ('varchar', 'bpchar') AND atttypmod >= 0 THEN (atttypmod - 4) * 4
         WHEN typname IN ('text', 'varchar', 'bpchar') THEN 1073741824 END)::int AS character_octet_length,
     (CASE WHEN typname IN ('int2', 'int4', 'int8') THEN attlen * 8 WHEN typname = 'float4' THEN 24
         WHEN typname = 'float8' THEN 53
         WHEN typname = 'numeric' AND atttypmod >= 0 THEN (atttypmod - 4) / 65536 END)::int AS numeric_precision,
-    (CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END)::int AS numeric_precision_radix,
+    (CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' AND typname <> 'oid' THEN 2 END)::int AS numeric_precision_radix,
     (CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0
         WHEN typname = 'numeric' AND atttypmod >= 0 THEN (atttypmod - 4) % 65536 END)::int AS numeric_scale,
     (CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') AND atttypmod >= 0 THEN atttypmod % 65536

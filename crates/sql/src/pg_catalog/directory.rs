@@ -1,0 +1,115 @@
+//! An OID for each schema, role, relation and constraint of a snapshot. All nodes arrive at the same ones.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use expression::Environment;
+use model::{FullName, Properties, Result, Right, Table, TableColumn, View, temporary};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Schema, Surroundings};
+
+/// Rights are given for the whole cluster, so nothing has an owner of its own. This role stands in. Nobody can log in as it.
+pub const OWNER: (u32, &str) = (10, "cluster");
+
+const FIXED_SCHEMAS: [(u32, &str); 3] = [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema")];
+
+/// PostgreSQL's own objects lie below this, and drivers know it.
+const FIRST_TABLE_OID: u32 = 16_384;
+
+/// What has no id is numbered by a hash of its name from here on, so that all nodes agree, now and later.
+const FIRST_HASHED_OID: u32 = 1 << 30;
+
+/// It holds only names. Definitions are read one at a time, since they may not fit in memory together.
+pub struct Directory<'a> {
+    pub(super) schema: &'a dyn Schema,
+    pub(super) environment: Environment,
+    pub(super) settings: Vec<(String, String)>,
+    pub(super) cursors: Vec<(String, bool)>,
+    pub(super) schemas: BTreeMap<String, u32>,
+    pub(super) roles: BTreeMap<u32, (String, Right)>,
+    pub(super) relations: HashMap<FullName, u32>,
+    /// By the OID of their table, and their name.
+    pub(super) constraints: HashMap<(u32, String), u32>,
+}
+
+/// A table or a view of the users'.
+pub(super) struct Described<'a> {
+    pub oid: u32,
+    pub name: &'a FullName,
+    pub columns: &'a [TableColumn],
+    pub properties: &'a Properties,
+    pub table: Option<&'a Table>,
+    pub view: Option<&'a Arc<View>>,
+}
+
+impl<'a> Directory<'a> {
+    pub fn new(schema: &'a dyn Schema, environment: &Environment) -> Self {
+        let Surroundings { schemas: names, mut users, settings, cursors } = schema.surroundings();
+        let mut taken = std::collections::HashSet::new();
+        let mut free_oid = |kind: char, name: &str| {
+            (hashed_oid(name)..).find(|&oid| taken.insert((kind, oid))).expect("most of the range is beyond every hash")
+        };
+        let mut schemas = BTreeMap::from(FIXED_SCHEMAS.map(|(oid, name)| (name.to_owned(), oid)));
+        for name in names {
+            schemas.entry(name).or_insert_with_key(|name| free_oid('s', name));
+        }
+        // A cluster without users lets anybody do anything.
+        users.extend(users.is_empty().then(|| (environment.user.clone(), Right::Admin)));
+        let users = users.into_iter().map(|user| (free_oid('u', &user.0), user));
+        let roles = users.chain([(OWNER.0, (OWNER.1.into(), Right::Write))]).collect();
+        let (mut relations, mut constraints) = (HashMap::new(), HashMap::new());
+        for table in schema.tables().inspect(|_| model::interrupt::poll()) {
+            let oid = table_oid(&table);
+            relations.insert(FullName::new(&table.schema, &table.name), oid);
+            for name in table.properties.checks.keys() {
+                constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));
+            }
+        }
+        for view in schema.views().inspect(|_| model::interrupt::poll()) {
+            relations.insert(view.name.clone(), free_oid('v', &format!("{}.{}", view.name.schema, view.name.name)));
+        }
+        Self { schema, environment: environment.clone(), settings, cursors, schemas, roles, relations, constraints }
+    }
+
+    pub(super) fn each_relation(&self, mut visit: impl FnMut(Described) -> Result<()>) -> Result<()> {
+        for table in self.schema.tables().inspect(|_| model::interrupt::poll()) {
+            let (name, Table { columns, properties, .. }) = (&FullName::new(&table.schema, &table.name), &*table);
+            visit(Described { oid: table_oid(&table), name, columns, properties, table: Some(&table), view: None })?;
+        }
+        self.schema.views().inspect(|_| model::interrupt::poll()).try_for_each(|view| {
+            let View { name, columns, properties, .. } = &*view;
+            visit(Described { oid: self.relations[name], name, columns, properties, table: None, view: Some(&view) })
+        })
+    }
+
+    /// Those of the users, and the catalog's own.
+    pub(super) fn all_relations(&self) -> impl Iterator<Item = (&FullName, u32)> {
+        let own = super::RELATIONS.values().filter(|relation| relation.oid != 0).map(|it| (&it.name, it.oid));
+        self.relations.iter().map(|(name, &oid)| (name, oid)).chain(own)
+    }
+
+    pub(super) fn lookup_path(&self) -> impl Iterator<Item = &str> {
+        temporary::lookup_path(&self.environment.search_path, self.schema.temporary_schema())
+    }
+
+    /// Whether its name alone finds it. A user's relation hides one of the catalog.
+    pub(super) fn is_visible(&self, name: &FullName) -> bool {
+        let has_it = |schema: &&str| self.relations.contains_key(&FullName::new(schema, &name.name));
+        self.lookup_path().find(has_it).unwrap_or("pg_catalog") == name.schema
+    }
+}
+
+fn table_oid(table: &Table) -> u32 {
+    oid_of_origin(table.origin)
+}
+
+pub(super) fn oid_of_origin(origin: model::TableId) -> u32 {
+    FIRST_TABLE_OID + origin.0
+}
+
+pub(super) fn hashed_oid(name: &str) -> u32 {
+    FIRST_HASHED_OID + (xxh3_64(name.as_bytes()) >> 35) as u32
+}

@@ -1,0 +1,124 @@
+//! The maps from text to text that `functions.txt` looks things up in.
+
+use std::fmt::Display;
+
+use expression::quote_ident;
+use itertools::Itertools;
+use model::{Distribution, Error, FullName, Result, Right, temporary};
+
+use super::{
+    Directory,
+    built_in::{FUNCTIONS, TYPES},
+    directory::Described,
+};
+
+/// The names of types that are in neither `pg_type` nor the output of `format_type`.
+const TYPE_ALIASES: [(&str, &str); 5] =
+    [("int", "int4"), ("decimal", "numeric"), ("dec", "numeric"), ("char", "bpchar"), ("float", "float8")];
+
+impl Directory<'_> {
+    /// Gives `take` each key with its value, or only the value of `wanted`.
+    pub fn map(&self, map: &str, wanted: Option<&str>, mut take: impl FnMut(&str, &str) -> Result<()>) -> Result<()> {
+        let is_wanted = |key: &str| wanted.is_none_or(|wanted| wanted == key);
+        let mut add = |key: &dyn Display, value: &dyn Display| match key.to_string() {
+            key if is_wanted(&key) => take(&key, &value.to_string()),
+            _ => Ok(()),
+        };
+        let functions = || FUNCTIONS.iter().zip(1_u32..);
+        match map {
+            "relation oid" => self.all_relations().try_for_each(|(name, oid)| {
+                let is_temporary = self.schema.temporary_schema() == Some(&name.schema);
+                let alias = is_temporary.then(|| qualified(&FullName::new(temporary::ALIAS, &name.name)));
+                let alone = self.is_visible(name).then(|| quote_ident(&name.name).into());
+                [Some(qualified(name)), alias, alone].iter().flatten().try_for_each(|key| add(key, &oid))
+            }),
+            "relation name" => self.all_relations().try_for_each(|(name, oid)| match self.is_visible(name) {
+                true => add(&oid, &quote_ident(&name.name)),
+                false => add(&oid, &qualified(name)),
+            }),
+            "is visible" => self.all_relations().try_for_each(|(name, oid)| add(&oid, &self.is_visible(name))),
+            "type oid" => TYPES.values().try_for_each(|ty| {
+                let (name, brackets) = ty.name.strip_prefix('_').map_or((&*ty.name, ""), |element| (element, "[]"));
+                let aliases = TYPE_ALIASES.iter().filter(|it| it.1 == name).map(|it| it.0).chain((name != "char").then_some(name));
+                let names = aliases.map(|name| format!("{name}{brackets}")).chain([ty.sql_name.clone()]);
+                names.chain((name != ty.name).then(|| ty.name.clone())).try_for_each(|name| add(&name, &ty.oid))
+            }),
+            "type name" => TYPES.values().try_for_each(|ty| add(&ty.oid, &ty.sql_name)),
+            "schema oid" => self.schemas.iter().try_for_each(|(name, oid)| {
+                let alias = (self.schema.temporary_schema() == Some(name)).then_some(temporary::ALIAS);
+                [&**name].into_iter().chain(alias).try_for_each(|name| add(&quote_ident(name), oid))
+            }),
+            "schema name" => self.schemas.iter().try_for_each(|(name, oid)| add(oid, name)),
+            "role oid" => self.roles.iter().try_for_each(|(oid, (name, _))| add(&quote_ident(name), oid)),
+            "role name" => self.roles.iter().try_for_each(|(oid, (name, _))| add(oid, name)),
+            "may write" => self.roles.iter().try_for_each(|(oid, (name, right))| {
+                add(oid, &(*right >= Right::Write)).and_then(|()| add(name, &(*right >= Right::Write)))
+            }),
+            "function oid" => functions().unique_by(|it| &it.0.name).try_for_each(|(it, oid)| add(&it.name, &oid)),
+            "function name" => functions().try_for_each(|(it, oid)| add(&oid, &it.name)),
+            "function result" => functions().try_for_each(|(it, oid)| add(&oid, &TYPES[&it.result].sql_name)),
+            "function arguments" => {
+                functions().try_for_each(|(it, oid)| add(&oid, &it.parameters.iter().map(|ty| &TYPES[ty].sql_name).join(", ")))
+            }
+            "search path" => {
+                add(&true, &array_text(self.lookup_path()))?;
+                add(&false, &array_text(self.environment.search_path.iter().map(String::as_str).filter(|it| *it != temporary::ALIAS)))
+            }
+            "setting" => self.settings().try_for_each(|(name, value)| add(&name.to_lowercase(), value)),
+            "description" => {
+                self.schema_comments().try_for_each(|(oid, text)| add(&format!("pg_namespace {oid} 0"), &text))?;
+                self.each_relation(|relation| {
+                    let mut texts = descriptions(&relation).into_iter();
+                    texts.try_for_each(|(at, text)| add(&format!("pg_class {} {}", relation.oid, at.map_or(0, |at| at + 1)), &text))
+                })
+            }
+            "condition" => self.each_relation(|Described { oid, properties, .. }| {
+                let mut checks = properties.checks.iter();
+                checks.try_for_each(|(name, check)| add(&self.constraints[&(oid, name.clone())], &check.condition.sql))
+            }),
+            "view" => self.each_relation(|it| match it.view.filter(|_| is_wanted(&it.oid.to_string())) {
+                Some(view) => add(&it.oid, &crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone())),
+                None => Ok(()),
+            }),
+            "bytes" => {
+                let mut all_bytes = 0;
+                self.each_relation(|Described { oid, table, .. }| {
+                    let bytes = table.map_or(0, |table| self.schema.size(table.id).1);
+                    all_bytes += bytes;
+                    add(&oid, &bytes)
+                })?;
+                add(&"all", &all_bytes)
+            }
+            _ => Err(Error::internal(format!("the catalog has no map {map}"))),
+        }
+    }
+}
+
+fn qualified(name: &FullName) -> String {
+    format!("{}.{}", quote_ident(&name.schema), quote_ident(&name.name))
+}
+
+fn array_text<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    format!("{{{}}}", names.map(|name| format!("\"{}\"", name.replace('\\', "\\\\").replace('"', "\\\""))).join(","))
+}
+
+/// Where there is no comment, the place in which psql would show one tells how a table is distributed.
+fn descriptions(Described { table, columns, properties, .. }: &Described) -> std::collections::BTreeMap<Option<usize>, String> {
+    let mut texts = std::collections::BTreeMap::new();
+    match table.map(|table| &table.distribution) {
+        None => {}
+        Some(Distribution::Replicated) => texts.extend([(None, "distributed replicated".into())]),
+        Some(Distribution::Hashed(key)) if properties.hidden.contains(&key[0]) => {
+            texts.extend([(None, "distributed randomly".into())]);
+        }
+        Some(Distribution::Hashed(key)) => {
+            texts.insert(None, format!("distributed by ({})", key.iter().map(|&at| quote_ident(&columns[at].name)).join(", ")));
+            texts.extend(key.iter().zip(1..).map(|(&at, place): (_, usize)| match key.len() {
+                1 => (Some(at), "distribution key".into()),
+                count => (Some(at), format!("distribution key, {place} of {count}")),
+            }));
+        }
+    }
+    texts.extend(properties.comments.clone());
+    texts
+}

@@ -1,0 +1,194 @@
+//! The rows of the tables that describe the cluster. Each has the columns to which `tables.txt` gives no value, in order.
+//!
+//! Where PostgreSQL has a syntax tree, we have the expression's text, which `pg_get_expr` gives back as it is.
+
+use std::{collections::BTreeSet, fmt::Display, io::Write};
+
+use expression::{ColumnBuilder, TimeZone, array::from_elements, oids, quote_ident};
+use itertools::Itertools;
+use model::{Generated, Result, Right, TableColumn, Type, Value};
+
+use super::{
+    Directory, built_in,
+    directory::{Described, OWNER, hashed_oid, oid_of_origin},
+};
+
+const PAGE_BYTES: u64 = 8192;
+const PG_CLASS: u32 = 1259;
+const PG_NAMESPACE: u32 = 2615;
+
+/// A piece ends at this much text, so that it makes a batch of the usual size at most.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// What PostgreSQL lists for each table, numbered from -1 down, with the OIDs of their types. No query can read them here.
+const SYSTEM_COLUMNS: [(&str, u32); 6] =
+    [("ctid", 27), ("xmin", 28), ("cmin", 29), ("xmax", 28), ("cmax", 29), ("tableoid", 26)];
+
+/// A table in pieces, each of which has an array for every column. As rows of `Value`s it would take twenty times as much.
+pub struct Rows<'a> {
+    pub pieces: Vec<Vec<Value>>,
+    pub longest_piece_rows: usize,
+    columns: Vec<(ColumnBuilder, Type)>,
+    rows: usize,
+    /// The texts of the piece that is being made.
+    texts: Vec<u8>,
+    /// It is told the size of each piece, and may refuse it.
+    count: &'a mut dyn FnMut(usize) -> Result<()>,
+}
+
+impl Rows<'_> {
+    pub(super) fn add(&mut self, cells: &[&dyn Display]) -> Result<()> {
+        for ((column, ty), cell) in self.columns.iter_mut().zip_eq(cells) {
+            let start = self.texts.len();
+            write!(self.texts, "{cell}")?;
+            match ty {
+                Type::Reg(_) => column.append_binary(&built_in::named_function(&cell.to_string()))?,
+                _ => column.append_text(&self.texts[start..])?,
+            }
+        }
+        self.rows += 1;
+        if self.texts.len() < PIECE_BYTES { Ok(()) } else { self.end_piece() }
+    }
+
+    fn end_piece(&mut self) -> Result<()> {
+        let rows = std::mem::take(&mut self.rows);
+        let array = |(column, ty): &mut (ColumnBuilder, Type)| {
+            Value::from_array(&from_elements(&column.finish(), *ty, [Some(0..rows)].into_iter()), 0)
+        };
+        let piece = self.columns.iter_mut().map(array).collect_vec();
+        (self.count)(piece.iter().map(expression::text_bytes).sum())?;
+        self.texts.clear();
+        self.longest_piece_rows = self.longest_piece_rows.max(rows);
+        self.pieces.extend((rows > 0).then_some(piece));
+        Ok(())
+    }
+}
+
+impl Directory<'_> {
+    pub fn rows<'a>(&self, table: &str, types: &[Type], count: &'a mut dyn FnMut(usize) -> Result<()>) -> Result<Rows<'a>> {
+        let held_as = |ty| if let Type::Reg(_) = ty { Type::Bytea } else { ty };
+        let columns = types.iter().map(|&ty| (ColumnBuilder::new(held_as(ty), TimeZone::default()), ty)).collect();
+        let mut rows = Rows { pieces: Vec::new(), longest_piece_rows: 0, columns, rows: 0, texts: Vec::new(), count };
+        self.fill(table, &mut rows)?;
+        rows.end_piece().map(|()| rows)
+    }
+
+    fn fill(&self, table: &str, rows: &mut Rows) -> Result<()> {
+        match table {
+            "pg_attrdef" => self.each_relation(|relation| defaults(relation, rows)),
+            "pg_attribute" => self.each_relation(|relation| attributes(relation, rows)),
+            "pg_class" => self.each_relation(|relation| self.class(relation, rows)),
+            "pg_constraint" => self.each_relation(|relation| self.constraints(relation, rows)),
+            "pg_cursors" => self.cursors.iter().try_for_each(|(name, with_hold)| rows.add(&[name, with_hold])),
+            // A cluster is one database, under whatever name the client asked for.
+            "pg_database" => rows.add(&[&self.environment.database]),
+            "pg_depend" => self.each_relation(|relation| self.dependencies(relation, rows)),
+            "pg_description" => {
+                self.each_relation(|Described { oid, properties, .. }| {
+                    let mut comments = properties.comments.iter();
+                    comments.try_for_each(|(at, text)| rows.add(&[&oid, &PG_CLASS, &at.map_or(0, |at| at + 1), text]))
+                })?;
+                self.schema_comments().try_for_each(|(oid, text)| rows.add(&[&oid, &PG_NAMESPACE, &0, &text]))
+            }
+            // Hints are not in `pg_index` or `pg_class`, where tools would take them for indexes.
+            "pg_indexes" => self.each_relation(|Described { name: table, columns, properties, .. }| {
+                properties.indexes.iter().try_for_each(|(name, index)| {
+                    let definition = crate::index_definition(name, index, table, columns, |name| quote_ident(name).into());
+                    rows.add(&[&table.schema, &table.name, name, &definition])
+                })
+            }),
+            "pg_namespace" => self.schemas.iter().try_for_each(|(name, oid)| rows.add(&[oid, name])),
+            // To PostgreSQL a view is a rule, which here has the OID of its view.
+            "pg_rewrite" => self.each_relation(|it| it.view.map_or(Ok(()), |_| rows.add(&[&it.oid, &it.oid]))),
+            "pg_roles" => self.roles.iter().try_for_each(|(oid, (name, right))| {
+                rows.add(&[name, &(*right == Right::Admin), &(*right == Right::Admin), &(*oid != OWNER.0), oid])
+            }),
+            "pg_settings" => self.settings().try_for_each(|(name, value)| rows.add(&[name, value])),
+            _ => built_in::fill(table, rows),
+        }
+    }
+
+    pub(super) fn settings(&self) -> impl Iterator<Item = &(String, String)> {
+        // The time zone is among them.
+        self.environment.use_zone();
+        self.settings.iter()
+    }
+
+    pub(super) fn schema_comments(&self) -> impl Iterator<Item = (u32, String)> {
+        self.schemas.iter().filter_map(|(name, &oid)| Some((oid, self.schema.schema_comment(name)?)))
+    }
+
+    fn schema_oid(&self, relation: &Described) -> u32 {
+        self.schemas.get(&relation.name.schema).copied().unwrap_or(0)
+    }
+
+    fn class(&self, relation: Described, rows: &mut Rows) -> Result<()> {
+        let (schema, Described { oid, name, columns, properties, table, .. }) = (self.schema_oid(&relation), relation);
+        let (tuples, pages, kind, identity) = match table.map(|table| self.schema.size(table.id)) {
+            Some((tuples, bytes)) => (tuples as f32, bytes.div_ceil(PAGE_BYTES).min(i32::MAX as u64), 'r', 'd'),
+            None => (-1.0, 0, 'v', 'n'),
+        };
+        let persistence = if model::temporary::is_temporary(&name.schema) { 't' } else { 'p' };
+        let checks = properties.checks.len();
+        rows.add(&[&oid, &name.name, &schema, &pages, &tuples, &persistence, &kind, &columns.len(), &checks, &identity])
+    }
+
+    fn constraints(&self, relation: Described, rows: &mut Rows) -> Result<()> {
+        relation.properties.checks.iter().try_for_each(|(name, check)| {
+            let (oid, schema) = (self.constraints[&(relation.oid, name.clone())], self.schema_oid(&relation));
+            let numbers = format!("{{{}}}", check.columns.iter().map(|at| at + 1).join(","));
+            rows.add(&[&oid, name, &schema, &relation.oid, &numbers, &format!("({})", check.condition.sql)])
+        })
+    }
+
+    /// A view's rule is part of the view, and depends on what it reads. Tools learn from this what a CASCADE drops.
+    fn dependencies(&self, Described { oid, view, .. }: Described, rows: &mut Rows) -> Result<()> {
+        let Some(view) = view else { return Ok(()) };
+        let read = view.sources.iter().filter_map(|it| it.table.map(oid_of_origin).or(self.relations.get(&it.name).copied()));
+        let all: BTreeSet<_> = read.map(|read| (read, 'n')).chain([(oid, 'i')]).collect();
+        all.iter().try_for_each(|(read, kind)| rows.add(&[&oid, read, kind]))
+    }
+}
+
+fn defaults(Described { oid, name, columns, properties, .. }: Described, rows: &mut Rows) -> Result<()> {
+    let mut add = |at: usize, text: &str| rows.add(&[&hashed_oid(&format!("{oid}.{at}")), &oid, &(at + 1), &text]);
+    properties.defaults.iter().try_for_each(|(&at, default)| add(at, &default.sql))?;
+    // Tools know a serial column by this default.
+    properties.sequences.iter().filter(|(_, it)| it.generated == Generated::Serial).try_for_each(|(&at, _)| {
+        let sequence = quote_ident(&format!("{}_{}_seq", name.name, columns[at].name)).replace('\'', "''");
+        add(at, &format!("nextval('{sequence}'::regclass)"))
+    })
+}
+
+fn attributes(Described { oid, columns, properties, table, .. }: Described, rows: &mut Rows) -> Result<()> {
+    let system = SYSTEM_COLUMNS.into_iter().filter(|_| table.is_some()).zip(1..).map(|((name, ty), n)| (name, ty, -n, None));
+    let own = columns.iter().enumerate().map(|(at, it)| (&*it.name, oids::oid(it.ty), at as i16 + 1, Some((at, it))));
+    system.chain(own).try_for_each(|(name, ty, number, own): (_, _, _, Option<(usize, &TableColumn)>)| {
+        let (at, column) = own.unzip();
+        let is_hidden = at.is_some_and(|at| properties.hidden.contains(&at));
+        let identity = match at.and_then(|at| properties.sequences.get(&at)).map(|sequence| sequence.generated) {
+            Some(Generated::Always) => "a",
+            Some(Generated::ByDefault) => "d",
+            Some(Generated::Serial) | None => "",
+        };
+        let ty = &built_in::TYPES[&ty];
+        rows.add(&[
+            &oid,
+            &name,
+            &if is_hidden { 0 } else { ty.oid },
+            &column.map_or(0, |_| -1),
+            &ty.length,
+            &number,
+            &u8::from(column.is_some_and(|column| column.ty.is_array())),
+            &column.map_or(-1, |column| oids::modifier(column.ty)),
+            &ty.is_by_value(),
+            &ty.alignment,
+            &ty.storage,
+            &column.is_none_or(|column| column.not_null),
+            &(at.is_some_and(|at| properties.fills(at)) && identity.is_empty()),
+            &identity,
+            &is_hidden,
+            &ty.collation,
+        ])
+    })
+}
