@@ -10,6 +10,7 @@
 //! One invariant is shared with every crate that makes arrays: a `Type::Numeric` never has more digits than its
 //! precision. Arithmetic skips its overflow checks on the strength of that.
 
+mod access_paths;
 mod builtins;
 mod calendar;
 mod comoments;
@@ -33,6 +34,7 @@ mod typing;
 mod unicode;
 mod zone;
 
+pub use access_paths::{AccessPath, Link, access_paths};
 pub use builtins::{Constraint, checked, function_signatures, key_bucket, key_range, quote_ident, signatures};
 pub use comoments::CoMoments;
 pub use display::display;

@@ -243,10 +243,21 @@ pub struct Join {
     pub kind: JoinKind,
     /// The side that goes into the hash table. Either is legal for every kind.
     pub build: Side,
-    /// With none, every pair of rows is tried.
     pub keys: Vec<JoinKey>,
-    /// What else must be true for a pair to match.
+    /// What else must be true for a pair to match. If it has no `expression::access_paths`, every pair of rows with equal
+    /// keys is tried.
     pub residual: Expr,
+    pub nearest: Option<Nearest>,
+}
+
+/// Of each left row's matches, only the first `count` in the order of a right column are needed. The join may deliver
+/// any of the others too.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Nearest {
+    pub order: SortKey,
+    pub count: u64,
+    /// Those that tie with the last are needed too.
+    pub with_ties: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

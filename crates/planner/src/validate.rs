@@ -387,7 +387,8 @@ fn check_columns(plan: &Plan) -> Result<()> {
             (exprs.iter().flat_map(|it| Expr::columns(&it.1)).collect(), and(exprs.iter().map(|it| it.0).collect()))
         }
         Operator::Join(join) => {
-            let reads = join.keys.iter().flat_map(|key| [key.left, key.right]).chain(join.residual.columns()).collect();
+            let reads = join.keys.iter().flat_map(|key| [key.left, key.right]).chain(join.residual.columns());
+            let reads = reads.chain(join.nearest.map(|it| it.order.column)).collect();
             match join.kind {
                 JoinKind::Semi | JoinKind::Anti => (reads, plan.inputs[0].columns.clone()),
                 JoinKind::Mark(mark) => (reads, [&plan.inputs[0].columns[..], &[mark]].concat()),

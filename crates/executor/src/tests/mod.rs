@@ -42,7 +42,7 @@ fn exchange(input: Plan, route: Route, senders: &Nodes, receivers: &Nodes) -> Pl
 /// The values of `A` on the left, once for each equal `B` on the right.
 fn join(left: Plan, right: Plan) -> Plan {
     let keys = vec![JoinKey { left: A, right: B, nulls_match: false }];
-    let join = Join { kind: JoinKind::Inner, build: Side::Right, keys, residual: Expr::TRUE };
+    let join = Join { kind: JoinKind::Inner, build: Side::Right, keys, residual: Expr::TRUE, nearest: None };
     Plan { operator: Operator::Join(join), inputs: vec![left, right], columns: vec![A] }
 }
 
@@ -91,7 +91,7 @@ async fn every_run_counts_the_rows_of_each_operator_and_its_own_cpu() {
     let all = cluster.first(3);
     // It compares nine million pairs on each node, and the other operators see a few thousand rows.
     let residual = Expr::from(A).compare(Comparison::Equal, B.into());
-    let loops = Join { kind: JoinKind::Inner, build: Side::Right, keys: Vec::new(), residual };
+    let loops = Join { kind: JoinKind::Inner, build: Side::Right, keys: Vec::new(), residual, nearest: None };
     let costly = Plan { operator: Operator::Join(loops), ..join(series(A, 4500), series(B, 2000)) };
     let passed_on = Plan { operator: Operator::Map(Vec::new()), inputs: vec![costly], columns: vec![A] };
     let job = hold(1, exchange(passed_on, Route::Spread(vec![A]), &all, &all), &all);

@@ -8,6 +8,7 @@ mod from;
 mod identities;
 mod order;
 mod scales;
+mod searches;
 mod select;
 mod subquery;
 mod warehouse;
@@ -110,6 +111,9 @@ pub fn query(dice: &Dice, relations: &[Relation]) -> Query {
     }
     if let Some(sql) = dice.maybe(15, || generator.scales_query()).flatten() {
         return Query { sql, ordered: false, may_fail: false, chooses: false };
+    }
+    if let Some(sql) = dice.maybe(15, || generator.search_query()).flatten() {
+        return Query { sql, ordered: false, may_fail: false, chooses: true };
     }
     Query { chooses: chooses(&relation.sql), sql: relation.sql, ordered, may_fail: generator.may_fail.get() }
 }

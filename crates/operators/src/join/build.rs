@@ -15,6 +15,7 @@ use super::{
     ProbeFilter, Spilled, Task,
     codes::KeyRanges,
     index::index_bytes,
+    search::Paths,
     shape::Shape,
     spiller::Spiller,
     table::{Table, copied_bytes},
@@ -120,6 +121,8 @@ pub struct Resident {
     column_bytes: Vec<usize>,
     keys: Vec<usize>,
     copied_bytes: usize,
+    paths: Option<Arc<Paths>>,
+    search_bytes: usize,
 }
 
 impl Resident {
@@ -134,6 +137,8 @@ impl Resident {
             column_bytes,
             keys: shape.build.keys.clone(),
             copied_bytes: 0,
+            paths: shape.paths().cloned(),
+            search_bytes: 0,
         }
     }
 
@@ -143,6 +148,7 @@ impl Resident {
             self.rows += batch.num_rows();
             self.held_bytes += memory::held_bytes(&batch);
             self.copied_bytes += copied_bytes(&self.keys, &batch);
+            self.search_bytes += self.paths.as_ref().map_or(0, |paths| paths.index_bytes(&batch));
             for (bytes, array) in self.column_bytes.iter_mut().zip(batch.columns()) {
                 *bytes += match Cells::new(array) {
                     Cells::Fixed { bytes, .. } => bytes.len(),
@@ -156,7 +162,7 @@ impl Resident {
 
     /// The memory stays reserved.
     fn take_batches(&mut self) -> Vec<RecordBatch> {
-        (self.rows, self.held_bytes, self.copied_bytes) = (0, 0, 0);
+        (self.rows, self.held_bytes, self.copied_bytes, self.search_bytes) = (0, 0, 0, 0);
         self.column_bytes.fill(0);
         std::mem::take(&mut self.batches)
     }
@@ -170,11 +176,12 @@ impl Resident {
     /// Columns are put together one at a time, and the copies of the keys and the index are made after that.
     fn peak_bytes(&self) -> usize {
         let largest_column_bytes = self.column_bytes.iter().copied().max().unwrap_or(0);
-        self.held_bytes + largest_column_bytes.max(self.copied_bytes + index_bytes(self.rows, &self.ranges))
+        self.held_bytes
+            + largest_column_bytes.max(self.copied_bytes + self.search_bytes + index_bytes(self.rows, &self.ranges))
     }
 
     pub async fn into_table(mut self, shape: &Shape) -> Result<Table> {
         self.budget.resize(self.peak_bytes());
-        Table::new(shape, self.batches, &self.ranges, self.budget).await
+        Table::new(shape, self.batches, &self.ranges, self.search_bytes, self.budget).await
     }
 }

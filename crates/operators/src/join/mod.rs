@@ -10,6 +10,7 @@ mod codes;
 mod filter;
 mod index;
 mod probe;
+mod search;
 mod shape;
 mod spiller;
 mod table;
@@ -174,7 +175,7 @@ impl Task {
 
         // Now that both sizes are known, the smaller side goes into the table.
         let needed_bytes = |side: &Partition| side.bytes() + index::most_index_bytes(side.rows());
-        if needed_bytes(&probe) < needed_bytes(&build) {
+        if needed_bytes(&probe) < needed_bytes(&build) && !shape.wants_nearest() {
             (build, probe, shape) = (probe, build, shape.flipped());
         }
         if build.rows() == 0 && !shape.probe.role.delivers_unmatched() {

@@ -8,10 +8,12 @@ use arrow::{
     compute::FilterBuilder,
 };
 use expression::take;
+use memory::Reservation;
 use model::Result;
 
 use super::{
     index::Pairs,
+    search::Search,
     shape::{Layout, Role, Shape, Source},
     table::Table,
 };
@@ -37,6 +39,8 @@ pub struct Probe<'a> {
     widths: Widths,
     /// The probe rows whose chains have not ended, each with the next build row to try.
     cursors: Pairs,
+    /// Takes the place of the cursors where chains are long.
+    search: Option<(Search<'a>, Reservation)>,
     /// This round's pairs with equal keys, of which the first `done` have been dealt with.
     pairs: Pairs,
     done: usize,
@@ -91,6 +95,7 @@ impl<'a> Probe<'a> {
             batch,
             widths,
             cursors,
+            search: None,
             pairs,
             done: 0,
             rounds: 0,
@@ -121,7 +126,13 @@ impl<'a> Probe<'a> {
     /// Each call does a bounded amount of work, and so may return a batch with no rows.
     pub fn next(&mut self) -> Result<Option<RecordBatch>> {
         if self.done == self.pairs.probe.len() {
-            self.start_round();
+            self.choose_search()?;
+            match &mut self.search {
+                Some((search, _)) => {
+                    (self.pairs, self.done) = (search.propose(self.limits.batch_rows, &self.matched)?, 0)
+                }
+                None => self.start_round(),
+            }
         }
         if self.done < self.pairs.probe.len() {
             return self.next_pairs().map(Some);
@@ -131,6 +142,17 @@ impl<'a> Probe<'a> {
         self.owed_alone.start += rows;
         let owed = || alone(self.shape, Source::Probe, &self.batch.slice(start, rows), &self.matched[start..][..rows]);
         (rows > 0).then(owed).transpose()
+    }
+
+    fn choose_search(&mut self) -> Result<()> {
+        if let (Some(indexes), 0, None) = (&self.table.indexes, self.rounds, &self.search)
+            && let Some(search) = indexes.search(self.table, &self.batch, &self.cursors)?
+        {
+            let mut memory = self.limits.account.reservation();
+            memory.resize(self.batch.num_rows() * Search::BYTES_PER_ROW);
+            self.search = Some((search, memory));
+        }
+        Ok(())
     }
 
     fn start_round(&mut self) {
@@ -179,7 +201,12 @@ impl<'a> Probe<'a> {
             if shape.probe.role == Role::Silent {
                 pairs.retain(|_, _, build| !table.is_matched(build));
             }
-            let selected = residual.select(&self.gather(layout, pairs.clone())?)?;
+            let layout = shape.paths().filter(|_| self.search.is_some()).map_or(layout, |paths| &paths.tested);
+            let tested = self.gather(layout, pairs.clone())?;
+            let selected = match &mut self.search {
+                Some((search, _)) => search.test(&tested)?,
+                None => residual.select(&tested)?,
+            };
             pairs.retain(|at, _, _| selected.value(at));
             if shape.probe.role.tracks_matches() {
                 pairs.probe.iter().for_each(|&row| self.matched[row as usize] = true);

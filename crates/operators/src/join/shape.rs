@@ -5,11 +5,12 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use expression::Compiled;
 use model::{
-    Column, Expr, Result,
+    Column, Comparison, Expr, Result,
     logical::JoinKind,
     plan::{Join, Plan, Side},
 };
 
+use super::search::Paths;
 use crate::batch::{position, positions, schema_for};
 
 #[derive(Clone)]
@@ -22,6 +23,8 @@ pub struct Shape {
     pub key_step: u64,
     pub residual: Option<(Arc<Compiled>, Layout)>,
     pub output: Layout,
+    /// The ways to search the table, and those that there would be with the other side in it.
+    paths: [Option<Arc<Paths>>; 2],
 }
 
 #[derive(Clone)]
@@ -84,24 +87,32 @@ impl Shape {
         let layout = |columns: &[Column]| -> Result<_> {
             Ok(Layout { sources: columns.iter().map(source).collect::<Result<_>>()?, schema: schema_for(columns) })
         };
-        let residual = match &join.residual {
-            residual if *residual == Expr::TRUE => None,
-            residual => Some((Arc::new(Compiled::new(residual, &residual.columns())?), layout(&residual.columns())?)),
-        };
-        let shape = Self {
+        let mut shape = Self {
             probe: input(left, join.keys.iter().map(|key| key.left).collect(), left_role)?,
             build: input(right, join.keys.iter().map(|key| key.right).collect(), right_role)?,
             nulls_match: join.keys.iter().map(|key| key.nulls_match).collect(),
             key_step: 1,
-            residual,
+            residual: None,
             output: layout(&plan.columns)?,
+            paths: [None, None],
         };
+        if join.residual != Expr::TRUE {
+            let read = join.residual.columns();
+            shape.residual = Some((Arc::new(Compiled::new(&join.residual, &read)?), layout(&read)?));
+            let equal_keys = Expr::all(join.keys.iter().map(|key| {
+                let comparison = if key.nulls_match { Comparison::NotDistinct } else { Comparison::Equal };
+                Expr::from(key.left).compare(comparison, key.right.into())
+            }));
+            let paths = |sides| Paths::new(sides, &equal_keys, &join.residual, join.nearest);
+            shape.paths = [paths([&shape.build, &shape.probe])?, paths([&shape.probe, &shape.build])?];
+        }
         Ok(if join.build == Side::Right { shape } else { shape.flipped() })
     }
 
     /// The same join with the other side in the table.
     pub fn flipped(mut self) -> Self {
         std::mem::swap(&mut self.build, &mut self.probe);
+        self.paths.reverse();
         let residual = self.residual.iter_mut().flat_map(|(_, layout)| &mut layout.sources);
         for source in self.output.sources.iter_mut().chain(residual) {
             *source = match *source {
@@ -116,6 +127,15 @@ impl Shape {
     /// The key columns of `side` in which a NULL matches nothing.
     pub fn strict_keys<'a>(&'a self, side: &'a Input) -> impl Iterator<Item = usize> + 'a {
         side.keys.iter().zip(&self.nulls_match).filter(|(_, nulls_match)| !**nulls_match).map(|(&at, _)| at)
+    }
+
+    pub fn paths(&self) -> Option<&Arc<Paths>> {
+        self.paths[0].as_ref()
+    }
+
+    /// Whether it can leave out all but each probe row's nearest matches. With its sides exchanged it could not.
+    pub fn wants_nearest(&self) -> bool {
+        self.paths().is_some_and(|paths| paths.nearest.is_some())
     }
 
     pub fn delivers_pairs(&self) -> bool {

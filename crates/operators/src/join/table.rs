@@ -18,6 +18,7 @@ use super::{
     codes::{Coder, KeyRanges, forget_unequal},
     index::{Index, Pairs, in_batches},
     probe::{alone, most_alone},
+    search::Indexes,
     shape::{Shape, Source},
 };
 use crate::{
@@ -44,6 +45,8 @@ pub struct Table {
     index: Index,
     /// For each row, the next one with the same key. Empty if all keys differ.
     pub next: Vec<u32>,
+    /// Only if the condition has access paths, and some key repeats.
+    pub indexes: Option<Indexes>,
     /// Which rows have had a match. Empty if that does not matter.
     matched: Vec<AtomicBool>,
     /// Rows before this one have been handed out by `next_leftovers`.
@@ -52,8 +55,14 @@ pub struct Table {
 }
 
 impl Table {
-    /// `budget` must cover the batches, `index_bytes` and `copied_bytes`.
-    pub async fn new(shape: &Shape, batches: Vec<RecordBatch>, ranges: &KeyRanges, mut budget: Budget) -> Result<Self> {
+    /// `budget` must cover the batches, `index_bytes`, `copied_bytes` and `search_bytes`.
+    pub async fn new(
+        shape: &Shape,
+        batches: Vec<RecordBatch>,
+        ranges: &KeyRanges,
+        search_bytes: usize,
+        mut budget: Budget,
+    ) -> Result<Self> {
         let batch = put_together(shape, batches).await?;
         let (rows, rows_bytes) = (batch.num_rows(), memory::held_bytes(&batch));
         let keys = canonical_columns(&batch, &shape.build.keys);
@@ -67,6 +76,8 @@ impl Table {
         let hashed_keys = if matches!(coder, Coder::Hashed { .. }) { keys } else { Vec::new() };
         let tracked_rows = if shape.build.role.tracks_matches() { rows } else { 0 };
         let copies_bytes = if hashed_keys.is_empty() { 0 } else { copied_bytes(&shape.build.keys, &batch) };
+        let indexes = shape.paths().filter(|_| !next.is_empty()).map(Indexes::new);
+        let rows_bytes = rows_bytes + if indexes.is_some() { search_bytes } else { 0 };
         budget.resize(rows_bytes + copies_bytes + index.held_bytes() + size_of_val(next.as_slice()) + tracked_rows);
 
         let gathered = shape.gathered().filter_map(|source| match source {
@@ -80,6 +91,7 @@ impl Table {
             hashed_keys,
             index,
             next,
+            indexes,
             matched: (0..tracked_rows).map(|_| AtomicBool::new(false)).collect(),
             leftovers_from: Mutex::new(0),
             _budget: budget,

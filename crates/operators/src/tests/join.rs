@@ -31,7 +31,7 @@ proptest! {
                 && compared.is_none_or(|at| l[at] != Value::Null && l[at] < r[at])
         };
         let expected = nested_loops(kind, &left, &right, matches);
-        let join = Join { kind, build: case.pick(&[Side::Left, Side::Right]), keys, residual };
+        let join = Join { kind, build: case.pick(&[Side::Left, Side::Right]), keys, residual, nearest: None };
         case.expect(Operator::Join(join), &[&left, &right], &expected);
     }
 }
@@ -50,7 +50,7 @@ fn integer_keys_match_whatever_their_remainders() {
         });
         let keys = vec![JoinKey { left: left.columns[0], right: right.columns[0], nulls_match: true }];
         let expected = nested_loops(JoinKind::Full, &left, &right, |l, r| l == r);
-        let join = Join { kind: JoinKind::Full, build: Side::Right, keys, residual: Expr::TRUE };
+        let join = Join { kind: JoinKind::Full, build: Side::Right, keys, residual: Expr::TRUE, nearest: None };
         case.expect(Operator::Join(join), &[&left, &right], &expected);
     }
 }
@@ -65,12 +65,17 @@ fn many_chains_of_dense_or_sparse_keys_are_walked_to_their_ends() {
         });
         let keys = vec![JoinKey { left: left.columns[0], right: right.columns[0], nulls_match: false }];
         let expected = nested_loops(JoinKind::Full, &left, &right, |l, r| l[0] == r[0]);
-        let join = Join { kind: JoinKind::Full, build: Side::Right, keys, residual: Expr::TRUE };
+        let join = Join { kind: JoinKind::Full, build: Side::Right, keys, residual: Expr::TRUE, nearest: None };
         case.expect(Operator::Join(join), &[&left, &right], &expected);
     }
 }
 
-fn nested_loops(kind: JoinKind, left: &Relation, right: &Relation, matches: impl Fn(&Row, &Row) -> bool) -> Relation {
+pub fn nested_loops(
+    kind: JoinKind,
+    left: &Relation,
+    right: &Relation,
+    matches: impl Fn(&Row, &Row) -> bool,
+) -> Relation {
     let nulls = |side: &Relation| vec![Value::Null; side.columns.len()];
     let mut rows = Vec::new();
     for l in &left.rows {
@@ -103,6 +108,7 @@ fn simple_join(kind: JoinKind, build: &[i64], probe: Vec<Batches>, filter: Probe
         build: Side::Right,
         keys: vec![JoinKey { left, right, nulls_match: false }],
         residual: Expr::TRUE,
+        nearest: None,
     };
     let context = Context { account: Governor::new(1 << 30, std::env::temp_dir()).unwrap().account(), workers: 1 };
     let plan = plan(Operator::Join(join), [&[left][..], &[right]], &[left]);

@@ -80,7 +80,13 @@ fn assert_runs_bounded(start: impl Fn(&Context) -> Result<Vec<Batches>> + Sync, 
 
 fn join(kind: JoinKind, build: Side) -> Plan {
     let all @ [left, _, right, _] = columns();
-    let join = Join { kind, build, keys: vec![JoinKey { left, right, nulls_match: false }], residual: Expr::TRUE };
+    let join = Join {
+        kind,
+        build,
+        keys: vec![JoinKey { left, right, nulls_match: false }],
+        residual: Expr::TRUE,
+        nearest: None,
+    };
     plan(Operator::Join(join), [&all[..2], &all[2..]], if kind == JoinKind::Semi { &all[..2] } else { &all })
 }
 

@@ -4,6 +4,7 @@
 mod aggregate;
 mod join;
 mod memory_held;
+mod search;
 mod small;
 mod speed;
 mod window;

@@ -67,7 +67,7 @@ async fn time(name: &str, plan: &Plan, inputs: &[&[RecordBatch]], pool_bytes: us
 async fn of_joins() {
     let (left, right) = (columns(0), columns(4));
     let keys = vec![JoinKey { left: left[0], right: right[0], nulls_match: false }];
-    let join = Join { kind: JoinKind::Inner, build: Side::Right, keys, residual: Expr::TRUE };
+    let join = Join { kind: JoinKind::Inner, build: Side::Right, keys, residual: Expr::TRUE, nearest: None };
     let plan = plan(Operator::Join(join), [&left[..2], &right[..2]], &[left[1], right[1]]);
     let shapes = [
         ("dense", 100_000, 1, 1, 1),

@@ -49,7 +49,9 @@ impl<'a> Call<'a> {
                     most_result_bytes.saturating_mul(frame_rows.min(tape.longest_partition_rows) as usize);
                 Some(sliding::strings(tape, args[0], args[1]))
             }
-            WindowFunction::Aggregate(function) => Some(sliding::aggregate(tape, function, first_arg, ty)),
+            WindowFunction::Aggregate(function) => {
+                Some(sliding::aggregate(tape, function, first_arg, ty, call.frame.start != Bound::Unbounded))
+            }
             WindowFunction::Ntile(0) => {
                 return Err(Error::new(
                     SqlState::INVALID_PARAMETER_VALUE,

@@ -2,7 +2,7 @@
 //!
 //! The sorted rows are put on a *tape*, in memory or on disk. As the current row moves forward, so do the ends of its
 //! partition, of its peers and of its frame. Each of those is followed by a cursor that holds one block of the tape.
-//! So no partition has to fit into memory, and no row is visited more than a few times, except by a sum of floats.
+//! So no partition has to fit into memory, and no row is visited more than a few times, except by a short sum of floats.
 
 mod call;
 mod frame;

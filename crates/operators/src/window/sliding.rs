@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use arrow::array::{ArrayRef, AsArray, StringBuilder};
+use arrow::{
+    array::{ArrayRef, AsArray, StringBuilder},
+    compute::interleave,
+};
 use futures::{FutureExt, future::BoxFuture};
 use memory::Reservation;
 use model::{Aggregate, Error, Result, SqlState, Type};
@@ -15,6 +18,9 @@ use crate::{
 
 const ROWS_PER_CHECK: u64 = 1 << 16;
 
+/// Up to this length, adding each frame of floats anew costs less than sorting the rows did (journal 1323).
+const MOST_ROWS_IN_ORDER: u64 = 128;
+
 /// A frame's text may always be this long, and may never be longer than PostgreSQL's values.
 const TEXT_BYTES: Range<usize> = 4 << 20..1 << 30;
 
@@ -23,17 +29,20 @@ pub trait Sliding: Send + Sync {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>>;
 }
 
-pub fn aggregate(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> Box<dyn Sliding + '_> {
-    struct Maker<'a>(&'a Tape, usize, Type, bool);
+pub fn aggregate(
+    tape: &Tape,
+    function: Aggregate,
+    column: usize,
+    ty: Type,
+    start_moves: bool,
+) -> Box<dyn Sliding + '_> {
+    struct Maker<'a>(&'a Tape, usize, Type, bool, bool);
     impl<'a> WithAccumulator for Maker<'a> {
         type Made = Box<dyn Sliding + 'a>;
 
         fn with<A: Accumulator>(self) -> Self::Made {
-            let Self(tape, column, ty, adds_floats) = self;
-            if adds_floats {
-                return Box::new(InOrder::<A> { ty, singles: Singles::new(tape, column), last: Default::default() });
-            }
-            Box::new(TwoStacks::<A> {
+            let Self(tape, column, ty, adds_floats, start_moves) = self;
+            let stacks = TwoStacks::<A> {
                 ty,
                 front: Singles::new(tape, column),
                 back: Singles::new(tape, column),
@@ -43,11 +52,41 @@ pub fn aggregate(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> B
                 middle: 0,
                 tail: A::default(),
                 end: 0,
-            })
+            };
+            if !adds_floats {
+                return Box::new(stacks);
+            }
+            let in_order = InOrder::<A> { ty, singles: Singles::new(tape, column), last: Default::default() };
+            if start_moves { Box::new(FloatSums { in_order, stacks }) } else { Box::new(in_order) }
         }
     }
     let adds_floats = function == Aggregate::Sum && matches!(ty, Type::Real | Type::Double);
-    accumulator::choose(function, ty, Maker(tape, column, ty, adds_floats))
+    accumulator::choose(function, ty, Maker(tape, column, ty, adds_floats, start_moves))
+}
+
+/// Adding every frame from its first row on takes the rows times the frame's length. So only short frames are.
+struct FloatSums<'a, A> {
+    in_order: InOrder<'a, A>,
+    stacks: TwoStacks<'a, A>,
+}
+
+impl<A: Accumulator> Sliding for FloatSums<'_, A> {
+    fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
+        let work = async move {
+            let (mut parts, mut places) = ([Vec::new(), Vec::new()], Vec::with_capacity(frames.len()));
+            for frame in frames {
+                let part = usize::from(frame.end - frame.start > MOST_ROWS_IN_ORDER);
+                places.push((part, parts[part].len()));
+                parts[part].push(frame.clone());
+            }
+            match self.stacks.over(&parts[1]).await {
+                // A part of a sum may overflow where the sum in order does not.
+                Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => self.in_order.over(frames).await,
+                long => Ok(interleave(&[&self.in_order.over(&parts[0]).await?, &long?], &places)?),
+            }
+        };
+        work.boxed()
+    }
 }
 
 /// A sum of floats depends on the order of its terms. So, as in PostgreSQL, a frame is added from its first row on,

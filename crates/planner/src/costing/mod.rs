@@ -3,5 +3,6 @@
 pub mod common;
 pub mod cost;
 pub mod estimate;
+pub mod searched;
 pub mod selectivity;
 pub mod span;

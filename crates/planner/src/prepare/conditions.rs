@@ -160,7 +160,27 @@ pub fn becomes_null(expr: &Expr, columns: &[Column]) -> bool {
 
 /// The conjuncts of a condition, folded, with `(a AND b) OR (a AND c)` written as `a AND (b OR c)`.
 pub fn split(condition: Expr) -> Vec<Expr> {
-    fold(condition).conjuncts().into_iter().flat_map(factor).collect()
+    fold(condition).conjuncts().into_iter().flat_map(factor).map(null_safe).collect()
+}
+
+/// `a = b OR (a IS NULL AND b IS NULL)` is true exactly where `a IS NOT DISTINCT FROM b` is, which can be a join's key.
+/// Elsewhere the first may be NULL and the second false, so this is only for a condition that must hold.
+fn null_safe(condition: Expr) -> Expr {
+    // A cast is NULL only if its argument is.
+    fn uncast(expr: &Expr) -> &Expr {
+        if let Expr::Call { function: Function::Cast, args, .. } = expr { uncast(&args[0]) } else { expr }
+    }
+    let merged = |equal: &[Expr], nulls: &[Expr]| {
+        let ([equal], [first, second]) = (equal, nulls) else { return None };
+        let (a, b, _) = equality(equal).filter(|_| is_movable(equal))?;
+        let tests = |test: &Expr, value| matches!(test, Expr::Call { function: Function::IsNull, args, .. } if uncast(&args[0]) == uncast(value));
+        let is_pair = tests(first, a) && tests(second, b) || tests(first, b) && tests(second, a);
+        is_pair.then(|| a.clone().compare(Comparison::NotDistinct, b.clone()))
+    };
+    match arms(&condition).as_deref() {
+        Some([first, second]) => merged(first, second).or_else(|| merged(second, first)).unwrap_or(condition),
+        _ => condition,
+    }
 }
 
 fn factor(condition: Expr) -> Vec<Expr> {

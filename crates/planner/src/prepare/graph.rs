@@ -11,7 +11,7 @@ use itertools::Itertools;
 use model::{
     Column, Comparison, Expr,
     logical::{JoinKind, Logical},
-    plan::JoinKey,
+    plan::{JoinKey, Nearest},
 };
 
 use crate::prepare::{
@@ -39,6 +39,8 @@ pub struct Graph {
     uses: Vec<(Column, Set)>,
     /// The aggregation above, if a part of it may be done below the joins.
     pub summary: Option<Summary>,
+    /// Only for a graph of one join.
+    pub nearest: Option<Nearest>,
 }
 
 pub struct Relation {
@@ -168,6 +170,7 @@ impl Graph {
         // A full join would pad a partial count with NULL, and a volatile condition decides for each row anew.
         let fixed = |it: &Attachment| it.kind == JoinKind::Full || !it.on.iter().all(is_movable);
         if grouping.merges().is_some()
+            && self.nearest.is_none()
             && grouping.exprs_for(&arguments).iter().all(|(_, expr)| is_movable(expr))
             && !self.relations.iter().filter_map(|relation| relation.attachment.as_ref()).any(fixed)
         {
@@ -225,6 +228,8 @@ fn first_in(class: &[(Set, Column)], set: Set) -> Option<Column> {
     class.iter().find(|member| member.0 & set != 0).map(|member| member.1)
 }
 
+type Lower<'a, L> = &'a mut dyn FnMut(&mut L, Logical, &[Column]) -> LogicalNode;
+
 /// A graph in the making.
 #[derive(Default)]
 struct Parts {
@@ -244,14 +249,29 @@ impl Parts {
 
 impl Lowering<'_> {
     pub fn graph(&mut self, joins: Logical, output: &[Column]) -> Graph {
-        let mut parts = Parts { read: output.to_vec(), ..Parts::default() };
         if matches!(joins, Logical::Join { .. }) && !Graph::can_hold(&joins) {
-            let (kind, left, right, on) = self.name_keys(joins, &mut parts);
-            parts.relations = vec![(left, None), (right, Some(Attachment { kind, on, needs: 0 }))];
-        } else {
-            self.dissolve(joins, &mut parts);
+            return self.pair(joins, output, None, &mut Self::lower);
         }
+        let mut parts = Parts { read: output.to_vec(), ..Parts::default() };
+        self.dissolve(joins, &mut parts);
+        self.assemble(parts, output, &mut Self::lower)
+    }
 
+    /// The graph of one join that stays as it is written.
+    pub fn pair(
+        &mut self,
+        join: Logical,
+        output: &[Column],
+        nearest: Option<Nearest>,
+        lower_left: Lower<Self>,
+    ) -> Graph {
+        let mut parts = Parts { read: output.to_vec(), ..Parts::default() };
+        let (kind, left, right, on) = self.name_keys(join, &mut parts);
+        parts.relations = vec![(left, None), (right, Some(Attachment { kind, on, needs: 0 }))];
+        Graph { nearest, ..self.assemble(parts, output, lower_left) }
+    }
+
+    fn assemble(&mut self, parts: Parts, output: &[Column], lower_first: Lower<Self>) -> Graph {
         self.numbered += 1;
         let mut graph = Graph {
             id: self.numbered,
@@ -262,9 +282,13 @@ impl Lowering<'_> {
             output: output.to_vec(),
             uses: vec![],
             summary: None,
+            nearest: None,
         };
         for (logical, attached) in parts.relations {
-            let node = self.lower(logical, &parts.read);
+            let node = match graph.relations.is_empty() {
+                true => lower_first(self, logical, &parts.read),
+                false => self.lower(logical, &parts.read),
+            };
             let mut columns = node.columns.clone();
             let attachment = attached.map(|Attachment { kind, on, .. }| {
                 let reads = on.iter().flat_map(Expr::columns).collect_vec();

@@ -3,6 +3,7 @@
 pub mod conditions;
 pub mod graph;
 pub mod late;
+pub mod nearest;
 pub mod normalize;
 pub mod stored;
 pub mod tree;

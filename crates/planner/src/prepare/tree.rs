@@ -16,6 +16,7 @@ use crate::{
         conditions::{is_movable, is_not_null, is_worth_substituting, substitute},
         graph::Graph,
         late,
+        nearest::Firsts,
         normalize::push,
     },
 };
@@ -182,13 +183,7 @@ impl Lowering<'_> {
                 calls.retain(|call| columns.contains(&call.output));
                 self.aggregate(*input, Grouping { exprs: vec![], keys, calls })
             }
-            Logical::Window { input, mut window } => {
-                window.calls.retain(|call| columns.contains(&call.output));
-                if window.calls.is_empty() {
-                    return self.lower(*input, wanted);
-                }
-                Kind::Window(Box::new(self.lower(*input, &and(window_reads(&window)))), window)
-            }
+            Logical::Window { input, window } => return self.window(*input, window, &[], columns),
             Logical::Limit { input, order, offset, count } => {
                 let limit = Limit { inputs: vec![], trial: None, order, offset, count };
                 Kind::Limit(self.limit(*input, limit, &columns))
@@ -203,6 +198,17 @@ impl Lowering<'_> {
             }
         };
         LogicalNode { kind, columns }
+    }
+
+    /// `conditions` will be applied to its result.
+    fn window(&mut self, input: Logical, mut window: Window, conditions: &[Expr], columns: Vec<Column>) -> LogicalNode {
+        window.calls.retain(|call| columns.contains(&call.output));
+        if window.calls.is_empty() {
+            return self.lower(input, &columns);
+        }
+        let firsts = Firsts::of_ranks(&window, conditions);
+        let input = self.lower_firsts(input, &[columns.clone(), window_reads(&window)].concat(), firsts);
+        LogicalNode { kind: Kind::Window(Box::new(input), window), columns }
     }
 
     /// Gives `limit` its inputs.
@@ -246,7 +252,12 @@ impl Lowering<'_> {
             let filter = Logical::Filter { input: Box::new(input), condition: now };
             return LogicalNode { kind: Kind::Joins(self.graph(filter, &columns)), columns };
         }
-        let input = self.lower(input, &[columns.clone(), now.columns()].concat());
+        let (mut wanted, read) = (input.columns(), now.columns());
+        wanted.retain(|column| columns.contains(column) || read.contains(column));
+        let input = match input {
+            Logical::Window { input, window } => self.window(*input, window, &now.clone().conjuncts(), wanted),
+            other => self.lower(other, &wanted),
+        };
         if let Kind::Shared(index, sources) = &input.kind
             && is_movable(&now)
             && let Some(filter) = self.shared.get_mut(index).and_then(|readers| readers.filters.last_mut())
@@ -289,7 +300,8 @@ impl Lowering<'_> {
                 _ => break,
             }
         }
-        let mut input = self.lower(input, &grouping.sources(&reads));
+        let firsts = Firsts::of_extreme(&grouping.keys, &grouping.calls).and_then(|it| it.below(&grouping.exprs));
+        let mut input = self.lower_firsts(input, &grouping.sources(&reads), firsts);
         let grouping = Arc::new(grouping);
         if let Kind::Joins(graph) = &mut input.kind {
             graph.offer(&grouping);

@@ -308,8 +308,23 @@ impl<'a> Explainer<'a> {
             format!("{} {sign} {}", self.names.of(key.left), self.names.of(key.right))
         });
         let on = keys.chain((join.residual != Expr::TRUE).then(|| self.expr(&join.residual))).join(" and ");
+        let searches = self.searches(join, &plan.inputs[usize::from(build == Side::Right)]);
         let build = if build == Side::Left { "first" } else { "second" };
-        format!("{kind} ({strategy}, builds {build}) on {}", if on.is_empty() { "true" } else { &on })
+        format!("{kind} ({strategy}, builds {build}{searches}) on {}", if on.is_empty() { "true" } else { &on })
+    }
+
+    /// What the join indexes the rows of its table by, beside its keys.
+    fn searches(&self, join: &Join, table: &Candidate) -> String {
+        let paths = expression::access_paths(&join.residual, &|column| table.estimate.has(column));
+        let indexed = |path: &expression::AccessPath| {
+            path.keys.iter().chain(&path.bounds).map(|link| self.expr(&link.build)).unique().join(" and ")
+        };
+        let indexed = paths.iter().map(indexed).filter(|it| !it.is_empty()).unique().join(" or ");
+        let nearest = join.nearest.map(|it| {
+            let ties = if it.with_ties { " with ties" } else { "" };
+            format!(", nearest {}{ties} by {}", it.count, self.order(&[it.order]))
+        });
+        if indexed.is_empty() { indexed } else { format!(", searches {indexed}{}", nearest.unwrap_or_default()) }
     }
 
     fn partitioning(&self, partitioning: &Partitioning) -> String {

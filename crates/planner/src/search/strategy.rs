@@ -16,7 +16,7 @@ use crate::{
     costing::{
         cost,
         estimate::{ColumnEstimate, Estimate, Matching},
-        selectivity, span,
+        searched, selectivity, span,
     },
     prepare::graph::Graph,
     search::{
@@ -57,14 +57,19 @@ impl<'a> Pair<'a> {
             let columns = a.columns.iter().chain(b.columns.iter()).copied().collect();
             selectivity::share(&Estimate { rows: a.rows.max(b.rows), most_rows: f64::INFINITY, columns }, conditions)
         };
-        let matching = Matching::new(&a, &b, &edge.keys, share(&edge.residual), &search.knowledge.common);
+        let residual = Expr::all(edge.residual.clone());
+        let passing = share(&edge.residual).min(searched::share(&a, &b, &edge.keys, &residual).unwrap_or(1.0));
+        let mut matching = Matching::new(&a, &b, &edge.keys, passing, &search.knowledge.common);
+        if let Some(nearest) = graph.nearest {
+            matching.pairs = matching.pairs.min(nearest.count as f64 / b.rows.max(1.0));
+        }
         let after_share = share(&edge.after).max(0.01);
         let rows = rows.unwrap_or_else(|| {
             let rows = (matching.rows(edge.kind, a.rows, b.rows) * after_share).max(1.0);
             let origin = Origin::Relations { graph: graph.id, set: left.set | right.set };
             search.knowledge.corrected(origin, &Estimate::guess(&[], rows, f64::INFINITY))
         });
-        let join = Join { kind: edge.kind, build: Side::Right, keys: edge.keys, residual: Expr::all(edge.residual) };
+        let join = Join { kind: edge.kind, build: Side::Right, keys: edge.keys, residual, nearest: graph.nearest };
         let after = (!edge.after.is_empty()).then(|| (Expr::all(edge.after), after_share));
         Self { search, graph, left, right, join: Arc::new(join), matching, after, rows, columns: Default::default() }
     }
@@ -311,8 +316,12 @@ impl Search<'_> {
         // What a side lets a scan skip decides only this, and not the price, so that it is never bought with bytes.
         let saved = |side, build, probe| span::saved(join, side, build, probe);
         let is_left = on_left - saved(Side::Left, left, right) < on_right - saved(Side::Right, right, left);
-        let build = if is_left { Side::Left } else { Side::Right };
-        let tried = if join.keys.is_empty() { left.rows() * right.rows() } else { estimate.rows };
+        let build = if is_left && join.nearest.is_none() { Side::Left } else { Side::Right };
+        let tried = if join.keys.is_empty() {
+            searched::tried(join, &left.estimate, &right.estimate, estimate.rows)
+        } else {
+            estimate.rows
+        };
         // A replicated table is read, and what is made of it is computed, on every node.
         let total = |side: &Candidate| match side.step {
             Step::Exchange(..) | Step::Checkpoint(_) => side.cost,

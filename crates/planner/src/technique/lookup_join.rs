@@ -92,7 +92,7 @@ impl Pair<'_> {
 
         let turned = |key: &JoinKey| JoinKey { left: column_of(key, other), right: column_of(key, side), ..*key };
         let keys = self.join.keys.iter().map(turned).collect();
-        let join = Join { kind: JoinKind::Inner, build: Side::Left, keys, residual: Expr::TRUE };
+        let join = Join { kind: JoinKind::Inner, build: Side::Left, keys, residual: Expr::TRUE, nearest: None };
         let columns = home.estimate.columns.iter().copied().chain([asks.estimate.of(stamp)]).collect();
         let rows = (asked * home.rows() * self.matching.pairs).max(1.0);
         let found = search.join(&Arc::new(join), &asks, home, Estimate { rows, most_rows: f64::INFINITY, columns })?;

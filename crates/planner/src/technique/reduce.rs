@@ -125,7 +125,7 @@ impl Search<'_> {
             Some(key) => self.shuffle(&distinct(), &key, &input.partitioning.place),
             None => self.broadcast(&distinct(), input.nodes()),
         };
-        let join = Join { kind: JoinKind::Semi, build: Side::Right, keys, residual: Expr::TRUE };
+        let join = Join { kind: JoinKind::Semi, build: Side::Right, keys, residual: Expr::TRUE, nearest: None };
         self.join(&Arc::new(join), input, &moved, result).map(Arc::new)
     }
 }

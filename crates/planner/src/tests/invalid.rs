@@ -63,7 +63,7 @@ fn moved(route: Route, input: Plan) -> Plan {
 
 fn join(kind: JoinKind, left: Plan, right: Plan, keys: &[(u32, u32)]) -> Plan {
     let keys = keys.iter().map(|&(a, b)| JoinKey { left: column(a), right: column(b), nulls_match: false }).collect();
-    let operator = Operator::Join(Join { kind, build: Side::Right, keys, residual: Expr::TRUE });
+    let operator = Operator::Join(Join { kind, build: Side::Right, keys, residual: Expr::TRUE, nearest: None });
     Plan { operator, columns: [&left.columns[..], &right.columns].concat(), inputs: vec![left, right] }
 }
 

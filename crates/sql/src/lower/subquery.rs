@@ -75,9 +75,7 @@ impl Builder {
         let unknown = match self.unknown_by_counts(left, &mut plan, &conditions, &test)? {
             Some(unknown) => unknown,
             None => {
-                self.make_rereadable(&mut plan)?;
-                let (copy, renaming) = self.copy(&plan)?;
-                let on = conditions.iter().chain([&possible]).map(|part| tree::renamed(part, &renaming)).collect();
+                let (copy, on) = self.unknown_pairs(&mut plan, &conditions, possible)?;
                 self.mark(left, copy, on)
             }
         };
@@ -101,8 +99,23 @@ impl Builder {
         {
             return Ok(tree::join(JoinKind::Anti, tree::filter(left, [tree::not(unknown)]), plan, [test]));
         }
+        let is_split = possible.clone().conjuncts().len() > 1 && !on.iter().any(expression::is_volatile);
+        if is_split && has_a_null(&possible, &plan).is_some() {
+            // Several columns have many patterns of NULLs. Rows without any, the usual ones, need only a hash join.
+            let (copy, unknown) = self.unknown_pairs(&mut plan, &on, possible)?;
+            on.push(test);
+            return Ok(tree::join(JoinKind::Anti, tree::join(JoinKind::Anti, left, plan, on), copy, unknown));
+        }
         on.push(possible);
         Ok(tree::join(JoinKind::Anti, left, plan, on))
+    }
+
+    /// A copy of `plan`, and conditions that a pair with it meets if its test is NULL, and does not if that is false.
+    fn unknown_pairs(&mut self, plan: &mut Logical, on: &[Expr], possible: Expr) -> Result<(Logical, Vec<Expr>)> {
+        self.make_rereadable(plan)?;
+        let (copy, renaming) = self.copy(plan)?;
+        let on = on.iter().cloned().chain(has_a_null(&possible, plan)).chain([possible]);
+        Ok((copy, on.map(|part| tree::renamed(&part, &renaming)).collect()))
     }
 
     /// An inner or left join whose right side may read the columns of its left.
@@ -297,6 +310,24 @@ impl Builder {
         *left = tree::join(JoinKind::Mark(mark), tree::take(left), plan, on);
         mark.into()
     }
+}
+
+/// Whether an operand is NULL in any of the comparisons that `not_false` has loosened. None if it has loosened something
+/// else, or if computing the operands apart could fail or give other values.
+fn has_a_null(possible: &Expr, plan: &Logical) -> Option<Expr> {
+    let mut operands = Vec::new();
+    for part in possible.clone().conjuncts() {
+        let Expr::Call { function: Function::Coalesce, args, .. } = part else { continue };
+        let Expr::Call { function: Function::Compare(_), args, .. } = &args[0] else { return None };
+        operands.extend(args.iter().cloned().map(tree::is_null));
+    }
+    let is_safe = !operands.is_empty() && !expression::is_volatile(possible) && !expression::can_fail(possible);
+    // IS TRUE keeps each side's part in one piece, which the join then computes once for each row.
+    let inner = tree::delivered(plan);
+    let sides: [Vec<_>; 2] = operands.into_iter().partition::<Vec<_>, _>(|it| tree::reads(it, &inner)).into();
+    let sides =
+        sides.into_iter().filter(|side| !side.is_empty()).map(|side| tree::or_else(tree::any(side), Expr::FALSE));
+    is_safe.then(|| tree::any(sides))
 }
 
 /// The columns of `left` that `plan` reads.

@@ -1,0 +1,223 @@
+//! The build rows of one access path: in buckets by the hash of their keys, and sorted within each.
+//!
+//! Binary search answers the bounds on the sorted value. An interval has a second value, its other end. For that, each
+//! bucket has a Fenwick tree of maximums, which passes over any run of intervals that end too early in a few steps.
+
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+};
+
+use arrow::array::{Array, ArrayRef};
+use model::{
+    BATCH_ROWS, Result,
+    hash::{key_hashes, range_of, remix},
+};
+
+use super::{
+    paths::{Axis, Path},
+    scale::{Scale, sort_in_steps},
+};
+use crate::join::index::in_batches;
+
+/// The rows of one node, and of one spilled partition, share parts of their key hashes. Under this seed they do not.
+const SEED: u64 = 0x5ea2_c4ed;
+
+pub struct PathIndex {
+    /// Where each bucket's entries start, and where the last one's end.
+    starts: Vec<u32>,
+    pub entries: Vec<Entry>,
+    /// One for each entry, or none.
+    tree: Vec<Node>,
+    /// Of the sorted value and of the second.
+    pub scales: [Option<Scale>; 2],
+    /// Whether a value has the ordinal of NULL, so that equal ordinals are not always ties.
+    pub has_false_ties: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Entry {
+    pub ordinal: i64,
+    pub row: u32,
+    /// A part of the hash that does not choose the bucket.
+    pub tag: u32,
+}
+
+/// Both numbers only fall, and one that is too high costs only time. So workers lower them without a lock.
+struct Node {
+    own: AtomicI64,
+    /// Of the `span` nodes that end with this one.
+    greatest: AtomicI64,
+}
+
+/// The entries of one bucket that a probe row has yet to look at, from the last to the first.
+#[derive(Clone, Copy)]
+pub struct Stretch {
+    bucket_start: u32,
+    start: u32,
+    end: u32,
+}
+
+pub fn bytes_per_row(path: &Path) -> usize {
+    let scales = usize::from(path.sorted.is_some()) + usize::from(path.second.is_some());
+    size_of::<Entry>() + (1 + scales) * size_of::<u32>() + if has_tree(path) { size_of::<Node>() } else { 0 }
+}
+
+fn has_tree(path: &Path) -> bool {
+    path.second.is_some() || path.drops_matched
+}
+
+/// Of these rows of those `values` that are at `keys`.
+pub fn hashes(keys: &[usize], values: &[ArrayRef], rows: Range<usize>) -> Vec<u64> {
+    let keys: Vec<_> = keys.iter().map(|&at| values[at].slice(rows.start, rows.len())).collect();
+    match keys.is_empty() {
+        true => vec![0; rows.len()],
+        false => key_hashes(&keys, rows.len()).into_iter().map(|hash| remix(hash, SEED)).collect(),
+    }
+}
+
+impl PathIndex {
+    pub fn new(path: &Path, values: &[ArrayRef], all_rows: usize) -> Result<Self> {
+        let passing = path.build.passing(values, all_rows);
+        let scale = |axis: &Axis| Scale::new(axis, &values[axis.value], passing.set_indices());
+        let scales = [path.sorted.as_ref().map(scale).transpose()?, path.second.as_ref().map(scale).transpose()?];
+        let count = passing.count_set_bits();
+        let buckets = if path.build.keys.is_empty() { 1 } else { count.max(1) };
+
+        // A counting sort: each bucket's position starts at its end, and falls to its start as it is filled.
+        let mut starts = vec![0_u32; buckets + 1];
+        for rows in in_batches(all_rows).filter(|_| count > 0) {
+            memory::check()?;
+            let hashes = hashes(&path.build.keys, values, rows.clone());
+            passing
+                .slice(rows.start, rows.len())
+                .set_indices()
+                .for_each(|at| starts[range_of(hashes[at], buckets)] += 1);
+        }
+        (0..buckets).for_each(|bucket| starts[bucket + 1] += starts[bucket]);
+        let (mut entries, mut has_false_ties) = (vec![Entry::default(); count], false);
+        for rows in in_batches(all_rows).filter(|_| count > 0) {
+            memory::check()?;
+            let (hashes, mut ordinals) = (hashes(&path.build.keys, values, rows.clone()), vec![0; rows.len()]);
+            if let (Some(axis), Some(scale)) = (&path.sorted, &scales[0]) {
+                let array = values[axis.value].slice(rows.start, rows.len());
+                ordinals = scale.ordinals(&array)?;
+                has_false_ties |= ordinals.iter().filter(|&&it| it == scale.of_null).count() > array.null_count();
+            }
+            for at in passing.slice(rows.start, rows.len()).set_indices() {
+                let position = &mut starts[range_of(hashes[at], buckets)];
+                *position -= 1;
+                let row = (rows.start + at) as u32;
+                entries[*position as usize] = Entry { ordinal: ordinals[at], row, tag: hashes[at] as u32 };
+            }
+        }
+        let mut index = Self { starts, entries, tree: Vec::new(), scales, has_false_ties };
+        if path.sorted.is_some() {
+            index.sort_buckets()?;
+        }
+        if has_tree(path) {
+            index.plant_trees(path.second.as_ref().map(|axis| &values[axis.value]))?;
+        }
+        Ok(index)
+    }
+
+    fn sort_buckets(&mut self) -> Result<()> {
+        for ends in self.starts.windows(2) {
+            let (start, end) = (ends[0] as usize, ends[1] as usize);
+            if start / BATCH_ROWS != end / BATCH_ROWS {
+                memory::check()?;
+            }
+            sort_in_steps(&mut self.entries[start..end], &|a, b| a.ordinal.cmp(&b.ordinal))?;
+        }
+        Ok(())
+    }
+
+    fn plant_trees(&mut self, second: Option<&ArrayRef>) -> Result<()> {
+        self.tree.reserve_exact(self.entries.len());
+        let mut bucket = 0;
+        for entries in self.entries.chunks(BATCH_ROWS) {
+            memory::check()?;
+            let ordinals = match second.zip(self.scales[1].as_ref()) {
+                Some((values, scale)) => {
+                    scale.ordinals(&expression::take(values, &entries.iter().map(|it| it.row).collect())?)?
+                }
+                None => vec![0; entries.len()],
+            };
+            for ordinal in ordinals {
+                let at = self.tree.len() as u32;
+                bucket += self.starts[bucket + 1..].iter().take_while(|&&end| end <= at).count();
+                self.tree.push(Node { own: ordinal.into(), greatest: ordinal.into() });
+                self.refresh(self.starts[bucket], at);
+            }
+        }
+        Ok(())
+    }
+
+    /// Computes a node's maximum anew from its children's.
+    fn refresh(&self, bucket_start: u32, at: u32) {
+        let node = &self.tree[at as usize];
+        let children = (0..span(bucket_start, at).ilog2()).map(|level| &self.tree[(at - (1 << level)) as usize]);
+        let greatest = children.map(|child| child.greatest.load(Relaxed)).fold(node.own.load(Relaxed), i64::max);
+        node.greatest.store(greatest, Relaxed);
+    }
+
+    /// The entries of this hash's bucket whose ordinals are within `limits`.
+    #[inline]
+    pub fn find(&self, hash: u64, limits: RangeInclusive<i64>) -> Stretch {
+        let bucket = range_of(hash, self.starts.len() - 1);
+        let bucket_start = self.starts[bucket];
+        let mut entries = &self.entries[bucket_start as usize..self.starts[bucket + 1] as usize];
+        let (least, greatest) = limits.into_inner();
+        if greatest < i64::MAX {
+            entries = &entries[..entries.partition_point(|it| it.ordinal <= greatest)];
+        }
+        let skipped = if least > i64::MIN { entries.partition_point(|it| it.ordinal < least) } else { 0 };
+        Stretch { bucket_start, start: bucket_start + skipped as u32, end: bucket_start + entries.len() as u32 }
+    }
+
+    /// Takes from `stretch` its last entry whose second value is at least `least`, and all after that.
+    ///
+    /// Entries for which `is_spent` holds are passed over, and from then on cost nothing.
+    #[inline]
+    pub fn pop(&self, stretch: &mut Stretch, least: i64, is_spent: Option<impl Fn(u32) -> bool>) -> Option<Entry> {
+        while !stretch.is_empty() {
+            let at = stretch.end - 1;
+            let Some(node) = self.tree.get(at as usize) else {
+                stretch.end = at;
+                return Some(self.entries[at as usize]);
+            };
+            if node.greatest.load(Relaxed) < least {
+                stretch.end -= span(stretch.bucket_start, at);
+                continue;
+            }
+            stretch.end = at;
+            if node.own.load(Relaxed) >= least {
+                let entry = self.entries[at as usize];
+                if !is_spent.as_ref().is_some_and(|is_spent| is_spent(entry.row)) {
+                    return Some(entry);
+                }
+                node.own.store(i64::MIN, Relaxed);
+            }
+            if is_spent.is_some() {
+                self.refresh(stretch.bucket_start, at);
+            }
+        }
+        None
+    }
+}
+
+impl Stretch {
+    pub fn is_empty(&self) -> bool {
+        self.end <= self.start
+    }
+
+    pub fn clear(&mut self) {
+        self.end = self.start;
+    }
+}
+
+/// How many nodes the one at `at` stands for: the lowest set bit of its number within its bucket, counted from one.
+#[inline]
+fn span(bucket_start: u32, at: u32) -> u32 {
+    1 << (at - bucket_start + 1).trailing_zeros()
+}
