@@ -142,6 +142,16 @@ pub enum Operator {
     },
     /// Every input has the delivered columns' types, in order.
     Union,
+    TopOfEach(TopOfEach),
+}
+
+/// May drop any row that `count` others of its partition come strictly before. So it needs no partitioning.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TopOfEach {
+    pub partition: Vec<Column>,
+    /// Not empty.
+    pub order: Vec<SortKey>,
+    pub count: u64,
 }
 
 /// The rows in this node's splits of a source.

@@ -90,6 +90,7 @@ fn run_within(
         (Operator::Join(join), [left, right]) => join::run(plan, join, [take(left), take(right)], limits, filter),
         (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, take(input), limits),
         (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, take(input), limits)?]),
+        (Operator::TopOfEach(top), [input]) => sort::firsts::run(plan, top, take(input), limits),
         (Operator::Window(window), [input]) => Ok(vec![window::run(plan, window, take(input), limits)?]),
         (other, inputs) => Err(Error::internal(format!("cannot run {other:?} on {} inputs", inputs.len()))),
     }

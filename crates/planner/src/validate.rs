@@ -202,6 +202,8 @@ impl Validator {
             }
             Operator::Aggregate(it) if replicated => !it.partial && is_repeatable(&it.keys, &it.calls),
             Operator::Aggregate(it) => it.partial || rows.keeps_together(&it.keys),
+            // Each node may keep other rows of those that it could drop.
+            Operator::TopOfEach(_) => !replicated,
             Operator::Window(window) => rows.keeps_together(&window.partition),
             Operator::Sort { count, .. } | Operator::Limit { offset: 0, count } => {
                 !replicated && wanted.is_some_and(|wanted| count.is_none_or(|count| count >= wanted))
@@ -399,6 +401,9 @@ fn check_columns(plan: &Plan) -> Result<()> {
             it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.args)).copied().collect(),
             it.keys.iter().copied().chain(it.calls.iter().map(|call| call.output)).collect(),
         ),
+        Operator::TopOfEach(top) => {
+            (top.order.iter().map(|key| key.column).chain(top.partition.clone()).collect(), and(vec![]))
+        }
         Operator::Window(window) => (window_reads(window), and(window.calls.iter().map(|call| call.output).collect())),
         Operator::Sort { order, .. } => (order.iter().map(|key| key.column).collect(), and(vec![])),
     };

@@ -4,6 +4,7 @@
 //! few at a time, and the last few as the output is read.
 
 mod buffer;
+pub mod firsts;
 mod merge;
 mod order;
 

@@ -110,3 +110,25 @@ fn evaluate(input: &Relation, order: &[SortKey], call: &WindowCall, rows: &[&Row
     }
     .unwrap_or(Value::Null)
 }
+
+proptest! {
+    #![proptest_config(cases(200))]
+
+    #[test]
+    fn a_partial_top_keeps_the_first_of_each_partition_and_their_ties(seed: u64) {
+        let mut case = Case::new(seed);
+        let types = [Type::Boolean, case.pick(&TYPES), case.pick(&TYPES), case.pick(&TYPES)];
+        let mut input = case.relation(&types, 200);
+        let number = input.number_rows(&mut case);
+        let (partition, count) = (input.columns[..case.pick(&[0, 1, 2])].to_vec(), case.pick(&[1, 2, 9]));
+        let (same, order) = (case.order(&partition), case.order(&input.columns[2..4]));
+        let precedes = |a: &Row, b: &Row| input.compare(&same, a, b).is_eq() && input.compare(&order, a, b).is_lt();
+        let is_first = |row: &&Row| input.rows.iter().filter(|other| precedes(other, row)).count() < count;
+        let needed: Vec<_> = input.rows.iter().filter(is_first).map(|row| row[4..].to_vec()).collect();
+        let top = model::plan::TopOfEach { partition, order: order.clone(), count: count as u64 };
+        case.run(&plan(Operator::TopOfEach(top), [&input.columns[..]], &[number]), &[&input], &[1, 3], |rows| {
+            let rows = sorted(rows.unwrap());
+            assert!(rows.is_sorted_by(|a, b| a < b) && needed.iter().all(|row| rows.contains(row)));
+        });
+    }
+}

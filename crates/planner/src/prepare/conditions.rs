@@ -81,6 +81,36 @@ pub fn equality(condition: &Expr) -> Option<(&Expr, &Expr, bool)> {
     }
 }
 
+/// One spelling for `a < b` and `b > a`, and for `a = b` and `b = a`.
+pub fn canonical(condition: &Expr) -> Expr {
+    let Expr::Call { function: Function::Compare(comparison), args, .. } = condition else { return condition.clone() };
+    let first = |side: &Expr| side.columns().first().map(|column| column.id);
+    let is_turned = match comparison {
+        Comparison::Greater | Comparison::GreaterOrEqual => true,
+        Comparison::Less | Comparison::LessOrEqual => false,
+        _ => first(&args[0]) < first(&args[1]),
+    };
+    if is_turned { args[1].clone().compare(comparison.mirrored(), args[0].clone()) } else { condition.clone() }
+}
+
+/// A movable condition that follows from one that reads scalar subqueries.
+///
+/// Their check for a second row can fail, so the condition itself must wait for the joins. This one has no check. Where
+/// there is a second row it is true, so the error is still raised by exactly the rows that would have raised it.
+pub fn without_row_checks(condition: &Expr) -> Option<Expr> {
+    let mut alternatives = Vec::new();
+    let unchecked = condition.replace(&mut |part| {
+        let Expr::Call { function: Function::OnlyRow, args, .. } = part else { return None };
+        let few = [0, 1].map(|rows| Expr::Literal(Value::Int(rows), args[1].ty()));
+        let is_few = Expr::call(Function::In, [&args[1..], &few].concat(), Type::Boolean);
+        alternatives.push(Expr::call(Function::Not, [is_few], Type::Boolean));
+        Some(args[0].clone())
+    });
+    (!alternatives.is_empty() && !can_fail(&unchecked) && !is_volatile(condition)).then_some(())?;
+    alternatives.push(unchecked);
+    Some(any(alternatives))
+}
+
 /// An equality that a hash join can use, with the side that reads `left` first.
 ///
 /// Keys are computed for every row of their side, matched or not, as in every hash join. A scalar subquery's check

@@ -16,6 +16,7 @@ use model::{
 
 use crate::prepare::{
     conditions::{becomes_null, equality, is_movable, join_key, reads_only, substitute},
+    nearest::Firsts,
     tree::{Grouping, LogicalNode, Lowering},
 };
 
@@ -90,6 +91,7 @@ impl Graph {
     pub fn can_hold(logical: &Logical) -> bool {
         match logical {
             Logical::Join { kind: JoinKind::Full, .. } => false,
+            Logical::Join { .. } if Firsts::of_anti_join(logical).is_some() => false,
             Logical::Join { left, right, on, .. } => {
                 let (lefts, rights) = (left.columns(), right.columns());
                 on.clone().conjuncts().iter().all(|it| is_movable(it) || join_key(it, &lefts, &rights).is_some())

@@ -5,5 +5,6 @@ pub mod graph;
 pub mod late;
 pub mod nearest;
 pub mod normalize;
+pub mod repeats;
 pub mod stored;
 pub mod tree;

@@ -7,13 +7,14 @@
 use expression::{access_paths, is_volatile};
 use itertools::Itertools;
 use model::{
-    Aggregate, AggregateCall, Column, Comparison, Expr, SortKey, Value,
+    Aggregate, AggregateCall, Column, Comparison, Expr, Function, SortKey, Value,
     logical::{JoinKind, Logical, Window, WindowFunction},
-    plan::Nearest,
+    plan::{Nearest, TopOfEach},
 };
 
 use crate::prepare::{
-    conditions::{restriction, substitute},
+    conditions::{canonical, equality, rejects_nulls, restriction, substitute},
+    stored::same_rows,
     tree::{Kind, LogicalNode, Lowering},
 };
 
@@ -22,7 +23,7 @@ use crate::prepare::{
 pub struct Firsts {
     partition: Vec<Column>,
     order: Vec<SortKey>,
-    pub count: u64,
+    count: u64,
     with_ties: bool,
 }
 
@@ -55,6 +56,49 @@ impl Firsts {
         let (Aggregate::Min | Aggregate::Max, &[column]) = (function, &args[..]) else { return None };
         let order = vec![SortKey { column, descending: function == Aggregate::Max, nulls_first: false }];
         Some(Self { partition: keys.to_vec(), order, count: 1, with_ties: false })
+    }
+
+    /// `.. AND d.t <= e.t WHERE NOT EXISTS (.. x.t <= e.t AND x.t > d.t)`, where `x` has the same rows as `d`. If every
+    /// match of a row `e` passes as an `x` for it, then its last match rules out all earlier ones.
+    pub fn of_anti_join(join: &Logical) -> Option<Self> {
+        let Logical::Join { kind: JoinKind::Anti, left: pairs, right: rivals, on } = join else { return None };
+        let Logical::Join { left, right, on: matches, .. } = &**pairs else { return None };
+        let matches = matches.clone().conjuncts().iter().map(canonical).collect_vec();
+        let of_side = |searched: &Logical, other: &Logical| {
+            let (twins, own) = (same_rows(rivals, searched)?, searched.columns());
+            let is_key = |value: &Expr| {
+                let is_outer = |it: &Expr| !it.columns().iter().any(|column| own.contains(column));
+                let mut equalities = matches.iter().filter_map(equality).filter(|it| !it.2);
+                equalities.any(|(a, b, _)| a == value && is_outer(b) || b == value && is_outer(a))
+            };
+            let mut order = Vec::new();
+            for condition in on.clone().conjuncts().iter().map(canonical) {
+                let as_match = canonical(&substitute(&condition, &twins));
+                if !condition.columns().iter().any(|column| own.contains(column)) {
+                    matches.contains(&as_match).then_some(())?;
+                    continue;
+                }
+                // What else it reads of the match must be compared with the same of the rival.
+                let Expr::Call { function: Function::Compare(comparison), args, .. } = &as_match else { return None };
+                let (&Expr::Column(column), true) = (&args[0], args[0] == args[1]) else { return None };
+                let descending = condition.columns().into_iter().collect_array::<2>()?[0] == column;
+                match comparison {
+                    Comparison::Equal if is_key(&args[0]) => {}
+                    Comparison::Less => order.push(SortKey { column, descending, nulls_first: false }),
+                    _ => return None,
+                }
+            }
+            // Nothing rules out a match whose value is NULL.
+            let is_known = matches!(order[..], [key] if matches.iter().any(|it| rejects_nulls(it, &[key.column])));
+            let firsts = Self { partition: other.columns(), order, count: 1, with_ties: true };
+            (is_known && firsts.search(pairs, &[]).is_some()).then_some(firsts)
+        };
+        of_side(right, left).or_else(|| of_side(left, right))
+    }
+
+    pub fn top_of_each(&self) -> Option<TopOfEach> {
+        let Self { partition, order, count, .. } = self.clone();
+        (!order.is_empty()).then_some(TopOfEach { partition, order, count })
     }
 
     /// The same in terms of the columns that `exprs` are computed from.

@@ -8,13 +8,20 @@ use model::{
 
 use crate::prepare::conditions::{
     implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls, restriction, split,
-    substitute,
+    substitute, without_row_checks,
 };
 
 pub fn normalize(node: Logical) -> Logical {
     let below = |input: Box<Logical>| Box::new(normalize(*input));
     match node {
-        Logical::Filter { input, condition } => push(normalize(*input), split(condition)),
+        Logical::Filter { input, condition } => {
+            let mut conditions = split(condition);
+            // One of the joins is the subquery's own.
+            if matches!(&*input, Logical::Join { left, .. } if has_join(left)) {
+                conditions.extend(conditions.iter().filter_map(without_row_checks).collect::<Vec<_>>());
+            }
+            push(normalize(*input), conditions)
+        }
         Logical::Map { input, exprs } => {
             map(normalize(*input), exprs.into_iter().map(|(column, expr)| (column, fold(expr))).collect())
         }
@@ -31,6 +38,10 @@ pub fn normalize(node: Logical) -> Logical {
         }
         leaf => leaf,
     }
+}
+
+fn has_join(node: &Logical) -> bool {
+    matches!(node, Logical::Join { .. }) || node.inputs().into_iter().any(has_join)
 }
 
 /// Expressions over literal rows become literal rows, so that an INSERT knows its owners.

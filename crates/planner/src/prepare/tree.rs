@@ -1,12 +1,16 @@
 //! The query as the search sees it: only the columns that are read, and joins gathered into graphs.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
     AggregateCall, Column, Expr, SortKey, TableId, TableStats, Value,
     logical::{Bound, JoinKind, Logical, Names, Series, Source, Window},
+    plan::TopOfEach,
 };
 
 use crate::{
@@ -39,7 +43,8 @@ pub enum Kind {
     Map(Box<LogicalNode>, Vec<(Column, Expr)>),
     Joins(Graph),
     Aggregate(Box<LogicalNode>, Arc<Grouping>),
-    Window(Box<LogicalNode>, Window),
+    /// With the rows of its input that are enough for those above it.
+    Window(Box<LogicalNode>, Window, Option<TopOfEach>),
     Limit(Limit),
     /// Each input comes with the columns that become the delivered ones.
     Union(Vec<(LogicalNode, Vec<Column>)>),
@@ -60,7 +65,7 @@ impl LogicalNode {
         match &self.kind {
             Kind::Scan(scan) => vec![scan],
             Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
-            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, _) => {
+            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, ..) => {
                 input.scans()
             }
             Kind::Limit(limit) => limit.inputs.iter().flat_map(LogicalNode::scans).collect(),
@@ -131,6 +136,8 @@ pub struct Lowering<'a> {
     pub settings: Settings,
     /// For each shared result that has a reader.
     pub shared: HashMap<usize, Readers>,
+    /// The shared results that have a reader to which repeated rows matter.
+    pub counted_shared: HashSet<usize>,
     /// How many graphs and trials have been given a number.
     pub numbered: usize,
     /// A trial doubles what is below it, so there is none below another.
@@ -178,6 +185,11 @@ impl Lowering<'_> {
             Logical::Join { kind: JoinKind::Mark(mark), left, .. } if !columns.contains(&mark) => {
                 return self.lower(*left, wanted);
             }
+            Logical::Join { .. } if let Some(firsts) = Firsts::of_anti_join(&logical) => {
+                let mut lower =
+                    |this: &mut Self, left, wanted: &[Column]| this.lower_firsts(left, wanted, Some(firsts.clone()));
+                Kind::Joins(self.pair(logical, &columns, None, &mut lower))
+            }
             Logical::Join { .. } => Kind::Joins(self.graph(logical, &columns)),
             Logical::Aggregate { input, keys, mut calls } => {
                 calls.retain(|call| columns.contains(&call.output));
@@ -207,8 +219,9 @@ impl Lowering<'_> {
             return self.lower(input, &columns);
         }
         let firsts = Firsts::of_ranks(&window, conditions);
+        let top = firsts.as_ref().and_then(Firsts::top_of_each);
         let input = self.lower_firsts(input, &[columns.clone(), window_reads(&window)].concat(), firsts);
-        LogicalNode { kind: Kind::Window(Box::new(input), window), columns }
+        LogicalNode { kind: Kind::Window(Box::new(input), window, top), columns }
     }
 
     /// Gives `limit` its inputs.

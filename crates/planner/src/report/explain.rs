@@ -266,6 +266,10 @@ impl<'a> Explainer<'a> {
                     it.calls.iter().map(|call: &AggregateCall| format!(" {}", self.names.of(call.output))).join(",");
                 format!("{title}{calls}{}", clause("by", self.columns(&it.keys)))
             }
+            Operator::TopOfEach(it) => {
+                let partition = clause("of each", self.columns(&it.partition));
+                format!("Partial top {} by {}{partition}", it.count, self.order(&it.order))
+            }
             Operator::Window(it) => {
                 let calls = it.calls.iter().map(|call| self.names.of(call.output)).join(", ");
                 let partition = clause("partitioned by", self.columns(&it.partition));

@@ -105,8 +105,9 @@ impl Search<'_> {
                 let inputs = self.plan(input, &Learned { keys: vec![], ..learned.below(&grouping.exprs) });
                 inputs.iter().flat_map(|input| self.aggregate(input, grouping, columns, &learned)).collect()
             }
-            Kind::Window(input, window) => {
-                self.plan(input, nothing).iter().flat_map(|input| self.window(input, window, columns)).collect()
+            Kind::Window(input, window, top) => {
+                let inputs = self.plan(input, nothing);
+                inputs.iter().flat_map(|input| self.window(&trimmed(input, top.as_ref()), window, columns)).collect()
             }
             Kind::Limit(limit) => self.limit_or_trial(limit, columns),
             Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {
@@ -297,6 +298,19 @@ impl Search<'_> {
         }
         moved.project(output, vec![])
     }
+}
+
+/// `input` without most of the rows that are beyond `top`, if they are expected to be many.
+fn trimmed(input: &Arc<Candidate>, top: Option<&plan::TopOfEach>) -> Arc<Candidate> {
+    let Some(top) = top.filter(|_| !input.partitioning.is_replicated()) else { return input.clone() };
+    let nodes = if input.partitioning.groups_by(&top.partition) { 1.0 } else { input.nodes() };
+    let rows = input.estimate.partial_groups(&top.partition, nodes) * top.count as f64;
+    // Where partitions are only guessed, the operator finds out, and gives up if it drops little.
+    if rows > input.rows() / 2.0 && !top.partition.iter().any(|&key| input.estimate.of(key).guessed) {
+        return input.clone();
+    }
+    let estimate = Estimate { rows: rows.min(input.rows()), ..input.estimate.clone() };
+    Arc::new(input.then(Operator::TopOfEach(top.clone()), estimate))
 }
 
 pub fn values(rows: Vec<Vec<Value>>, columns: &[Column], name: &str) -> Candidate {

@@ -93,11 +93,14 @@ impl Planner {
             stats: &context.stats,
             settings: context.settings,
             shared: Default::default(),
+            counted_shared: Default::default(),
             numbered: 0,
             may_try: context.settings.is_free() && context.settings.uses(Technique::Thresholds),
         };
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
-        let root = lowering.lower(normalize(root), &wanted);
+        let mut root = normalize(root);
+        lowering.drop_repeats(&mut root, &wanted, true);
+        let root = lowering.lower(root, &wanted);
         let mut techniques = Techniques::default();
         let lower = |(index, mut logical)| {
             let readers = lowering.shared.remove(&index)?;
@@ -106,7 +109,9 @@ impl Planner {
                 techniques = techniques.with(Technique::SharedFilters);
                 logical = Logical::Filter { input: Box::new(logical), condition };
             }
-            Some(lowering.lower(normalize(logical), &readers.columns))
+            let mut logical = normalize(logical);
+            lowering.drop_repeats(&mut logical, &readers.columns, lowering.counted_shared.contains(&index));
+            Some(lowering.lower(logical, &readers.columns))
         };
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();

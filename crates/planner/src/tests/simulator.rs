@@ -117,6 +117,7 @@ impl Simulator {
                 }
             }
             Operator::Aggregate(it) => input(0).aggregate(&it.keys, &it.calls, it.partial),
+            Operator::TopOfEach(_) => input(0),
             Operator::Window(window) => input(0).window(window),
             Operator::Sort { order, count } => input(0).sort(order).limit(0, *count),
             Operator::Limit { offset, count } => input(0).limit(*offset, *count),

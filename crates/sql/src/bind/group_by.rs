@@ -203,12 +203,16 @@ impl Binder<'_> {
                 output,
             });
         }
-        let mut calls = plain.iter_mut().chain(&mut distinct_calls).collect_vec();
-        let set = (sets.len() > 1).then(|| self.builder.expand_sets(plan, &mut keys, &sets, &mut calls));
-        let all_keys = set.iter().chain(&keys).copied().collect_vec();
-        self.builder.add_floats_in_order(plan, &all_keys, &mut plain);
-        self.builder.add_distinct_floats(plan, &all_keys, &mut distinct_calls);
-        *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls, &rankings);
+        let may_roll_up = sets.len() > 1 && distinct_calls.is_empty();
+        let mut set = if may_roll_up { self.builder.roll_up(plan, &mut keys, &sets, &plain)? } else { None };
+        if set.is_none() {
+            let mut calls = plain.iter_mut().chain(&mut distinct_calls).collect_vec();
+            set = (sets.len() > 1).then(|| self.builder.expand_sets(plan, &mut keys, &sets, &mut calls));
+            let all_keys = set.iter().chain(&keys).copied().collect_vec();
+            self.builder.add_floats_in_order(plan, &all_keys, &mut plain);
+            self.builder.add_distinct_floats(plan, &all_keys, &mut distinct_calls);
+            *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls, &rankings);
+        }
         let groupings = std::mem::take(&mut self.block().groupings).into_iter();
         let originals = exprs.iter().map(|key| self.original(key).clone()).collect_vec();
         let groupings = groupings.map(|(column, args)| Ok((column, grouping_value(&args, &originals, &sets, set)?)));

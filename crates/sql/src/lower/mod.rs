@@ -8,6 +8,7 @@ mod grouping;
 mod nulls;
 mod pull;
 mod ranking;
+mod rollup;
 mod sharing;
 mod subquery;
 pub mod tree;
