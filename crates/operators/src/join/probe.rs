@@ -119,8 +119,21 @@ impl<'a> Probe<'a> {
         self
     }
 
-    pub fn into_matched(self) -> Vec<bool> {
-        self.matched
+    /// Leaves out the rows that need no further match.
+    pub fn except(mut self, served: &[bool]) -> Self {
+        self.cursors.retain(|_, probe, _| !served[probe as usize]);
+        self
+    }
+
+    /// Sets the flags of the rows that have had a match, and of those that need none from a later block. `is_in_order`
+    /// says that the blocks come in the order of the nearest matches.
+    pub fn add_flags(self, matched: &mut [bool], served: &mut [bool], is_in_order: bool) {
+        matched.iter_mut().zip(self.matched).for_each(|(before, now)| *before |= now);
+        if self.shape.build.role == Role::Silent {
+            served.copy_from_slice(matched);
+        } else if let Some((search, _)) = self.search.filter(|_| is_in_order) {
+            search.served.iter().for_each(|&row| served[row as usize] = true);
+        }
     }
 
     /// Each call does a bounded amount of work, and so may return a batch with no rows.

@@ -37,7 +37,7 @@ impl Span {
         Self(self.0.max(other.0), self.1.min(other.1))
     }
 
-    fn share_within(self, other: Self) -> f64 {
+    pub fn share_within(self, other: Self) -> f64 {
         let width = |it: Self| (it.1 - it.0 + 1.0).max(0.0);
         if width(self).is_normal() { width(self.within(other)) / width(self) } else { 1.0 }
     }

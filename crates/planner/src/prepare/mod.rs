@@ -6,5 +6,6 @@ pub mod late;
 pub mod nearest;
 pub mod normalize;
 pub mod repeats;
+pub mod stars;
 pub mod stored;
 pub mod tree;

@@ -86,7 +86,7 @@ impl Planner {
             stats.rows = (stats.rows as f64 * scale) as u64;
             stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
         }
-        let Query { shared, root, output, order, mut names } = query;
+        let Query { mut shared, root, output, order, mut names } = query;
         let validator = Validator::new(&context, &goal, shared.iter().chain([&root]).flat_map(tables));
         let mut lowering = Lowering {
             names: &mut names,
@@ -100,6 +100,7 @@ impl Planner {
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         let mut root = normalize(root);
         lowering.drop_repeats(&mut root, &wanted, true);
+        lowering.share_stars(&mut root, &mut shared, &context);
         let root = lowering.lower(root, &wanted);
         let mut techniques = Techniques::default();
         let lower = |(index, mut logical)| {

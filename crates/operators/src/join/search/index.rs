@@ -33,6 +33,7 @@ pub struct PathIndex {
     pub scales: [Option<Scale>; 2],
     /// Whether a value has the ordinal of NULL, so that equal ordinals are not always ties.
     pub has_false_ties: bool,
+    pub least_ordinal: i64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -111,7 +112,8 @@ impl PathIndex {
                 entries[*position as usize] = Entry { ordinal: ordinals[at], row, tag: hashes[at] as u32 };
             }
         }
-        let mut index = Self { starts, entries, tree: Vec::new(), scales, has_false_ties };
+        let least_ordinal = entries.iter().map(|it| it.ordinal).min().unwrap_or(0);
+        let mut index = Self { starts, entries, tree: Vec::new(), scales, has_false_ties, least_ordinal };
         if path.sorted.is_some() {
             index.sort_buckets()?;
         }

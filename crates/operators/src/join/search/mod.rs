@@ -8,6 +8,7 @@ mod index;
 mod paths;
 mod scale;
 mod walk;
+mod zones;
 
 use std::sync::{
     Arc, OnceLock,
@@ -18,7 +19,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use model::Result;
 
 use self::index::PathIndex;
-pub use self::{paths::Paths, walk::Search};
+pub use self::{paths::Paths, walk::Search, zones::ZoneMap};
 use super::{index::Pairs, table::Table};
 use crate::buckets::NONE;
 

@@ -35,6 +35,8 @@ pub struct Paths {
 pub struct Path {
     pub build: PathSide,
     pub probe: PathSide,
+    /// How the `compared` values of the two sides must compare.
+    pub comparisons: Vec<Comparison>,
     /// The rows with one key are sorted by this, so its limits are found by binary search.
     pub sorted: Option<Axis>,
     /// A tree of maximums passes over the rows that are below this one's limits.
@@ -49,7 +51,8 @@ pub struct Path {
 pub struct PathSide {
     pub keys: Vec<usize>,
     filters: Vec<usize>,
-    never_null: Vec<usize>,
+    /// Those of its keys and bounds that no NULL can pass.
+    pub compared: Vec<usize>,
 }
 
 /// A value of the build rows, and how it must compare with values of the probe row.
@@ -63,7 +66,7 @@ pub struct Axis {
 
 /// All that the paths compute from the rows of one side.
 pub struct Values {
-    columns: Vec<Column>,
+    pub columns: Vec<Column>,
     pub exprs: Vec<(Expr, Compiled)>,
 }
 
@@ -135,6 +138,7 @@ impl Paths {
         self.each.push(Path {
             build: self.build.side_of(path, build, &path.build_filters, |link| &link.build)?,
             probe: self.probe.side_of(path, probe, &path.probe_filters, |link| &link.probe)?,
+            comparisons: strict_links(path).map(|link| link.comparison).collect(),
             sorted,
             second,
             drops_matched: probe.role == Role::Silent,
@@ -157,10 +161,14 @@ impl Paths {
     }
 }
 
+fn strict_links(path: &AccessPath) -> impl Iterator<Item = &Link> {
+    path.keys.iter().chain(&path.bounds).filter(|link| link.comparison != Comparison::NotDistinct)
+}
+
 impl PathSide {
     /// The rows that may have a pair on the path.
     pub fn passing(&self, values: &[ArrayRef], rows: usize) -> BooleanBuffer {
-        let valid = self.never_null.iter().chain(&self.filters).filter_map(|&at| Some(nulls_of(&values[at])?.inner()));
+        let valid = self.compared.iter().chain(&self.filters).filter_map(|&at| Some(nulls_of(&values[at])?.inner()));
         let all = valid.chain(self.filters.iter().map(|&at| values[at].as_boolean().values()));
         all.fold(BooleanBuffer::new_set(rows), |passing, more| &passing & more)
     }
@@ -199,12 +207,11 @@ impl Values {
         value_of: fn(&Link) -> &Expr,
     ) -> Result<PathSide> {
         let own_keys: Vec<Expr> = input.keys.iter().map(|&at| input.columns[at].into()).collect();
-        let strict = path.keys.iter().chain(&path.bounds).filter(|link| link.comparison != Comparison::NotDistinct);
         let mut positions = |exprs: Vec<&Expr>| exprs.into_iter().map(|it| self.position(it)).collect::<Result<_>>();
         Ok(PathSide {
             keys: positions(own_keys.iter().chain(path.keys.iter().map(value_of)).collect())?,
             filters: positions(filters.iter().collect())?,
-            never_null: positions(strict.map(value_of).collect())?,
+            compared: positions(strict_links(path).map(value_of).collect())?,
         })
     }
 }

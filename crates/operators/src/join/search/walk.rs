@@ -36,6 +36,8 @@ pub struct Search<'a> {
     steps: usize,
     /// If only the nearest matches are wanted: the cursor and the ordinal of each pair that awaits its test.
     untested: VecDeque<(u32, i64)>,
+    /// The rows that have had their nearest matches, unless there are nearer ones than the table has.
+    pub served: Vec<u32>,
 }
 
 struct Cursor {
@@ -60,7 +62,19 @@ impl<'a> Search<'a> {
         walks: Vec<Walk<'a>>,
     ) -> Self {
         let (cursors, untested) = (Vec::new(), VecDeque::new());
-        Self { paths, table, values, rows, waiting: walks, current: None, cursors, moved: 0, steps: 0, untested }
+        Self {
+            paths,
+            table,
+            values,
+            rows,
+            waiting: walks,
+            current: None,
+            cursors,
+            moved: 0,
+            steps: 0,
+            untested,
+            served: Vec::new(),
+        }
     }
 
     /// Up to `most` pairs that may match, and none only at the end. All must go through `test` before the next call.
@@ -85,12 +99,17 @@ impl<'a> Search<'a> {
 
     /// Which of the next proposed pairs match.
     pub fn test(&mut self, pairs: &RecordBatch) -> Result<BooleanArray> {
-        let selected = self.current.expect("pairs have been proposed").0.test.select(pairs)?;
-        if self.paths.nearest.is_some() {
+        let (path, index) = self.current.expect("pairs have been proposed");
+        let selected = path.test.select(pairs)?;
+        if let Some(nearest) = self.paths.nearest {
             for ((cursor, ordinal), matches) in self.untested.drain(..selected.len()).zip(selected.values()) {
                 let cursor = &mut self.cursors[cursor as usize];
                 if matches && cursor.needed > 0 {
                     (cursor.needed, cursor.last_ordinal) = (cursor.needed - 1, ordinal);
+                    // Only the table's last value can have ties in later blocks.
+                    if cursor.needed == 0 && (!nearest.with_ties || ordinal > index.least_ordinal) {
+                        self.served.push(cursor.row);
+                    }
                 }
             }
         }
