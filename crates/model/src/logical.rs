@@ -264,6 +264,22 @@ impl Logical {
         }
     }
 
+    pub fn inputs_mut(&mut self) -> Vec<&mut Logical> {
+        crate::interrupt::poll();
+        match self {
+            Self::Scan { .. } | Self::Shared { .. } | Self::Values { .. } | Self::Series(_) | Self::Input { .. } => {
+                vec![]
+            }
+            Self::Filter { input, .. }
+            | Self::Map { input, .. }
+            | Self::Aggregate { input, .. }
+            | Self::Window { input, .. }
+            | Self::Limit { input, .. } => vec![input],
+            Self::Join { left, right, .. } => vec![left, right],
+            Self::Union { inputs, .. } => inputs.iter_mut().map(|(input, _)| input).collect(),
+        }
+    }
+
     pub fn inputs(&self) -> Vec<&Logical> {
         crate::interrupt::poll();
         match self {

@@ -236,7 +236,7 @@ pub fn implied(condition: &Expr, columns: &[Column]) -> Option<Expr> {
 }
 
 /// The conjuncts of each alternative of a disjunction.
-fn arms(condition: &Expr) -> Option<Vec<Vec<Expr>>> {
+pub fn arms(condition: &Expr) -> Option<Vec<Vec<Expr>>> {
     let Expr::Call { function: Function::Or, args, .. } = condition else { return None };
     let of = |arg: &Expr| arms(arg).unwrap_or_else(|| vec![arg.clone().conjuncts()]);
     Some(args.iter().flat_map(of).collect::<Vec<_>>()).filter(|arms| !arms.is_empty())

@@ -42,7 +42,7 @@ pub fn keys_first(input: &Logical, order: &[SortKey], count: u64, names: &mut Na
     }
 }
 
-fn gives_the_same_rows_twice(node: &Logical) -> bool {
+pub fn gives_the_same_rows_twice(node: &Logical) -> bool {
     let itself = match node {
         Logical::Filter { condition, .. } | Logical::Join { on: condition, .. } => !is_volatile(condition),
         Logical::Map { exprs, .. } => !exprs.iter().any(|(_, expr)| is_volatile(expr)),

@@ -1,5 +1,6 @@
 //! What is done once for a query, before any plan is weighed: rewriting it, and gathering its joins into graphs.
 
+pub mod alternatives;
 pub mod conditions;
 pub mod graph;
 pub mod late;

@@ -97,12 +97,9 @@ impl Lowering<'_> {
         }
     }
 
-    fn star(&mut self, run: &Run, owners: f64) -> Option<Star> {
-        let mut table = |leaf: &Logical| match self.lower(leaf.clone(), &leaf.columns()).kind {
-            Kind::Scan(scan) => Some(Table { scan: leaf.clone(), estimate: scan.estimate }),
-            _ => None,
-        };
-        let mut tables = run.leaves.iter().filter(|it| is_safe_scan(it)).filter_map(&mut table).collect_vec();
+    fn star(&self, run: &Run, owners: f64) -> Option<Star> {
+        let table = |leaf: &Logical| Some(Table { scan: leaf.clone(), estimate: self.estimate_scan(leaf)? });
+        let mut tables = run.leaves.iter().filter(|it| is_safe_scan(it)).filter_map(table).collect_vec();
         let center = tables.swap_remove(tables.iter().position_max_by_key(|it| it.estimate.rows as u64)?);
         let spoke = |Table { scan, estimate }| {
             let both = [center.scan.columns(), scan.columns()].concat();
@@ -180,16 +177,9 @@ fn find_runs<'a>(node: &'a mut Logical, runs: &mut Vec<&'a mut Logical>) {
     if has_table(node) {
         return runs.push(node);
     }
-    match node {
-        Logical::Filter { input, .. }
-        | Logical::Map { input, .. }
-        | Logical::Aggregate { input, .. }
-        | Logical::Window { input, .. } => find_runs(input, runs),
-        // Without an order, a limit may stop its input early, and a shared result is always computed whole.
-        Logical::Limit { input, order, .. } if !order.is_empty() => find_runs(input, runs),
-        Logical::Join { left, right, .. } => [left, right].into_iter().for_each(|side| find_runs(side, runs)),
-        Logical::Union { inputs, .. } => inputs.iter_mut().for_each(|(input, _)| find_runs(input, runs)),
-        _ => {}
+    // Without an order, a limit may stop its input early, and a shared result is always computed whole.
+    if !matches!(node, Logical::Limit { order, .. } if order.is_empty()) {
+        node.inputs_mut().into_iter().for_each(|input| find_runs(input, runs));
     }
 }
 

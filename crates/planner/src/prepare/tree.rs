@@ -281,6 +281,18 @@ impl Lowering<'_> {
         LogicalNode { kind: Kind::Filter(Box::new(input), now), columns }
     }
 
+    /// What `node` delivers, if it is a scan with or without a filter.
+    pub fn estimate_scan(&self, node: &Logical) -> Option<Estimate> {
+        let (scan, filter) = match node {
+            Logical::Filter { input, condition } if is_movable(condition) => (&**input, condition.clone().conjuncts()),
+            other => (other, vec![]),
+        };
+        match matches!(scan, Logical::Scan { .. }).then(|| self.scan(scan.clone(), filter, &scan.columns()))? {
+            Kind::Scan(scan) => Some(scan.estimate),
+            _ => None,
+        }
+    }
+
     fn scan(&self, scan: Logical, mut filter: Vec<Expr>, delivered: &[Column]) -> Kind {
         let Logical::Scan { source, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
         let never_null = columns.iter().filter(|(at, _)| source.is_never_null(*at));

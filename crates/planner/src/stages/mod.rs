@@ -101,6 +101,7 @@ impl Planner {
         let mut root = normalize(root);
         lowering.drop_repeats(&mut root, &wanted, true);
         lowering.share_stars(&mut root, &mut shared, &context);
+        lowering.split_alternatives(&mut root, context.memory_bytes as f64);
         let root = lowering.lower(root, &wanted);
         let mut techniques = Techniques::default();
         let lower = |(index, mut logical)| {
@@ -112,6 +113,7 @@ impl Planner {
             }
             let mut logical = normalize(logical);
             lowering.drop_repeats(&mut logical, &readers.columns, lowering.counted_shared.contains(&index));
+            lowering.split_alternatives(&mut logical, context.memory_bytes as f64);
             Some(lowering.lower(logical, &readers.columns))
         };
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
