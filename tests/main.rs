@@ -46,6 +46,7 @@ mod repair;
 mod restores;
 mod routing;
 mod scarcity;
+mod searches;
 mod security;
 mod shapes;
 mod shop;

@@ -20,7 +20,7 @@ use crate::{
         conditions::{canonical, equality, reads_only, substitute},
         normalize::push,
         stored::same_rows,
-        tree::{Kind, Lowering},
+        tree::Lowering,
     },
 };
 
