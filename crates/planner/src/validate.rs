@@ -189,6 +189,7 @@ impl Validator {
                 return Some(Rows::on(homes.into_iter().flatten(), &[]));
             }
             Operator::Values(_) | Operator::Series(_) | Operator::Sort { count: None, .. } => true,
+            Operator::Unnest(_) => true,
             Operator::Stamp(stamp) => {
                 rows.stamp = Some(*stamp);
                 !replicated
@@ -404,6 +405,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
         Operator::TopOfEach(top) => {
             (top.order.iter().map(|key| key.column).chain(top.partition.clone()).collect(), and(vec![]))
         }
+        Operator::Unnest(unnest) => (unnest.reads(), and(unnest.outputs())),
         Operator::Window(window) => (window_reads(window), and(window.calls.iter().map(|call| call.output).collect())),
         Operator::Sort { order, .. } => (order.iter().map(|key| key.column).collect(), and(vec![])),
     };

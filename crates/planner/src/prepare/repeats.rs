@@ -69,6 +69,10 @@ impl Lowering<'_> {
                 read.extend(window_reads(window));
                 self.visit(input, read, true);
             }
+            Logical::Unnest { input, unnest } => {
+                read.extend(unnest.reads());
+                self.visit(input, read, counted);
+            }
             Logical::Limit { input, order, .. } => {
                 read.extend(order.iter().map(|key| key.column));
                 self.visit(input, read, true);

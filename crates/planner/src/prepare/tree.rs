@@ -9,7 +9,7 @@ use expression::is_volatile;
 use itertools::Itertools;
 use model::{
     AggregateCall, Column, Expr, SortKey, TableId, TableStats, Value,
-    logical::{Bound, JoinKind, Logical, Names, Series, Source, Window},
+    logical::{Bound, JoinKind, Logical, Names, Series, Source, Unnest, Window},
     plan::TopOfEach,
 };
 
@@ -45,6 +45,7 @@ pub enum Kind {
     Aggregate(Box<LogicalNode>, Arc<Grouping>),
     /// With the rows of its input that are enough for those above it.
     Window(Box<LogicalNode>, Window, Option<TopOfEach>),
+    Unnest(Box<LogicalNode>, Unnest),
     Limit(Limit),
     /// Each input comes with the columns that become the delivered ones.
     Union(Vec<(LogicalNode, Vec<Column>)>),
@@ -68,6 +69,7 @@ impl LogicalNode {
             Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, ..) => {
                 input.scans()
             }
+            Kind::Unnest(input, _) => input.scans(),
             Kind::Limit(limit) => limit.inputs.iter().flat_map(LogicalNode::scans).collect(),
             Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.scans()).collect(),
             Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.scans()).collect(),
@@ -196,6 +198,12 @@ impl Lowering<'_> {
                 self.aggregate(*input, Grouping { exprs: vec![], keys, calls })
             }
             Logical::Window { input, window } => return self.window(*input, window, &[], columns),
+            Logical::Unnest { input, mut unnest } => {
+                let first = unnest.sets.first().copied();
+                unnest.sets.retain(|(_, member)| !unnest.is_regular || columns.contains(member));
+                unnest.sets.extend(first.filter(|_| unnest.sets.is_empty()));
+                Kind::Unnest(Box::new(self.lower(*input, &and(unnest.reads()))), unnest)
+            }
             Logical::Limit { input, order, offset, count } => {
                 let limit = Limit { inputs: vec![], trial: None, order, offset, count };
                 Kind::Limit(self.limit(*input, limit, &columns))

@@ -9,6 +9,7 @@ mod nulls;
 mod pull;
 mod ranking;
 mod rollup;
+mod sets;
 mod sharing;
 mod subquery;
 pub mod tree;
@@ -21,6 +22,7 @@ use model::{
     Aggregate, AggregateCall, Column, Expr, Result, SortKey, Type, Value,
     logical::{Bound, Frame, Logical, Names, Window, WindowCall, WindowFunction},
 };
+pub use nulls::add_required;
 pub use subquery::{Question, Subquery};
 
 use crate::limits::{MAX_RELATIONS, too_complex};
