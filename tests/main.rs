@@ -31,6 +31,7 @@ mod known_answers;
 #[allow(dead_code)]
 mod known_bug;
 mod known_oddities;
+mod lake;
 mod large_catalog;
 mod launcher;
 mod memory;

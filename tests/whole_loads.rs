@@ -34,11 +34,13 @@ async fn a_partition_s_column_is_not_lost_however_it_is_named() {
     cluster.connect(1).await.run("CREATE TABLE t (id integer, year integer); CREATE TABLE bare (id integer)").await;
     put(&cluster, "lake/year=2024/day/a.csv", "id\n1\n");
     symlink("lake/year=2024", cluster.dir().join("link")).unwrap();
-    for source in ["lake/year=2024", "lake/year=2024/", "lake/year=2024/day", "lake/year=2024/day/a.csv", "link"] {
-        let complaint = tool(&cluster, &["load", "t", source]).await.unwrap_err();
-        assert!(complaint.contains("\"year\" only in its folder's name"), "{complaint}");
+    for source in ["lake/year=2024", "lake/year=2024/", "lake/year=2024/day", "lake/year=2024/day/a.csv"] {
+        tool(&cluster, &["load", "t", source]).await.unwrap();
     }
-    tool(&cluster, &["load", "new", "lake/year=2024", "--create"]).await.unwrap_err();
+    let complaint = tool(&cluster, &["load", "t", "link"]).await.unwrap_err();
+    assert!(complaint.contains("\"year\" only in its folder's name"), "{complaint}");
+    tool(&cluster, &["load", "new", "lake/year=2024", "--create"]).await.unwrap();
+    assert_eq!(cluster.connect(1).await.rows("SELECT * FROM t UNION ALL SELECT * FROM new").await, ["1|2024"; 5]);
     put(&cluster, "mixed/a.csv", "id\n1\n");
     put(&cluster, "mixed/_day=1/a.csv", "id\n1\n");
     tool(&cluster, &["load", "bare", "mixed"]).await.unwrap_err();

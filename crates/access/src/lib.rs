@@ -4,6 +4,7 @@
 //!
 //! It never knows what a statement's plan is, or through which protocol a client came.
 
+pub mod locations;
 mod login;
 mod password;
 mod throttle;

@@ -100,6 +100,7 @@ pub enum Change {
         name: FullName,
         text: TextDigest,
     },
+    Location(Box<crate::LocationChange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 
 pub mod change;
 mod limits;
+mod location;
 pub mod member;
 mod overlaps;
 pub mod quorum;
@@ -21,6 +22,7 @@ pub mod user;
 
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
 pub use limits::Limits;
+pub use location::{LocationAlteration, LocationChange, no_such_location};
 pub use member::{Member, MemberState};
 pub use overlaps::Overlaps;
 pub use quorum::wanted_copies;

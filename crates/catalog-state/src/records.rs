@@ -73,6 +73,7 @@ pub enum Key {
     User(String),
     ClusterVersion,
     Build(NodeId),
+    Location(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +88,7 @@ pub enum Record {
     ClusterVersion(ClusterVersion),
     /// The newest cluster version of the build that a member last started with.
     Build(ClusterVersion),
+    Location(Arc<model::files::DeclaredLocation>),
 }
 
 /// Until the first write there are no shard records: the map follows from this and the active members. Sending a new
@@ -154,7 +156,7 @@ impl Key {
     /// The keys of all users. Kinds of keys that were added later follow them.
     pub const USERS: Range<Self> = Self::User(String::new())..Self::ClusterVersion;
 
-    /// Whether it is about nodes and shards, as opposed to users.
+    /// Whether it is about nodes, shards and locations, as opposed to users.
     pub fn is_of_cluster(&self) -> bool {
         !matches!(self, Self::User(_))
     }

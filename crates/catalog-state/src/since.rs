@@ -73,6 +73,7 @@ impl Change {
             | Self::TemporarySchema(_)
             | Self::FollowRename(_)
             | Self::DropDependent { .. } => V2,
+            Self::Location(_) => ClusterVersion::V3,
         }
     }
 }

@@ -24,9 +24,9 @@ pub use admission::{appoint, write_off};
 pub use catalog::{Catalog, unknown_outcome};
 pub use catalog_copy::{Class, HistoryMark, Needed, Snapshot, TicketLimits, owner_of};
 pub use catalog_state::{
-    Change, Deletions, FollowRename, IntentId, Member, MemberState, Overlaps, Premise, Progress, Replication, Segment,
-    SegmentId, Shortfall, Size, Step, Task, TextDigest, User, UserChange, Verifier, concurrent_update, no_such_user,
-    wanted_copies,
+    Change, Deletions, FollowRename, IntentId, LocationAlteration, LocationChange, Member, MemberState, Overlaps,
+    Premise, Progress, Replication, Segment, SegmentId, Shortfall, Size, Step, Task, TextDigest, User, UserChange,
+    Verifier, concurrent_update, no_such_user, wanted_copies,
 };
 pub use config::{Config, Start};
 pub use holdings::{Intent, Pin};

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use memory::Account;
 use model::{
     Assignment, Batches, Distribution, Error, Expr, QueryId, Result, SqlState, Table, TableId,
+    files::{DeclaredLocation, FileOptions},
     logical::{self, Logical, Names, Query},
     plan::{Job, Nodes, Operator, Plan, Scan, Sink, Source, Stage},
 };
@@ -96,6 +97,22 @@ impl Run {
         Ok(self.persist(work).await?.written)
     }
 
+    /// Writes the query's rows to files in `location`, and counts them. No transaction can take those back.
+    pub async fn export(
+        &mut self,
+        query: Query,
+        columns: Vec<model::TableColumn>,
+        location: Arc<DeclaredLocation>,
+        path: String,
+        options: FileOptions,
+    ) -> Result<u64> {
+        let destination = files::Destination::open(location, path, options, columns).await?;
+        self.fetch_statistics(&query).await;
+        let finished = self.persist(Work::Query(query, Goal::Export(destination.export.clone()))).await?;
+        self.ticket.release();
+        destination.finish(finished.exported).await
+    }
+
     pub(crate) async fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
         self.fetch_statistics(&query).await;
         let assignment = Assignment::new(self.view.snapshot.shard_map(), self.view.down())?;
@@ -140,6 +157,14 @@ impl Run {
     async fn fetch_statistics(&mut self, query: &Query) {
         self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables_read(query)).await
     }
+}
+
+pub(crate) fn reads_any_source(query: &Query) -> bool {
+    let mut unvisited: Vec<_> = query.shared.iter().chain([&query.root]).collect();
+    while let Some(logical) = unvisited.pop_if(|logical| !matches!(logical, Logical::Scan { .. })) {
+        unvisited.extend(logical.inputs());
+    }
+    !unvisited.is_empty()
 }
 
 pub fn tables_read(query: &Query) -> Vec<TableId> {

@@ -9,14 +9,14 @@ use model::{ClusterVersion, Column, Error, NodeId, Result, SqlState, Type, logic
 use planner::Goal;
 use sql::Statement;
 
-use crate::{Outcome, Run, Transaction, tables, tables_read, text_columns, text_rows};
+use crate::{Outcome, Run, Transaction, run, tables, text_columns, text_rows};
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
 /// Does any statement but a COPY, which `CopyIn` does, and those that depend on who is asking.
 pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: Statement) -> Result<Outcome> {
     // During an outage, the views in `shardline` must still be answered.
-    if matches!(&statement, Statement::Query { query, .. } if tables_read(query).is_empty()) {
+    if matches!(&statement, Statement::Query { query, .. } if !run::reads_any_source(query)) {
         run.ticket.needs = None;
     }
     let outcome = match statement {
@@ -79,6 +79,10 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             transaction.note_read(&run.tables);
             Ok(Outcome::Done { tag: "INSERT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
         }
+        Statement::Load(insert) => Ok(match Box::pin(perform(run, transaction, *insert)).await? {
+            Outcome::Done { rows, .. } => Outcome::Done { tag: "COPY", rows },
+            other => other,
+        }),
         Statement::Modify { tag, table, query } => {
             let written = run.write(query, table.clone(), None).await?;
             let rows = Some(written.deleted_rows());
@@ -168,6 +172,8 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         | Statement::Explain { .. }
         | Statement::Session(_)
         | Statement::User(_)
+        | Statement::Location(_)
+        | Statement::Export { .. }
         | Statement::CancelQuery(_) => Err(Error::unsupported("EXPLAIN of this statement")),
     }
 }

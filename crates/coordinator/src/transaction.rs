@@ -106,6 +106,7 @@ impl View {
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
+            Change::Location(_) => true,
             Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
             Change::CommentOnSchema { .. } | Change::CreateCounter { .. } | Change::FollowRename(_) => false,
             _ => !tables.is_empty(),

@@ -57,6 +57,7 @@ pub struct Finished {
     pub late: BTreeSet<NodeId>,
     pub answer: Option<Answer>,
     pub written: Written,
+    pub exported: Vec<files::Unnamed>,
     pub statistics: Option<Collector>,
 }
 
@@ -129,7 +130,7 @@ impl Attempt {
                     return Err(Error::internal("a stage did not read every split exactly once").with_detail(detail));
                 }
                 Up::Done(report) => {
-                    let Report { holds, written, statistics, usage, late, .. } = *report;
+                    let Report { holds, written, exported, statistics, usage, late, .. } = *report;
                     let (measurements, answer) = (self.note_holds(stage, holds)?, run.answer.lock().take());
                     let profile = profile(&usage);
                     break Ended::Finished(Box::new(Finished {
@@ -138,6 +139,7 @@ impl Attempt {
                         late,
                         answer,
                         written,
+                        exported,
                         statistics,
                     }));
                 }

@@ -19,7 +19,7 @@ use crate::{
     message::{Orders, Up},
     pipeline::Pipelines,
     report::Report,
-    sink::{Analyze, Write, fill},
+    sink::{Analyze, Write, export, fill},
 };
 
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
@@ -68,6 +68,7 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
         Sink::Answer => keep_answer(run, pipelines.answer(plan)?).boxed(),
         Sink::Hold(hold) => fill(Holder::new(run, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
         Sink::Write => fill(Write(participant), pipelines.fragment(plan)?).boxed(),
+        Sink::Files(to) => export(participant, to.clone(), plan.columns.clone(), pipelines.fragment(plan)?).boxed(),
         Sink::Analyze => {
             let types = plan.columns.iter().map(|column| column.ty).collect();
             fill(Analyze { participant, types }, pipelines.fragment(plan)?).boxed()

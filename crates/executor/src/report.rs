@@ -13,6 +13,7 @@ pub struct Report {
     pub coverage: Coverage,
     pub holds: BTreeMap<HeldId, HeldPart>,
     pub written: Written,
+    pub exported: Vec<files::Unnamed>,
     pub statistics: Option<Collector>,
     pub usage: Usage,
     /// The nodes that the others had to wait for.
@@ -52,6 +53,7 @@ impl Report {
             }
         }
         self.written.merge(other.written);
+        self.exported.extend(other.exported);
         match (&mut self.statistics, other.statistics) {
             (Some(ours), Some(theirs)) => ours.merge(theirs),
             (ours, theirs) => *ours = ours.take().or(theirs),

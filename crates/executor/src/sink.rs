@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use memory::{Caller, Tasks};
-use model::{Batches, Error, Result, Type};
+use model::{Batches, Column, Error, Result, Type, files::Export};
 use statistics::Collector;
 use tracing::Instrument;
 
@@ -53,7 +53,8 @@ pub async fn fill(sink: impl Sink, streams: Vec<Batches>) -> Result<Report> {
 pub struct Write(pub Arc<Participant>);
 
 impl Sink for Write {
-    /// Any worker may get rows of any shard, so each further one would make a further segment in every shard.
+    /// Any worker may get rows of any shard, so each further one would make a further segment in every shard. The
+    /// write itself divides the shards among its tasks.
     fn most_workers(&self) -> usize {
         1
     }
@@ -63,8 +64,33 @@ impl Sink for Write {
         let (table, intent) = terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
         // A load over hundreds of nodes brings each a few rows at a time, and a write pays by the batch.
         let rows = operators::even_out(rows, &operators::Context { account: account.clone(), workers: 1 });
-        let written = node.shards.write(snapshot, table, *intent, rows, account).await?;
+        let written =
+            node.shards.write_side_by_side(snapshot, table, *intent, rows, account, node.workers_per_operator).await?;
         Ok(Report { written, ..Report::default() })
+    }
+}
+
+/// Turns rows into files, which the report lists.
+pub async fn export(
+    participant: Arc<Participant>,
+    to: Arc<Export>,
+    columns: Vec<Column>,
+    streams: Vec<Batches>,
+) -> Result<Report> {
+    let Participant { terms, snapshot, account, .. } = &*participant;
+    let (location, label) = (snapshot.location(&to.location)?, format!("{}-{}", terms.id.number, participant.me().0));
+    let share = files::Share::new(to, location, label, columns.iter().map(|it| it.ty).collect(), account.clone())?;
+    fill(share.clone(), streams).await?;
+    Ok(Report { exported: share.close().await?, ..Report::default() })
+}
+
+impl Sink for Arc<files::Share> {
+    fn most_workers(&self) -> usize {
+        files::Share::most_workers(self)
+    }
+
+    async fn drain(&self, _: usize, rows: Batches) -> Result<Report> {
+        self.write(rows).await.map(|()| Report::default())
     }
 }
 

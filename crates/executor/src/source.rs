@@ -25,6 +25,7 @@ pub fn open(
 ) -> impl Future<Output = Result<Vec<Batches>>> + use<> {
     let progress = participant.progress.add_scan(match scan.source {
         Source::Table(table) => participant.snapshot.rows(table),
+        Source::Files(ref files) => files.estimated_rows,
     });
     let (participant, scan, delivered, filters) =
         (participant.clone(), scan.clone(), delivered.to_vec(), filters.to_vec());
@@ -35,6 +36,10 @@ pub fn open(
             Source::Table(table) => {
                 let shards = splits.into_iter().map(ShardId::from).collect();
                 node.shards.scan(snapshot, table, request, shards, node.workers_per_operator, account).await?
+            }
+            Source::Files(files) => {
+                let location = snapshot.location(&files.location)?;
+                files::scan(files, location, &splits, request, node.workers_per_operator, account)?
             }
         };
         progress.get_or_init(|| groups);

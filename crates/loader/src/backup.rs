@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use files::{FILE_BYTES, Format, Location, WriteOptions, new_file};
 use model::FullName;
 
 use crate::{
@@ -10,11 +11,9 @@ use crate::{
     definitions::{self, Without},
     interruptible,
     manifest::{FORMAT, Manifest, SavedTable},
-    new_file,
-    output::{FILE_BYTES, Output},
+    output::Output,
     row_bar,
     rows::{Objects, Rows},
-    store::Location,
 };
 
 #[derive(Args)]
@@ -68,9 +67,10 @@ impl Backup {
         for saved in &mut manifest.tables {
             let table = saved.full_name();
             progress.set_message(format!("saving {table}"));
-            outputs.push(Output::new(root.join(&saved.folder)?, None, Some(self.file_bytes)));
-            let output = outputs.last_mut().expect("one was just added");
             let rows = Rows::of_relation(connection, &table, &objects, self.file_bytes).await?;
+            let options = WriteOptions { format: Some(Format::Parquet), ..WriteOptions::default() };
+            outputs.push(Output::new(root.join(&saved.folder)?, &rows.columns, &options, Some(self.file_bytes))?);
+            let output = outputs.last_mut().expect("one was just added");
             output.write(connection, &rows, &progress).await.with_context(|| format!("cannot save {table}"))?;
             output.name_files().await?;
             // A bucket for backups may allow no deletes, and a restore reads only what the manifest lists.

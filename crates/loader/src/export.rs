@@ -1,18 +1,17 @@
 //! `shardline export`.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
+use files::{FILE_BYTES, Format, Location, WriteOptions};
 use indicatif::{HumanBytes, HumanCount};
 
 use crate::{
     address::Address,
     connection::Connection,
-    csv::Dialect,
-    interruptible,
-    output::{FILE_BYTES, Output},
+    interruptible, on_nodes,
+    output::Output,
     row_bar,
     rows::{Objects, Rows},
-    store::{Format, Location},
 };
 
 #[derive(Args)]
@@ -21,13 +20,15 @@ pub struct Export {
     source: String,
     /// A file that ends in .parquet, .csv or .tsv, or else a folder for as many as it takes; here or as s3://bucket/key
     destination: String,
-    /// [default: by the file's name, or parquet]
+    // Gives files of about 128 MiB that are numbered from one. Off because one node then bounds the export (journal 1422).
+    // Turn it on if few files matter more than time.
+    /// Write the files here, even if the nodes could write them themselves
     #[arg(long)]
-    format: Option<Format>,
+    through_client: bool,
     #[arg(long, hide = true, default_value_t = FILE_BYTES)]
     file_bytes: u64,
     #[command(flatten)]
-    dialect: Dialect,
+    options: WriteOptions,
     #[command(flatten)]
     address: Address,
 }
@@ -35,23 +36,31 @@ pub struct Export {
 impl Export {
     #[tokio::main]
     pub async fn run(self) -> Result<()> {
-        let (location, named) = (Location::parse(&self.destination)?, Format::of(&self.destination));
-        let is_compressed = [".gz", ".zst"].iter().any(|end| self.destination.ends_with(end));
-        ensure!(!is_compressed, "compressed CSV is not supported. Parquet is compressed");
-        let is_other = [".json", ".jsonl", ".xlsx", ".txt", ".arrow"].iter().any(|end| self.destination.ends_with(end));
-        ensure!(!is_other, "a file's name must end in .parquet, .csv or .tsv. Any other name would be a folder's");
+        let (location, is_one_file) =
+            (Location::parse(&self.destination)?, WriteOptions::is_one_file(&self.destination)?);
         location.check_unused().await?;
         let connection = self.address.connect().await?;
         connection.run("BEGIN READ ONLY").await?;
         // Only a statement fixes the snapshot. Columns that are described before it may be those of another table by then.
         connection.run("SELECT 1").await?;
-        let csv = (self.format.or(named) == Some(Format::Csv)).then(|| self.dialect.clone());
-        if csv.is_none() {
+        if self.options.format_of(&self.destination) == Format::Parquet {
             connection.run("SET LOCAL shardline.decimals = on").await?;
         }
         let rows = self.rows(&connection).await?;
+        // One file is written by one machine, and this one's cores are not serving queries.
+        if !self.through_client
+            && !is_one_file
+            && let Some(rows) = on_nodes::export(&self.address, &connection, &rows, &location, &self.options).await?
+        {
+            crate::report(
+                std::io::stdout(),
+                format_args!("Exported {} rows to {}", HumanCount(rows), self.destination),
+            );
+            return Ok(());
+        }
 
-        let mut output = Output::new(location, csv, named.is_none().then_some(self.file_bytes));
+        let mut output =
+            Output::new(location, &rows.columns, &self.options, (!is_one_file).then_some(self.file_bytes))?;
         let progress = row_bar("exporting".into(), rows.expected);
         let written = async {
             interruptible(output.write(&connection, &rows, &progress)).await?;

@@ -1,36 +1,27 @@
 //! Rows between files and a cluster: `shardline load`, `export`, `backup` and `restore`.
 //!
-//! It is an ordinary client, which speaks SQL and binary COPY on one connection. It never knows where rows live.
+//! It is an ordinary client, which speaks SQL and binary COPY. Where the nodes can reach the files themselves, it
+//! leaves the work to them (`on_nodes`). It never knows where rows live.
 
 mod address;
 mod backup;
 mod connection;
-mod csv;
 mod definitions;
-mod exact;
 mod export;
 mod load;
-mod local;
 mod manifest;
-mod names;
-mod new_file;
-mod new_table;
+mod on_nodes;
 mod output;
-mod parquet;
-mod parquet_column;
 mod restore;
 mod rows;
-mod s3_client;
 mod send;
 mod skew;
-mod spark;
-mod store;
-mod table_formats;
 
 use std::{io::Write, time::Duration};
 
 pub use backup::Backup;
 pub use export::Export;
+use files::explained;
 use indicatif::{ProgressBar, ProgressStyle};
 pub use load::Load;
 pub use manifest::FORMAT as BACKUP_FORMAT;
@@ -68,14 +59,11 @@ async fn interruptible<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyh
     }
 }
 
-/// With its place and its hint, which its own text leaves out.
-fn explained(error: model::Error) -> anyhow::Error {
-    let place = error.context.as_ref().map(|place| format!("{place}: ")).unwrap_or_default();
-    let hint = error.hint.as_ref().map(|hint| format!("\n{hint}")).unwrap_or_default();
-    anyhow::anyhow!("{place}{error}{hint}")
+fn warn(warning: &str) {
+    report(std::io::stderr(), format_args!("warning: {warning}"));
 }
 
-/// One connection takes no more than this many threads can prepare.
+/// One node takes and gives no more than this many threads can convert.
 fn default_jobs() -> u16 {
-    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8) as u16)
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(16) as u16)
 }

@@ -1,25 +1,14 @@
 //! `shardline load`.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use files::{File, Format, Inference, Location, ReadOptions};
 use indicatif::{HumanBytes, HumanCount};
-use model::TableColumn;
 
 use crate::{
-    address::Address,
-    byte_bar,
-    connection::Connection,
-    csv::Reading,
-    default_jobs,
-    exact::Conversion,
-    manifest,
-    new_table::{csv_columns, parquet_columns},
-    send::Sender,
-    skew,
-    store::{File, Format, Location, Place},
-    table_formats::Ancestors,
+    address::Address, byte_bar, connection::Connection, default_jobs, manifest, on_nodes, send::Sender, skew, warn,
 };
 
 #[derive(Args)]
@@ -52,27 +41,16 @@ pub struct Load {
     /// Remove the rows that the table has, in the same transaction
     #[arg(long, conflicts_with = "create")]
     truncate: bool,
-    /// [default: by each file's name]
+    // Keeps the order of the files' rows, and names the first bad one. Off because one node then bounds the load (journal
+    // 1420). Turn it on for a table that is to be pruned by the order in which it was loaded.
+    /// Read the files here, even if the nodes could read them themselves
     #[arg(long)]
-    format: Option<Format>,
-    // Overrides signs that can be wrong; there is no gain to measure. Off because the files of such a table, read
-    // without its log, give deleted and repeated rows. Turn it on only for files that belong to no table (journal 519).
-    /// Load Parquet that is written as the files of Iceberg, Hudi or Delta Lake are, if it is in no table that can be seen
-    #[arg(long)]
-    plain_files: bool,
-    /// The time zone of timestamps that name none
-    #[arg(long, value_name = "ZONE", default_value = "UTC")]
-    time_zone: String,
-    // Loads values that their columns cannot keep; it also spares the checks (journal 1060). Off because a type that
-    // --create chose from earlier files would change them without a word. Turn it on when the types are as you want them.
-    /// Fit values to their columns as an INSERT does, by rounding them or dropping a time of day, an offset or leading zeros
-    #[arg(long)]
-    coerce: bool,
+    through_client: bool,
     /// Threads that convert rows
     #[arg(long, default_value_t = default_jobs(), value_parser = clap::value_parser!(u16).range(1..=256))]
     jobs: u16,
     #[command(flatten)]
-    reading: Reading,
+    options: ReadOptions,
     #[command(flatten)]
     address: Address,
 }
@@ -80,7 +58,8 @@ pub struct Load {
 impl Load {
     #[tokio::main]
     pub async fn run(self) -> Result<()> {
-        let (started, files) = (Instant::now(), self.files().await?);
+        let (started, files) =
+            (Instant::now(), files::list(&self.sources, Location::parse, &self.options, warn).await?);
         if self.dry_run {
             println!("{};", self.definition(&files).await?);
             return Ok(());
@@ -99,7 +78,7 @@ impl Load {
         );
         // The rows are saved, so a failure to look at them is no failure of the load.
         if let Ok(Some(warning)) = crate::interruptible(self.skew_warning(&connection, rows)).await {
-            crate::report(std::io::stderr(), format_args!("warning: {warning}"));
+            warn(&warning);
         }
         Ok(())
     }
@@ -114,7 +93,7 @@ impl Load {
     }
 
     async fn write(&self, connection: &Connection, files: Vec<(File, Format)>, bytes: u64) -> Result<u64> {
-        let (name, conversion) = (&self.table, self.conversion()?);
+        let name = &self.table;
         let mut definition = None;
         if self.create {
             ensure!(
@@ -133,55 +112,27 @@ impl Load {
         if self.truncate {
             connection.run(&format!("TRUNCATE {}", sql::quote_full_name(&table.name))).await?;
         }
+        if !self.through_client
+            && let Some(rows) =
+                on_nodes::load(&self.address, connection, &table, &self.sources, &files, &self.options).await?
+        {
+            return Ok(rows);
+        }
         let progress = byte_bar(format!("loading {name}"), bytes);
-        let sender = Sender {
-            reading: self.reading.for_columns(table.columns.len()),
-            table,
-            conversion,
-            jobs: self.jobs.into(),
-            are_plain: self.plain_files,
-            progress,
-        };
+        let sender = Sender { table, options: self.options.clone(), jobs: self.jobs.into(), progress };
         sender.send(connection, files).await
     }
 
-    fn conversion(&self) -> Result<Conversion> {
-        Ok(Conversion { time_zone: expression::TimeZone::parse(&self.time_zone)?, coerces: self.coerce })
-    }
-
-    async fn files(&self) -> Result<Vec<(File, Format)>> {
-        let (mut all, mut ancestors) = (Vec::new(), Ancestors::default());
-        for source in &self.sources {
-            let location = Location::parse(source)?;
-            ancestors.check(&location).await?;
-            let files = location.files().await?;
-            ensure!(!files.is_empty(), "there are no files at {source}");
-            for file in files {
-                // A link in the folder may lead into a table.
-                if let Place::Local(_) = file.location.place {
-                    ancestors.check(&file.location).await?;
-                }
-                let Some(format) = self.format.or_else(|| Format::of(&file.location.to_string())) else {
-                    bail!("cannot tell by its name whether {} is CSV or Parquet. Say --format", file.location);
-                };
-                if format == Format::Parquet && !self.plain_files {
-                    ancestors.check_unlisted(&file.location)?;
-                }
-                all.push((file, format));
-            }
-        }
-        check_once(&all).map(|()| all)
-    }
-
     async fn definition(&self, files: &[(File, Format)]) -> Result<String> {
-        let of = |wanted| files.iter().filter(move |(_, format)| *format == wanted).map(|(file, _)| file.clone());
-        let (csv, parquet): (Vec<_>, Vec<_>) = (of(Format::Csv).collect(), of(Format::Parquet).collect());
-        ensure!(csv.is_empty() || parquet.is_empty(), "--create needs files of one format");
-        let columns = match csv.is_empty() {
-            true => parquet_columns(parquet).await?,
-            false => csv_columns(csv, &self.reading, self.conversion()?, self.jobs.into()).await?,
+        let progress = byte_bar("finding the types".into(), files.iter().map(|(file, _)| file.bytes).sum());
+        let inference = Inference {
+            options: self.options.clone(),
+            jobs: self.jobs.into(),
+            most_blocks: usize::MAX,
+            progress,
+            warn,
         };
-        let columns: Vec<_> = columns.into_iter().map(|(name, ty)| TableColumn { name, ty, not_null: false }).collect();
+        let columns = inference.columns(files).await?;
         let distribution = match &self.distributed_by {
             _ if self.replicated => "REPLICATED".into(),
             Some(key) => format!("BY ({key})"),
@@ -189,18 +140,4 @@ impl Load {
         };
         Ok(sql::create_table(&self.table, &columns, &distribution))
     }
-}
-
-/// Refuses a file that is reached twice, as through a link `latest`, unless it was named twice in the same way.
-fn check_once(files: &[(File, Format)]) -> Result<()> {
-    let mut seen = HashMap::new();
-    for (file, _) in files {
-        let Some(earlier) = seen.insert(file.location.identity(), file) else { continue };
-        let (first, second) = (earlier.location.to_string(), file.location.to_string());
-        ensure!(
-            first == second && earlier.below.is_empty() && file.below.is_empty(),
-            "the rows of {first} would be loaded twice, since it is reached again as {second}. Name sources that do not overlap"
-        );
-    }
-    Ok(())
 }

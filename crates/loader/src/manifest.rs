@@ -3,18 +3,13 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use anyhow::{Context, Result, bail, ensure};
+use files::{File, Location, Place, is_forbidden, new_file::NewFile};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use model::{FullName, format::Format};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    byte_bar,
-    new_file::NewFile,
-    output::SavedFile,
-    store::{self, File, Location, Place},
-    table_formats::is_forbidden,
-};
+use crate::{byte_bar, output::SavedFile};
 
 const MANIFEST: &str = "manifest.json";
 
@@ -120,7 +115,7 @@ impl SavedTable {
 
 /// Checks those of a load's files that lie in a backup against its manifest, since they have no checksums of their own.
 /// A table's folder must also be complete, unless its files were named one by one.
-pub async fn check_if_saved(files: &[(File, store::Format)]) -> Result<()> {
+pub async fn check_if_saved(files: &[(File, files::Format)]) -> Result<()> {
     let mut folders = BTreeMap::new();
     for (file, _) in files {
         // A link may lead into a backup, or out of one.

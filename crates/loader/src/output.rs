@@ -1,34 +1,26 @@
 //! Writes rows to files, for an export or a backup.
 
+use std::{collections::VecDeque, sync::Arc};
+
 use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
-use expression::{ColumnWriter, TimeZone};
-use formats::Encoder;
+use files::{
+    Encoded, Encoding, FileWriter, Location, WriteOptions,
+    new_file::{self, NewFile},
+};
 use indicatif::ProgressBar;
 use model::TableColumn;
 use serde::{Deserialize, Serialize};
-use sql::CopyOptions;
-use tokio::task::block_in_place;
 
-use crate::{
-    connection::Connection,
-    csv::{BYTE_ORDER_MARK, Dialect},
-    new_file::{self, NewFile},
-    parquet::ParquetWriter,
-    rows::Rows,
-    store::{Location, UNFINISHED_MARKER},
-};
-
-/// A file in a folder ends after about this much, and a table is asked for in parts that are stored in about as much.
-pub const FILE_BYTES: u64 = 128 << 20;
+use crate::{connection::Connection, default_jobs, rows::Rows};
 
 /// One file, or a folder of them. None has its name until all are written.
 pub struct Output {
     location: Location,
-    csv: Option<Dialect>,
+    encoding: Arc<Encoding>,
     /// Only for a folder.
     file_bytes: Option<u64>,
-    open: Option<(NewFile, Option<ParquetWriter>)>,
+    open: Option<FileWriter>,
     unnamed: Vec<NewFile>,
     /// The file that says that only some have their names, while it exists.
     marker: Option<Location>,
@@ -46,44 +38,53 @@ pub struct SavedFile {
 }
 
 impl Output {
-    pub fn new(location: Location, csv: Option<Dialect>, file_bytes: Option<u64>) -> Self {
-        Self {
-            location,
-            csv,
-            file_bytes,
-            open: None,
-            unnamed: Vec::new(),
-            marker: None,
-            is_naming: false,
-            made: Vec::new(),
-            saved: Vec::new(),
-        }
+    pub fn new(
+        location: Location,
+        columns: &[TableColumn],
+        options: &WriteOptions,
+        file_bytes: Option<u64>,
+    ) -> Result<Self> {
+        let encoding = Encoding::new(columns, &location.to_string(), options)?;
+        let (open, unnamed, marker, is_naming, made, saved) = Default::default();
+        Ok(Self { location, encoding, file_bytes, open, unnamed, marker, is_naming, made, saved })
     }
 
     /// Even no rows make a file, which has the columns.
     pub async fn write(&mut self, connection: &Connection, rows: &Rows, progress: &ProgressBar) -> Result<()> {
-        let mut count = 0;
-        self.begin_file(&rows.columns).await?;
+        let (mut count, mut encoding) = (0, VecDeque::new());
+        let (mut group, mut group_rows, mut group_bytes) = (Vec::new(), 0, 0);
+        let jobs = usize::from(default_jobs());
+        self.begin_file().await?;
         let take = async |batch: RecordBatch| {
-            self.add(&rows.columns, &batch).await?;
             count += batch.num_rows() as u64;
-            progress.inc(batch.num_rows() as u64);
-            Ok(())
+            group_rows += batch.num_rows() as u64;
+            group_bytes += batch.get_array_memory_size();
+            group.push(batch);
+            let fills_file = self.file_bytes.is_some_and(|limit| group_bytes as u64 >= limit);
+            if group_rows > 0 && (fills_file || Encoding::is_full(group_rows, group_bytes)) {
+                encoding.push_back(encode(self.encoding.clone(), std::mem::take(&mut group)));
+                (group_rows, group_bytes) = (0, 0);
+            }
+            let is_busy = encoding.len() > jobs;
+            match encoding.pop_front_if(|_| is_busy) {
+                Some(oldest) => self.add(oldest.await?, progress).await,
+                None => Ok(()),
+            }
         };
         rows.read(connection, take).await?;
         let expected = rows.expected.unwrap_or(count);
         ensure!(count == expected, "{count} rows came, but the catalog counts {expected}");
+        encoding.extend((group_rows > 0).then(|| encode(self.encoding.clone(), group)));
+        for encoded in encoding {
+            self.add(encoded.await?, progress).await?;
+        }
         self.end_file().await
     }
 
-    /// Several files cannot get their names at one instant, so a marker lies among them until `unmark`. It is named like
-    /// data and is none, so that other programs stumble over it too.
+    /// Several files have a marker among them until `unmark`.
     pub async fn name_files(&mut self) -> Result<()> {
         if self.unnamed.len() > 1 {
-            let mut marker = NewFile::create(self.location.join(&format!("{UNFINISHED_MARKER}{}", self.extension()))?)?;
-            marker.write(b"Some files of this folder are missing since their export has not finished\n".into()).await?;
-            marker.finish(&mut self.made).await?;
-            self.marker = self.made.pop();
+            self.marker = Some(files::mark_unfinished(&self.location, &self.encoding).await?);
         }
         self.unnamed.reverse();
         while let Some(file) = self.unnamed.pop() {
@@ -106,7 +107,7 @@ impl Output {
 
     /// Removes what it has written, as far as that is possible.
     pub async fn remove(self) {
-        for file in self.unnamed.into_iter().chain(self.open.map(|(file, _)| file)) {
+        for file in self.unnamed.into_iter().chain(self.open.map(|open| open.file)) {
             file.abandon().await;
         }
         // A request that was interrupted may yet name its file, and then the marker must still be there.
@@ -115,73 +116,42 @@ impl Output {
         }
     }
 
-    async fn add(&mut self, columns: &[TableColumn], batch: &RecordBatch) -> Result<()> {
-        if batch.num_rows() == 0 {
-            return Ok(());
-        } else if self.open.is_none() {
-            self.begin_file(columns).await?;
+    async fn add(&mut self, encoded: Encoded, progress: &ProgressBar) -> Result<()> {
+        if self.open.is_none() {
+            self.begin_file().await?;
         }
-        let options = self.csv_options();
-        let (file, parquet) = self.open.as_mut().expect("it was just opened");
-        let bytes = block_in_place(|| match parquet {
-            Some(parquet) => parquet.write(batch),
-            None => csv_lines(&options, columns, Some(batch)),
-        })?;
-        // Readers drop a mark at the start of a file, so a value that begins with one needs another before it.
-        if file.bytes == 0 && bytes.starts_with(BYTE_ORDER_MARK) {
-            file.write(BYTE_ORDER_MARK.to_vec()).await?;
-        }
-        file.write(bytes).await?;
-        let bytes = file.bytes + parquet.as_ref().map_or(0, ParquetWriter::held_bytes);
-        if self.file_bytes.is_some_and(|limit| bytes >= limit) { self.end_file().await } else { Ok(()) }
+        let open = self.open.as_mut().expect("it was just opened");
+        progress.inc(encoded.rows);
+        open.append(encoded).await?;
+        if self.file_bytes.is_some_and(|limit| open.file.bytes >= limit) { self.end_file().await } else { Ok(()) }
     }
 
-    async fn begin_file(&mut self, columns: &[TableColumn]) -> Result<()> {
+    async fn begin_file(&mut self) -> Result<()> {
         let location =
             if self.file_bytes.is_some() { self.location.join(&self.next_name())? } else { self.location.clone() };
-        let (mut file, parquet) = (NewFile::create(location)?, self.csv.is_none().then(|| ParquetWriter::new(columns)));
-        if self.csv.as_ref().is_some_and(|dialect| !dialect.no_header) {
-            file.write(csv_lines(&self.csv_options(), columns, None)?).await?;
-        }
-        self.open = Some((file, parquet.transpose()?));
+        self.open = Some(FileWriter::begin(NewFile::create(location)?, &self.encoding).await?);
         Ok(())
     }
 
     async fn end_file(&mut self) -> Result<()> {
         let name = self.next_name();
-        let Some((file, parquet)) = &mut self.open else { return Ok(()) };
-        if let Some(parquet) = parquet.take() {
-            file.write(block_in_place(|| parquet.finish())?).await?;
-        }
-        file.close().await?;
-        self.saved.push(SavedFile { name, bytes: file.bytes, checksum: file.checksum() });
-        self.unnamed.extend(self.open.take().map(|(file, _)| file));
+        let Some(open) = &mut self.open else { return Ok(()) };
+        open.close().await?;
+        self.saved.push(SavedFile { name, bytes: open.file.bytes, checksum: open.file.checksum() });
+        self.unnamed.extend(self.open.take().map(|open| open.file));
         Ok(())
     }
 
     fn next_name(&self) -> String {
-        format!("part-{:05}.{}", self.saved.len() + 1, self.extension())
-    }
-
-    fn extension(&self) -> &'static str {
-        if self.csv.is_some() { "csv" } else { "parquet" }
-    }
-
-    fn csv_options(&self) -> CopyOptions {
-        self.csv.clone().unwrap_or_default().options(&self.location.to_string())
+        format!("part-{:05}.{}", self.saved.len() + 1, self.encoding.extension())
     }
 }
 
-/// A batch's rows, or else the header.
-fn csv_lines(options: &CopyOptions, columns: &[TableColumn], batch: Option<&RecordBatch>) -> Result<Vec<u8>> {
-    let named: Vec<_> = columns.iter().map(|column| (column.name.clone(), column.ty)).collect();
-    let (encoder, mut out) = (Encoder::new(options, &named)?, Vec::new());
-    let Some(batch) = batch else {
-        encoder.names(&named, &mut out);
-        return Ok(out);
-    };
-    let writer = |(array, column): (_, &TableColumn)| ColumnWriter::new(array, column.ty, TimeZone::default());
-    let writers: Vec<_> = batch.columns().iter().zip(columns).map(writer).collect();
-    (0..batch.num_rows()).for_each(|row| encoder.line(&writers, row, &mut out));
-    Ok(out)
+/// Starts at once, on a thread of its own.
+fn encode(encoding: Arc<Encoding>, batches: Vec<RecordBatch>) -> impl Future<Output = Result<Encoded>> {
+    files::blocking(move || {
+        let mut encoder = encoding.encoder()?;
+        batches.into_iter().try_for_each(|batch| encoder.push(&batch))?;
+        encoder.finish()
+    })
 }

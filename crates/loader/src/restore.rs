@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use files::{File, Format, Location, ReadOptions};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use model::{FullName, TableColumn};
@@ -21,7 +22,6 @@ use crate::{
     manifest::{Manifest, SavedTable},
     output::SavedFile,
     send::Sender,
-    store::{File, Format, Location},
 };
 
 const FILES_CHECKED_AT_ONCE: usize = 4;
@@ -158,8 +158,8 @@ async fn fill(
 
 fn sender(name: FullName, columns: Vec<TableColumn>, progress: &ProgressBar) -> Sender {
     let table = Relation { name, columns, defaulted: Vec::new() };
-    let (table, (reading, conversion)) = (Arc::new(table), Default::default());
-    Sender { table, reading, conversion, jobs: default_jobs().into(), are_plain: true, progress: progress.clone() }
+    let options = ReadOptions { plain_files: true, ..ReadOptions::default() };
+    Sender { table: Arc::new(table), options, jobs: default_jobs().into(), progress: progress.clone() }
 }
 
 fn check_count(saved: &SavedTable, rows: u64) -> Result<()> {

@@ -30,7 +30,7 @@ const OBJECTS_AT_ONCE: usize = 2000;
 pub struct Rows {
     pub columns: Vec<TableColumn>,
     /// What a COPY is to read.
-    source: String,
+    pub source: String,
     /// How many parts to ask for at first, and from how many on they are not made smaller.
     parts: (u64, u64),
     /// The catalog's count, for a table.

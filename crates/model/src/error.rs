@@ -254,6 +254,8 @@ states! {
     /// A node, a shard or the catalog cannot be reached just now.
     NODE_UNAVAILABLE = b"58000",
     IO_ERROR = b"58030",
+    UNDEFINED_FILE = b"58P01",
+    DUPLICATE_FILE = b"58P02",
     SNAPSHOT_TOO_OLD = b"72000",
     INTERNAL_ERROR = b"XX000",
     DATA_CORRUPTED = b"XX001",

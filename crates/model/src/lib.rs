@@ -7,6 +7,7 @@
 mod cluster_version;
 mod error;
 mod expr;
+pub mod files;
 pub mod form;
 pub mod format;
 pub mod hash;

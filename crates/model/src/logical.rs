@@ -87,6 +87,7 @@ pub enum Logical {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Source {
     Table(Arc<Table>),
+    Files(Arc<crate::files::FoundFiles>),
 }
 
 impl Source {
@@ -94,6 +95,7 @@ impl Source {
     pub fn name(&self) -> &str {
         match self {
             Self::Table(table) => &table.name,
+            Self::Files(files) => &files.name,
         }
     }
 
@@ -102,6 +104,7 @@ impl Source {
         match self {
             // A row's id comes after the table's own columns.
             Self::Table(table) => table.columns.get(position).is_none_or(|column| column.not_null),
+            Self::Files(_) => false,
         }
     }
 }

@@ -3,13 +3,15 @@
 //! A query runs as a series of stages. A stage's plans are cut at their exchanges into fragments, and each
 //! fragment runs once on each of its nodes: the senders of the exchange above it, or the nodes of its job.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use itertools::Either;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
     Value,
+    files::{Export, FileSet},
     logical::{JoinKind, Series, Window},
 };
 
@@ -41,6 +43,8 @@ pub enum Sink {
     Write,
     /// The rows, with all of a table's columns in order, are summed up as its statistics.
     Analyze,
+    /// The rows become files, which have no names until the statement ends. Rows for one file must be on one node.
+    Files(Arc<Export>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,13 +170,18 @@ pub enum Source {
     /// A table at the attempt's version. Its splits are the shards. A replicated table is the exception to the rule
     /// above: each node that scans it delivers all of its rows, and the planner knows that.
     Table(TableId),
+    /// Files outside the cluster. A small file is one split, and a large one several.
+    Files(Arc<FileSet>),
 }
 
 impl Source {
     /// Every split, with the node that answers for it.
     pub fn splits(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = (SplitId, NodeId)> {
         match self {
-            Self::Table(_) => assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner)),
+            Self::Table(_) => Either::Left(assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner))),
+            Self::Files(files) => {
+                Either::Right(files.readers(assignment).enumerate().map(|(at, node)| (SplitId(at as u32), node)))
+            }
         }
     }
 }

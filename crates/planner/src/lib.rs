@@ -37,6 +37,7 @@ pub enum Goal {
     Answer,
     /// The query's output is the table's columns, in order and in their types, and may go on as `Sink::Write` says.
     Write(Arc<Table>),
+    Export(Arc<model::files::Export>),
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +60,7 @@ impl Context {
     fn rows_in(&self, source: &Source) -> Option<f64> {
         match source {
             Source::Table(table) => self.stats.get(table).map(|stats| stats.rows as f64),
+            Source::Files(files) => Some(files.estimated_rows as f64),
         }
     }
 }

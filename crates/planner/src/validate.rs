@@ -113,6 +113,9 @@ impl Validator {
             (Sink::Answer, Goal::Answer) => {
                 require(nodes == [self.coordinator], "the answer is not on the coordinator")?
             }
+            (Sink::Files(export), Goal::Export(wanted)) if export == wanted => {
+                require(!export.is_one_file || nodes.len() == 1, "several nodes write one file")?
+            }
             (Sink::Write, Goal::Write(table)) => match &table.distribution {
                 Distribution::Replicated => require(nodes.len() == 1, "several nodes write a replicated table")?,
                 Distribution::Hashed(positions) => {
@@ -212,7 +215,12 @@ impl Validator {
     }
 
     fn scan(&self, scan: &Scan) -> Option<Rows> {
-        let Source::Table(table) = &scan.source;
+        let table = match &scan.source {
+            Source::Table(table) => table,
+            Source::Files(files) => {
+                return scan.splits.is_none().then(|| Rows::on(files.readers(&self.assignment), &[]));
+            }
+        };
         let Distribution::Hashed(positions) = &self.tables.get(table)?.distribution else {
             return (!is_volatile(&scan.filter)).then(Rows::default);
         };

@@ -205,6 +205,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     } = config;
     let (catalog_dir, segments_dir) = (data_dir.join("catalog"), data_dir.join("shards"));
     ownership::check(&catalog_dir, &segments_dir)?;
+    files::keep_out_of(&data_dir);
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
     match spill_bytes {

@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
-use access::{Login, users};
+use access::{Login, locations, users};
 use catalog::Change;
 use coordinator::{CopyIn, Outcome, Run, View, Wait};
 use introspection::Answer;
-use model::{Error, Result, Right, Type, temporary::is_temporary};
+use model::{
+    Error, Result, Right, Type,
+    files::{Access, DeclaredLocation},
+    temporary::is_temporary,
+};
 use sql::{Parameters, Parsed, Statement, UserCommand};
 use system::{Caller, SessionState, Viewer};
 use tracing::Instrument;
@@ -41,7 +45,17 @@ impl Request {
         let view = transaction.work.peek(&engine.coordinator).await?;
         login.require(engine.authenticator(), Right::Read)?;
         let parameters = Parameters::Declared(declared);
-        match system::bind(&engine.system, caller, self.viewer(), &view, parsed, parameters, &mut None).await {
+        match system::bind(
+            &engine.system,
+            caller,
+            (self.viewer(), &|paths| self.locate(&view, paths, Access::Read)),
+            &view,
+            parsed,
+            parameters,
+            &mut None,
+        )
+        .await
+        {
             Ok((bound, _)) => {
                 Ok(Description { parameters: bound.parameter_types, columns: coordinator::columns_of(bound.statement) })
             }
@@ -65,11 +79,17 @@ impl Request {
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
             transaction.require(engine, login, parsed.right())?;
-            Ok((
-                system::bind(&engine.system, caller, self.viewer(), &view, parsed, parameters, &mut ticket).await,
-                view,
-                ticket,
-            ))
+            let bound = system::bind(
+                &engine.system,
+                caller,
+                (self.viewer(), &|paths| self.locate(&view, paths, Access::Read)),
+                &view,
+                parsed,
+                parameters,
+                &mut ticket,
+            )
+            .await;
+            Ok((bound, view, ticket))
         };
         let (bound, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
         let (statement, reading) = match bound {
@@ -112,6 +132,11 @@ impl Request {
         Viewer { user_id: self.caller.user_id, is_admin }
     }
 
+    fn locate(&self, view: &View, paths: &[String], access: Access) -> Result<Arc<DeclaredLocation>> {
+        let snapshots = [&*view.snapshot, &self.engine.catalog().latest()];
+        locations::allowed(&self.login, self.engine.authenticator(), snapshots, paths, access)
+    }
+
     async fn perform(&self, run: &mut Run, transaction: &mut UserTransaction, statement: Statement) -> Result<Outcome> {
         let engine = &self.engine;
         // A restore takes what older builds have accepted.
@@ -120,6 +145,19 @@ impl Request {
         }
         match statement {
             Statement::User(command) => self.change_users(&run.view, transaction, command).await,
+            Statement::Location(command) => {
+                let (tag, change) = locations::change(command, &run.view.snapshot)?;
+                change.into_iter().for_each(|change| transaction.work.change(Change::Location(Box::new(change))));
+                // Fails here as the commit would.
+                transaction.work.peek(&engine.coordinator).await.map(|_| Outcome::done(tag))
+            }
+            Statement::Export { query, columns, path, options } => {
+                let location = self.locate(&run.view, std::slice::from_ref(&path), Access::Write)?;
+                let rows = run.export(query, columns, location, path, options).await;
+                transaction.work.note_read(&run.tables);
+                transaction.work.is_interactive = true;
+                Ok(Outcome::Done { tag: "COPY", rows: Some(rows?) })
+            }
             // Anybody may cancel their own statements, and an administrator anybody's.
             Statement::CancelQuery(id) => engine
                 .system

@@ -42,6 +42,7 @@ mod transfer;
 mod upkeep;
 mod windows;
 mod write;
+mod writers;
 
 pub use node::Shards;
 pub use storage::{Groups, ScanRequest, without_bounds};

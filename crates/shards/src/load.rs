@@ -13,7 +13,7 @@ use storage::slices;
 use crate::{
     Shards, Written,
     pacing::Pacer,
-    piece::{Piece, divide, row_hashes, starts},
+    piece::{Part, Piece, divide, row_hashes, starts},
 };
 
 /// A write takes this much even when it is refused, since row groups of a few rows would slow every later scan.
@@ -95,10 +95,21 @@ impl<'a> Load<'a> {
     }
 
     async fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.admit(batch)?;
+        self.put(SegmentKind::Loaded, batch).await
+    }
+
+    /// Takes new rows of one range of hashes, from a batch of the usual size.
+    pub async fn add_part(&mut self, part: Part) -> Result<()> {
+        self.admit(&part.rows)?;
+        self.put_part(SegmentKind::Loaded, part).await?;
+        self.fit_in_memory().await
+    }
+
+    fn admit(&mut self, batch: &RecordBatch) -> Result<()> {
         check_not_null(&self.table, batch)?;
         expression::check_row_lengths(batch.columns())?;
-        self.statistics.add(batch)?;
-        self.put(SegmentKind::Loaded, batch).await
+        self.statistics.add(batch)
     }
 
     /// `batch` has the columns that a segment of this kind stores.
@@ -113,13 +124,7 @@ impl<'a> Load<'a> {
         let mut unchecked_arrays = 0;
         for part in divide(&self.table, kind, batch, &self.starts) {
             let part = part.copy(batch)?;
-            let slot = (part.range, kind);
-            let piece = self.pieces.entry(slot).or_insert_with(|| Piece::new(&self.shards.0.disk, &self.table, kind));
-            let had_file = piece.writer.has_file();
-            piece.push(part)?;
-            if piece.writer.is_full() || piece.writer.has_file() != had_file && self.has_too_many_files() {
-                self.end_segment(slot).await?;
-            }
+            self.put_part(kind, part).await?;
             // A part of a very wide table takes much memory however few its rows.
             unchecked_arrays += batch.num_columns();
             if unchecked_arrays >= ARRAYS_BETWEEN_CHECKS {
@@ -128,6 +133,17 @@ impl<'a> Load<'a> {
             }
         }
         self.fit_in_memory().await
+    }
+
+    async fn put_part(&mut self, kind: SegmentKind, part: Part) -> Result<()> {
+        let slot = (part.range, kind);
+        let piece = self.pieces.entry(slot).or_insert_with(|| Piece::new(&self.shards.0.disk, &self.table, kind));
+        let had_file = piece.writer.has_file();
+        piece.push(part)?;
+        if piece.writer.is_full() || piece.writer.has_file() != had_file && self.has_too_many_files() {
+            self.end_segment(slot).await?;
+        }
+        Ok(())
     }
 
     /// Writes out the largest buffers until the account allows the rest.

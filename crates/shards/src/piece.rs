@@ -33,7 +33,7 @@ pub(crate) struct Part<Rows = RecordBatch> {
     pub range: usize,
     /// The lowest and the highest.
     hashes: (u64, u64),
-    rows: Rows,
+    pub rows: Rows,
 }
 
 impl Part<Vec<u32>> {

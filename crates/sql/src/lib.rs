@@ -27,6 +27,6 @@ pub use script::{
     quote_full_name, schema_definition, table_definition, view_definition,
 };
 pub use statement::{
-    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, Motion, Numbering, OldRows,
-    OnCommit, Parameters, Part, Password, SessionCommand, Statement, TransactionModes, UserCommand,
+    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, LocationCommand, Motion,
+    Numbering, OldRows, OnCommit, Parameters, Part, Password, SessionCommand, Statement, TransactionModes, UserCommand,
 };

@@ -1,7 +1,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use expression::Environment;
-use model::{CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, View};
+use model::{
+    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, View,
+    files::{FileRequest, FoundFiles},
+};
 
 use crate::{Parameters, Statement, bind, parse};
 
@@ -49,6 +52,11 @@ pub trait Schema {
     /// The rows of `shardline.objects(first, count)`, which only a node has.
     fn objects(&self, _first: usize, _count: usize) -> Option<SystemTable> {
         None
+    }
+
+    /// None if the statement will not be run, so that files which list their columns need not be looked for.
+    fn files(&self, _request: &FileRequest) -> Result<Option<Arc<FoundFiles>>> {
+        Ok(None)
     }
 
     /// Its schema is one of `SYSTEM_SCHEMAS`.

@@ -1,6 +1,10 @@
 use std::{fmt, sync::Arc};
 
-use model::{FullName, NodeId, QueryId, Right, Table, TableColumn, Type, Value, View, logical::Query};
+use model::{
+    FullName, NodeId, QueryId, Right, Table, TableColumn, Type, Value, View,
+    files::{Access, DeclaredLocation, FileOptions, StoreSettings},
+    logical::Query,
+};
 
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
@@ -99,6 +103,25 @@ pub enum Statement {
     },
     Session(SessionCommand),
     User(UserCommand),
+    Location(LocationCommand),
+    /// COPY from files. It is the `Insert` of their rows, under another name.
+    Load(Box<Statement>),
+    /// COPY to files. `columns` is as for a `Query`. Whether the user may write there is left to the session.
+    Export {
+        query: Query,
+        columns: Vec<TableColumn>,
+        path: String,
+        options: FileOptions,
+    },
+}
+
+/// In `users`, None is everybody.
+#[derive(Clone, Debug)]
+pub enum LocationCommand {
+    Create(DeclaredLocation),
+    Alter { name: String, settings: StoreSettings },
+    Drop { name: String, if_exists: bool },
+    Grant { name: String, revokes: bool, accesses: Vec<Access>, users: Vec<Option<String>> },
 }
 
 /// What a commit does to a temporary table that does not preserve its rows.

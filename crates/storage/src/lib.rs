@@ -9,6 +9,7 @@ mod chunk_reader;
 mod chunk_writer;
 mod deletions;
 mod disk;
+mod foreign;
 mod group_reader;
 mod index;
 mod offsets;
@@ -24,6 +25,7 @@ mod tests;
 
 pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
+pub use foreign::Extremes;
 pub use index::{is_large_when_decoded, without_bounds};
 pub use request::{RuntimeFilter, ScanRequest};
 pub use scan::{Groups, Repair, Scanner, SegmentFile};

@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use catalog::Ticket;
 use coordinator::View;
-use model::{CounterId, FullName, Result, Table, TableId};
+use model::{
+    CounterId, Error, FullName, Result, Table, TableId,
+    files::{DeclaredLocation, FileRequest, FoundFiles},
+};
 use parking_lot::Mutex;
 use scheduler::Reading;
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
@@ -17,20 +20,32 @@ use crate::{
     views::{Facts, Heard, Reads},
 };
 
+/// Gives the location through which the user may read these paths.
+pub type Locate<'a> = &'a (dyn Fn(&[String]) -> Result<Arc<DeclaredLocation>> + Sync);
+
 /// Some views need word from other nodes. We bind once without it, to find out what to ask for. The
 /// `Reading` is to be kept for as long as the statement is.
 pub async fn bind(
     system: &System,
     caller: &Caller,
-    viewer: Viewer,
+    (viewer, locate): (Viewer, Locate<'_>),
     view: &View,
     parsed: &Parsed,
     parameters: Parameters<'_>,
     ticket: &mut Option<Ticket>,
 ) -> Result<(Bound, Option<Reading>)> {
     let (scope, peers) = (&caller.scope, &system.peers);
-    let mut names = Visible::new(view);
-    let mut bound = scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters))?;
+    let mut names = Visible { found: Some(Vec::new()), viewer: Some(viewer), ..Visible::new(view) };
+    // The binder cannot wait. So it fails at the first files that have not been listed yet, and starts again once they are.
+    let mut bound = loop {
+        let bound = scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters));
+        let Some(request) = names.unlisted.get_mut().take() else { break bound? };
+        // This may take seconds, for which other statements can have the ticket.
+        *ticket = None;
+        let found =
+            Box::pin(files::find(locate(&request.paths)?, request.clone(), scope.node.governor.pool_bytes())).await?;
+        names.found.get_or_insert_default().push((request, Arc::new(found)));
+    };
     let named = std::mem::take(names.named.get_mut());
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok((bound, None));
@@ -93,11 +108,21 @@ struct Visible<'a> {
     facts: Facts<'a>,
     /// The views in `shardline` that the binder has asked for.
     named: Mutex<BTreeSet<String>>,
+    viewer: Option<Viewer>,
+    /// The files that have been listed for the statement, unless it is not to be run, and those that it still needs.
+    found: Option<Vec<(FileRequest, Arc<FoundFiles>)>>,
+    unlisted: Mutex<Option<FileRequest>>,
 }
 
 impl<'a> Visible<'a> {
     fn new(view: &'a View) -> Self {
-        Self { facts: Facts { view, heard: Heard::default() }, named: Mutex::default() }
+        Self {
+            facts: Facts { view, heard: Heard::default() },
+            named: Mutex::default(),
+            viewer: None,
+            found: None,
+            unlisted: Mutex::default(),
+        }
     }
 }
 
@@ -146,9 +171,21 @@ impl Schema for Visible<'_> {
         Some(crate::views::objects(&self.facts.view.snapshot, first, count))
     }
 
+    fn files(&self, request: &FileRequest) -> Result<Option<Arc<FoundFiles>>> {
+        let Some(found) = &self.found else { return Ok(None) };
+        let Some((_, found)) = found.iter().find(|(listed, _)| listed == request) else {
+            self.unlisted.lock().get_or_insert_with(|| request.clone());
+            return Err(Error::internal("the files have not been listed yet"));
+        };
+        Ok(Some(found.clone()))
+    }
+
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {
         if name.schema != "shardline" {
             return None;
+        }
+        if name.name == "locations" {
+            return Some(crate::views::locations(&self.facts.view.snapshot, self.viewer));
         }
         let table = self.facts.view_named(&name.name);
         self.named.lock().extend(table.is_some().then(|| name.name.clone()));

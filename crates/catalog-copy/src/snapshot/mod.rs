@@ -21,7 +21,7 @@ use catalog_state::{
 };
 use model::{
     ClusterVersion, CounterId, FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version,
-    View, hash::remix, temporary::is_temporary,
+    View, files::DeclaredLocation, hash::remix, temporary::is_temporary,
 };
 
 use crate::store::{Reader, Store, or_stop};
@@ -46,6 +46,8 @@ pub struct Snapshot {
     temporary_schema: Option<String>,
     cluster: Arc<Cluster>,
     users: Arc<Users>,
+    /// All locations, if its transaction has changed any.
+    changed_locations: Option<Vec<Arc<DeclaredLocation>>>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
 }
 
@@ -68,6 +70,7 @@ struct Cluster {
     started: BTreeMap<NodeId, Started>,
     builds: BTreeMap<NodeId, ClusterVersion>,
     voters: Vec<NodeId>,
+    locations: Vec<Arc<DeclaredLocation>>,
     lineage: model::Lineage,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<Replica>>,
@@ -227,6 +230,14 @@ impl Snapshot {
         self.users.get(name)
     }
 
+    pub fn locations(&self) -> &[Arc<DeclaredLocation>] {
+        self.changed_locations.as_ref().unwrap_or(&self.cluster.locations)
+    }
+
+    pub fn location(&self, name: &str) -> model::Result<Arc<DeclaredLocation>> {
+        self.locations().iter().find(|it| it.name == name).cloned().ok_or_else(|| catalog_state::no_such_location(name))
+    }
+
     pub fn users(&self) -> impl Iterator<Item = &Arc<User>> {
         self.users.0.iter()
     }
@@ -380,6 +391,7 @@ impl Cluster {
                     cluster.builds.insert(*node, *build);
                 }
                 Record::ClusterVersion(version) => cluster.version = *version,
+                Record::Location(location) => cluster.locations.push(location.clone()),
                 Record::Layout(layout) => cluster.layout = *layout,
                 Record::Lineage(lineage) => cluster.lineage = lineage.clone(),
                 Record::Voters(voters) => cluster.voters = voters.clone(),

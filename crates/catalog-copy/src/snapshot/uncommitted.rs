@@ -106,6 +106,11 @@ impl Snapshot {
                 self.uncommitted.entry(*table).or_default().removed.extend(ids);
             }
             Change::SetStatistics { .. } | Change::PublishStage => {}
+            Change::Location(change) => {
+                let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
+                let others = self.locations().iter().filter(|other| other.name != change.name());
+                self.changed_locations = Some(others.cloned().chain(changed).collect());
+            }
             Change::User(change) => {
                 let user = change.outcome(&self.users)?;
                 Arc::make_mut(&mut self.users).replace(change.name(), user);

@@ -35,6 +35,17 @@ impl Draft {
         }
     }
 
+    pub fn change_location(&mut self, base: &Records, change: &crate::LocationChange) -> model::Result<()> {
+        let location = |record: &Record| if let Record::Location(it) = record { Some(it.clone()) } else { None };
+        let (all, users) = (Vec::from_iter(self.all(base).filter_map(location)), self.users(base).map(|user| user.id));
+        let (changed, key) = (change.outcome(&all, &Vec::from_iter(users))?, Key::Location(change.name().into()));
+        match changed {
+            Some(location) => self.put(key, Record::Location(location)),
+            None => self.remove(base, key),
+        }
+        Ok(())
+    }
+
     pub fn has_records(&self) -> bool {
         !self.records.is_empty()
     }

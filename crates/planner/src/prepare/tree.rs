@@ -266,6 +266,7 @@ impl Lowering<'_> {
         columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
         let stats = match &source {
             Source::Table(table) => self.stats.get(&table.id).map(Arc::as_ref),
+            Source::Files(files) => Some(&files.stats),
         };
         let estimate = selectivity::scan(stats, &columns, &filter, self.settings.estimate_scale);
         Kind::Scan(Scan { source, alias, columns, filter, estimate })

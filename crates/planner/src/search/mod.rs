@@ -132,6 +132,10 @@ impl Search<'_> {
         }
         let (source, (splits, partitioning)) = match &scan.source {
             Source::Table(table) => (plan::Source::Table(table.id), self.shards_of(table, &scan.columns, &filter)),
+            Source::Files(files) => {
+                let readers = files.set.readers(&self.context.assignment).take(self.owners.len()).sorted().collect();
+                (plan::Source::Files(files.set.clone()), (None, Partitioning::hashed(Place::Owners(readers), &[])))
+            }
         };
         let read = plan::Scan { source, columns: scan.columns.clone(), filter: Expr::all(filter), splits };
         let mut estimate = selectivity::filter(&scan.estimate, learned).project(delivered, &[]);

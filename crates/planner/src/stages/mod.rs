@@ -113,7 +113,7 @@ impl Planner {
         let scans = shared.iter().flatten().chain([&root]).flat_map(LogicalNode::scans).collect_vec();
         let mut knowledge = Knowledge::new(CommonValues::new(scale));
         for scan in &scans {
-            let Source::Table(table) = &scan.source;
+            let Source::Table(table) = &scan.source else { continue };
             for &(position, column) in &scan.columns {
                 if let Some(stats) = context.stats.get(&table.id).and_then(|it| it.columns.get(position)) {
                     knowledge.common.note(column, stats);
@@ -156,7 +156,12 @@ impl Planner {
         let mut jobs: Vec<_> = holds.iter().map(|it| self.job(&it.candidate, Sink::Hold(it.hold.clone()))).collect();
         jobs.extend(samples.iter().map(|sample| self.sample_job(sample)));
         if jobs.is_empty() {
-            jobs.push(self.job(&plan, if matches!(self.goal, Goal::Answer) { Sink::Answer } else { Sink::Write }));
+            let sink = match &self.goal {
+                Goal::Answer => Sink::Answer,
+                Goal::Write(_) => Sink::Write,
+                Goal::Export(export) => Sink::Files(export.clone()),
+            };
+            jobs.push(self.job(&plan, sink));
         }
         model::interrupt::limit_depth(|| jobs.iter().any(|job| job.plan.depth() > model::plan::Plan::MAX_DEPTH));
         let stage = Stage { jobs };
@@ -259,6 +264,10 @@ impl Planner {
         }
         let finish = |plan| match &self.goal {
             Goal::Answer => search.answer(plan, &self.output, &self.order),
+            Goal::Export(export) if export.is_one_file || !self.order.is_empty() => {
+                search.answer(plan, &self.output, &self.order)
+            }
+            Goal::Export(_) => search.pinned(plan).project(&self.output, vec![]),
             Goal::Write(table) => search.write(plan, &self.output, table),
         };
         search.plan(&self.root, &Learned::default()).iter().map(finish).collect::<Choices>().best().clone()

@@ -147,7 +147,7 @@ fn streamed_scans<'a>(plan: &'a Candidate, found: &mut Vec<(&'a Arc<Candidate>, 
 fn scan_below(plan: &Candidate) -> Option<&Scan> {
     let (Step::Source(operator, _) | Step::Local(operator)) = &plan.step else { return None };
     match &**operator {
-        Operator::Scan(scan) => Some(scan),
+        Operator::Scan(scan @ Scan { source: model::plan::Source::Table(_), .. }) => Some(scan),
         Operator::Map(exprs) if exprs.iter().all(|it| is_movable(&it.1)) => scan_below(&plan.inputs[0]),
         _ => None,
     }

@@ -29,9 +29,10 @@ pub struct Twin {
 pub fn twins<'a>(scans: impl IntoIterator<Item = &'a Scan>) -> Vec<Twin> {
     let whole = scans.into_iter().filter(|scan| scan.filter.is_empty());
     let read = |scan: &Scan| match &scan.source {
-        logical::Source::Table(table) => (table.id, scan.columns.iter().map(|it| it.0).collect_vec()),
+        logical::Source::Table(table) => Some((table.id, scan.columns.iter().map(|it| it.0).collect_vec())),
+        logical::Source::Files(_) => None,
     };
-    let all = whole.map(read).sorted();
+    let all = whole.filter_map(read).sorted();
     let repeated = all.dedup_with_count().filter(|it| it.0 > 1);
     repeated.map(|(scans, (table, positions))| Twin { table, positions, scans }).collect()
 }

@@ -55,7 +55,7 @@ impl Simulator {
                 let rows = inputs.iter().flat_map(|(input, own)| of(input).project(own).rows).collect();
                 Rows { columns: columns.clone(), rows }
             }
-            Logical::Series(_) | Logical::Input { .. } => unimplemented!(),
+            Logical::Scan { .. } | Logical::Series(_) | Logical::Input { .. } => unimplemented!(),
         }
     }
 
@@ -65,7 +65,7 @@ impl Simulator {
         let mut input = |at: usize| self.plan(&plan.inputs[at], node);
         let rows = match &plan.operator {
             Operator::Scan(scan) => {
-                let Source::Table(table) = &scan.source;
+                let Source::Table(table) = &scan.source else { unimplemented!() };
                 let (table, rows) = &self.tables[table];
                 let is_read = |(shard, owner)| {
                     owner == node && scan.splits.as_ref().is_none_or(|it| it.contains(&SplitId::from(shard)))

@@ -161,6 +161,9 @@ impl Binder<'_> {
         let describes = written.schema.as_deref() == Some("shardline")
             && ["columns_of", "definition_of", "objects"].contains(&written.name.as_str());
         let name = if describes { written.name } else { built_in(name)? };
+        if let Some(files) = self.files_in_from(&name, args, alias)? {
+            return Ok(files);
+        }
         refuse(&[(!describes && name != "generate_series", &format!("the function {name} in FROM"))])?;
         let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
         let label = alias.as_ref().map_or(name.clone(), |alias| identifier(&alias.name));

@@ -14,6 +14,7 @@ mod deferred;
 mod definition;
 mod drop;
 mod expr;
+mod files;
 mod formulas;
 mod from;
 mod function;

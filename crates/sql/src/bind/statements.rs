@@ -39,6 +39,11 @@ impl Binder<'_> {
             Syntax::Copy { table, columns, options } => {
                 self.copy(self.table(table)?, columns.as_deref(), options.clone())
             }
+            Syntax::CopyFromFiles { table, columns, paths, options } => {
+                self.copy_from_files(self.table(table)?, columns.as_deref(), paths, options)
+            }
+            Syntax::CopyToFiles { query, path, options } => self.copy_to_files(query, path, options),
+            Syntax::Location(command) => Ok(Statement::Location(command.clone())),
             Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => self.statement(query),
             Syntax::CreateTable { name, if_not_exists, contents, distributed, lifetime } => {
                 let name = self.new_table_name(name, *lifetime)?;

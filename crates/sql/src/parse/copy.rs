@@ -34,9 +34,17 @@ impl Reader<'_> {
             return self.copy_to(select(&table, columns.as_deref())?);
         }
         self.expect("from")?;
-        if !self.eat("stdin") {
-            return Err(Error::unsupported("COPY from a file or a program")
-                .with_hint("Use COPY FROM STDIN, as psql's \\copy does."));
+        if let Some(first) = self.quoted() {
+            let mut paths = vec![first];
+            while self.eat_token(Token::Comma) {
+                paths.push(self.quoted().ok_or_else(|| self.unexpected())?);
+            }
+            let options = self.file_options()?;
+            return self.refuse(&["where"], "COPY").map(|()| Syntax::CopyFromFiles { table, columns, paths, options });
+        } else if !self.eat("stdin") {
+            return Err(
+                Error::unsupported("COPY from a program").with_hint("Use COPY FROM STDIN, as psql's \\copy does.")
+            );
         }
         let (options, part) = self.copy_options()?;
         self.refuse(&["where"], "COPY")?;
@@ -50,9 +58,14 @@ impl Reader<'_> {
     }
 
     fn copy_to(&mut self, query: Box<ast::Query>) -> Result<Syntax> {
-        if !self.eat("stdout") {
-            return Err(Error::unsupported("COPY to a file or a program")
-                .with_hint("Use COPY TO STDOUT, as psql's \\copy does."));
+        if let Some(path) = self.quoted() {
+            return Ok(Syntax::CopyToFiles {
+                query: Box::new(Syntax::Query(query)),
+                path,
+                options: self.file_options()?,
+            });
+        } else if !self.eat("stdout") {
+            return Err(Error::unsupported("COPY to a program").with_hint("Use COPY TO STDOUT, as psql's \\copy does."));
         }
         let (options, part) = self.copy_options()?;
         if !options.force_null.is_empty() || !options.force_not_null.is_empty() {
@@ -85,6 +98,10 @@ impl Reader<'_> {
         }
         let has_value = !matches!(self.peek(0), Token::Comma | Token::RParen);
         Ok((name, has_value.then(|| self.option_value()).transpose()?))
+    }
+
+    pub fn old_file_options(&mut self) -> Result<Options> {
+        self.old_copy_options(&mut Forced::default())
     }
 
     fn old_copy_options(&mut self, forced: &mut Forced) -> Result<Options> {

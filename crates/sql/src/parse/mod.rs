@@ -8,6 +8,7 @@ mod cursors;
 mod depth;
 mod dialect;
 mod escapes;
+mod files;
 mod modify;
 mod names;
 mod offsets;
@@ -27,7 +28,7 @@ pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 use itertools::Itertools;
-use model::{Error, NodeId, Result, Right};
+use model::{Error, NodeId, Result, Right, files::FileOptions};
 pub use modify::Modify;
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
@@ -39,7 +40,7 @@ pub use types::{sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
 use crate::{
-    CopyOptions, Declaration, Part, SessionCommand, UserCommand,
+    CopyOptions, Declaration, LocationCommand, Part, SessionCommand, UserCommand,
     limits::{MAX_TEXT_BYTES, on_large_stack, too_complex},
 };
 
@@ -87,7 +88,11 @@ pub struct Parsed(Arc<(String, Syntax)>);
 
 impl Parsed {
     fn new(text: &str, syntax: Syntax) -> Self {
-        let shown = if let Syntax::User(command) = &syntax { command.without_password() } else { None };
+        let shown = match &syntax {
+            Syntax::User(command) => command.without_password(),
+            Syntax::Location(command) => command.without_settings(),
+            _ => None,
+        };
         Self(Arc::new((shown.unwrap_or_else(|| text.into()), syntax)))
     }
 
@@ -156,13 +161,20 @@ impl Parsed {
             Syntax::Explain { analyze: true, statement } => statement,
             other => other,
         };
-        !matches!(syntax, Syntax::Query(_) | Syntax::Explain { .. } | Syntax::Session(_) | Syntax::CancelQuery(_))
+        !matches!(
+            syntax,
+            Syntax::Query(_)
+                | Syntax::CopyToFiles { .. }
+                | Syntax::Explain { .. }
+                | Syntax::Session(_)
+                | Syntax::CancelQuery(_)
+        )
     }
 
     /// The least that its user must have. What a change of users takes depends on whose they are.
     pub fn right(&self) -> Right {
         match self.syntax() {
-            Syntax::DrainNode(..) => Right::Admin,
+            Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
             Syntax::User(_) => Right::Read,
             _ if self.writes() => Right::Write,
             _ => Right::Read,
@@ -184,6 +196,8 @@ pub enum Syntax {
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
+    CopyFromFiles { table: Name, columns: Option<Vec<String>>, paths: Vec<String>, options: FileOptions },
+    CopyToFiles { query: Box<Syntax>, path: String, options: FileOptions },
     Declare { query: Box<Syntax>, cursor: Declaration },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed, lifetime: Lifetime },
     CreateView(ViewDefinition),
@@ -201,6 +215,7 @@ pub enum Syntax {
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),
     User(UserCommand),
+    Location(LocationCommand),
 }
 
 #[derive(Debug)]

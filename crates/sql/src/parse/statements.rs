@@ -65,6 +65,8 @@ impl Reader<'_> {
             self.modify()
         } else if let Some(command) = self.user_command()? {
             Ok(Syntax::User(command))
+        } else if let Some(command) = self.location_command()? {
+            Ok(Syntax::Location(command))
         } else if self.eat("insert") {
             self.insert()
         } else if self.eat("copy") {
@@ -144,6 +146,7 @@ impl Reader<'_> {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
+            | Syntax::Location(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
             }

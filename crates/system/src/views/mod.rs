@@ -4,10 +4,12 @@ mod activity;
 mod cluster;
 mod definitions;
 mod facts;
+mod locations;
 
 pub use activity::Reads;
 pub use definitions::objects;
 pub use facts::{Facts, Heard};
+pub use locations::locations;
 use sql::SystemTable;
 
 impl Facts<'_> {

@@ -8,7 +8,10 @@ const READ_BYTES: usize = 128 << 10;
 pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// Undoes gzip or Zstandard, whatever the file is called.
-pub fn open(bytes: impl Read + 'static, encoding: Option<&'static Encoding>) -> io::Result<Box<dyn BufRead>> {
+pub fn open(
+    bytes: impl Read + Send + 'static,
+    encoding: Option<&'static Encoding>,
+) -> io::Result<Box<dyn BufRead + Send>> {
     let mut bytes = buffered(bytes);
     let mut text = match bytes.fill_buf()? {
         [0x1f, 0x8b, ..] => buffered(flate2::bufread::MultiGzDecoder::new(bytes)),
@@ -27,13 +30,13 @@ pub fn open(bytes: impl Read + 'static, encoding: Option<&'static Encoding>) -> 
     Ok(text)
 }
 
-fn buffered(bytes: impl Read + 'static) -> Box<dyn BufRead> {
+fn buffered(bytes: impl Read + Send + 'static) -> Box<dyn BufRead + Send> {
     Box::new(BufReader::with_capacity(READ_BYTES, bytes))
 }
 
 /// Fails on bytes that are not of the encoding, where the reader of `encoding_rs_io` would put U+FFFD.
 struct Decoded {
-    bytes: Box<dyn BufRead>,
+    bytes: Box<dyn BufRead + Send>,
     /// None once the file has ended.
     decoder: Option<Decoder>,
 }

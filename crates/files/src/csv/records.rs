@@ -70,11 +70,13 @@ impl Records {
 
 impl<'a> Row<'a> {
     pub fn fields(self) -> impl ExactSizeIterator<Item = Field<'a>> + DoubleEndedIterator {
-        self.fields.iter().map(move |&Span { ref text, is_quoted, is_padded }| Field {
-            text: &self.text[text.start as usize..text.end as usize],
-            is_quoted,
-            is_padded,
-        })
+        (0..self.width()).map(move |at| self.field(at))
+    }
+
+    #[inline]
+    pub fn field(self, at: usize) -> Field<'a> {
+        let Span { ref text, is_quoted, is_padded } = self.fields[at];
+        Field { text: &self.text[text.start as usize..text.end as usize], is_quoted, is_padded }
     }
 
     pub fn width(self) -> usize {
@@ -110,6 +112,20 @@ pub struct Block {
 }
 
 impl Block {
+    pub fn bytes_per_line(&self) -> f64 {
+        self.text.len() as f64 / count_lines(&self.text).max(1) as f64
+    }
+
+    /// As `records`, if the node has room for them. A long line of nothing but delimiters takes many times its size.
+    pub fn checked_records(self) -> Result<Records> {
+        if self.text.len() > 2 * BATCH_BYTES {
+            memory::check_room(
+                2 * size_of::<Span>() * memchr_iter(self.splitter.syntax.delimiter, &self.text).count(),
+            )?;
+        }
+        Ok(self.records())
+    }
+
     pub fn records(self) -> Records {
         let Self { mut text, mut splitter } = self;
         let (mut fields, mut rows, mut at, mut flaw) = (Vec::with_capacity(text.len() / 8), Vec::new(), 0, None);
@@ -132,13 +148,13 @@ impl Block {
 pub struct Blocks {
     pub name: String,
     /// None once all is in `buffer`, which then ends with a line end.
-    text: Option<Box<dyn BufRead>>,
+    text: Option<Box<dyn BufRead + Send>>,
     buffer: BytesMut,
     splitter: Splitter,
 }
 
 impl Blocks {
-    pub fn new(name: String, text: Box<dyn BufRead>, reading: &Reading) -> Self {
+    pub fn new(name: String, text: Box<dyn BufRead + Send>, reading: &Reading) -> Self {
         let delimiter = reading.dialect.options(&name).delimiter;
         let syntax = Syntax { delimiter, is_padded: false, quoting: reading.quoting };
         let splitter = Splitter { syntax, line: 1, saw_enclosing_quotes: false, saw_literal_quotes: false };
@@ -165,7 +181,7 @@ impl Blocks {
         let mut splitter =
             Splitter { syntax: Syntax { delimiter, is_padded: delimiter != b' ', quoting }, ..self.splitter };
         let bytes = self.whole_rows(&mut splitter, most_lines)?;
-        Ok(Block { text: self.buffer[..bytes].into(), splitter }.records())
+        Block { text: self.buffer[..bytes].into(), splitter }.checked_records()
     }
 
     pub fn take_block(&mut self, most_lines: usize) -> Result<Option<Block>> {
@@ -200,6 +216,7 @@ impl Blocks {
                 self.name,
                 self.splitter.line
             );
+            memory::check_room(4 * row_bytes)?;
             // Doubling keeps the time for a long row linear, although it is searched again each time.
             self.fill((2 * row_bytes).max(BATCH_BYTES)).with_context(|| format!("cannot read {}", self.name))?;
             let may_be_half_a_line_end = self.text.is_some() && self.buffer.ends_with(b"\r");

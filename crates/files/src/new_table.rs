@@ -1,4 +1,4 @@
-//! The columns that `load --create` gives a table.
+//! The columns that files have, for `load --create` and for a query that lists none.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -6,74 +6,115 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use model::{Numeric, TableColumn, Type};
-use tokio::{runtime::Handle, task::spawn_blocking};
 
 use crate::{
-    byte_bar,
+    File, Format, ReadOptions, Warn,
+    blocking::{blocking, wait},
     csv::{
-        CsvFile, Reading,
-        infer::{Guess, Survey, survey},
+        CsvFile,
+        infer::{Guess, Survey, guess, survey},
     },
-    exact::{Conversion, guessed_numeric},
-    names,
+    exact::guessed_numeric,
+    folders, names,
     parquet::ParquetFile,
-    send::{FOOTERS_AHEAD, check_folders},
-    store::File,
 };
 
 /// Each holds some megabytes, and has its blocks judged on all threads.
 const FILES_INFERRED_AT_ONCE: usize = 4;
 
-pub async fn csv_columns(
-    files: Vec<File>,
-    reading: &Reading,
-    conversion: Conversion,
-    jobs: usize,
-) -> Result<Vec<(String, Type)>> {
-    let progress = byte_bar("finding the types".into(), files.iter().map(|file| file.bytes).sum());
-    let infer = |file| {
-        let (reading, progress) = (reading.clone(), progress.clone());
-        async move { spawn_blocking(move || infer_file(&file, &reading, conversion, progress, jobs)).await? }
-    };
-    let (mut files, mut columns) = (stream::iter(files).map(infer).buffered(FILES_INFERRED_AT_ONCE), Vec::new());
-    let mut warned_of = HashSet::new();
-    while let Some(found) = files.try_next().await? {
-        for (name, guess, warning) in found {
-            if let Some(warning) = warning.filter(|_| warned_of.insert(name.clone())) {
-                progress.suspend(|| crate::report(std::io::stderr(), format_args!("warning: {warning}")));
+const FOOTERS_AHEAD: usize = 8;
+
+#[derive(Clone)]
+pub struct Inference {
+    pub options: ReadOptions,
+    /// The threads that judge one file of CSV, and how far into it they go.
+    pub jobs: usize,
+    pub most_blocks: usize,
+    pub progress: ProgressBar,
+    pub warn: Warn,
+}
+
+impl Inference {
+    /// Those of the files, and then those that only their folders have.
+    pub async fn columns(&self, files: &[(File, Format)]) -> Result<Vec<TableColumn>> {
+        let mut columns = self.stored_columns(files).await?;
+        // Columns that go by position are all expected in the file.
+        if !self.options.reading.dialect.no_header {
+            columns.extend(folder_columns(files, &columns)?);
+        }
+        Ok(columns)
+    }
+
+    pub(crate) async fn stored_columns(&self, files: &[(File, Format)]) -> Result<Vec<TableColumn>> {
+        let Some(&(_, format)) = files.first() else { return Ok(Vec::new()) };
+        ensure!(files.iter().all(|file| file.1 == format), "--create needs files of one format");
+        let files = files.iter().map(|(file, _)| file.clone()).collect();
+        let columns = match format {
+            Format::Csv => self.csv_columns(files).await?,
+            Format::Parquet => parquet_columns(files).await?,
+        };
+        let known = |ty| if ty == Type::Unknown { Type::Text } else { ty };
+        Ok(columns.into_iter().map(|(name, ty)| TableColumn { name, ty: known(ty), not_null: false }).collect())
+    }
+
+    async fn csv_columns(&self, files: Vec<File>) -> Result<Vec<(String, Type)>> {
+        let infer = |file| {
+            let inference = self.clone();
+            blocking(move || infer_file(&file, inference))
+        };
+        let at_once = FILES_INFERRED_AT_ONCE.min(self.jobs);
+        let (mut files, mut columns) = (stream::iter(files).map(infer).buffered(at_once), Vec::new());
+        let mut warned_of = HashSet::new();
+        while let Some(found) = files.try_next().await? {
+            for (name, guess, warning) in found {
+                if let Some(warning) = warning.filter(|_| warned_of.insert(name.clone())) {
+                    self.progress.suspend(|| (self.warn)(&warning));
+                }
+                let known = column(&mut columns, name, guess);
+                *known = known.and(guess);
             }
-            let known = column(&mut columns, name, guess);
-            *known = known.and(guess);
+        }
+        Ok(columns.into_iter().map(|(name, guess)| (name, guess.ty())).collect())
+    }
+}
+
+/// The columns that folders have and `stored` has not, outermost first. Their types are found as those of CSV are.
+pub fn folder_columns(files: &[(File, Format)], stored: &[TableColumn]) -> Result<Vec<TableColumn>> {
+    let (mut columns, mut seen) = (Vec::new(), HashSet::new());
+    for (file, _) in files {
+        for folder in folders::values(file)?.into_iter().rev().filter(|folder| folder.is_named) {
+            if seen.insert((folder.column.clone(), folder.value.clone())) {
+                let value = folder.value.filter(|text| !matches!(text.as_str(), "" | "NULL"));
+                let guess = value.map_or(Guess::OnlyNulls, |text| guess(text.as_bytes()));
+                let known = column(&mut columns, folder.column, guess);
+                *known = known.and(guess);
+            }
         }
     }
-    Ok(columns.into_iter().map(|(name, guess)| (name, guess.ty())).collect())
+    columns.retain(|(name, _)| stored.iter().all(|column| column.name.to_lowercase() != *name));
+    Ok(columns.into_iter().map(|(name, guess)| TableColumn { name, ty: guess.ty(), not_null: false }).collect())
 }
 
 /// Each column's name, what its values are, and any warning about it.
-fn infer_file(
-    file: &File,
-    reading: &Reading,
-    conversion: Conversion,
-    progress: ProgressBar,
-    jobs: usize,
-) -> Result<Vec<(String, Guess, Option<String>)>> {
+fn infer_file(file: &File, inference: Inference) -> Result<Vec<(String, Guess, Option<String>)>> {
+    let Inference { options, jobs, most_blocks, progress, .. } = inference;
+    let (reading, conversion) = (&options.reading, options.conversion()?);
     let Some(CsvFile { layout, blocks }) = CsvFile::open(file, reading, progress)? else { return Ok(Vec::new()) };
     if let Some(doubt) = layout.doubt {
         bail!(doubt);
     }
-    check_folders(file, &layout.names, &[])?;
     let (width, mut judging) = (layout.names.len(), VecDeque::new());
     let mut all = vec![Survey::default(); width];
     let mut add = |found: Vec<Survey>| all.iter_mut().zip(found).for_each(|(known, later)| known.add(later));
-    for block in blocks {
+    for block in blocks.take(most_blocks) {
         let (block, reading) = (block?, reading.clone());
-        judging.push_back(spawn_blocking(move || survey(block, width, &reading, conversion)));
+        judging.push_back(blocking(move || survey(block, width, &reading, conversion)));
         if judging.len() >= jobs {
-            add(Handle::current().block_on(judging.pop_front().expect("one was just added"))?);
+            add(wait(judging.pop_front().expect("one was just added"))?);
         }
     }
     for judged in judging {
-        add(Handle::current().block_on(judged)?);
+        add(wait(judged)?);
     }
     while all.len() > layout.named && all.pop_if(|last| last.guess == Guess::OnlyNulls).is_some() {}
     let described = |(name, survey): (String, Survey)| {
@@ -107,11 +148,13 @@ fn why_text(file: &File, delimiter: u8, name: &str, survey: &Survey) -> Result<O
 }
 
 /// Names that differ only in case are one column, named in lower case, unless some file has both.
-pub async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
-    let (mut files, mut spellings) = (stream::iter(files).map(ParquetFile::open).buffered(FOOTERS_AHEAD), Vec::new());
+async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
+    let open = |file| blocking(|| ParquetFile::open(file));
+    let (mut files, mut spellings) = (stream::iter(files).map(open).buffered(FOOTERS_AHEAD), Vec::new());
     let mut told_apart_by_case = HashSet::new();
-    while let Some(ParquetFile { file, columns: found, .. }) = files.try_next().await? {
-        check_folders(&file, &found.iter().map(|column| column.name.clone()).collect::<Vec<_>>(), &[])?;
+    while let Some(parquet) = files.try_next().await? {
+        (0..parquet.columns.len()).try_for_each(|own| parquet.stored(own).map(drop))?;
+        let ParquetFile { file, columns: found, .. } = parquet;
         let mut in_this_file = HashSet::new();
         for TableColumn { name, ty, .. } in found {
             told_apart_by_case.extend(in_this_file.replace(name.to_lowercase()));

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::store::Location;
+use crate::{Location, Warn};
 
 /// A folder of this name may be something else, and large. Every commit of a table leaves a file that we recognise.
 const FILES_EXAMINED: usize = 1000;
@@ -105,13 +105,19 @@ END"
     )
 }
 
-/// Refuses `folder` if its file at the path `below` belongs to the log of a table within it.
-pub fn check_listed(folder: &Location, below: &str) -> Result<()> {
-    match table_of(below) {
-        Some(("", format)) => format.refuse(folder),
-        Some((table, format)) => format.refuse(&folder.join(table)?),
-        None => Ok(()),
-    }
+/// Refuses `folder` if one of the paths below it belongs to the log of a table. `is_read` says whether any file is
+/// wanted whose path starts so.
+pub fn check_listed<'a>(
+    folder: &Location,
+    paths: impl Iterator<Item = &'a str>,
+    is_read: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let mut seen = HashSet::new();
+    paths.filter_map(table_of).filter(|(table, _)| seen.insert(*table)).try_for_each(|(table, format)| match table {
+        "" => format.refuse(folder),
+        _ if is_read(&format!("{table}/")) => format.refuse(&folder.join(table)?),
+        _ => Ok(()),
+    })
 }
 
 /// The table to whose log a path belongs. Those in hidden folders do not count, since their files are not loaded.
@@ -130,8 +136,8 @@ fn table_of(path: &str) -> Option<(&str, TableFormat)> {
 }
 
 /// What is known of the folders above a load's sources.
-#[derive(Default)]
 pub struct Ancestors {
+    warn: Warn,
     /// So that many files of one folder cost no more than one.
     checked: HashSet<String>,
     /// Those in which we may not look for a log. Rights to a bucket are often given for one folder only.
@@ -139,8 +145,16 @@ pub struct Ancestors {
 }
 
 impl Ancestors {
+    pub fn new(warn: Warn) -> Self {
+        Self { warn, checked: HashSet::new(), unlisted: Vec::new() }
+    }
+
     /// Refuses a file or a folder that is a part of a table, such as a partition, or what a shell made of `table/*.parquet`.
     pub async fn check(&mut self, source: &Location) -> Result<()> {
+        // A node does not look above its location.
+        if let Some(fence) = source.fence.as_ref().filter(|_| self.unlisted.is_empty()) {
+            self.unlisted.extend(fence.url.match_indices('/').map(|(at, _)| fence.url[..at].into()));
+        }
         for station in source.stations() {
             self.check_folders_above(&station).await?;
         }
@@ -165,9 +179,9 @@ impl Ancestors {
                 }
             }
             if is_hidden {
-                eprintln!(
-                    "warning: you may not list {folder}, so only its files can tell whether it is a table with a log."
-                );
+                (self.warn)(&format!(
+                    "you may not list {folder}, so only its files can tell whether it is a table with a log."
+                ));
                 self.unlisted.push(folder.address());
             }
         }

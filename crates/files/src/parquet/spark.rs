@@ -12,7 +12,8 @@ use arrow::{
 use model::{Error, Result, Type};
 use parquet::file::metadata::ParquetMetaData;
 
-use crate::{exact::DAY_MICROS, parquet::property};
+use super::property;
+use crate::exact::DAY_MICROS;
 
 /// 1582-10-15, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;

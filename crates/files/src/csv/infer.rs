@@ -62,10 +62,10 @@ pub struct Digits {
 }
 
 /// A line that is malformed counts as far as it goes. The load will name it.
-pub fn survey(block: Block, columns: usize, reading: &Reading, conversion: Conversion) -> Vec<Survey> {
+pub fn survey(block: Block, columns: usize, reading: &Reading, conversion: Conversion) -> anyhow::Result<Vec<Survey>> {
     let mut surveys = vec![Survey::default(); columns];
     let mut judge = Judge { has_decimal_commas: reading.decimal_comma, conversion, ..Judge::default() };
-    for row in block.records().rows().filter(|row| !row.is_empty()) {
+    for row in block.checked_records()?.rows().filter(|row| !row.is_empty()) {
         for (survey, field) in surveys.iter_mut().zip(row.fields()) {
             let Some(value) = field.value(reading) else { continue };
             let is_settled = survey.texts >= MOST_TEXTS_JUDGED && survey.guess == Guess::Text;
@@ -79,11 +79,15 @@ pub fn survey(block: Block, columns: usize, reading: &Reading, conversion: Conve
             }
         }
     }
-    surveys
+    Ok(surveys)
+}
+
+pub fn guess(value: &[u8]) -> Guess {
+    Judge::default().guess(value)
 }
 
 pub fn is_text(value: &[u8]) -> bool {
-    Judge::default().guess(value).ty() == Type::Text
+    guess(value).ty() == Type::Text
 }
 
 impl Survey {

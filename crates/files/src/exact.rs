@@ -104,6 +104,10 @@ pub fn lost_nanoseconds(ty: Type) -> Error {
     changed("a value with nanoseconds", LOST_NANOSECONDS, ty)
 }
 
+pub fn unexpected_null() -> Error {
+    Error::new(SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint")
+}
+
 #[cold]
 fn changed(value: &str, loss: &str, ty: Type) -> Error {
     Error::new(

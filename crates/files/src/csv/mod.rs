@@ -17,12 +17,13 @@ use clap::{Args, ValueEnum};
 use encoding_rs::Encoding;
 use indicatif::ProgressBar;
 pub use layout::Layout;
+pub use records::Block;
 use records::{Blocks, Quoting};
 use spelling::DateOrder;
 use sql::{CopyFormat, CopyOptions};
 pub use text::BYTE_ORDER_MARK;
 
-use crate::store::File;
+use crate::{File, Format};
 
 /// What a load and an export both take.
 #[derive(Args, Clone, Default)]
@@ -41,7 +42,7 @@ pub struct Dialect {
     pub no_header: bool,
 }
 
-fn delimiter(text: &str) -> Result<u8> {
+pub fn delimiter(text: &str) -> Result<u8> {
     match text.as_bytes() {
         b"tab" | b"\\t" => Ok(b'\t'),
         [byte] if !b"\"\r\n".contains(byte) => Ok(*byte),
@@ -73,16 +74,16 @@ pub struct Reading {
     pub skip: Option<usize>,
     /// What a quote at the start of a field means [default: csv, but tab-separated files that could be either are refused]
     #[arg(long)]
-    quoting: Option<Quoting>,
+    pub quoting: Option<Quoting>,
     /// What to do with rows of nothing but delimiters [default: refuse them]
     #[arg(long)]
-    empty_rows: Option<EmptyRows>,
+    pub empty_rows: Option<EmptyRows>,
     /// How to read 01/02/2024 [default: as the other dates of its column and file show]
     #[arg(long)]
-    date_order: Option<DateOrder>,
+    pub date_order: Option<DateOrder>,
     /// Numbers are written as 1234,5 or 1.234,5
     #[arg(long)]
-    decimal_comma: bool,
+    pub decimal_comma: bool,
     #[arg(skip)]
     has_one_column: bool,
 }
@@ -95,14 +96,18 @@ impl Reading {
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum EmptyRows {
+pub enum EmptyRows {
     /// Leave them out
     Skip,
     /// Load them as rows of empty fields
     Keep,
 }
 
-fn encoding(label: &str) -> Result<&'static Encoding> {
+pub fn needs_date_order(text: &str) -> bool {
+    spelling::Date::needing_order(text.as_bytes()).is_some()
+}
+
+pub fn encoding(label: &str) -> Result<&'static Encoding> {
     Encoding::for_label_no_replacement(label.as_bytes()).context("the Encoding Standard has no such label")
 }
 
@@ -116,8 +121,10 @@ impl CsvFile {
     /// None if it has not even one line. This blocks, as reading its blocks does.
     pub fn open(file: &File, reading: &Reading, progress: ProgressBar) -> Result<Option<Self>> {
         let name = file.location.to_string();
-        let is_compressed = [".gz", ".zst"].iter().any(|end| name.to_lowercase().ends_with(end));
-        ensure!(file.bytes > 0 || !is_compressed, "{name} is cut short: even with no rows it would not be empty");
+        ensure!(
+            file.bytes > 0 || !Format::is_compressed(&name),
+            "{name} is cut short: even with no rows it would not be empty"
+        );
         let text =
             text::open(file.reader(progress), reading.encoding).with_context(|| format!("cannot read {name}"))?;
         let mut blocks = Blocks::new(name, text, reading);

@@ -13,57 +13,68 @@ use super::{
     records::{Block, Row},
     spelling::{Date, DateOrder, with_decimal_point},
 };
-use crate::{exact::Conversion, explained, store::File};
+use crate::{
+    File,
+    exact::{self, Conversion},
+    explained,
+};
 
 pub struct CsvConverter {
     file: File,
     reading: Reading,
     conversion: Conversion,
-    /// For the first fields of a row.
-    columns: Vec<TableColumn>,
-    /// The most fields of a row. Those beyond `columns` must be empty.
+    /// Of the fields that every row must have.
+    names: Vec<String>,
+    /// The fields that are converted, in order, each with the column that it becomes.
+    columns: Vec<(usize, TableColumn)>,
+    /// The most fields of a row. Those beyond `names` must be empty.
     width: usize,
     /// For each column, what its dates show, once one has needed it.
     date_orders: Vec<OnceLock<Result<Option<DateOrder>>>>,
 }
 
 impl CsvConverter {
-    pub fn new(file: File, reading: Reading, conversion: Conversion, columns: Vec<TableColumn>, width: usize) -> Self {
-        Self {
-            file,
-            reading,
-            conversion,
-            date_orders: columns.iter().map(|_| OnceLock::new()).collect(),
-            columns,
-            width,
-        }
+    pub fn new(
+        file: File,
+        reading: Reading,
+        conversion: Conversion,
+        names: Vec<String>,
+        columns: Vec<(usize, TableColumn)>,
+        width: usize,
+    ) -> Self {
+        let date_orders = columns.iter().map(|_| OnceLock::new()).collect();
+        Self { file, reading, conversion, names, columns, width, date_orders }
+    }
+
+    pub fn wanted(&self) -> &[(usize, TableColumn)] {
+        &self.columns
+    }
+
+    /// A block with its fields, and what the file is read ahead by.
+    pub fn held_bytes(&self) -> usize {
+        4 * model::BATCH_BYTES + self.file.ahead_bytes()
     }
 
     /// Gives the columns, and the line of each row. This blocks.
     pub fn convert(&self, block: Block) -> Result<(Vec<ArrayRef>, Vec<u64>)> {
-        let builder = |column: &TableColumn| ColumnBuilder::new(column.ty, self.conversion.time_zone);
+        let builder = |(_, column): &(usize, TableColumn)| ColumnBuilder::new(column.ty, self.conversion.time_zone);
         let mut builders: Vec<_> = self.columns.iter().map(builder).collect();
-        let (records, mut lines, mut respelled) = (block.records(), Vec::new(), Vec::new());
+        let (records, mut lines, mut respelled) = (block.checked_records()?, Vec::new(), Vec::new());
         for row in records.rows() {
+            memory::check()?;
             let place = || format!("{}, line {}", self.file.location, row.line);
             if !self.is_data(row).map_err(|error| error.context(place()))? {
                 continue;
             }
-            for (at, ((column, builder), field)) in self.columns.iter().zip(&mut builders).zip(row.fields()).enumerate()
-            {
-                let Some(value) = field.value(&self.reading) else {
-                    ensure!(
-                        !column.not_null,
-                        "{}, column {}: null value violates not-null constraint",
-                        place(),
-                        column.name
-                    );
-                    builder.append_null();
-                    continue;
-                };
-                self.append(at, value, builder, &mut respelled).map_err(|error| {
-                    anyhow!("{}, column {}: \"{:.100}\": {error}", place(), column.name, String::from_utf8_lossy(value))
-                })?;
+            for (at, ((own, column), builder)) in self.columns.iter().zip(&mut builders).enumerate() {
+                let place = || format!("{}, column {}", place(), column.name);
+                match row.field(*own).value(&self.reading) {
+                    None if column.not_null => return Err(explained(exact::unexpected_null()).context(place())),
+                    None => builder.append_null(),
+                    Some(value) => self.append(at, value, builder, &mut respelled).map_err(|error| {
+                        error.context(format!("{}: \"{:.100}\"", place(), String::from_utf8_lossy(value)))
+                    })?,
+                }
             }
             lines.push(row.line);
         }
@@ -86,17 +97,17 @@ impl CsvConverter {
                 ),
             }
         }
-        if let Some(missing) = self.columns.get(row.width()) {
-            bail!("missing data for column \"{}\"", missing.name);
+        if let Some(missing) = self.names.get(row.width()) {
+            bail!("missing data for column \"{missing}\"");
         }
-        let mut beyond = row.fields().rev().take(row.width() - self.columns.len());
+        let mut beyond = row.fields().rev().take(row.width() - self.names.len());
         ensure!(row.width() <= self.width && beyond.all(|it| it.is_blank()), "extra data after last expected column");
         Ok(true)
     }
 
     #[inline]
     fn append(&self, at: usize, value: &[u8], builder: &mut ColumnBuilder, respelled: &mut Vec<u8>) -> Result<()> {
-        let ty = self.columns[at].ty;
+        let ty = self.columns[at].1.ty;
         let value = match ty {
             Type::Date | Type::Timestamp | Type::TimestampTz if let Some(date) = Date::needing_order(value) => {
                 date.respell(self.date_order(at, &date)?, respelled)
@@ -126,7 +137,7 @@ impl CsvConverter {
         if let Some(order) = self.reading.date_order.or(date.is_the_same_in_both_orders().then_some(DateOrder::Mdy)) {
             return Ok(order);
         }
-        match self.date_orders[column].get_or_init(|| self.find_date_order(column)) {
+        match self.date_orders[column].get_or_init(|| self.find_date_order(self.columns[column].0)) {
             Ok(Some(order)) if date.shown_order().is_none_or(|own| own == *order) => Ok(*order),
             Ok(Some(_)) => bail!("an earlier date of this column has its day and its month in the other order"),
             Ok(None) => {
@@ -142,7 +153,8 @@ impl CsvConverter {
         for block in
             CsvFile::open(&self.file, &self.reading, ProgressBar::hidden())?.into_iter().flat_map(|it| it.blocks)
         {
-            if let Some(order) = block?.records().rows().find_map(shown) {
+            crate::blocking::check()?;
+            if let Some(order) = block?.checked_records()?.rows().find_map(shown) {
                 return Ok(Some(order));
             }
         }

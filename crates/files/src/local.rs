@@ -4,15 +4,17 @@
 use std::{
     collections::BTreeSet,
     fs::{self, Metadata},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read, Seek, SeekFrom},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::SystemTime,
+    sync::LazyLock,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+
+use crate::fence;
 
 /// Begins the name of a file that is still being written.
 const UNFINISHED: &str = ".shardline-unfinished-";
@@ -25,31 +27,39 @@ pub fn is_hidden(name: &str) -> bool {
     name.starts_with('.') || name.starts_with('_') && !name.contains('=')
 }
 
-/// The files in the folder and below it, by their paths below it. It follows links, and fails on whatever it cannot read.
+/// Gives `add` the files in the folder and below it, by their paths below it. It fails on whatever it cannot read, and on
+/// a link if there is a `root`.
 /// Of hidden names it enters only the folders in `also`. It adds the others to `hidden`, each folder with a last `/`.
-pub fn walk(folder: &Path, also: &[&str], hidden: &mut Vec<String>) -> Result<Vec<(PathBuf, Metadata)>> {
-    let (mut files, mut unvisited) = (Vec::new(), vec![(PathBuf::new(), Vec::new())]);
+pub fn walk(
+    root: Option<&Path>,
+    folder: &Path,
+    also: &[&str],
+    hidden: &mut Vec<String>,
+    mut add: impl FnMut(PathBuf, Metadata) -> Result<()>,
+) -> Result<()> {
+    let mut unvisited = vec![(PathBuf::new(), Vec::new())];
     while let Some((below, mut above)) = unvisited.pop() {
         let here = folder.join(&below);
         let unlisted = || format!("cannot list {}", here.display());
-        let identity = fs::metadata(&here).map(|it| (it.dev(), it.ino())).with_context(unlisted)?;
+        let identity = fence::metadata(root, &here).map(|it| (it.dev(), it.ino())).with_context(unlisted)?;
         ensure!(!above.contains(&identity), "{} is a link to a folder that holds it", here.display());
         above.push(identity);
         for entry in fs::read_dir(&here).with_context(unlisted)? {
+            crate::blocking::check()?;
             let name = entry.with_context(unlisted)?.file_name();
             let (path, shown) = (here.join(&name), name.to_string_lossy());
             if is_hidden(&shown) && !also.contains(&&*shown) {
                 hidden.push(format!("{}{}", below.join(&name).display(), if path.is_dir() { "/" } else { "" }));
                 continue;
             }
-            match fs::metadata(&path).with_context(|| format!("cannot read {}", path.display()))? {
+            match fence::metadata(root, &path).with_context(|| format!("cannot read {}", path.display()))? {
                 found if found.is_dir() => unvisited.push((below.join(name), above.clone())),
-                found if found.is_file() => files.push((below.join(name), found)),
+                found if found.is_file() => add(below.join(name), found)?,
                 _ => bail!("{} is not a regular file", path.display()),
             }
         }
     }
-    Ok(files)
+    Ok(())
 }
 
 /// Whether it holds nothing but folders, and files that were never finished.
@@ -62,7 +72,7 @@ pub fn is_empty(folder: &Path) -> io::Result<bool> {
         let entry = entry?;
         let is_nothing = match entry.file_type()?.is_dir() {
             true => is_empty(&entry.path())?,
-            false => entry.file_name().to_string_lossy().starts_with(UNFINISHED),
+            false => is_unfinished(&entry.file_name().to_string_lossy()),
         };
         if !is_nothing {
             return Ok(false);
@@ -94,21 +104,51 @@ pub fn stations(path: &Path) -> BTreeSet<PathBuf> {
     stations
 }
 
-/// It changes when the file is written to or replaced.
+/// It changes when the file is written to or replaced. Its second half holds only on this machine: another may have its own
+/// copy of the folder, or its own numbers for the files of a shared one.
 pub fn tag(file: &Metadata) -> String {
-    format!("{}-{}.{}-{}", file.ino(), file.mtime(), file.mtime_nsec(), file.len())
+    static MACHINE: LazyLock<u32> = LazyLock::new(|| {
+        let (name, boot) =
+            (nix::unistd::gethostname().unwrap_or_default(), fs::read("/proc/sys/kernel/random/boot_id"));
+        xxhash_rust::xxh3::xxh3_64(&[name.as_encoded_bytes(), &boot.unwrap_or_default()].concat()) as u32
+    });
+    format!("{:x}.{:x}-{:x} {:x} {:x}", file.mtime(), file.mtime_nsec(), file.len(), *MACHINE, file.ino())
 }
 
-pub fn read(path: &Path, expected_tag: Option<&str>, range: Range<u64>) -> io::Result<Bytes> {
-    let file = fs::File::open(path)?;
-    let found = file.metadata()?;
-    if expected_tag != Some(&tag(&found)) {
-        return Err(io::Error::other("the file has changed while it was read"));
-    } else if range.start > range.end || range.end > found.len() {
-        return Err(ErrorKind::UnexpectedEof.into());
+/// The part of a tag that all machines agree on.
+pub fn shared_part(tag: &str) -> &str {
+    tag.split(' ').next().unwrap_or(tag)
+}
+
+pub fn read(root: Option<&Path>, path: &Path, expected_tag: &str, range: Range<u64>) -> io::Result<Bytes> {
+    let (mut file, wanted) = (fence::open(root, path)?, range.end.saturating_sub(range.start));
+    let mut bytes = Vec::with_capacity(wanted as usize);
+    file.seek(SeekFrom::Start(range.start))?;
+    (&file).take(wanted).read_to_end(&mut bytes)?;
+    // A write changes the time before the bytes, so this covers all that was read.
+    let (found, machine) = (tag(&file.metadata()?), |tag: &str| tag.split(' ').nth(1).map(String::from));
+    let is_ours = machine(&found) == machine(expected_tag);
+    if shared_part(&found) != shared_part(expected_tag) || is_ours && found != expected_tag {
+        return Err(changed());
     }
-    let mut bytes = vec![0; (range.end - range.start) as usize];
-    file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+    if bytes.len() as u64 == wanted { Ok(bytes.into()) } else { Err(ErrorKind::UnexpectedEof.into()) }
+}
+
+pub fn changed() -> io::Error {
+    io::Error::other("the file has changed while it was read")
+}
+
+pub fn is_unfinished(name: &str) -> bool {
+    name.starts_with(UNFINISHED)
+}
+
+/// Removes what the attempts at one export have left in the folder, as far as it can.
+pub fn remove_unfinished(folder: &Path, export: u64) {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with(&format!("{UNFINISHED}{export:x}-")))
+    {
+        fs::remove_file(entry.path()).ok();
+    }
 }
 
 /// A file under a hidden name of its own, which goes when this is dropped.
@@ -118,16 +158,24 @@ pub struct Unfinished {
 }
 
 impl Unfinished {
-    pub fn beside(destination: PathBuf) -> io::Result<(Self, fs::File)> {
-        destination.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        Self::create(destination, format_args!("{}-{nanos}", std::process::id()))
+    /// `root` is as in `fence::open`.
+    pub fn beside(root: Option<&Path>, destination: PathBuf, export: u64) -> io::Result<(Self, fs::File)> {
+        Self::create(root, destination, &format!("{export:x}-{:x}", rand::random::<u64>()))
     }
 
-    fn create(destination: PathBuf, suffix: std::fmt::Arguments) -> io::Result<(Self, fs::File)> {
+    fn create(root: Option<&Path>, destination: PathBuf, suffix: &str) -> io::Result<(Self, fs::File)> {
         let path = destination.with_file_name(format!("{UNFINISHED}{suffix}"));
-        let file = fs::File::create_new(&path)?;
+        let file = fence::create(root, &path)?;
         Ok((Self { path, destination }, file))
+    }
+
+    /// Gives its hidden name, and leaves the file to whoever calls `take_over`.
+    pub fn hand_over(mut self) -> String {
+        std::mem::take(&mut self.path).file_name().unwrap_or_default().to_string_lossy().into()
+    }
+
+    pub fn take_over(destination: PathBuf, hidden_name: &str) -> Self {
+        Self { path: destination.with_file_name(hidden_name), destination }
     }
 
     /// Gives it its name durably, unless the name is taken. After an error no file of ours has the name.
@@ -141,7 +189,7 @@ impl Unfinished {
     /// For file systems without hard links. A hidden file keeps rivals out between the look and the renaming.
     fn rename_if_free(&self) -> io::Result<()> {
         let name = self.destination.file_name().unwrap_or_default().display();
-        let _lock = Self::create(self.destination.clone(), format_args!("{name}.lock"))?;
+        let _lock = Self::create(None, self.destination.clone(), &format!("{name}.lock"))?;
         if self.destination.symlink_metadata().is_ok() {
             return Err(ErrorKind::AlreadyExists.into());
         }

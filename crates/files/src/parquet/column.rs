@@ -1,18 +1,18 @@
 //! The arrays of a Parquet column as those of a table's.
 
+use std::sync::Arc;
+
 use arrow::{
     array::{ArrayRef, AsArray},
     compute::cast,
-    datatypes::{DataType, Int64Type, TimeUnit},
+    datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit},
 };
 use expression::{Environment, TimeZone};
 use formats::{Cast, columns, in_column};
 use model::{Error, Result, SqlState, TableColumn, Type};
 
-use crate::{
-    exact::{self, Conversion},
-    parquet::Stored,
-};
+use super::{Stored, spark::Calendar};
+use crate::exact::{self, Conversion};
 
 pub struct ParquetColumn {
     from: Stored,
@@ -63,6 +63,17 @@ impl ParquetColumn {
         self.as_written(array).and_then(|array| self.fitted(&array)).map_err(|error| in_column(error, &self.to.name))
     }
 
+    /// Whether the bounds of some values are, once converted, bounds of the converted values. Those of floats leave out NaN.
+    pub fn keeps_order(&self) -> bool {
+        use Type::*;
+        let keeps = match (self.from.ty, self.to.ty) {
+            (SmallInt | Integer | BigInt, SmallInt | Integer | BigInt | Numeric(_)) | (Date, Timestamp) => true,
+            (Numeric(from), Numeric(to)) => from.scale <= to.scale,
+            (from, to) => from == to && matches!(to, Boolean | Text | Date | Timestamp | TimestampTz),
+        };
+        keeps && self.from.calendar == Calendar::Gregorian && !self.from.is_int96
+    }
+
     fn as_written(&self, array: &ArrayRef) -> Result<ArrayRef> {
         let Stored { ty, calendar, .. } = self.from;
         match array.data_type() {
@@ -77,8 +88,17 @@ impl ParquetColumn {
                 }
             }
             // In this form it is checked for being UTF-8.
-            DataType::LargeBinary | DataType::FixedSizeBinary(_) if ty == Type::Text => {
+            DataType::FixedSizeBinary(_) if ty == Type::Text => {
                 return columns::convert(&cast(array, &DataType::BinaryView)?, ty);
+            }
+            // The usual cases, which need no copy before their check.
+            DataType::Utf8View if ty == Type::Text => return expression::admit(&cast(array, &DataType::Utf8)?, ty),
+            DataType::Int32 | DataType::Int64 | DataType::Float64 => return Ok(array.clone()),
+            &DataType::Decimal128(precision, _) if *array.data_type() == ty.arrow() => {
+                let largest = array.as_primitive::<Decimal128Type>().values().iter().map(|it| it.unsigned_abs()).max();
+                if largest < Some(10_u128.pow(precision.into())) {
+                    return Ok(array.clone());
+                }
             }
             _ => {}
         }
@@ -92,9 +112,15 @@ impl ParquetColumn {
             let check = |text: &str| self.conversion.check(text.as_bytes(), self.to.ty);
             texts.as_string::<i32>().iter().flatten().try_for_each(check)?;
         }
-        let array = self.cast.apply(texts.as_ref().filter(|_| self.casts_text).unwrap_or(array))?;
+        let array = match (self.from.ty, self.to.ty) {
+            (from, to) if from == to => array.clone(),
+            (Type::Numeric(from), Type::Numeric(to)) if from.scale == to.scale && from.precision <= to.precision => {
+                Arc::new(array.as_primitive::<Decimal128Type>().clone().with_data_type(self.to.ty.arrow()))
+            }
+            _ => self.cast.apply(texts.as_ref().filter(|_| self.casts_text).unwrap_or(array))?,
+        };
         if self.to.not_null && array.null_count() > 0 {
-            return Err(Error::new(SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint"));
+            return Err(exact::unexpected_null());
         }
         Ok(if self.is_padded { expression::canonical(&array) } else { array })
     }

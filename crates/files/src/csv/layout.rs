@@ -1,6 +1,6 @@
 //! What the first lines of a file tell: its delimiter, and the names of its columns.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{
     Reading,
@@ -13,6 +13,9 @@ const DELIMITERS: [u8; 4] = *b",\t;|";
 
 /// How many lines are looked at. A title with notes is shorter.
 const SAMPLE_LINES: usize = 32;
+
+/// Far more than a table can have. It bounds the memory for their names.
+const MOST_COLUMNS: usize = 1 << 14;
 
 pub struct Layout {
     pub delimiter: u8,
@@ -40,6 +43,7 @@ impl Layout {
         skipped += usize::from(declared.is_some());
         let is_skipped = |line: &[u8], at| at < reading.skip.unwrap_or(0) || has_header && line.trim_ascii().is_empty();
         while blocks.take_line(|line| is_skipped(line, skipped).then_some(()))?.is_some() {
+            crate::blocking::check()?;
             skipped += 1;
         }
         let given =
@@ -53,6 +57,7 @@ impl Layout {
             bail!("{}, {flaw}", blocks.name);
         }
         let Some(first) = first.rows().next() else { return Ok(None) };
+        ensure!(first.width() <= MOST_COLUMNS, "{} has more than {MOST_COLUMNS} columns", blocks.name);
         let later = || first.fields().skip(1).filter(|field| !field.is_blank());
         let is_padded = later().any(|it| it.is_padded) && later().all(|it| it.is_padded || it.is_quoted);
         let syntax = blocks.syntax();

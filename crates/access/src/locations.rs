@@ -1,0 +1,74 @@
+//! The places where nodes may read and write files, and who may have them do so.
+
+use std::sync::Arc;
+
+use catalog::{LocationAlteration, LocationChange, Snapshot, no_such_user};
+use model::{
+    Error, Result, Right, SqlState,
+    files::{Access, DeclaredLocation, Grant},
+};
+use sql::LocationCommand;
+
+use crate::{Authenticator, Login};
+
+/// PostgreSQL's kind of name for the command, and what it changes.
+pub fn change(command: LocationCommand, snapshot: &Snapshot) -> Result<(&'static str, Option<LocationChange>)> {
+    let (tag, name, alteration) = match command {
+        LocationCommand::Create(location) => return Ok(("CREATE LOCATION", Some(LocationChange::Create(location)))),
+        LocationCommand::Drop { name, if_exists } => {
+            let is_due = !if_exists || snapshot.location(&name).is_ok();
+            return Ok(("DROP LOCATION", is_due.then_some(LocationChange::Drop(name))));
+        }
+        LocationCommand::Alter { name, settings } => {
+            let altered = DeclaredLocation { settings, ..DeclaredLocation::clone(&*snapshot.location(&name)?) };
+            altered.check_settings()?;
+            ("ALTER LOCATION", name, LocationAlteration::Settings(altered.settings))
+        }
+        LocationCommand::Grant { name, revokes, accesses, users } => {
+            let mut grants = Vec::new();
+            for user in users {
+                let id_of = |name: String| snapshot.user(&name).map(|user| user.id).ok_or_else(|| no_such_user(&name));
+                let user = user.map(id_of).transpose()?;
+                grants.extend(
+                    Access::ALL.into_iter().filter(|it| accesses.contains(it)).map(|access| Grant { user, access }),
+                );
+            }
+            match revokes {
+                true => ("REVOKE", name, LocationAlteration::Revoke(grants)),
+                false => ("GRANT", name, LocationAlteration::Grant(grants)),
+            }
+        }
+    };
+    Ok((tag, Some(LocationChange::Alter { url: snapshot.location(&name)?.url.clone(), name, alteration })))
+}
+
+/// The narrowest location of `snapshot` that holds all of `paths`, and that the user may use so. Grants go by `latest`, as
+/// other rights do. The error is the same whether or not there is such a location for somebody else.
+pub fn allowed(
+    login: &Login,
+    authenticator: &Authenticator,
+    [snapshot, latest]: [&Snapshot; 2],
+    paths: &[String],
+    access: Access,
+) -> Result<Arc<DeclaredLocation>> {
+    let is_admin = login.require(authenticator, Right::Admin).is_ok();
+    let is_granted = |then: &DeclaredLocation| {
+        latest.location(&then.name).is_ok_and(|now| now.url == then.url && now.allows(login.user_id(), access))
+            && then.allows(login.user_id(), access)
+    };
+    let holding = snapshot.locations().iter().filter(|location| paths.iter().all(|it| location.below(it).is_some()));
+    holding.filter(|location| is_admin || is_granted(location)).max_by_key(|it| it.url.len()).cloned().ok_or_else(
+        || {
+            // A path that is in no location may be a URL with a password or a signature in it.
+            let message = format!(
+                "permission denied: the path is in no location that \"{}\" may {}",
+                login.name(),
+                access.name()
+            );
+            Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(
+            "An admin can run CREATE LOCATION, and GRANT .. ON LOCATION. For files on your own machine, use shardline \
+             load or export, or psql's \\copy.",
+        )
+        },
+    )
+}

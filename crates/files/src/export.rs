@@ -1,0 +1,288 @@
+//! `COPY .. TO`. Each node writes its `Share` of the rows to files that no reader can see yet: hidden ones in a folder,
+//! and incomplete uploads in S3. The coordinator's `Destination` names those of the one attempt that was proved complete.
+//!
+//! So a node that was given up, and goes on writing, never adds a file (journal 1422).
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use arrow::array::{ArrayRef, RecordBatch};
+use futures::{StreamExt, TryStreamExt, stream};
+use memory::{Account, Reservation, TheNode};
+use model::{
+    Batches, Error, SqlState, TableColumn, Type,
+    files::{DeclaredLocation, Export, FileOptions},
+    form::flatten,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Encoded, Encoding, FILE_BYTES, FileWriter, Location, Place, WriteOptions,
+    blocking::{blocking, blocking_on, own_runtime, wait},
+    errors::for_sql,
+    local, mark_unfinished,
+    new_file::{self, Handover, NewFile},
+    writer::UNFINISHED_MARKER,
+};
+
+/// With this option, an export fails with 55000 unless the node sees a file of this name in the location's own folder.
+/// `shardline export` puts one there, since a path may mean another place to a node than to a client.
+pub const PROBE: &str = "probe";
+
+/// It lists the files of a folder, and is written last.
+const MANIFEST: &str = "_manifest.json";
+
+/// The encoders of one node aim at this part of the statement's memory.
+const SHARE_DIVISOR: usize = 3;
+
+/// An encoder takes this much even if it is refused, since row groups of a few rows would slow every reader.
+const LEAST_ENCODER_BYTES: usize = 4 << 20;
+
+const FILES_NAMED_AT_ONCE: usize = 16;
+
+/// The coordinator's end of an export. Dropping it removes the hidden files that nodes have left.
+pub struct Destination {
+    pub export: Arc<Export>,
+    place: Location,
+    encoding: Arc<Encoding>,
+}
+
+/// A whole file that waits for its name.
+#[derive(Serialize, Deserialize)]
+pub struct Unnamed {
+    /// Empty if the destination is the file itself.
+    name: String,
+    rows: u64,
+    bytes: u64,
+    checksum: String,
+    handover: Handover,
+}
+
+impl Destination {
+    /// Fails if anything is there already.
+    pub async fn open(
+        location: Arc<DeclaredLocation>,
+        path: String,
+        options: FileOptions,
+        columns: Vec<TableColumn>,
+    ) -> model::Result<Self> {
+        let open = move || {
+            let is_one_file = WriteOptions::is_one_file(&path)?;
+            let export =
+                Export { location: location.name.clone(), path, is_one_file, options, columns, id: rand::random() };
+            if let Some(name) = export.options.get(PROBE) {
+                let probe =
+                    Location::declared(&location, 0).and_then(|it| it.named(&location, &format!("{it}/{name}")));
+                if !probe.and_then(|probe| wait(probe.file())).is_ok_and(|found| found.is_some()) {
+                    let message = "the node does not see the folder that the client does";
+                    bail!(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message));
+                }
+            }
+            let (place, encoding) = (locate(&location, &export)?, encoding(&export)?);
+            wait(place.check_unused())?;
+            Ok(Self { export: Arc::new(export), place, encoding })
+        };
+        blocking_on(own_runtime()?, open).await.map_err(for_sql)
+    }
+
+    /// Gives the files their names, and counts their rows. After a failure, or if it is dropped, it removes them.
+    pub async fn finish(self, files: Vec<Unnamed>) -> model::Result<u64> {
+        let (rows, unwanted) = (files.iter().map(|file| file.rows).sum(), CancellationToken::new());
+        let (_wanted, runtime) = (unwanted.clone().drop_guard(), own_runtime()?);
+        // The statement may be cancelled at any moment, and this must still tidy up.
+        let name = move || runtime.block_on(self.name_all(files, unwanted));
+        memory::spawn_blocking_on(runtime, TheNode, name).await.map_err(Error::internal)?.map_err(for_sql)?;
+        Ok(rows)
+    }
+
+    async fn name_all(&self, mut files: Vec<Unnamed>, unwanted: CancellationToken) -> Result<()> {
+        // Even no rows make a file, which has the columns.
+        if files.is_empty() {
+            let name = file_name(&self.export, &self.encoding, "0-0", 1);
+            files.push(close(begin(&self.place, &self.export, &self.encoding, &name).await?, name).await?);
+        }
+        files.sort_by(|one, other| one.name.cmp(&other.name));
+        let entry = |it: &Unnamed| serde_json::json!({ "name": it.name, "rows": it.rows, "bytes": it.bytes, "xxh3": it.checksum });
+        let manifest =
+            serde_json::to_vec_pretty(&serde_json::json!({ "files": Vec::from_iter(files.iter().map(entry)) }))?;
+        let take_over = |it: Unnamed| NewFile::take_over(place_of(&self.place, &it.name)?, it.handover);
+        let mut files = files.into_iter().map(take_over).collect::<Result<Vec<_>>>()?;
+        if self.export.is_one_file {
+            ensure!(files.len() == 1, Error::internal("several nodes have written one file"));
+            return files.remove(0).finish(&mut Vec::new()).await;
+        }
+
+        let (marker, mut made) = (mark_unfinished(&self.place, &self.encoding).await?, Vec::new());
+        let named = async {
+            // The marker keeps rivals out from now on. One may have come and gone since the start.
+            let is_ours = |name: &str| name == format!("{UNFINISHED_MARKER}{}", self.encoding.extension());
+            let is_rival = |name: String| std::future::ready(!is_ours(&name) && !local::is_unfinished(&name));
+            ensure!(!self.place.file_names().try_any(is_rival).await?, self.place.not_empty());
+            let name = async |file: NewFile| {
+                let mut made = Vec::new();
+                (file.finish(&mut made).await, made)
+            };
+            // Each is tried, so that no request is still under way when the others are removed.
+            let outcomes: Vec<_> = stream::iter(files).map(name).buffer_unordered(FILES_NAMED_AT_ONCE).collect().await;
+            made.extend(outcomes.iter().flat_map(|(_, own)| own.clone()));
+            outcomes.into_iter().try_for_each(|(outcome, _)| outcome)?;
+            let mut file = NewFile::create(self.place.join(MANIFEST)?)?;
+            file.write(manifest).await?;
+            file.finish(&mut made).await?;
+            ensure!(!unwanted.is_cancelled(), "the export was stopped");
+            new_file::delete(&marker).await
+        };
+        let named = named.await;
+        if named.is_err() && new_file::delete_all(&made).await {
+            new_file::delete_all(&[marker]).await;
+        }
+        named
+    }
+}
+
+impl Drop for Destination {
+    fn drop(&mut self) {
+        if let (Place::Local(path), Ok(runtime)) = (&self.place.place, own_runtime()) {
+            let folder = if self.export.is_one_file { path.parent().unwrap_or(path) } else { path };
+            let (folder, id) = (folder.to_owned(), self.export.id);
+            memory::spawn_blocking_on(runtime, TheNode, move || local::remove_unfinished(&folder, id));
+        }
+    }
+}
+
+/// One node's end of one attempt at an export. Its workers encode side by side, and fill one file after the other.
+pub struct Share {
+    export: Arc<Export>,
+    location: Arc<DeclaredLocation>,
+    encoding: Arc<Encoding>,
+    /// No other node or attempt has this in the names of its files.
+    label: String,
+    /// Those of the rows as they come.
+    types: Vec<Type>,
+    account: Account,
+    files: Mutex<Files>,
+}
+
+struct Files {
+    open: Option<FileWriter>,
+    closed: Vec<Unnamed>,
+    memory: Reservation,
+}
+
+impl Share {
+    pub fn new(
+        export: Arc<Export>,
+        location: Arc<DeclaredLocation>,
+        label: String,
+        types: Vec<Type>,
+        account: Account,
+    ) -> model::Result<Arc<Self>> {
+        let files = Mutex::new(Files { open: None, closed: Vec::new(), memory: account.reservation() });
+        let encoding = encoding(&export).map_err(for_sql)?;
+        Ok(Arc::new(Self { export, location, encoding, label, types, account, files }))
+    }
+
+    pub fn most_workers(&self) -> usize {
+        self.account.share_bytes() / SHARE_DIVISOR / (2 * LEAST_ENCODER_BYTES)
+    }
+
+    /// Takes the rows of one worker.
+    pub async fn write(self: &Arc<Self>, mut rows: Batches) -> model::Result<()> {
+        let (mut encoder, mut memory) = (self.encoding.encoder().map_err(for_sql)?, self.account.reservation());
+        let least_bytes = encoder.memory_bytes() + LEAST_ENCODER_BYTES;
+        loop {
+            let batch = rows.try_next().await?;
+            if let Some(batch) = &batch {
+                encoder.push(&self.as_declared(batch)?).map_err(for_sql)?;
+            }
+            // Appending it makes a copy.
+            let bytes = encoder.memory_bytes();
+            let has_room = memory.try_resize(2 * bytes) || bytes < least_bytes;
+            memory.resize(2 * bytes);
+            if encoder.rows > 0
+                && (batch.is_none() || !has_room || Encoding::is_full(encoder.rows, encoder.plain_bytes))
+            {
+                let (share, encoded) = (self.clone(), encoder.finish().map_err(for_sql)?);
+                blocking(move || share.append(encoded)).await.map_err(for_sql)?;
+                encoder = self.encoding.encoder().map_err(for_sql)?;
+            }
+            if batch.is_none() {
+                return Ok(());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// To be called once every `write` has succeeded.
+    pub async fn close(self: Arc<Self>) -> model::Result<Vec<Unnamed>> {
+        let finish = move || {
+            let mut files = self.files.lock();
+            self.end_file(&mut files).map(|()| std::mem::take(&mut files.closed))
+        };
+        blocking(finish).await.map_err(for_sql)
+    }
+
+    fn append(&self, encoded: Encoded) -> Result<()> {
+        let files = &mut *self.files.lock();
+        let name = self.next_name(files);
+        let open = match &mut files.open {
+            Some(open) => open,
+            none => {
+                none.insert(wait(begin(&locate(&self.location, &self.export)?, &self.export, &self.encoding, &name))?)
+            }
+        };
+        wait(open.append(encoded))?;
+        files.memory.resize(open.memory_bytes());
+        if !self.export.is_one_file && open.file.bytes >= FILE_BYTES { self.end_file(files) } else { Ok(()) }
+    }
+
+    fn end_file(&self, files: &mut Files) -> Result<()> {
+        let name = self.next_name(files);
+        files.closed.extend(files.open.take().map(|open| wait(close(open, name))).transpose()?);
+        Ok(())
+    }
+
+    fn next_name(&self, files: &Files) -> String {
+        file_name(&self.export, &self.encoding, &self.label, files.closed.len() + 1)
+    }
+
+    /// A numeric may be declared as the other kind.
+    fn as_declared(&self, batch: &RecordBatch) -> model::Result<RecordBatch> {
+        let column = |((array, &ty), to): ((&ArrayRef, &Type), &TableColumn)| match ty == to.ty {
+            true => Ok(("", flatten(array), true)),
+            false => Ok(("", expression::as_numeric(&flatten(array), to.ty)?, true)),
+        };
+        let columns = batch.columns().iter().zip(&self.types).zip(&self.export.columns).map(column);
+        Ok(RecordBatch::try_from_iter_with_nullable(columns.collect::<model::Result<Vec<_>>>()?)?)
+    }
+}
+
+fn locate(location: &DeclaredLocation, export: &Export) -> Result<Location> {
+    // Its hidden name would lie beside the location.
+    ensure!(!export.is_one_file || export.path != location.url, "{} is a folder", export.path);
+    Location::declared(location, 0)?.named(location, &export.path)
+}
+
+fn encoding(export: &Export) -> Result<Arc<Encoding>> {
+    Encoding::new(&export.columns, &export.path, &WriteOptions::parse(&export.options)?)
+}
+
+fn file_name(export: &Export, encoding: &Encoding, label: &str, number: usize) -> String {
+    if export.is_one_file { String::new() } else { format!("part-{label}-{number:05}.{}", encoding.extension()) }
+}
+
+fn place_of(destination: &Location, name: &str) -> Result<Location> {
+    if name.is_empty() { Ok(destination.clone()) } else { destination.join(name) }
+}
+
+async fn begin(destination: &Location, export: &Export, encoding: &Encoding, name: &str) -> Result<FileWriter> {
+    FileWriter::begin(NewFile::of_export(place_of(destination, name)?, export.id)?, encoding).await
+}
+
+async fn close(mut writer: FileWriter, name: String) -> Result<Unnamed> {
+    writer.close().await?;
+    let FileWriter { file, rows, .. } = writer;
+    Ok(Unnamed { name, rows, bytes: file.bytes, checksum: file.checksum(), handover: file.hand_over().await? })
+}

@@ -1,0 +1,289 @@
+//! Writing a file, which has its name only once it is whole, and never takes the place of another.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs,
+    io::Write,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use memory::{Tasks, TheNode};
+use object_store::{
+    Attribute, Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload,
+    aws::AmazonS3,
+    multipart::{MultipartStore, PartId},
+    path::Path,
+};
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{
+    blocking::own_runtime,
+    local::Unfinished,
+    store::{Location, Place, REQUESTS},
+};
+
+/// A longer object is sent in parts of this size. A node's are the smallest that S3 takes, and go one at a time.
+const PART_BYTES: usize = 10 << 20;
+const LEAST_PART_BYTES: usize = 5 << 20;
+
+const MARK: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("shardline-writer"));
+
+pub struct NewFile {
+    location: Location,
+    sink: Sink,
+    pub bytes: u64,
+    checksum: Box<Xxh3>,
+}
+
+enum Sink {
+    /// With the open file, until that is closed.
+    Local(Unfinished, Option<fs::File>),
+    S3(Upload),
+}
+
+impl NewFile {
+    pub fn create(location: Location) -> Result<Self> {
+        Self::of_export(location, 0)
+    }
+
+    /// `local::remove_unfinished` finds it by the id of its export.
+    pub(crate) fn of_export(location: Location, export: u64) -> Result<Self> {
+        let sink = match location.place.clone() {
+            Place::Local(path) => {
+                let (unfinished, file) =
+                    Unfinished::beside(location.root(), path, export).with_context(|| unwritten(&location))?;
+                Sink::Local(unfinished, Some(file))
+            }
+            Place::S3(store, path) => Sink::S3(Upload::new(store, path, &location)),
+        };
+        Ok(Self { location, sink, bytes: 0, checksum: Box::default() })
+    }
+
+    pub async fn write(&mut self, bytes: Vec<u8>) -> Result<()> {
+        self.checksum.update(&bytes);
+        self.bytes += bytes.len() as u64;
+        let written = match &mut self.sink {
+            Sink::Local(_, file) => block_in_place(|| Ok(file.as_mut().context("it is closed")?.write_all(&bytes)?)),
+            Sink::S3(upload) => upload.write(bytes).await,
+        };
+        written.with_context(|| unwritten(&self.location))
+    }
+
+    pub fn checksum(&self) -> String {
+        format!("{:016x}", self.checksum.digest())
+    }
+
+    /// Stores what was written, so that little is left for `finish` to do. No reader sees it yet.
+    pub async fn close(&mut self) -> Result<()> {
+        let closed = match &mut self.sink {
+            Sink::Local(_, file) => file.take().map_or(Ok(()), |file| Ok(block_in_place(|| file.sync_all())?)),
+            Sink::S3(upload) => upload.close().await,
+        };
+        closed.with_context(|| unwritten(&self.location))
+    }
+
+    /// Gives it its name, durably. It is added to `made` once that name is known to be ours.
+    pub async fn finish(mut self, made: &mut Vec<Location>) -> Result<()> {
+        let named = async {
+            self.close().await?;
+            let named = match &mut self.sink {
+                Sink::Local(unfinished, _) => block_in_place(|| Ok(unfinished.finish()?)),
+                Sink::S3(upload) => upload.finish().await,
+            };
+            named.with_context(|| unwritten(&self.location))
+        };
+        let named = named.await;
+        match named {
+            Ok(()) => made.push(self.location),
+            Err(_) => self.abandon().await,
+        }
+        named
+    }
+
+    pub async fn abandon(self) {
+        if let Sink::S3(mut upload) = self.sink {
+            upload.sending.shutdown().await;
+            if let Some(id) = upload.id.take() {
+                upload.store.abort_multipart(&upload.path, &id).await.ok();
+            }
+        }
+    }
+
+    /// Leaves a closed file for another process to name.
+    pub(crate) async fn hand_over(self) -> Result<Handover> {
+        match self.sink {
+            Sink::Local(unfinished, _) => Ok(Handover::Local { hidden_name: unfinished.hand_over() }),
+            Sink::S3(mut upload) => {
+                if upload.id.is_none() {
+                    let sent = async { upload.send_part(upload.held_bytes).await.and(upload.close().await) };
+                    sent.await.with_context(|| unwritten(&self.location))?;
+                }
+                let parts = upload.sent.values().map(|part| part.content_id.clone()).collect();
+                Ok(Handover::S3 { id: upload.id.take().unwrap_or_default(), mark: upload.mark.clone(), parts })
+            }
+        }
+    }
+
+    pub(crate) fn take_over(location: Location, handover: Handover) -> Result<Self> {
+        let sink = match (location.place.clone(), handover) {
+            (Place::Local(path), Handover::Local { hidden_name }) => {
+                Sink::Local(Unfinished::take_over(path, &hidden_name), None)
+            }
+            (Place::S3(store, path), Handover::S3 { id, mark, parts }) => {
+                let mut upload = Upload::new(store, path, &location);
+                upload.sent = parts.into_iter().map(|content_id| PartId { content_id }).enumerate().collect();
+                (upload.id, upload.mark) = (Some(id), mark);
+                Sink::S3(upload)
+            }
+            _ => bail!("{location} was written to another kind of store"),
+        };
+        Ok(Self { location, sink, bytes: 0, checksum: Box::default() })
+    }
+
+    /// The most that it holds of what was written.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        match &self.sink {
+            Sink::Local(..) => 0,
+            Sink::S3(upload) => (upload.part_bytes * (upload.most_sending + 1)).min(self.bytes as usize),
+        }
+    }
+}
+
+/// What it takes to name a file.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Handover {
+    Local { hidden_name: String },
+    S3 { id: String, mark: String, parts: Vec<String> },
+}
+
+struct Upload {
+    store: Arc<AmazonS3>,
+    path: Path,
+    /// A request whose answer is lost may have made the object, and its repetition then finds the name taken. Another
+    /// writer's object may have the same bytes, so ours is known by this random mark.
+    mark: String,
+    part_bytes: usize,
+    most_sending: usize,
+    /// Less than a part.
+    held: VecDeque<Bytes>,
+    held_bytes: usize,
+    /// That of the upload in parts, while it is ours to complete or to abort.
+    id: Option<String>,
+    sending: Tasks<object_store::Result<(usize, PartId)>>,
+    sent: BTreeMap<usize, PartId>,
+}
+
+impl Upload {
+    fn new(store: Arc<AmazonS3>, path: Path, location: &Location) -> Self {
+        let (part_bytes, most_sending) =
+            if location.fence.is_some() { (LEAST_PART_BYTES, 1) } else { (PART_BYTES, REQUESTS) };
+        let (mark, (held, held_bytes, id, sending, sent)) = (rand::random::<u64>().to_string(), Default::default());
+        Self { store, path, mark, part_bytes, most_sending, held, held_bytes, id, sending, sent }
+    }
+
+    async fn write(&mut self, bytes: Vec<u8>) -> Result<()> {
+        self.held_bytes += bytes.len();
+        self.held.push_back(bytes.into_boxed_slice().into());
+        while self.held_bytes >= self.part_bytes {
+            self.send_part(self.part_bytes).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_part(&mut self, bytes: usize) -> Result<()> {
+        self.wait_until_sending(self.most_sending - 1).await?;
+        let options = self.attributes().into();
+        let id = match &mut self.id {
+            Some(id) => id.clone(),
+            none => none.insert(self.store.create_multipart_opts(&self.path, options).await?).clone(),
+        };
+        let (store, path, part) = (self.store.clone(), self.path.clone(), self.take(bytes));
+        let number = self.sent.len() + self.sending.len();
+        self.sending.spawn(TheNode, async move { Ok((number, store.put_part(&path, &id, number, part).await?)) });
+        Ok(())
+    }
+
+    fn take(&mut self, mut bytes: usize) -> PutPayload {
+        self.held_bytes -= bytes;
+        let next = || {
+            let first = self.held.front_mut().filter(|_| bytes > 0)?;
+            let piece = first.split_to(bytes.min(first.len()));
+            bytes -= piece.len();
+            self.held.pop_front_if(|first| first.is_empty());
+            Some(piece)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    async fn wait_until_sending(&mut self, most_parts: usize) -> Result<()> {
+        while self.sending.len() > most_parts {
+            self.sent.extend([self.sending.join_next().await.expect("some are being sent")??]);
+        }
+        Ok(())
+    }
+
+    /// An object that fits in one request stays in memory, since that request would give it its name.
+    async fn close(&mut self) -> Result<()> {
+        if self.id.is_some() && self.held_bytes > 0 {
+            self.send_part(self.held_bytes).await?;
+        }
+        self.wait_until_sending(0).await
+    }
+
+    async fn finish(&mut self) -> Result<()> {
+        let options = PutOptions { mode: PutMode::Create, attributes: self.attributes(), ..Default::default() };
+        let whole = self.take(self.held_bytes);
+        let outcome = match &self.id {
+            Some(id) => self.store.complete_multipart(&self.path, id, self.sent.values().cloned().collect()).await,
+            None => self.store.put_opts(&self.path, whole, options).await,
+        };
+        self.id.take_if(|_| outcome.is_ok());
+        let Err(error) = outcome else { return Ok(()) };
+        match self.store.get_opts(&self.path, GetOptions { head: true, ..Default::default() }).await {
+            Ok(found) if found.attributes.get(&MARK).is_some_and(|value| **value == *self.mark) => Ok(()),
+            Ok(_) => bail!("it exists already"),
+            Err(_) => Err(error.into()),
+        }
+    }
+
+    fn attributes(&self) -> Attributes {
+        Attributes::from_iter([(MARK, self.mark.clone())])
+    }
+}
+
+/// A statement that fails or is cancelled just drops its files.
+impl Drop for Upload {
+    fn drop(&mut self) {
+        if let Some(id) = self.id.take()
+            && let Ok(runtime) = own_runtime()
+        {
+            let (store, path) = (self.store.clone(), self.path.clone());
+            memory::spawn_on(runtime, TheNode, async move { store.abort_multipart(&path, &id).await.ok() });
+        }
+    }
+}
+
+pub async fn delete(location: &Location) -> Result<()> {
+    let deleted = match &location.place {
+        Place::Local(path) => block_in_place(|| crate::local::delete(path)).map_err(anyhow::Error::from),
+        Place::S3(store, path) => store.delete(path).await.map_err(Into::into),
+    };
+    deleted.with_context(|| format!("cannot delete {location}"))
+}
+
+/// Deletes as many as it can, and tells whether that was all.
+pub async fn delete_all(made: &[Location]) -> bool {
+    let mut are_gone = true;
+    for location in made {
+        are_gone &= delete(location).await.is_ok();
+    }
+    are_gone
+}
+
+fn unwritten(location: &Location) -> String {
+    format!("cannot write {location}")
+}

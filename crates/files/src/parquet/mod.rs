@@ -1,0 +1,368 @@
+//! Parquet files, and our types in them.
+
+mod column;
+mod pages;
+mod spark;
+mod statistics;
+mod write;
+
+use std::{ops::Range, sync::Arc};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use arrow::{
+    array::{ArrayRef, AsArray, RecordBatch},
+    datatypes::{DataType, Field, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
+};
+pub use column::ParquetColumn;
+use formats::columns::{self, TYPE_KEY};
+use model::{BATCH_BYTES, BATCH_ROWS, Numeric, TableColumn, Type};
+use pages::Pages;
+use parquet::{
+    arrow::{
+        ARROW_SCHEMA_META_KEY, ProjectionMask,
+        arrow_reader::{
+            ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+        },
+    },
+    basic::{ConvertedType, LogicalType, Type as Physical},
+    file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader},
+};
+use spark::Calendar;
+pub use statistics::Estimator;
+pub use write::{EncodedGroup, GroupEncoder, ParquetLayout, ParquetWriter};
+
+use crate::{File, exact::guessed_numeric, names};
+
+/// A footer takes about this many times its size once it is decoded.
+const FOOTER_GROWTH: usize = 6;
+
+/// Most footers are shorter, and so take one request.
+const FOOTER_BYTES: u64 = 64 << 10;
+
+/// What stands where one file ends and the next begins.
+const SEAM: &[u8] = b"PAR1PAR1";
+
+/// Some writers leave a little between their last column and their footer that the footer does not locate.
+const UNLISTED_BYTES: u64 = 1 << 20;
+
+/// That of the schema in our files. The library's own is `arrow_schema`.
+const ROOT_NAME: &str = "schema";
+
+pub struct ParquetFile {
+    pub file: File,
+    /// As a table made for this file would have them.
+    pub columns: Vec<TableColumn>,
+    /// For each of them, what it holds or why it cannot be read, and which columns of a row group it takes.
+    arrays: Vec<Result<Stored, String>>,
+    leaves: Vec<Range<usize>>,
+    metadata: ArrowReaderMetadata,
+    /// The same file, with its INT96 columns counted in nanoseconds.
+    in_nanoseconds: ArrowReaderMetadata,
+}
+
+/// A row group.
+pub struct Group {
+    pub(crate) index: usize,
+    /// How many the file has.
+    pub(crate) of: usize,
+    /// Counted from zero.
+    pub(crate) first_row: u64,
+    pub rows: u64,
+    /// As it is stored, and once it is decompressed.
+    pub bytes: u64,
+    pub plain_bytes: u64,
+}
+
+/// What a column's arrays mean.
+#[derive(Clone, Copy)]
+pub struct Stored {
+    /// Once `columns::convert` has had them.
+    pub ty: Type,
+    pub calendar: Calendar,
+    pub is_int96: bool,
+}
+
+impl ParquetFile {
+    /// This blocks, as all reading does.
+    pub fn open(file: File) -> Result<Self> {
+        let unread = format!("cannot read {}", file.location);
+        Self::describe(file).context(unread)
+    }
+
+    fn describe(file: File) -> Result<Self> {
+        let (footer, footer_bytes) = read_footer(&file)?;
+        check_single(&file, &footer, footer_bytes)?;
+        let found = ArrowReaderMetadata::try_new(Arc::new(footer), ArrowReaderOptions::new())?;
+        let (footer, mut fields, mut columns, mut arrays) = (found.metadata(), Vec::new(), Vec::new(), Vec::new());
+        let writer = footer.file_metadata().created_by().unwrap_or_default();
+        let is_export = writer.starts_with("parquet-rs") && found.parquet_schema().name() == ROOT_NAME;
+        // INT96 does not say whether it is an instant or a clock's reading. Spark and Hive write instants.
+        let has_instants = property(footer, ARROW_SCHEMA_META_KEY).is_none()
+            && (writer.starts_with("parquet-mr version") || spark::version(footer).is_some());
+        for (field, node) in found.schema().fields().iter().zip(found.parquet_schema().root_schema().get_fields()) {
+            let (mut field, info) = (Field::clone(field), node.get_basic_info());
+            let name = field.name().clone();
+            field.set_data_type(read_as(field.data_type()));
+            // Spark's old timestamps. Counted in nanoseconds, the year 9999 would wrap around.
+            let is_int96 = node.is_primitive() && node.get_physical_type() == Physical::INT96;
+            if is_int96 {
+                let zone = if let DataType::Timestamp(_, zone) = field.data_type() { zone.clone() } else { None };
+                field.set_data_type(DataType::Timestamp(
+                    TimeUnit::Microsecond,
+                    zone.or(has_instants.then(|| "UTC".into())),
+                ));
+            }
+            let array_type = match (info.logical_type_ref(), info.converted_type()) {
+                (_, ConvertedType::INTERVAL) => {
+                    Err(format!("column {name} is a Parquet INTERVAL, whose months cannot be read. Write it as text"))
+                }
+                (Some(LogicalType::Uuid), _) => Ok(Type::Uuid),
+                (Some(LogicalType::Enum), _) | (_, ConvertedType::ENUM) => Ok(Type::Text),
+                _ => columns::sql_type(&field).map_err(|error| format!("column {name}: {error}")),
+            };
+            let stored = |ty| Stored { ty, calendar: Calendar::of(footer, ty, is_int96), is_int96 };
+            arrays.push(array_type.clone().map(stored));
+            let array_type = array_type.unwrap_or(Type::Unknown);
+            let ty = match array_type {
+                _ if let Some(ty) = field.metadata().get(TYPE_KEY).and_then(|text| declared(text)) => ty,
+                // Other writers often take the digits from the values at hand, so those are a guess too.
+                Type::Numeric(Numeric { precision, scale }) if !is_export => {
+                    guessed_numeric((precision - scale).into(), scale.into()).unwrap_or(array_type)
+                }
+                _ => array_type,
+            };
+            columns.push(TableColumn { name, ty, not_null: false });
+            fields.push(field);
+        }
+        if let Some(name) = range_index(found.metadata()).filter(|name| columns.iter().all(|it| it.name != *name)) {
+            bail!(
+                "pandas has stored its index \"{name}\" as a range, and not as a column. Write the file with \
+                 index=True, or with index=False to do without it"
+            );
+        }
+        let written: Vec<_> = columns.iter().map(|column| column.name.clone()).collect();
+        columns.iter_mut().zip(names::distinct(&written)).for_each(|(column, name)| column.name = name);
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+        let metadata = ArrowReaderMetadata::try_new(footer.clone(), options)?;
+        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+        let in_nanoseconds = ArrowReaderMetadata::try_new(footer.clone(), options)?;
+        let schema = metadata.parquet_schema();
+        let roots: Vec<_> = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).collect();
+        let first_leaf = |own| roots.partition_point(|&root| root < own);
+        let leaves = (0..columns.len()).map(|own| first_leaf(own)..first_leaf(own + 1)).collect();
+        Ok(Self { file, columns, arrays, leaves, metadata, in_nanoseconds })
+    }
+
+    /// An INT96 column of the row group that has fractions of a microsecond. The library drops those without a word, so
+    /// the columns are read in both units. Nanoseconds wrap around, and so does the product that they are compared with.
+    pub fn column_with_nanoseconds(&self, group: usize, own: &[usize], buffer_bytes: usize) -> Result<Option<usize>> {
+        let suspects: Vec<_> = own.iter().copied().filter(|&at| self.stored(at).is_ok_and(|it| it.is_int96)).collect();
+        if suspects.is_empty() || spark::version(self.footer()).is_some() {
+            return Ok(None);
+        }
+        let read = |metadata| self.decoder(metadata, group, &suspects, buffer_bytes / 2).map(|(batches, _)| batches);
+        for (micros, nanos) in read(&self.metadata)?.zip(read(&self.in_nanoseconds)?) {
+            for ((micros, nanos), &at) in micros?.columns().iter().zip(nanos?.columns()).zip(&suspects) {
+                let kept =
+                    micros.as_primitive::<TimestampMicrosecondType>().iter().map(|it| Some(it?.wrapping_mul(1000)));
+                if kept.ne(nanos.as_primitive::<TimestampNanosecondType>()) {
+                    return Ok(Some(at));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether it is written as the files of a table with a log are. Iceberg numbers its columns, as do DuckLake and
+    /// Paimon, and Hudi adds some. Files of Protobuf or Thrift records have numbers too, as have those of old Arrow.
+    pub fn may_belong_to_table(&self) -> bool {
+        let (footer, nodes) = (self.metadata.metadata(), self.metadata.parquet_schema().root_schema().get_fields());
+        let numbers_anyway = matches!(property(footer, "writer.model.name"), Some("protobuf" | "thrift"))
+            || footer.file_metadata().created_by().is_some_and(|name| name.starts_with("parquet-cpp version"));
+        !numbers_anyway && nodes.iter().any(|node| node.get_basic_info().has_id())
+            || nodes.iter().any(|node| node.name() == "_hoodie_commit_time")
+    }
+
+    /// Fails for a column that cannot be read. The file's others still can.
+    pub fn stored(&self, own: usize) -> Result<Stored> {
+        self.arrays[own].clone().map_err(|why| anyhow!("cannot read {}: {why}", self.file.location))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.footer().memory_size()
+    }
+
+    pub fn groups(&self) -> Vec<Group> {
+        let (all, mut next_row) = (self.footer().row_groups(), 0_u64);
+        let group = |(index, group): (usize, &parquet::file::metadata::RowGroupMetaData)| {
+            let (first_row, rows) = (next_row, group.num_rows() as u64);
+            next_row = next_row.saturating_add(rows);
+            Group {
+                index,
+                of: all.len(),
+                first_row,
+                rows,
+                bytes: group.compressed_size() as u64,
+                plain_bytes: group.total_byte_size() as u64,
+            }
+        };
+        all.iter().enumerate().map(group).collect()
+    }
+
+    /// The columns at `own`, which are in order. The file is fetched about `buffer_bytes` at a time.
+    pub fn read(&self, group: usize, own: &[usize], buffer_bytes: usize) -> Result<GroupReader> {
+        let (batches, pages) = self.decoder(&self.metadata, group, own, buffer_bytes)?;
+        Ok(GroupReader { batches, pages, slices: Vec::new().into_iter() })
+    }
+
+    fn decoder(
+        &self,
+        metadata: &ArrowReaderMetadata,
+        group: usize,
+        own: &[usize],
+        buffer_bytes: usize,
+    ) -> Result<(ParquetRecordBatchReader, Pages)> {
+        let sizes = self.footer().row_group(group);
+        let chunks: Vec<_> = own.iter().flat_map(|&own| &sizes.columns()[self.leaves[own].clone()]).collect();
+        let value_bytes = |chunk: &&ColumnChunkMetaData| (chunk.uncompressed_size() / sizes.num_rows().max(1)).max(8);
+        let row_bytes = chunks.iter().map(value_bytes).fold(1, i64::saturating_add);
+        let pages = Pages::new(&self.file, &chunks, buffer_bytes)?;
+        let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), metadata.clone())
+            .with_row_groups(vec![group])
+            .with_projection(ProjectionMask::roots(metadata.parquet_schema(), own.iter().copied()))
+            .with_batch_size((BATCH_BYTES / row_bytes as usize).clamp(1, BATCH_ROWS));
+        Ok((batches.build()?, pages))
+    }
+
+    fn footer(&self) -> &ParquetMetaData {
+        self.metadata.metadata()
+    }
+}
+
+pub struct GroupReader {
+    batches: ParquetRecordBatchReader,
+    pages: Pages,
+    slices: std::vec::IntoIter<RecordBatch>,
+}
+
+impl GroupReader {
+    pub fn held_bytes(&self) -> usize {
+        self.pages.held_bytes()
+    }
+}
+
+impl Iterator for GroupReader {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.slices.len() == 0 {
+            match self.batches.next()? {
+                Ok(batch) => self.slices = slices(batch).into_iter(),
+                Err(error) => return Some(Err(self.pages.cause_of(error))),
+            }
+        }
+        self.slices.next().map(Ok)
+    }
+}
+
+/// With the bytes that it takes at the end of the file.
+fn read_footer(file: &File) -> Result<(ParquetMetaData, u64)> {
+    let tail = file.read(file.bytes.saturating_sub(FOOTER_BYTES)..file.bytes)?;
+    let end = FooterTail::try_new(tail.last_chunk().context("it is too short for a Parquet file")?)?;
+    ensure!(!end.is_encrypted_footer(), "it is encrypted");
+    let bytes = end.metadata_length() + 8;
+    let start = file.bytes.checked_sub(bytes as u64).context("its footer is longer than the file")?;
+    memory::check_room(FOOTER_GROWTH * bytes)?;
+    let whole = if bytes <= tail.len() { tail.slice(tail.len() - bytes..) } else { file.read(start..file.bytes)? };
+    let mut footer = ParquetMetaDataReader::decode_metadata(&whole[..bytes - 8])?.into_builder();
+    for mut group in footer.take_row_groups() {
+        ensure!(group.num_rows() >= 0, "its footer is damaged");
+        for chunk in group.columns_mut() {
+            // Some writers say so when there is no dictionary. The file's first bytes are never a page.
+            if chunk.dictionary_page_offset().is_some_and(|start| start <= 0) {
+                *chunk = chunk.clone().into_builder().set_dictionary_page_offset(None).build()?;
+            }
+            ensure!(chunk.data_page_offset() >= 0 && chunk.compressed_size() >= 0, "its footer is damaged");
+        }
+        footer = footer.add_row_group(group);
+    }
+    Ok((footer.build(), bytes as u64))
+}
+
+/// Strings are views into their pages, so a long one that a dictionary repeats takes no room until the batch has been
+/// cut and filtered. And the library misreads a column that was once an Arrow dictionary of fixed-width bytes, if it is
+/// asked for one again.
+fn read_as(written: &DataType) -> DataType {
+    match written {
+        DataType::Dictionary(_, values) => read_as(values),
+        DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
+        DataType::Binary | DataType::LargeBinary => DataType::BinaryView,
+        other => other.clone(),
+    }
+}
+
+/// Cuts a batch that is far larger than its footer suggested into some of the usual size.
+pub fn slices(batch: RecordBatch) -> Vec<RecordBatch> {
+    let long_bytes = |array: &ArrayRef| match array.data_type() {
+        DataType::Utf8View => array.as_string_view().total_buffer_bytes_used(),
+        DataType::BinaryView => array.as_binary_view().total_buffer_bytes_used(),
+        _ => 0,
+    };
+    if batch.columns().iter().map(long_bytes).sum::<usize>() <= 2 * BATCH_BYTES {
+        return vec![batch];
+    }
+    let (mut row_bytes, mut slices, mut start, mut bytes) = (vec![0; batch.num_rows()], Vec::new(), 0, 0);
+    batch.columns().iter().for_each(|array| columns::add_sizes(array, &mut row_bytes));
+    for (row, own) in row_bytes.into_iter().enumerate() {
+        bytes += own;
+        if bytes >= BATCH_BYTES || row + 1 == batch.num_rows() {
+            slices.push(batch.slice(start, row + 1 - start));
+            (start, bytes) = (row + 1, 0);
+        }
+    }
+    slices
+}
+
+/// Refuses files that were joined end to end. The last one's footer would be taken to describe the first one's bytes.
+/// Its columns then seem to end early, by as many bytes as come before its own start.
+fn check_single(file: &File, footer: &ParquetMetaData, footer_bytes: u64) -> Result<()> {
+    let end = |start: Option<i64>, bytes: Option<i32>| start.unwrap_or(0).saturating_add(bytes.unwrap_or(0).into());
+    let ends = footer.row_groups().iter().flat_map(|group| group.columns()).flat_map(|column| {
+        let start = column.dictionary_page_offset().filter(|&start| start > 0).unwrap_or(column.data_page_offset());
+        [
+            start.saturating_add(column.compressed_size()),
+            end(column.bloom_filter_offset(), column.bloom_filter_length()),
+            end(column.column_index_offset(), column.column_index_length()),
+            end(column.offset_index_offset(), column.offset_index_length()),
+        ]
+    });
+    let listed_bytes = ends.fold(4, i64::max) as u64;
+    let gap_bytes = file.bytes.saturating_sub(listed_bytes + footer_bytes);
+    if gap_bytes > 0 {
+        let around = file.read(gap_bytes.saturating_sub(UNLISTED_BYTES)..gap_bytes + 4)?;
+        let is_single = !around.windows(SEAM.len()).any(|bytes| bytes == SEAM);
+        ensure!(is_single, "it is several Parquet files that were joined end to end. Load them as they were");
+    }
+    Ok(())
+}
+
+pub fn property<'a>(footer: &'a ParquetMetaData, key: &str) -> Option<&'a str> {
+    footer.file_metadata().key_value_metadata()?.iter().find(|it| it.key == key)?.value.as_deref()
+}
+
+/// The name of an index of evenly spaced numbers, of which pandas stores only the ends. A file without rows loses nothing by that.
+fn range_index(footer: &ParquetMetaData) -> Option<String> {
+    let text = property(footer, "pandas").filter(|_| footer.file_metadata().num_rows() > 0)?;
+    let frame: serde_json::Value = serde_json::from_str(text).ok()?;
+    frame["index_columns"].as_array()?.iter().find_map(|index| index["name"].as_str()).map(String::from)
+}
+
+/// The types that Parquet has no word for, by their declarations.
+fn declared(text: &str) -> Option<Type> {
+    match text.strip_suffix(')').and_then(|text| text.split_once('(')) {
+        Some((name, number)) => expression::oids::type_named(name)?.modified(number.parse().ok()?),
+        None => [Type::Varchar(None), Type::Bpchar, Type::Interval, Type::LongNumeric]
+            .into_iter()
+            .find(|ty| sql::declaration(*ty) == text),
+    }
+}

@@ -1,0 +1,116 @@
+//! What a footer says of a column: bounds, which rule out row groups and so must be sure, and estimates, which need not.
+
+use arrow::array::{Array, ArrayRef};
+use model::{ColumnStats, Type, Value};
+use parquet::{
+    arrow::arrow_reader::statistics::StatisticsConverter,
+    basic::{ColumnOrder, SortOrder, Type as Physical},
+    file::metadata::ColumnChunkMetaData,
+};
+use storage::Extremes;
+
+use super::{ParquetColumn, ParquetFile};
+
+/// Estimates look at no more row groups of a file.
+const SAMPLED_GROUPS: usize = 8;
+
+impl ParquetFile {
+    /// Of the file's column at `own`, once `to` has converted it.
+    pub fn extremes(&self, group: usize, own: usize, to: &ParquetColumn) -> Extremes {
+        let Some(chunk) = self.chunk(group, own) else { return Extremes::UNKNOWN };
+        let rows = self.footer().row_group(group).num_rows() as u64;
+        let nulls = chunk.statistics().and_then(|it| it.null_count_opt());
+        let has_values = nulls != Some(rows) || chunk.statistics().is_some_and(|it| it.min_bytes_opt().is_some());
+        Extremes { has_nulls: nulls != Some(0), has_values, range: self.range(group, own, to) }
+    }
+
+    /// None for a nested column.
+    fn chunk(&self, group: usize, own: usize) -> Option<&ColumnChunkMetaData> {
+        let chunk = self.footer().row_group(group).columns().get(self.leaves[own].start)?;
+        let is_flat = chunk.column_descr().max_rep_level() == 0 && chunk.column_path().parts().len() == 1;
+        (is_flat && self.leaves[own].len() == 1).then_some(chunk)
+    }
+
+    fn range(&self, group: usize, own: usize, to: &ParquetColumn) -> Option<(Value, Value)> {
+        let (chunk, leaf, about) = (self.chunk(group, own)?, self.leaves[own].start, self.footer().file_metadata());
+        let is_integer = matches!(chunk.column_type(), Physical::INT32 | Physical::INT64);
+        let is_signed = chunk.column_descr().sort_order() == SortOrder::SIGNED;
+        // Early writers compared all values as signed, and bytes one by one. Arrow before 4.0 still did so for decimals.
+        let is_modern = !chunk.statistics()?.is_min_max_deprecated()
+            && matches!(about.column_order(leaf), ColumnOrder::TYPE_DEFINED_ORDER(_))
+            && !about.created_by().is_some_and(|writer| writer.starts_with("parquet-cpp version"));
+        if !(to.keeps_order() && (is_modern || is_integer && is_signed)) {
+            return None;
+        }
+        let (field, schema) = (self.metadata.schema().field(own), self.metadata.parquet_schema());
+        let converter = StatisticsConverter::from_column_index(leaf, field, schema).ok()?;
+        let value = |bound: ArrayRef| {
+            to.convert(&bound).ok().filter(|bound| bound.is_valid(0)).map(|bound| Value::from_array(&bound, 0))
+        };
+        let group = [self.footer().row_group(group)];
+        let bounds = value(converter.row_group_mins(group).ok()?).zip(value(converter.row_group_maxes(group).ok()?));
+        bounds.filter(|(least, greatest)| least <= greatest)
+    }
+}
+
+/// Sums up some row groups of a column.
+#[derive(Default)]
+pub struct Estimator {
+    rows: f64,
+    nulls: f64,
+    bytes: f64,
+    range: Option<(Value, Value)>,
+    /// The rows and the distinct values of the row groups that tell, and the most distinct values of one.
+    counted_rows: f64,
+    counted_values: f64,
+    most_values: f64,
+}
+
+impl Estimator {
+    pub fn add(&mut self, file: &ParquetFile, own: usize, to: &ParquetColumn) {
+        let groups = file.footer().num_row_groups();
+        let sampled = groups.min(SAMPLED_GROUPS);
+        for group in (0..sampled).map(|at| at * (groups - 1) / (sampled - 1).max(1)) {
+            let Some(chunk) = file.chunk(group, own) else { return };
+            let (rows, statistics) = (chunk.num_values() as f64, chunk.statistics());
+            let bytes = chunk.unencoded_byte_array_data_bytes().unwrap_or(chunk.uncompressed_size()) as f64;
+            let bound_bytes = statistics.and_then(|it| it.max_bytes_opt()).map_or(0, <[u8]>::len) as f64;
+            self.rows += rows;
+            self.nulls += statistics.and_then(|it| it.null_count_opt()).unwrap_or(0) as f64;
+            self.bytes += bytes.max(rows * bound_bytes);
+            let ranges = self.range.take().into_iter().chain(file.range(group, own, to));
+            self.range = ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+            // Few writers count the values. The size of a dictionary tells roughly, although it is compressed.
+            let dictionary_bytes =
+                chunk.dictionary_page_offset().map(|start| (chunk.data_page_offset() - start) as f64);
+            let entries =
+                dictionary_bytes.map(|bytes| (bytes / (bound_bytes / 2.0).max(2.0)).clamp(1.0, rows.max(1.0)));
+            if let Some(values) = statistics.and_then(|it| it.distinct_count_opt()).map(|it| it as f64).or(entries) {
+                self.counted_rows += rows;
+                self.counted_values += values;
+                self.most_values = self.most_values.max(values);
+            }
+        }
+    }
+
+    /// `rows` is the estimate for all files.
+    pub fn finish(self, ty: Type, rows: f64) -> ColumnStats {
+        /// If each value occurs this often in a row group, the other groups are taken to have the same ones.
+        const REPEATS: f64 = 10.0;
+        let possible = match &self.range {
+            Some((Value::Int(least), Value::Int(greatest))) => *greatest as f64 - *least as f64 + 1.0,
+            Some((Value::Numeric(least), Value::Numeric(greatest))) => *greatest as f64 - *least as f64 + 1.0,
+            _ if ty == Type::Boolean => 2.0,
+            _ => f64::INFINITY,
+        };
+        let has_few = self.counted_rows > 0.0 && self.counted_values * REPEATS <= self.counted_rows;
+        let varying_bytes = if ty.physical().varies_in_length() { self.bytes / self.rows.max(1.0) } else { 0.0 };
+        ColumnStats {
+            null_share: (self.nulls / self.rows.max(1.0)).min(1.0),
+            width_bytes: memory::least_value_bytes(ty) as f64 + varying_bytes.max(0.0),
+            distinct: if has_few { self.most_values } else { rows }.min(possible),
+            range: self.range,
+            ..ColumnStats::default()
+        }
+    }
+}

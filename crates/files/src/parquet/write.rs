@@ -1,0 +1,138 @@
+//! Our types in Parquet files that other programs read.
+
+use std::{collections::HashMap, sync::Arc};
+
+use anyhow::Result;
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Field, Schema, SchemaRef},
+};
+use formats::columns::{self, TYPE_KEY};
+use model::{TableColumn, Type};
+use parquet::{
+    arrow::{
+        ArrowSchemaConverter, ArrowWriter,
+        arrow_writer::{
+            ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves,
+        },
+    },
+    basic::{Compression, LogicalType, Type as Physical},
+    file::{properties::WriterProperties, writer::SerializedFileWriter},
+    schema::types::{SchemaDescriptor, Type as Node},
+};
+
+use super::{ROOT_NAME, declared};
+
+/// A reader holds a page and a dictionary of each column. A column with more distinct values is written plainly, which
+/// is also faster.
+const PAGE_BYTES: usize = 256 << 10;
+
+/// What the footer and the index of pages take for each column of each row group, until the file ends.
+const CHUNK_BYTES: usize = 1 << 10;
+
+pub struct ParquetLayout {
+    schema: SchemaRef,
+    root: Arc<Node>,
+    types: Vec<Type>,
+}
+
+/// Makes one row group.
+pub struct GroupEncoder {
+    layout: Arc<ParquetLayout>,
+    leaves: Vec<ArrowColumnWriter>,
+}
+
+pub struct EncodedGroup(Vec<ArrowColumnChunk>);
+
+/// Makes the bytes of one file.
+pub struct ParquetWriter(SerializedFileWriter<Vec<u8>>);
+
+impl ParquetLayout {
+    pub fn new(columns: &[TableColumn]) -> Result<Self> {
+        let schema = Arc::new(Schema::new(columns.iter().map(field).collect::<Vec<_>>()));
+        let plain = ArrowSchemaConverter::new().convert(&schema)?;
+        let node = |(node, column): (&Arc<Node>, &TableColumn)| match column.ty {
+            Type::Uuid => {
+                let uuid = Node::primitive_type_builder(&column.name, Physical::FIXED_LEN_BYTE_ARRAY).with_length(16);
+                uuid.with_logical_type(Some(LogicalType::Uuid)).build().map(Arc::new)
+            }
+            _ => Ok(node.clone()),
+        };
+        let nodes = plain.root_schema().get_fields().iter().zip(columns).map(node).collect::<Result<_, _>>()?;
+        let root = Node::group_type_builder(ROOT_NAME).with_fields(nodes).build()?.into();
+        Ok(Self { schema, root, types: columns.iter().map(|column| column.ty).collect() })
+    }
+
+    fn writers(&self) -> Result<(SerializedFileWriter<Vec<u8>>, ArrowRowGroupWriterFactory)> {
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::ZSTD(Default::default()))
+            .set_data_page_size_limit(PAGE_BYTES)
+            .set_dictionary_page_size_limit(PAGE_BYTES);
+        let options = ArrowWriterOptions::new()
+            .with_properties(properties.build())
+            .with_parquet_schema(SchemaDescriptor::new(self.root.clone()));
+        Ok(ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?.into_serialized_writer()?)
+    }
+}
+
+impl GroupEncoder {
+    pub fn new(layout: Arc<ParquetLayout>) -> Result<Self> {
+        // Only encryption needs to know the place of a row group in its file.
+        Ok(Self { leaves: layout.writers()?.1.create_column_writers(0)?, layout })
+    }
+
+    pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        let (ParquetLayout { schema, types, .. }, mut writers) = (&*self.layout, self.leaves.iter_mut());
+        for ((array, &ty), field) in batch.columns().iter().zip(types).zip(schema.fields()) {
+            memory::check()?;
+            let stored = match ty.unrounded() == Type::Interval || columns::is_sent_as_text(ty) {
+                true => columns::as_text(array, ty),
+                false => arrow::compute::cast(array, field.data_type())?,
+            };
+            compute_leaves(field, &stored)?.iter().zip(&mut writers).try_for_each(|(leaf, to)| to.write(leaf))?;
+        }
+        Ok(())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.leaves.iter().map(ArrowColumnWriter::memory_size).sum()
+    }
+
+    pub fn finish(self) -> Result<EncodedGroup> {
+        Ok(EncodedGroup(self.leaves.into_iter().map(ArrowColumnWriter::close).collect::<Result<_, _>>()?))
+    }
+}
+
+impl ParquetWriter {
+    pub fn new(layout: &ParquetLayout) -> Result<Self> {
+        Ok(Self(layout.writers()?.0))
+    }
+
+    /// Gives the bytes that are ready.
+    pub fn append(&mut self, EncodedGroup(chunks): EncodedGroup) -> Result<Vec<u8>> {
+        self.0.inner_mut().reserve(chunks.iter().map(|chunk| chunk.close().bytes_written as usize + CHUNK_BYTES).sum());
+        let mut group = self.0.next_row_group()?;
+        chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
+        group.close()?;
+        self.0.flush()?;
+        Ok(std::mem::take(self.0.inner_mut()))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.flushed_row_groups().len() * self.0.schema_descr().num_columns() * CHUNK_BYTES
+    }
+
+    pub fn finish(self) -> Result<Vec<u8>> {
+        Ok(self.0.into_inner()?)
+    }
+}
+
+/// Parquet's own INTERVAL has neither a sign nor microseconds, so ours are text.
+fn field(column: &TableColumn) -> Field {
+    let stored = if column.ty.unrounded() == Type::Interval { Type::Text } else { column.ty };
+    let (field, declaration) = (columns::field(column.name.clone(), stored), sql::declaration(column.ty));
+    match declared(&declaration) {
+        Some(_) => field.with_metadata(HashMap::from([(TYPE_KEY.into(), declaration)])),
+        None => field,
+    }
+}

@@ -1,0 +1,280 @@
+//! One file as rows of some columns, whatever its format. All of this blocks.
+//!
+//! A file is opened once and cut into `Piece`s, in order. Any thread can then decode a piece into `Rows`, whose columns
+//! are converted when they are asked for.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use arrow::{
+    array::{ArrayRef, UInt32Array, new_null_array},
+    compute::{FilterPredicate, take},
+};
+use indicatif::ProgressBar;
+use model::{
+    Error, TableColumn,
+    files::{OtherColumns, Shape},
+};
+
+use crate::{
+    File, Format, ReadOptions,
+    csv::{Block, CsvFile, convert::CsvConverter},
+    exact, explained,
+    matching::{self, Origin},
+    parquet::{Group, ParquetColumn, ParquetFile},
+    table_formats,
+};
+
+pub struct OpenFile {
+    pub name: Arc<str>,
+    shape: Arc<Shape>,
+    /// One for each column of `shape`.
+    origins: Vec<Origin>,
+    /// The positions in `shape` of the columns that may be asked for.
+    wanted: Vec<usize>,
+    decoder: Decoder,
+}
+
+enum Decoder {
+    Csv(Box<CsvConverter>),
+    /// `columns` has the file's own positions, in order.
+    Parquet {
+        file: Box<ParquetFile>,
+        columns: Vec<(usize, ParquetColumn)>,
+        coerces: bool,
+    },
+}
+
+pub enum Piece {
+    Lines(Block),
+    Group(Group),
+}
+
+pub type Pieces = Box<dyn Iterator<Item = Result<Piece>> + Send>;
+pub type Decoded = Box<dyn Iterator<Item = Result<Rows>> + Send>;
+
+/// About one batch.
+pub struct Rows {
+    file: Arc<OpenFile>,
+    /// The wanted columns that the file has, in its order.
+    arrays: Vec<ArrayRef>,
+    pub span: Span,
+    /// What their reader holds until it has given its last rows.
+    pub(crate) held_bytes: usize,
+}
+
+/// Where some rows are in their file.
+#[derive(Clone)]
+pub struct Span {
+    file: Arc<str>,
+    /// A line of CSV or a row of Parquet, and the number of the first.
+    unit: &'static str,
+    first: u64,
+    pub rows: usize,
+    /// Not if a value spans lines.
+    is_exact: bool,
+}
+
+impl OpenFile {
+    /// None if the file has neither rows nor columns.
+    pub fn open(
+        (file, format): &(File, Format),
+        shape: Arc<Shape>,
+        wanted: Vec<usize>,
+        options: &ReadOptions,
+        progress: ProgressBar,
+    ) -> Result<Option<(Arc<Self>, Pieces)>> {
+        let opened = match format {
+            Format::Csv => open_csv(file, &shape, &wanted, options, progress)?,
+            Format::Parquet => Some(open_parquet(file, &shape, &wanted, options)?),
+        };
+        let name = file.location.to_string().into();
+        Ok(opened.map(|(origins, decoder, pieces)| (Arc::new(Self { name, shape, origins, wanted, decoder }), pieces)))
+    }
+
+    pub fn format(&self) -> Format {
+        if matches!(self.decoder, Decoder::Csv(_)) { Format::Csv } else { Format::Parquet }
+    }
+
+    /// Whether neither the file nor its folders have the column at this position.
+    pub fn lacks(&self, position: usize) -> bool {
+        matches!(self.origins[position], Origin::Absent)
+    }
+
+    pub(crate) fn is_in_folder(&self, position: usize) -> bool {
+        matches!(self.origins[position], Origin::Folder(_))
+    }
+
+    /// The footer, and the file's own position of a wanted column with its conversion.
+    pub(crate) fn stored(&self, position: usize) -> Option<(&ParquetFile, usize, &ParquetColumn)> {
+        let (Origin::File(own), Decoder::Parquet { file, columns, .. }) = (&self.origins[position], &self.decoder)
+        else {
+            return None;
+        };
+        Some((file, *own, &columns[columns.binary_search_by_key(own, |it| it.0).ok()?].1))
+    }
+
+    /// A row group is fetched about `buffer_bytes` at a time.
+    pub fn decode(self: Arc<Self>, piece: Piece, buffer_bytes: usize) -> Result<Decoded> {
+        let unread = |name: &str| format!("cannot read {name}");
+        match (piece, &self.decoder) {
+            (Piece::Lines(block), Decoder::Csv(converter)) => {
+                let (arrays, lines) = converter.convert(block)?;
+                let (first, rows) = (lines.first().copied().unwrap_or(0), lines.len());
+                let is_exact = lines.last().is_none_or(|last| last + 1 == first + rows as u64);
+                let span = Span { file: self.name.clone(), unit: "line", first, rows, is_exact };
+                let held_bytes = converter.held_bytes();
+                Ok(Box::new(std::iter::once(Ok(Rows { file: self, arrays, span, held_bytes }))))
+            }
+            (Piece::Group(group), Decoder::Parquet { file, columns, coerces }) => {
+                let own: Vec<_> = columns.iter().map(|it| it.0).collect();
+                let lossy = (!coerces).then(|| file.column_with_nanoseconds(group.index, &own, buffer_bytes));
+                if let Some(at) = lossy.transpose().with_context(|| unread(&self.name))?.flatten() {
+                    let TableColumn { name, ty, .. } = &file.columns[at];
+                    return Err(within(&self.name, formats::in_column(exact::lost_nanoseconds(*ty), name)));
+                }
+                let mut batches = file.read(group.index, &own, buffer_bytes).with_context(|| unread(&self.name))?;
+                let (mut first, end) = (group.first_row + 1, group.first_row + 1 + group.rows);
+                let mut next = move || {
+                    let batch = batches.next().transpose().with_context(|| unread(&self.name))?;
+                    let rows = batch.as_ref().map_or(0, |batch| batch.num_rows());
+                    let span = Span { file: self.name.clone(), unit: "row", first, rows, is_exact: true };
+                    first += rows as u64;
+                    let is_sound = if batch.is_some() { first <= end } else { first == end };
+                    ensure!(
+                        is_sound,
+                        "{} is damaged: a row group has not the {} rows that it should",
+                        self.name,
+                        group.rows
+                    );
+                    let held_bytes = batches.held_bytes();
+                    Ok(batch.map(|batch| Rows { file: self.clone(), arrays: batch.into_parts().1, span, held_bytes }))
+                };
+                Ok(Box::new(std::iter::from_fn(move || next().transpose())))
+            }
+            _ => Err(Error::internal("a piece is of another format than its file").into()),
+        }
+    }
+}
+
+impl Rows {
+    /// A wanted column, flat and of its type. With `picked`, only those rows are converted.
+    pub fn column(&self, position: usize, picked: Option<&FilterPredicate>) -> model::Result<ArrayRef> {
+        let (file, rows) = (&*self.file, picked.map_or(self.span.rows, FilterPredicate::count));
+        let own = match &file.origins[position] {
+            Origin::Absent => return Ok(new_null_array(&file.shape.columns[position].ty.arrow(), rows)),
+            Origin::Folder(value) => return Ok(take(value, &UInt32Array::from_value(0, rows), None)?),
+            Origin::File(own) => own,
+        };
+        let pick = |at: Result<usize, usize>| {
+            let at = at.map_err(|_| Error::internal("a column of a file was not read"))?;
+            Ok::<_, Error>((at, picked.map_or(Ok(self.arrays[at].clone()), |it| it.filter(&self.arrays[at]))?))
+        };
+        match &file.decoder {
+            Decoder::Csv(converter) => Ok(pick(converter.wanted().binary_search_by_key(own, |it| it.0))?.1),
+            Decoder::Parquet { columns, .. } => {
+                let (at, array) = pick(columns.binary_search_by_key(own, |it| it.0))?;
+                columns[at].1.convert(&array)
+            }
+        }
+    }
+
+    pub fn type_of(&self, position: usize) -> model::Type {
+        self.file.shape.columns[position].ty
+    }
+
+    /// All wanted columns.
+    pub fn columns(&self) -> Result<Vec<ArrayRef>> {
+        self.converted().map_err(|error| self.first_bad_row().unwrap_or_else(|| within(&self.span.of_row(0), error)))
+    }
+
+    /// The error of the first row that cannot be converted, with its place.
+    pub(crate) fn first_bad_row(&self) -> Option<anyhow::Error> {
+        (0..self.span.rows).find_map(|row| {
+            let arrays = self.arrays.iter().map(|array| array.slice(row, 1)).collect();
+            let alone =
+                Self { file: self.file.clone(), arrays, span: Span { rows: 1, ..self.span.clone() }, held_bytes: 0 };
+            Some(within(&self.span.of_row(row as u64), alone.converted().err()?))
+        })
+    }
+
+    fn converted(&self) -> model::Result<Vec<ArrayRef>> {
+        let arrays = self.file.wanted.iter().map(|&position| self.column(position, None));
+        let arrays = arrays.collect::<Result<Vec<_>, _>>()?;
+        expression::check_row_lengths(&arrays).map(|()| arrays)
+    }
+}
+
+impl Span {
+    /// The place of one of its rows, counted from zero.
+    pub fn of_row(&self, row: u64) -> String {
+        let later = if self.is_exact { "" } else { " or a little later" };
+        format!("{}, {} {}{later}", self.file, self.unit, self.first + row)
+    }
+}
+
+fn within(place: &str, error: Error) -> anyhow::Error {
+    let place = error.context.iter().fold(place.to_owned(), |place, column| format!("{place}, {column}"));
+    explained(error.with_context(place))
+}
+
+/// The file's own positions of the wanted columns, in order, each with the column that it becomes.
+fn read_from_file<'a>(origins: &[Origin], shape: &'a Shape, wanted: &[usize]) -> Vec<(usize, &'a TableColumn)> {
+    let own = |&at: &usize| if let Origin::File(own) = origins[at] { Some((own, &shape.columns[at])) } else { None };
+    let mut columns: Vec<_> = wanted.iter().filter_map(own).collect();
+    columns.sort_by_key(|it| it.0);
+    columns.dedup_by_key(|it| it.0);
+    columns
+}
+
+type Opened = (Vec<Origin>, Decoder, Pieces);
+
+fn open_parquet(file: &File, shape: &Shape, wanted: &[usize], options: &ReadOptions) -> Result<Opened> {
+    let (parquet, conversion) = (ParquetFile::open(file.clone())?, options.conversion()?);
+    if !options.plain_files && parquet.may_belong_to_table() {
+        return table_formats::refuse_by_footer(&file.location);
+    }
+    let names: Vec<_> = parquet.columns.iter().map(|column| column.name.clone()).collect();
+    let origins = matching::by_name(file, &names, shape, conversion)?;
+    let column = |(own, to): (usize, &TableColumn)| {
+        let column = ParquetColumn::new(parquet.stored(own)?, parquet.columns[own].ty, to, conversion);
+        Ok((own, column.map_err(|error| within(&file.location.shown, error))?))
+    };
+    let columns = read_from_file(&origins, shape, wanted).into_iter().map(column).collect::<Result<_>>()?;
+    let pieces = Box::new(parquet.groups().into_iter().map(|group| Ok(Piece::Group(group))));
+    Ok((origins, Decoder::Parquet { file: Box::new(parquet), columns, coerces: options.coerce }, pieces))
+}
+
+fn open_csv(
+    file: &File,
+    shape: &Shape,
+    wanted: &[usize],
+    options: &ReadOptions,
+    progress: ProgressBar,
+) -> Result<Option<Opened>> {
+    let in_file = shape.columns.len() - shape.from_folders.len();
+    let (reading, conversion) = (options.reading.for_columns(in_file), options.conversion()?);
+    let Some(CsvFile { mut layout, blocks }) = CsvFile::open(file, &reading, progress)? else { return Ok(None) };
+    let (width, origins) = if reading.dialect.no_header {
+        layout.names.resize(in_file, String::new());
+        (in_file, matching::by_position(file, shape, conversion)?)
+    } else {
+        let (width, is_ours) = (layout.names.len(), |name: &String| shape.columns.iter().any(|it| it.name == *name));
+        // These fields must then be empty. Where other columns are ignored, so are they.
+        let named = if shape.others == OtherColumns::Ignored { width } else { layout.named };
+        while layout.names.len() > named && layout.names.pop_if(|last| !is_ours(last)).is_some() {}
+        let doubted = |error| if let Some(doubt) = &layout.doubt { anyhow!("{error}: {doubt}") } else { error };
+        (width, matching::by_name(file, &layout.names, shape, conversion).map_err(doubted)?)
+    };
+    // Or a file with a title, or without a header, would give rows of NULLs.
+    let has_any = origins.iter().any(|origin| matches!(origin, Origin::File(_)));
+    ensure!(has_any || in_file == 0, "the header of {} names none of the columns", file.location);
+    for (origin, column) in origins.iter().zip(&shape.columns) {
+        if let Origin::File(own) = origin {
+            layout.names[*own].clone_from(&column.name);
+        }
+    }
+    let columns = read_from_file(&origins, shape, wanted).into_iter().map(|(own, to)| (own, to.clone())).collect();
+    let converter = CsvConverter::new(file.clone(), reading, conversion, layout.names, columns, width);
+    Ok(Some((origins, Decoder::Csv(Box::new(converter)), Box::new(blocks.map(|block| block.map(Piece::Lines))))))
+}

@@ -1,0 +1,267 @@
+//! A node's splits of a `FileSet`, as one stream for each worker.
+//!
+//! The splits of a Parquet file are runs of its row groups. Those of a CSV file take its blocks of lines in turn: only a
+//! reader that starts at the top can tell a line's end from one in quotes, so each of them cuts the whole file, and
+//! converts its own blocks (journal 1421).
+
+use std::{collections::VecDeque, sync::Arc};
+
+use anyhow::{Result, ensure};
+use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use memory::{Account, Reservation};
+use model::{
+    BATCH_BYTES, Batches, Error, SplitId,
+    files::{DeclaredLocation, FileSet, Shape},
+};
+use parking_lot::Mutex;
+use storage::{Extremes, Groups, ScanRequest};
+
+use crate::{
+    File, Location, OpenFile, Piece, ReadOptions,
+    blocking::{self, blocking},
+    errors::for_sql,
+    matching,
+    reader::{Decoded, Pieces},
+};
+
+/// All readers of a scan aim at this part of the statement's memory.
+const SHARE_DIVISOR: usize = 3;
+
+/// What a reader is expected to hold: a page of each column, and the batches of one step.
+const COLUMN_BYTES: usize = 1 << 20;
+const READER_BYTES: usize = 2 << 20;
+
+/// A smaller share of a file is not worth another worker.
+const WORKER_BYTES: u64 = 256 << 10;
+
+/// A reader hands its rows over once it has this much, since that wakes another thread.
+const STEP_BYTES: usize = 2 * BATCH_BYTES;
+
+/// It also does once it has any, and has decoded this many batches, since a LIMIT may be waiting for them.
+const STEP_BATCHES: usize = 16;
+
+/// `splits` are in order.
+pub fn scan(
+    set: Arc<FileSet>,
+    location: Arc<DeclaredLocation>,
+    splits: &[SplitId],
+    request: ScanRequest,
+    most_workers: usize,
+    account: &Account,
+) -> model::Result<(Vec<Batches>, Arc<Groups>)> {
+    let (wanted, share_bytes) = (request.positions(), account.share_bytes() / SHARE_DIVISOR);
+    let workers = (share_bytes / (READER_BYTES + wanted.len() * COLUMN_BYTES)).clamp(1, most_workers);
+    let turns = turns(&set, splits, workers);
+    let (workers, progress) = (workers.min(turns.len()), Arc::new(Groups::new(turns.len())));
+    let scan = Arc::new(Scan {
+        options: ReadOptions::parse(&set.options).map_err(for_sql)?,
+        shape: Arc::new(set.shape.clone()),
+        set,
+        location,
+        request,
+        wanted,
+        buffer_bytes: share_bytes / 2 / workers.max(1),
+        all_turns: turns.len(),
+        turns: Mutex::new(turns),
+        progress: progress.clone(),
+    });
+    let stream = |number| {
+        let (scan, memory) = (scan.clone(), account.reservation());
+        let worker = Worker { scan, may_retire: number > 0, is_short: false, job: None, decoded: None, memory };
+        let steps = stream::try_unfold(worker, |worker| blocking(|| worker.step()));
+        steps.map_err(for_sql).map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed()
+    };
+    Ok(((0..workers).map(stream).collect(), progress))
+}
+
+/// Each file is listed once for each worker that could help with it.
+fn turns(set: &FileSet, mut splits: &[SplitId], workers: usize) -> VecDeque<Arc<Job>> {
+    let (mut turns, mut first) = (VecDeque::new(), 0);
+    for (file, listed) in set.files.iter().enumerate() {
+        let (own, later) = splits.split_at(splits.partition_point(|split| split.0 < first + listed.splits));
+        if !own.is_empty() {
+            let own_bytes = listed.bytes / u64::from(listed.splits) * own.len() as u64;
+            let job = Job { file, splits: own.iter().map(|split| split.0 - first).collect(), state: Mutex::default() };
+            turns.extend(std::iter::repeat_n(Arc::new(job), ((own_bytes / WORKER_BYTES) as usize).clamp(1, workers)));
+        }
+        (splits, first) = (later, first + listed.splits);
+    }
+    turns
+}
+
+struct Scan {
+    set: Arc<FileSet>,
+    location: Arc<DeclaredLocation>,
+    shape: Arc<Shape>,
+    options: ReadOptions,
+    request: ScanRequest,
+    wanted: Vec<usize>,
+    /// For each worker.
+    buffer_bytes: usize,
+    turns: Mutex<VecDeque<Arc<Job>>>,
+    all_turns: usize,
+    progress: Arc<Groups>,
+}
+
+/// This node's splits of one file, counted within it.
+struct Job {
+    file: usize,
+    splits: Vec<u32>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Unopened,
+    Open(Box<Open>),
+    Ended,
+    /// Every worker must hear of it, or one that comes later would take it for the end of the file.
+    Failed(Error),
+}
+
+struct Open {
+    file: Arc<OpenFile>,
+    pieces: std::iter::Enumerate<Pieces>,
+    _footer: Reservation,
+}
+
+struct Worker {
+    scan: Arc<Scan>,
+    /// All but one leave the rest to the others when memory is short.
+    may_retire: bool,
+    is_short: bool,
+    job: Option<Arc<Job>>,
+    decoded: Option<Decoded>,
+    memory: Reservation,
+}
+
+impl Worker {
+    fn step(mut self) -> Result<Option<(Vec<RecordBatch>, Self)>> {
+        let (mut batches, mut bytes, mut seen) = (Vec::new(), 0, 0);
+        while bytes < STEP_BYTES && (batches.is_empty() || seen < STEP_BATCHES) {
+            blocking::check()?;
+            let Some(rows) = self.decoded.as_mut().and_then(Iterator::next).transpose()? else {
+                self.decoded = None;
+                let Some((file, piece)) = self.next_piece()? else { break };
+                self.decoded = Some(file.decode(piece, self.scan.buffer_bytes)?);
+                continue;
+            };
+            let selected = self.scan.request.select(rows.span.rows, |position, picked| rows.column(position, picked));
+            let checked = selected.and_then(|batch| {
+                batch.iter().try_for_each(|batch| expression::check_row_lengths(batch.columns())).map(|()| batch)
+            });
+            let batch = checked.map_err(|error| rows.first_bad_row().unwrap_or_else(|| crate::explained(error)))?;
+            bytes += batch.as_ref().map_or(0, memory::batch_bytes);
+            batches.extend(batch);
+            seen += 1;
+            let held_bytes = rows.held_bytes + READER_BYTES;
+            if held_bytes != self.memory.bytes() && !self.memory.try_resize(held_bytes) {
+                self.is_short = true;
+                self.memory.resize(held_bytes);
+            }
+        }
+        Ok((!batches.is_empty()).then_some((batches, self)))
+    }
+
+    fn next_piece(&mut self) -> Result<Option<(Arc<OpenFile>, Piece)>> {
+        loop {
+            if let Some(job) = &self.job
+                && let Some(piece) = self.scan.next_piece(job, self.memory.account())?
+            {
+                return Ok(Some(piece));
+            }
+            self.job = None;
+            if self.may_retire && self.is_short {
+                return Ok(None);
+            }
+            let mut turns = self.scan.turns.lock();
+            let Some(job) = turns.pop_front() else { return Ok(None) };
+            self.scan.progress.set_taken(self.scan.all_turns - turns.len() - 1);
+            self.job = Some(job);
+        }
+    }
+}
+
+impl Scan {
+    /// The next piece of the job that could hold a row that is wanted.
+    fn next_piece(&self, job: &Job, account: &Account) -> Result<Option<(Arc<OpenFile>, Piece)>> {
+        let mut state = job.state.lock();
+        // This stays if the thread unwinds.
+        let open = match std::mem::replace(&mut *state, State::Failed(Error::internal("a file's reader has stopped"))) {
+            State::Unopened => self.open(job, account),
+            State::Open(open) => Ok(Some(open)),
+            State::Ended => Ok(None),
+            State::Failed(error) => Err(crate::explained(error)),
+        };
+        let next = open.and_then(|open| {
+            let Some(mut open) = open else { return Ok(None) };
+            Ok(self.advance(job, &mut open)?.map(|piece| (open, piece)))
+        });
+        let outcome;
+        (*state, outcome) = match next.map_err(for_sql) {
+            Ok(Some((open, piece))) => {
+                let file = open.file.clone();
+                (State::Open(open), Ok(Some((file, piece))))
+            }
+            Ok(None) => (State::Ended, Ok(None)),
+            Err(error) => (State::Failed(error.clone()), Err(crate::explained(error))),
+        };
+        outcome
+    }
+
+    fn advance(&self, job: &Job, Open { file, pieces, .. }: &mut Open) -> Result<Option<Piece>> {
+        let splits = self.set.files[job.file].splits as usize;
+        let is_ours = |split: usize| job.splits.binary_search(&(split as u32)).is_ok();
+        for (number, piece) in pieces {
+            blocking::check()?;
+            let piece = piece?;
+            let is_wanted = match &piece {
+                Piece::Lines(_) => is_ours(number % splits),
+                Piece::Group(group) => {
+                    is_ours(number * splits.min(group.of) / group.of)
+                        && self.request.may_match_extremes(|position| extremes(file, group.index, position))
+                }
+            };
+            if is_wanted {
+                return Ok(Some(piece));
+            }
+        }
+        Ok(None)
+    }
+
+    /// None if the file is empty, or its folders rule it out.
+    fn open(&self, job: &Job, account: &Account) -> Result<Option<Box<Open>>> {
+        let listed = &self.set.files[job.file];
+        let file = File::listed(&Location::declared(&self.location, 0)?, listed)?;
+        let known = matching::known_unopened(&file, &self.shape, self.options.conversion()?)?;
+        let value = |position| known.iter().find(|it| it.0 == position).map(|it| it.1.clone());
+        if !self.request.may_match_constants(value) {
+            return Ok(None);
+        }
+        let (format, hidden) = (self.options.format_of(&file.location.shown)?, ProgressBar::hidden());
+        let opened = OpenFile::open(&(file, format), self.shape.clone(), self.wanted.clone(), &self.options, hidden)?;
+        let Some((file, pieces)) = opened else { return Ok(None) };
+        for position in &self.shape.defaulted {
+            ensure!(
+                file.lacks(*position) == self.set.left_out.contains(position),
+                "the column \"{}\" has a default, and only some of the files have it: see {}\nLoad the two kinds of \
+                 file with a COPY each.",
+                self.shape.columns[*position].name,
+                file.name
+            );
+        }
+        let mut footer = account.reservation();
+        footer.resize(self.wanted.iter().find_map(|&it| file.stored(it)).map_or(0, |(file, ..)| file.memory_bytes()));
+        Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), _footer: footer })))
+    }
+}
+
+fn extremes(file: &OpenFile, group: usize, position: usize) -> Extremes {
+    match file.stored(position) {
+        Some((parquet, own, column)) => parquet.extremes(group, own, column),
+        None => Extremes { has_values: !file.lacks(position), ..Extremes::UNKNOWN },
+    }
+}

@@ -1,0 +1,112 @@
+//! A large write, on several of a node's cores.
+//!
+//! Each range of hashes belongs to one task, so it gets as few and as large segments as from a single writer, and its rows
+//! keep their order. Only hashing the keys is left to the task that deals the rows out.
+
+use std::{collections::HashMap, sync::Arc};
+
+use arrow::array::RecordBatch;
+use catalog::{IntentId, Snapshot};
+use futures::{StreamExt, TryStreamExt, stream};
+use memory::{Account, Caller, Tasks};
+use model::{Batches, Distribution, Error, Result, SegmentKind, Table};
+use tokio::sync::mpsc;
+
+use crate::{
+    Shards, Written, gate,
+    load::Load,
+    piece::{Part, divide, starts},
+};
+
+/// A write has one task for each so much of its share of memory: each takes a few megabytes even when it is refused.
+const SHARE_BYTES_PER_TASK: usize = 24 << 20;
+
+/// Tasks end their row groups at different moments, and these keep the others busy meanwhile.
+const QUEUED_BATCHES: usize = 8;
+
+type Parts = (RecordBatch, Vec<Part<Vec<u32>>>);
+
+impl Shards {
+    /// As `write`, with up to `workers` tasks if there is more than one batch of new rows.
+    pub async fn write_side_by_side(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        intent: IntentId,
+        input: Batches,
+        account: &Account,
+        workers: usize,
+    ) -> Result<Written> {
+        let most_tasks = workers.min(account.share_bytes() / SHARE_BYTES_PER_TASK);
+        if most_tasks <= 1 || table.distribution == Distribution::Replicated {
+            return self.write(snapshot, table, intent, input, account).await;
+        }
+        let mut input = input.fuse();
+        let first: Vec<_> = (&mut input).take(2).try_collect().await?;
+        let is_large_load = first.len() > 1 && first[0].num_columns() == table.columns.len();
+        let mut input = stream::iter(first).map(Ok).chain(input).boxed();
+        if !is_large_load {
+            return self.write(snapshot, table, intent, input, account).await;
+        }
+
+        let (starts, _writing, mut queued) = (starts(snapshot), self.0.writing.clone(), account.reservation());
+        queued.resize(QUEUED_BATCHES * model::BATCH_BYTES);
+        let (mut tasks, mut queues, mut task_of) = (Tasks::default(), Vec::new(), HashMap::new());
+        loop {
+            let batch = tokio::select! {
+                biased;
+                // While its queue is open, a task ends only by failing.
+                Some(failed) = tasks.join_next() => return Err(failure(failed)),
+                batch = input.try_next() => batch?,
+            };
+            let Some(batch) = batch else { break };
+            let mut shares = Vec::from_iter(std::iter::repeat_with(Vec::new).take(most_tasks));
+            for part in divide(table, SegmentKind::Loaded, &batch, &starts) {
+                let next = task_of.len() % most_tasks;
+                shares[*task_of.entry(part.range).or_insert(next)].push(part);
+            }
+            for (task, parts) in shares.into_iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
+                if task == queues.len() {
+                    let (queue, received) = mpsc::channel(QUEUED_BATCHES);
+                    queues.push(queue);
+                    tasks.spawn(
+                        Caller,
+                        self.clone().fill(snapshot.clone(), table.clone(), intent, received, account.clone()),
+                    );
+                }
+                // If it has failed, its outcome tells.
+                queues[task].send((batch.clone(), parts)).await.ok();
+            }
+            tokio::task::yield_now().await;
+        }
+        gate::pass("write").await;
+        drop(queues);
+        let mut written = Written::default();
+        while let Some(part) = tasks.join_next().await {
+            written.merge(part.map_err(Error::internal)??);
+        }
+        Ok(written)
+    }
+
+    async fn fill(
+        self,
+        snapshot: Arc<Snapshot>,
+        table: Table,
+        intent: IntentId,
+        mut received: mpsc::Receiver<Parts>,
+        account: Account,
+    ) -> Result<Written> {
+        let mut load = Load::new(&self, &snapshot, &table, intent, &account);
+        while let Some((batch, parts)) = received.recv().await {
+            for part in parts {
+                load.add_part(part.copy(&batch)?).await?;
+            }
+            tokio::task::yield_now().await;
+        }
+        load.finish().await
+    }
+}
+
+fn failure(ended: Result<Result<Written>, tokio::task::JoinError>) -> Error {
+    ended.map_err(Error::internal).flatten().err().unwrap_or_else(|| Error::internal("a writer ended before its rows"))
+}

@@ -1,0 +1,123 @@
+//! A `ScanRequest` applied to rows that are not in segments, such as those of files outside the cluster.
+
+use arrow::{
+    array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions},
+    buffer::BooleanBuffer,
+    compute::{FilterBuilder, FilterPredicate},
+    datatypes::SchemaRef,
+};
+use model::{Result, Value};
+use statistics::Range;
+
+use crate::{
+    ScanRequest,
+    index::Bounds,
+    request::{Check, Condition},
+};
+
+/// With fewer than one row in this many left, a condition runs on those alone.
+const SPARSE_ONE_IN: usize = 4;
+
+/// What is sure of a column's values in some rows.
+pub struct Extremes {
+    pub has_nulls: bool,
+    pub has_values: bool,
+    /// No value is below the first, or above the second.
+    pub range: Option<(Value, Value)>,
+}
+
+impl Extremes {
+    pub const UNKNOWN: Self = Self { has_nulls: true, has_values: true, range: None };
+}
+
+impl ScanRequest {
+    /// Those in the source of the columns that it reads.
+    pub fn positions(&self) -> Vec<usize> {
+        self.columns.iter().map(|&(position, _)| position).collect()
+    }
+
+    /// Whether some rows could pass the filter, given the extremes of the column at each position.
+    pub fn may_match_extremes(&self, extremes_of: impl Fn(usize) -> Extremes) -> bool {
+        let known: Vec<_> = self.columns.iter().map(|_| std::cell::OnceCell::new()).collect();
+        self.may_match(|position| {
+            let Some(at) = self.columns.iter().position(|it| it.0 == position) else { return &Bounds::UNKNOWN };
+            known[at].get_or_init(|| {
+                let Extremes { has_nulls, has_values, range } = extremes_of(position);
+                Bounds { has_nulls, has_values, range: range.map(|(min, max)| Range { min, max }) }
+            })
+        })
+    }
+
+    /// The same for rows that all have one value in some columns. `value_of` gives it as an array of one row.
+    pub fn may_match_constants(&self, value_of: impl Fn(usize) -> Option<ArrayRef>) -> bool {
+        let passes = |condition: &Condition| {
+            let arrays = condition.inputs.iter().map(|&at| value_of(self.columns[at].0)).collect::<Option<_>>()?;
+            Some(passing(condition, &batch(&condition.schema, arrays, 1).ok()?).ok()?.value(0))
+        };
+        self.conditions.iter().filter(|condition| !condition.guarded).all(|it| passes(it) != Some(false))
+    }
+
+    /// The delivered columns of those of some rows that pass, if any do. `read` gives the column at a position, for
+    /// all rows or for some.
+    pub fn select(
+        &self,
+        rows: usize,
+        read: impl Fn(usize, Option<&FilterPredicate>) -> Result<ArrayRef>,
+    ) -> Result<Option<RecordBatch>> {
+        let mut whole: Vec<Option<ArrayRef>> = vec![None; self.columns.len()];
+        let mut columns = |columns: &[usize], schema: &SchemaRef, only: Option<&BooleanBuffer>| {
+            let only = only.map(|mask| FilterBuilder::new(&BooleanArray::from(mask.clone())).optimize().build());
+            let column = |&at: &usize| match (&whole[at], &only) {
+                (Some(array), None) => Ok(array.clone()),
+                (Some(array), Some(only)) => Ok(only.filter(array)?),
+                (None, None) => Ok(whole[at].insert(read(self.columns[at].0, None)?).clone()),
+                (None, only) => read(self.columns[at].0, only.as_ref()),
+            };
+            let arrays = columns.iter().map(column).collect::<Result<_>>()?;
+            batch(schema, arrays, only.as_ref().map_or(rows, FilterPredicate::count))
+        };
+        let (mut mask, mut left) = (BooleanBuffer::new_set(rows), rows);
+        for condition in &self.conditions {
+            if left == 0 || matches!(&condition.check, Check::RuntimeFilter(_, backoff) if backoff.lasts(left)) {
+                continue;
+            }
+            let only_left =
+                left < rows && (condition.guarded || condition.reads_strings || left * SPARSE_ONE_IN < rows);
+            let tested = columns(&condition.inputs, &condition.schema, only_left.then_some(&mask))?;
+            let passed = passing(condition, &tested)?;
+            if let Check::RuntimeFilter(_, backoff) = &condition.check {
+                backoff.judge(passed.len(), passed.count_set_bits());
+            }
+            mask = match only_left {
+                true => mask_of(rows, mask.set_indices().zip(&passed).filter(|it| it.1).map(|it| it.0)),
+                false => &mask & &passed,
+            };
+            left = mask.count_set_bits();
+        }
+        (left > 0).then(|| columns(&self.delivered, &self.schema, (left < rows).then_some(&mask))).transpose()
+    }
+}
+
+fn passing(condition: &Condition, batch: &RecordBatch) -> Result<BooleanBuffer> {
+    Ok(match &condition.check {
+        Check::Expr(compiled) => compiled.select(batch)?.values().clone(),
+        Check::RuntimeFilter(filter, _) => {
+            mask_of(batch.num_rows(), filter(batch.columns()).into_iter().map(|row| row as usize))
+        }
+    })
+}
+
+fn batch(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    Ok(RecordBatch::try_new_with_options(
+        schema.clone(),
+        arrays,
+        &RecordBatchOptions::new().with_row_count(Some(rows)),
+    )?)
+}
+
+fn mask_of(rows: usize, set: impl Iterator<Item = usize>) -> BooleanBuffer {
+    let mut mask = BooleanBufferBuilder::new(rows);
+    mask.append_n(rows, false);
+    set.for_each(|row| mask.set_bit(row, true));
+    mask.finish()
+}

@@ -1,0 +1,313 @@
+"""Nodes that read and write S3 themselves, and other programs' files. The server is SeaweedFS, on loopback."""
+
+import datetime as dt
+import io
+import itertools
+import json
+import random
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import boto3
+import botocore.config
+import botocore.exceptions
+import duckdb
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import BINARY, Cluster
+from test_files import gateway, rows, shardline
+
+KEY, SECRET = "AKIALAKEKEY", "the-secret-of-the-lake"
+PATIENCE_SECONDS = 90
+
+
+@dataclass
+class Store:
+    url: str
+    client: Any
+
+    @property
+    def variables(self) -> dict[str, str]:
+        return {"AWS_ENDPOINT_URL": self.url, "AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
+
+    def put(self, key: str, table: pa.Table, **options: Any) -> int:
+        file = io.BytesIO()
+        pq.write_table(table, file, **options)
+        self.client.put_object(Bucket="lake", Key=key, Body=file.getvalue())
+        return file.tell()
+
+    def keys(self, prefix: str) -> list[str]:
+        return [it["Key"] for it in self.client.list_objects_v2(Bucket="lake", Prefix=prefix).get("Contents", [])]
+
+
+@pytest.fixture(scope="module")
+def store(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Store]:
+    folder = tmp_path_factory.mktemp("s3")
+    user = {"name": "lake", "credentials": [{"accessKey": KEY, "secretKey": SECRET}], "actions": ["Admin"]}
+    (folder / "users.json").write_text(json.dumps({"identities": [user]}))
+    names = [f"{part}.port{kind}" for part in ["master", "volume", "filer", "s3"] for kind in ["", ".grpc"]]
+    with ExitStack() as held:
+        ports = {name: held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for name in names}
+    options = ports | {
+        "dir": folder,
+        "ip": "127.0.0.1",
+        "master.telemetry": "false",
+        "master.volumeSizeLimitMB": 64,
+        "volume.max": 100,
+        "filer.localSocket": folder / "filer.sock",
+        "s3.localSocket": folder / "s3.sock",
+        "s3.config": folder / "users.json",
+        "s3.port.iceberg": 0,
+    }
+    command = [str(BINARY.parents[1] / "s3-server/bin/weed"), "server", "-s3"]
+    with (folder / "log").open("w") as log:
+        flags = [f"-{name}={value}" for name, value in options.items()]
+        server = subprocess.Popen(command + flags, cwd=folder, stdout=log, stderr=log)
+    try:
+        url, deadline = f"http://127.0.0.1:{ports['s3.port']}", time.monotonic() + PATIENCE_SECONDS
+        config = botocore.config.Config(retries={"total_max_attempts": 1}, proxies={})
+        client = boto3.client(
+            "s3", "us-east-1", endpoint_url=url, aws_access_key_id=KEY, aws_secret_access_key=SECRET, config=config
+        )
+        while True:
+            try:
+                if not client.list_buckets()["Buckets"]:
+                    client.create_bucket(Bucket="lake")
+                client.put_object(Bucket="lake", Key="ready", Body=b"x" * 10_000)
+                break
+            except (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError):
+                assert time.monotonic() < deadline and server.poll() is None, (folder / "log").read_text()
+                time.sleep(0.2)
+        yield Store(url, client)
+    finally:
+        server.kill()
+        server.wait()
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster: Callable[..., Cluster], store: Store) -> Cluster:
+    """Its nodes have working credentials in their environment, which they must never use."""
+    with pytest.MonkeyPatch.context() as environment:
+        for name, value in store.variables.items():
+            environment.setenv(name, value)
+        return start_cluster("--memory", "128MiB", "--threads", "2")
+
+
+def declare(cluster: Cluster, name: str, url: str, secret: str = SECRET) -> None:
+    settings = f"endpoint '{url}', access_key_id '{KEY}', secret_access_key '{secret}'"
+    rows(cluster, f"CREATE LOCATION {name} URL 's3://lake/{name}' ({settings})")
+
+
+def failure(cluster: Cluster, sql: str) -> str:
+    with pytest.raises(psycopg.Error) as caught:
+        rows(cluster, sql)
+    return f"{caught.value.sqlstate} {caught.value}"
+
+
+def numbered(first: int, count: int) -> pa.Table:
+    query = f"SELECT range AS id, md5(range::text) AS note FROM range({first}, {first + count})"
+    return pa.table(duckdb.sql(query))
+
+
+def assert_within_budgets(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        status = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
+        kib = {line.split(":")[0]: int(line.split()[1]) for line in status if line.endswith(" kB")}
+        assert kib["VmHWM"] - kib["RssFile"] < 128 << 10
+
+
+def test_all_nodes_load_from_s3_and_export_to_it(cluster: Cluster, store: Store) -> None:
+    declare(cluster, "both", store.url)
+    store.put("both/in/large.parquet", numbered(0, 1_500_000), row_group_size=100_000)
+    store.put("both/in/deep/er/small one%.parquet", numbered(1_500_000, 10))
+    shardline(cluster, "load", "notes", "s3://lake/both/in", "--create", **store.variables)
+    shardline(cluster, "export", "notes", "s3://lake/both/out", **store.variables)
+    rows(cluster, "COPY notes TO 's3://lake/both/one.csv'")
+    assert rows(cluster, "SELECT count(*) FROM shardline.queries WHERE query LIKE 'COPY% STD%'") == [(0,)]
+
+    def get(key: str) -> bytes:
+        return bytes(store.client.get_object(Bucket="lake", Key=key)["Body"].read())
+
+    listed = [f"both/out/{file['name']}" for file in json.loads(get("both/out/_manifest.json"))["files"]]
+    assert len(listed) == 3 and store.keys("both/out") == ["both/out/_manifest.json", *listed]
+    exported = pa.concat_tables(pq.read_table(io.BytesIO(get(key))) for key in listed)
+    assert exported.sort_by("id").equals(numbered(0, 1_500_010))
+    check = "SELECT count(*), sum(id) FROM read_csv('s3://lake/both/*.csv') WHERE note = md5(id::text)"
+    assert rows(cluster, check) == [(1_500_010, sum(range(1_500_010)))]
+    assert "58P02" in failure(cluster, "COPY notes TO 's3://lake/both/out'")
+    assert_within_budgets(cluster)
+
+
+def test_only_the_columns_and_row_groups_that_matter_are_fetched(cluster: Cluster, store: Store) -> None:
+    size = store.put("pruned/a.parquet", numbered(0, 1_000_000), row_group_size=20_000)
+    fetched: list[int] = []
+
+    def count(_: Any, send: Callable[[], Any]) -> Any:
+        answer = send()
+        fetched.append(len(answer[1]))
+        return answer
+
+    rows(cluster, "CREATE TABLE few AS SELECT g::bigint AS id FROM generate_series(500, 509) g")
+    with gateway(store.variables, count) as through:
+        declare(cluster, "pruned", through["AWS_ENDPOINT_URL"])
+        for query, expected, most_share in [
+            ("SELECT count(*) FROM {}", 1_000_000, 0.02),
+            ("SELECT max(id) FROM {}", 999_999, 0.25),
+            ("SELECT count(note) FROM {} WHERE id BETWEEN 19999 AND 20000", 2, 0.06),
+            ("SELECT count(note) FROM {} JOIN few USING (id)", 10, 0.04),
+        ]:
+            fetched.clear()
+            assert rows(cluster, query.format("read_parquet('s3://lake/pruned/a.parquet')")) == [(expected,)]
+            assert sum(fetched) < most_share * size, query
+
+
+def test_a_store_that_throttles_gives_every_row_once(cluster: Cluster, store: Store) -> None:
+    for file in range(6):
+        store.put(f"busy/in/{file}.parquet", numbered(file * 50_000, 50_000), row_group_size=10_000)
+    requests = itertools.count()
+
+    def throttle(_: Any, send: Callable[[], Any]) -> Any:
+        turn = next(requests) % 8
+        if turn == 0:
+            return 503, b"<Error><Code>SlowDown</Code></Error>"
+        status, body, *headers = send()
+        # One is done although its answer is lost, and another's answer is cut short.
+        return (
+            (500, b"")
+            if turn == 3
+            else (status, body[: len(body) // 2] if (turn, status) == (5, 206) else body, *headers)
+        )
+
+    with gateway(store.variables, throttle) as through:
+        declare(cluster, "busy", through["AWS_ENDPOINT_URL"])
+        rows(cluster, "CREATE TABLE busy (id bigint, note text); COPY busy FROM 's3://lake/busy/in/'")
+        rows(cluster, "COPY busy TO 's3://lake/busy/out/'")
+        for source in ["busy", "read_parquet('s3://lake/busy/out/')"]:
+            assert rows(cluster, f"SELECT count(*), count(DISTINCT id) FROM {source}") == [(300_000, 300_000)]
+
+
+def test_an_object_that_changes_during_a_load_fails_it(cluster: Cluster, store: Store) -> None:
+    options = {"row_group_size": 1000, "compression": "none", "use_dictionary": False}
+    size = store.put("changing/a.parquet", numbered(0, 50_000), **options)
+    reads = itertools.count()
+
+    def replace(request: Any, send: Callable[[], Any]) -> Any:
+        if "Range" in request.headers and next(reads) == 20:
+            assert store.put("changing/a.parquet", numbered(50_000, 50_000), **options) == size
+        return send()
+
+    rows(cluster, "CREATE TABLE changing (id bigint, note text)")
+    with gateway(store.variables, replace) as through:
+        declare(cluster, "changing", through["AWS_ENDPOINT_URL"])
+        assert "a.parquet: the file has changed" in failure(cluster, "COPY changing FROM 's3://lake/changing/'")
+    assert rows(cluster, "SELECT count(*) FROM changing") == [(0,)]
+
+
+def test_a_node_uses_only_the_declared_address_and_keys_and_shows_none(cluster: Cluster, store: Store) -> None:
+    said, visits = [], []
+    for name in ["keyless", "wrong", "moved", "echo"]:
+        store.put(f"{name}/a.parquet", numbered(0, 1))
+    read = "SELECT id FROM read_parquet('s3://lake/{}/')".format
+    rows(cluster, f"CREATE LOCATION keyless URL 's3://lake/keyless' (endpoint '{store.url}')")
+    declare(cluster, "wrong", store.url, SECRET + "-not")
+    said += [failure(cluster, read("keyless")), failure(cluster, read("wrong"))]
+    assert all("403" in text for text in said)
+
+    def elsewhere(request: Any, send: Callable[[], Any]) -> Any:
+        visits.append(request.path)
+        return send()
+
+    with gateway(store.variables, elsewhere) as other:
+        answers: dict[str, Callable[[Any, Any], Any]] = {
+            "moved": lambda request, _: (307, b"", ("Location", other["AWS_ENDPOINT_URL"] + request.path)),
+            "echo": lambda request, _: (400, str(request.headers).encode()),
+        }
+        for name, answer in answers.items():
+            with gateway(store.variables, answer) as through:
+                declare(cluster, name, through["AWS_ENDPOINT_URL"])
+                said.append(failure(cluster, read(name)))
+    assert not visits
+
+    settings = f"endpoint '{store.url}', access_key_id '{KEY}', secret_access_key '{SECRET}'"
+    for mistake in [f"({settings} '{SECRET}')", f"(endpoint '{SECRET}')", f"({settings}) '{SECRET}"]:
+        said.append(failure(cluster, f"CREATE LOCATION bad URL 's3://lake/bad' {mistake}"))
+    rows(cluster, f"ALTER LOCATION wrong ({settings})")
+    assert rows(cluster, read("wrong")) == [(0,)]
+    shown = [f"EXPLAIN ANALYZE {read('wrong')}", "SELECT * FROM shardline.queries", "SELECT * FROM shardline.locations"]
+    said += [str(rows(cluster, sql)) for sql in shown] + [Path(node["log"]).read_text() for node in cluster.nodes]
+    assert not [text for text in said if KEY in text or SECRET in text]
+
+
+def test_a_client_whose_path_means_other_files_reads_and_writes_them_itself(cluster: Cluster, store: Store) -> None:
+    store.put("twin/in/a.parquet", numbered(0, 5))
+    empty = b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+    with gateway(
+        store.variables, lambda request, _: (200, empty) if "list-type" in request.path else (404, b"")
+    ) as other:
+        declare(cluster, "twin", other["AWS_ENDPOINT_URL"])
+        shardline(cluster, "load", "twin", "s3://lake/twin/in", "--create", **store.variables)
+        shardline(cluster, "export", "twin", "s3://lake/twin/out", **store.variables)
+    assert rows(cluster, "SELECT count(*) FROM twin") == [(5,)]
+    assert store.keys("twin/") == ["twin/in/a.parquet", "twin/out/part-00001.parquet"]
+
+
+def test_a_row_group_may_be_larger_than_a_node_and_a_page_may_not(cluster: Cluster, tmp_path: Path) -> None:
+    rows(cluster, f"CREATE LOCATION large URL '{tmp_path}'; CREATE TABLE large (id bigint, note text)")
+    table = pa.table(duckdb.sql("SELECT range AS id, repeat(md5(range::text), 10) AS note FROM range(1000000)"))
+    pq.write_table(table, tmp_path / "group.parquet", row_group_size=len(table))
+    one_page = {"data_page_size": 1 << 30, "max_rows_per_page": len(table), "use_dictionary": False}
+    pq.write_table(table, tmp_path / "page.parquet", row_group_size=len(table), **one_page)
+    repeated = pa.DictionaryArray.from_arrays(pa.array([0] * 2000), pa.array(["x" * 300_000]))
+    pq.write_table(pa.table({"note": repeated}), tmp_path / "repeated.parquet")
+
+    rows(cluster, f"COPY large FROM '{tmp_path}/group.parquet'")
+    assert rows(cluster, "SELECT count(*), sum(length(note)) FROM large") == [(1_000_000, 320_000_000)]
+    assert failure(cluster, f"COPY large FROM '{tmp_path}/page.parquet'").startswith("53200")
+    assert rows(cluster, f"SELECT sum(length(note)) FROM read_parquet('{tmp_path}/repeated.parquet')") == [
+        (600_000_000,)
+    ]
+    assert_within_budgets(cluster)
+
+
+def test_the_bounds_in_footers_never_change_an_answer(cluster: Cluster, tmp_path: Path) -> None:
+    steps, day = range(-30, 30), dt.datetime(1970, 1, 1, tzinfo=dt.UTC)
+    columns = {
+        "tiny": pa.array([4 * n for n in steps], pa.int8()),
+        "unsigned": pa.array([2**31 + n * 10**7 for n in steps], pa.uint32()),
+        "huge": pa.array([2**63 + n for n in steps], pa.uint64()),
+        "money": pa.array([Decimal(n * 37) / 4 for n in steps], pa.decimal128(9, 2)),
+        "wide": pa.array([Decimal(n * 10**25) for n in steps], pa.decimal128(30, 1)),
+        "ratio": pa.array([float("nan") if n % 7 == 0 else n / 2 for n in steps]),
+        "word": pa.array([chr(140 + n) * (1 if n % 2 else 300) for n in steps]),
+        "day": pa.array([(day + dt.timedelta(days=n)).date() for n in steps]),
+        "instant": pa.array([day + dt.timedelta(milliseconds=n) for n in steps], pa.timestamp("ms", "UTC")),
+        "flag": pa.array([n > 0 for n in steps]),
+        "sparse": pa.array([n if n > 0 and n % 3 else None for n in steps]),
+    }
+    table, dice = pa.table(columns), random.Random(1)
+    pq.write_table(table, tmp_path / "arrow.parquet", row_group_size=5)
+    for first in range(0, len(table), 5):
+        duckdb.from_arrow(table.slice(first, 5)).write_parquet(str(tmp_path / f"duck{first}.parquet"))
+    rows(cluster, f"CREATE LOCATION bounds URL '{tmp_path}'")
+    with psycopg.connect(cluster.dsn) as connection:
+        files = f"read_parquet('{tmp_path}')"
+        connection.execute(f"CREATE TABLE bounds AS SELECT * FROM {files}")
+        for name in columns:
+            values = [
+                value for (value,) in connection.execute(f'SELECT "{name}"::text FROM bounds ORDER BY 1') if value
+            ]
+            tests = [
+                f"{operator} '{value}'" for value in dice.sample(values, 3) for operator in ["<", "<=", "=", "<>", ">"]
+            ]
+            for test in [*tests, "IS NULL", "IS NOT NULL"]:
+                counts = [f'SELECT count(*) FROM {source} WHERE "{name}" {test}' for source in ["bounds", files]]
+                assert connection.execute(counts[0]).fetchall() == connection.execute(counts[1]).fetchall(), counts[1]
