@@ -136,9 +136,9 @@ async fn what_is_copied_out_is_copied_in_unchanged() {
         assert_eq!(rows("twin").await, rows("w").await, "{options}");
     }
     for (sql, state) in [
-        ("COPY w TO '/tmp/w'", "0A000"),
+        ("COPY w TO '/tmp/w'", "42501"),
         ("COPY (SELECT 1) TO PROGRAM 'cat'", "0A000"),
-        ("COPY w FROM '/etc/passwd'", "0A000"),
+        ("COPY w FROM '/etc/passwd'", "42501"),
         ("COPY w (id, id) TO STDOUT", "42701"),
         ("COPY w TO STDOUT (FORMAT csv, FORCE_QUOTE (nothing))", "42703"),
         ("COPY w TO STDOUT (FORMAT csv, FORCE_NULL (id))", "0A000"),
