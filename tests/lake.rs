@@ -42,7 +42,9 @@ async fn every_type_goes_to_files_and_comes_back_as_it_was() {
     admin.run(EVERY_TYPE).await;
     let expected = admin.rows("SELECT * FROM every ORDER BY id").await;
     admin.run("CREATE TABLE back (LIKE every)").await;
-    for (name, options) in [("a.parquet", ""), ("a.csv", ""), ("many", ""), ("lines", "(FORMAT csv, HEADER false, NULL 'NA')")] {
+    for (name, options) in
+        [("a.parquet", ""), ("a.csv", ""), ("many", ""), ("lines", "(FORMAT csv, HEADER false, NULL 'NA')")]
+    {
         assert_eq!(admin.execute(&format!("COPY every TO '{lake}/{name}' {options}"), &[]).await.unwrap(), 3);
         assert_eq!(admin.state(&format!("COPY every TO '{lake}/{name}' {options}")).await, "58P02");
         admin.run("TRUNCATE back").await;
@@ -90,7 +92,8 @@ async fn a_large_file_is_divided_among_the_nodes_and_joins_as_its_table_would() 
     tool(&cluster, &["load", "back", "lake/sales.csv"]).await.unwrap();
     tool(&cluster, &["export", "back", "lake/out"]).await.unwrap();
     tool(&cluster, &["load", "again", "lake/out", "--create"]).await.unwrap();
-    let difference = "SELECT count(*) FROM ((TABLE sales EXCEPT ALL TABLE again) UNION ALL (TABLE again EXCEPT ALL TABLE sales)) d";
+    let difference =
+        "SELECT count(*) FROM ((TABLE sales EXCEPT ALL TABLE again) UNION ALL (TABLE again EXCEPT ALL TABLE sales)) d";
     assert_eq!(admin.row(&difference.replace("TABLE", "SELECT * FROM")).await, "0");
     assert_eq!(admin.row("SELECT count(*) FROM shardline.queries WHERE query LIKE 'COPY% STD%'").await, "0");
     assert_eq!(names_in(&format!("{lake}/out")).len(), 1 + 4);
@@ -108,11 +111,19 @@ async fn a_bad_row_names_its_file_its_line_and_its_column_and_nothing_is_written
     let said = failure(&admin, &format!("COPY t FROM '{lake}/in'")).await;
     assert_has(&said, &["22023", "lake/in/a.csv, line 1800000, column price", "1.255", "say COERCE"]);
 
-    admin.run(&format!("COPY (SELECT nullif(g, 200000) AS id FROM generate_series(1, 300000) g) TO '{lake}/b.parquet'")).await;
-    assert_has(&failure(&admin, &format!("COPY t FROM '{lake}/b.parquet'")).await, &["23502", "b.parquet, row 200000, column \"id\""]);
+    admin
+        .run(&format!("COPY (SELECT nullif(g, 200000) AS id FROM generate_series(1, 300000) g) TO '{lake}/b.parquet'"))
+        .await;
+    assert_has(
+        &failure(&admin, &format!("COPY t FROM '{lake}/b.parquet'")).await,
+        &["23502", "b.parquet, row 200000, column \"id\""],
+    );
     assert_has(&tool(&cluster, &["load", "t", "lake/in"]).await.unwrap_err(), &["line 1800000", "say --coerce"]);
     put(&cluster, "lake/other.csv", "id,cost\n1,2\n");
-    assert_has(&failure(&admin, &format!("COPY t FROM '{lake}/other.csv'")).await, &["\"cost\", and the table t has not"]);
+    assert_has(
+        &failure(&admin, &format!("COPY t FROM '{lake}/other.csv'")).await,
+        &["\"cost\", and the table t has not"],
+    );
     assert_eq!(admin.state(&format!("COPY t FROM '{lake}/nowhere'")).await, "58P01");
     assert_eq!(admin.state(&format!("COPY t FROM '{lake}/in' (QUOTE '|')")).await, "42601");
     assert_eq!(admin.row("SELECT count(*) FROM t").await, "0");
@@ -127,7 +138,9 @@ async fn a_bad_row_names_its_file_its_line_and_its_column_and_nothing_is_written
 async fn columns_that_files_lack_get_their_defaults() {
     let (cluster, admin, lake) = with_lake(2).await;
     put(&cluster, "lake/in/a.csv", "name\nann\nbob\n");
-    admin.run(&format!("CREATE TABLE t (id serial, name text, n int DEFAULT 7 CHECK (n > 0)); COPY t FROM '{lake}/in'")).await;
+    admin
+        .run(&format!("CREATE TABLE t (id serial, name text, n int DEFAULT 7 CHECK (n > 0)); COPY t FROM '{lake}/in'"))
+        .await;
     assert_eq!(admin.rows("SELECT * FROM t ORDER BY id").await, ["1|ann|7", "2|bob|7"]);
     put(&cluster, "lake/in/b.csv", "name,n\ncy,0\n");
     assert_has(&failure(&admin, &format!("COPY t (name, n) FROM '{lake}/in/b.csv'")).await, &["23514"]);
@@ -138,7 +151,8 @@ async fn columns_that_files_lack_get_their_defaults() {
 async fn folders_give_columns_and_rule_files_out_unopened() {
     let (cluster, admin, lake) = with_lake(3).await;
     for (at, folder) in ["y=2023/c=a%2Fb", "y=2024/c=__HIVE_DEFAULT_PARTITION__", "y=2024/c=x"].iter().enumerate() {
-        (0..4).for_each(|file| put(&cluster, &format!("lake/t/{folder}/{file}.csv"), format!("id\n{}\n", at * 4 + file)));
+        (0..4)
+            .for_each(|file| put(&cluster, &format!("lake/t/{folder}/{file}.csv"), format!("id\n{}\n", at * 4 + file)));
     }
     let groups = "SELECT y + 1, c, sum(id) FROM $ GROUP BY 1, 2 ORDER BY 3";
     let expected = ["2024|a/b|6", "2025|NULL|22", "2025|x|38"];
@@ -147,7 +161,10 @@ async fn folders_give_columns_and_rule_files_out_unopened() {
         tool(&cluster, &["load", table, "lake/t", "--create", way]).await.unwrap();
         assert_eq!(admin.rows(&groups.replace('$', table)).await, expected);
     }
-    assert_eq!(admin.row(&format!("SELECT sum(id) FROM read_csv('{lake}/t/*/c=?/1.csv', '{lake}/t/y=2023')")).await, "15");
+    assert_eq!(
+        admin.row(&format!("SELECT sum(id) FROM read_csv('{lake}/t/*/c=?/1.csv', '{lake}/t/y=2023')")).await,
+        "15"
+    );
     assert_eq!(admin.row(&format!("SELECT sum(id) FROM read_csv('{lake}/t/**/3.c?v')")).await, "21");
 
     put(&cluster, "lake/t/y=2023/c=a%2Fb/1.csv", "id\n\"damaged");
@@ -188,7 +205,9 @@ async fn a_node_reaches_only_what_is_declared_and_granted() {
     admin.run(&format!("CREATE VIEW v AS {} AS a (id int)", read("/a.csv"))).await;
     let dsn = format!("postgresql://ann:a%20long%20secret@{}/shardline", cluster.node(2).sql);
     let (ann, export) = (Client::connect(&dsn).await.unwrap(), format!("COPY t TO '{lake}/out'"));
-    for sql in [&read("/a.csv"), "SELECT * FROM v", &format!("COPY t FROM '{lake}/a.csv'"), &export, "DROP LOCATION lake"] {
+    for sql in
+        [&read("/a.csv"), "SELECT * FROM v", &format!("COPY t FROM '{lake}/a.csv'"), &export, "DROP LOCATION lake"]
+    {
         assert_eq!(ann.state(sql).await, "42501", "{sql}");
     }
     assert_eq!(ann.state("GRANT READ ON LOCATION lake TO ann").await, "42501");
@@ -212,7 +231,8 @@ async fn a_node_reaches_only_what_is_declared_and_granted() {
 async fn a_second_attempt_reads_the_same_files_or_fails() {
     for changes in [false, true] {
         let (cluster, admin, lake) = with_lake(4).await;
-        let ids = |file: u32| (0..50_000).fold("id\n".to_owned(), |text, id| text + &format!("{}\n", file * 50_000 + id));
+        let ids =
+            |file: u32| (0..50_000).fold("id\n".to_owned(), |text, id| text + &format!("{}\n", file * 50_000 + id));
         (2..10).for_each(|file| put(&cluster, &format!("lake/in/{file}.csv"), ids(file)));
         admin.run("CREATE TABLE t (id bigint)").await;
         cluster.close_gate("write");
@@ -249,7 +269,8 @@ async fn a_node_that_wakes_after_an_export_adds_no_file_to_it() {
     let count = format!("SELECT count(*), count(DISTINCT id) FROM read_parquet('{out}')");
     assert_eq!(woken.row(&count).await, "2000000|2000000");
 
-    let manifest: serde_json::Value = serde_json::from_slice(&fs::read(format!("{out}/_manifest.json")).unwrap()).unwrap();
+    let manifest: serde_json::Value =
+        serde_json::from_slice(&fs::read(format!("{out}/_manifest.json")).unwrap()).unwrap();
     let listed = manifest["files"].as_array().unwrap().iter().map(|file| file["name"].as_str().unwrap());
     let listed: Vec<_> = ["_manifest.json"].into_iter().chain(listed).collect();
     assert!(!listed[1].starts_with("part-1-"), "the first attempt wrote {listed:?}");
