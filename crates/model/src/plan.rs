@@ -12,7 +12,7 @@ use crate::{
     AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
     Value,
     files::{Export, FileSet},
-    logical::{JoinKind, Series, Window},
+    logical::{JoinKind, Series, Unnest, Window},
 };
 
 /// The root of a broadcast sorts up to this much of its rows together, which the planner's prices rely on.
@@ -146,6 +146,8 @@ pub enum Operator {
     },
     /// Every input has the delivered columns' types, in order.
     Union,
+    /// Keeps the order of its input.
+    Unnest(Unnest),
 }
 
 /// The rows in this node's splits of a source.

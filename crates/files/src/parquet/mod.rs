@@ -113,6 +113,7 @@ impl ParquetFile {
                 ));
             }
             let array_type = match (info.logical_type_ref(), info.converted_type()) {
+                _ if field.data_type().is_nested() => Err(format!("column {name}: the Arrow type {} is not supported", field.data_type())),
                 (_, ConvertedType::INTERVAL) => {
                     Err(format!("column {name} is a Parquet INTERVAL, whose months cannot be read. Write it as text"))
                 }
@@ -360,6 +361,9 @@ fn range_index(footer: &ParquetMetaData) -> Option<String> {
 /// The types that Parquet has no word for, by their declarations.
 fn declared(text: &str) -> Option<Type> {
     match text.strip_suffix(')').and_then(|text| text.split_once('(')) {
+        _ if let Some(ty) = sql::declared_type(text).ok().filter(|ty| ty.since() > model::ClusterVersion::V2) => {
+            Some(ty)
+        }
         Some((name, number)) => expression::oids::type_named(name)?.modified(number.parse().ok()?),
         None => [Type::Varchar(None), Type::Bpchar, Type::Interval, Type::LongNumeric]
             .into_iter()

@@ -85,7 +85,7 @@ impl GroupEncoder {
         let (ParquetLayout { schema, types, .. }, mut writers) = (&*self.layout, self.leaves.iter_mut());
         for ((array, &ty), field) in batch.columns().iter().zip(types).zip(schema.fields()) {
             memory::check()?;
-            let stored = match ty.unrounded() == Type::Interval || columns::is_sent_as_text(ty) {
+            let stored = match ty.unrounded() == Type::Interval || ty.is_array() || columns::is_sent_as_text(ty) {
                 true => columns::as_text(array, ty),
                 false => arrow::compute::cast(array, field.data_type())?,
             };
@@ -129,7 +129,7 @@ impl ParquetWriter {
 
 /// Parquet's own INTERVAL has neither a sign nor microseconds, so ours are text.
 fn field(column: &TableColumn) -> Field {
-    let stored = if column.ty.unrounded() == Type::Interval { Type::Text } else { column.ty };
+    let stored = if column.ty.unrounded() == Type::Interval || column.ty.is_array() { Type::Text } else { column.ty };
     let (field, declaration) = (columns::field(column.name.clone(), stored), sql::declaration(column.ty));
     match declared(&declaration) {
         Some(_) => field.with_metadata(HashMap::from([(TYPE_KEY.into(), declaration)])),
