@@ -113,7 +113,9 @@ impl ParquetFile {
                 ));
             }
             let array_type = match (info.logical_type_ref(), info.converted_type()) {
-                _ if field.data_type().is_nested() => Err(format!("column {name}: the Arrow type {} is not supported", field.data_type())),
+                _ if field.data_type().is_nested() => {
+                    Err(format!("column {name}: the Arrow type {} is not supported", field.data_type()))
+                }
                 (_, ConvertedType::INTERVAL) => {
                     Err(format!("column {name} is a Parquet INTERVAL, whose months cannot be read. Write it as text"))
                 }

@@ -55,7 +55,9 @@ impl Simulator {
                 let rows = inputs.iter().flat_map(|(input, own)| of(input).project(own).rows).collect();
                 Rows { columns: columns.clone(), rows }
             }
-Logical::Scan { .. } | Logical::Series(_) | Logical::Input { .. } | Logical::Unnest { .. } => unimplemented!(),
+            Logical::Scan { .. } | Logical::Series(_) | Logical::Input { .. } | Logical::Unnest { .. } => {
+                unimplemented!()
+            }
         }
     }
 
