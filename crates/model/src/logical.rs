@@ -91,6 +91,7 @@ pub enum Logical {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Source {
     Table(Arc<Table>),
+    Files(Arc<crate::files::FoundFiles>),
 }
 
 impl Source {
@@ -98,6 +99,7 @@ impl Source {
     pub fn name(&self) -> &str {
         match self {
             Self::Table(table) => &table.name,
+            Self::Files(files) => &files.name,
         }
     }
 
@@ -106,6 +108,7 @@ impl Source {
         match self {
             // A row's id comes after the table's own columns.
             Self::Table(table) => table.columns.get(position).is_none_or(|column| column.not_null),
+            Self::Files(_) => false,
         }
     }
 }
