@@ -77,7 +77,7 @@ def test_copy_both_ways(shop, tmp_path):
     psql(shop, "drop table sales.again")
 
 
-@pytest.mark.parametrize("source", ["generate_series(1, 1000000000000)", "pg_proc a, pg_proc b, pg_proc c where a.oid + b.oid < c.oid"])
+@pytest.mark.parametrize("source", ["generate_series(1, 1000000000000)", "pg_proc a, pg_proc b, pg_proc c, pg_proc d where md5(concat(a.oid, b.oid, c.oid, d.oid)) = ''"])
 def test_ctrl_c_stops_the_query(shop, source):
     query = f"select count(*) + 0 from {source}"
     process = subprocess.Popen(["psql", "-X", shop.dsn, "-c", query], stderr=subprocess.PIPE, text=True)

@@ -13,7 +13,6 @@ mod disk_space;
 mod file_calls;
 mod governor;
 mod in_place;
-mod loan;
 mod long_steps;
 pub mod record;
 mod spawn;
@@ -32,7 +31,6 @@ pub use file_calls::{
 };
 pub use governor::{Account, Governor, Reservation};
 pub use in_place::check_in_place;
-pub use loan::Loan;
 pub use long_steps::trace_steps_over;
 pub use spawn::{Caller, Owner, Tasks, TheNode, spawn, spawn_blocking, spawn_blocking_on, spawn_on, spawn_thread};
 pub use spill_file::{Extent, SpillFile};

@@ -8,6 +8,7 @@ mod cluster_version;
 mod element;
 mod error;
 mod expr;
+pub mod files;
 pub mod form;
 pub mod format;
 pub mod hash;

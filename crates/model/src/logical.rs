@@ -91,6 +91,7 @@ pub enum Logical {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Source {
     Table(Arc<Table>),
+    Files(Arc<crate::files::FoundFiles>),
 }
 
 impl Source {
@@ -98,6 +99,7 @@ impl Source {
     pub fn name(&self) -> &str {
         match self {
             Self::Table(table) => &table.name,
+            Self::Files(files) => &files.name,
         }
     }
 
@@ -106,6 +108,7 @@ impl Source {
         match self {
             // A row's id comes after the table's own columns.
             Self::Table(table) => table.columns.get(position).is_none_or(|column| column.not_null),
+            Self::Files(_) => false,
         }
     }
 }
@@ -292,6 +295,23 @@ impl Logical {
             Self::Join { left, right, .. } => with(left.columns(), right.columns()),
             Self::Aggregate { keys, calls, .. } => with(keys.clone(), calls.iter().map(|call| call.output)),
             Self::Window { input, window } => with(input.columns(), window.calls.iter().map(|call| call.output)),
+        }
+    }
+
+    pub fn inputs_mut(&mut self) -> Vec<&mut Logical> {
+        crate::interrupt::poll();
+        match self {
+            Self::Scan { .. } | Self::Shared { .. } | Self::Values { .. } | Self::Series(_) | Self::Input { .. } => {
+                vec![]
+            }
+            Self::Filter { input, .. }
+            | Self::Map { input, .. }
+            | Self::Aggregate { input, .. }
+            | Self::Window { input, .. }
+            | Self::Unnest { input, .. }
+            | Self::Limit { input, .. } => vec![input],
+            Self::Join { left, right, .. } => vec![left, right],
+            Self::Union { inputs, .. } => inputs.iter_mut().map(|(input, _)| input).collect(),
         }
     }
 

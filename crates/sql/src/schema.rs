@@ -1,7 +1,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use expression::Environment;
-use model::{CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, View};
+use model::{
+    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, View,
+    files::{FileRequest, FoundFiles},
+};
 
 use crate::{Parameters, Statement, bind, parse};
 
@@ -59,6 +62,11 @@ pub trait Schema {
     /// For `pg_catalog`: a table's rows, and the bytes of one replica.
     fn size(&self, _table: TableId) -> (u64, u64) {
         (0, 0)
+    }
+
+    /// None if the statement will not be run, so that files which list their columns need not be looked for.
+    fn files(&self, _request: &FileRequest) -> Result<Option<Arc<FoundFiles>>> {
+        Ok(None)
     }
 
     /// Its schema is one of `SYSTEM_SCHEMAS`.

@@ -172,7 +172,11 @@ impl Decoder {
             return self.push_integer(item.integer());
         }
         self.count(item.is_null());
-        if let Physical::Utf8 = self.physical { self.bytes.extend_from_slice(item.string()) } else { self.write(item) }
+        if let Physical::Utf8 = self.physical {
+            self.bytes.extend_from_slice(item.string())
+        } else {
+            self.write(item)
+        }
         if let Physical::Utf8 | Physical::Bytes | Physical::KeyedBytes = self.physical {
             self.ends.push(self.bytes.len() as i32);
         }
@@ -213,7 +217,8 @@ impl Decoder {
 
     /// Leaves it empty and ready for more.
     pub fn finish(&mut self) -> ArrayRef {
-        let Self { ty, physical, integers, bytes, ends, rows, null_rows, .. } = std::mem::replace(self, Self::new(self.ty));
+        let Self { ty, physical, integers, bytes, ends, rows, null_rows, .. } =
+            std::mem::replace(self, Self::new(self.ty));
         let mut nulls = NullBufferBuilder::new_with_len(rows);
         null_rows.into_iter().for_each(|row| nulls.set_bit(row as usize, false));
         let nulls = nulls.finish();

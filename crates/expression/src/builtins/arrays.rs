@@ -134,7 +134,8 @@ fn construct(call: &Call) -> Result<ArrayRef> {
 
 fn subscript(call: &Call) -> Result<ArrayRef> {
     let (arrays, positions) = (Input::<List>::new(&call.args[0]), Input::<Int>::new(&call.args[1]));
-    let (column, last, is_integer) = (call.args[0].as_binary(), call.args[0].len() - 1, call.ty.physical().is_integer());
+    let (column, last, is_integer) =
+        (call.args[0].as_binary(), call.args[0].len() - 1, call.ty.physical().is_integer());
     let (mut decoder, is_long) = (Decoder::new(call.ty), call.has_long_values());
     for row in 0..call.rows {
         let at = positions.optional(row).and_then(|position| usize::try_from(position).ok()?.checked_sub(1));

@@ -57,9 +57,12 @@ fn plain_name(text: &str) -> Result<String> {
             '"' if is_quoted && letters.next_if_eq(&'"').is_some() => part.push('"'),
             '"' => is_quoted = !is_quoted,
             _ if is_quoted => part.push(letter),
-            '.' if count == 3 => return Err(Error::new(SqlState::SYNTAX_ERROR, format!("too many dotted names: {text}"))),
+            '.' if count == 3 => {
+                return Err(Error::new(SqlState::SYNTAX_ERROR, format!("too many dotted names: {text}")));
+            }
             '.' => parts.push(String::new()),
-            _ if letter.is_whitespace() && (part.is_empty() || letters.peek().is_some_and(|&it| it == '.' || it.is_whitespace())) => {}
+            _ if letter.is_whitespace()
+                && (part.is_empty() || letters.peek().is_some_and(|&it| it == '.' || it.is_whitespace())) => {}
             _ => part.push(letter.to_ascii_lowercase()),
         }
     }

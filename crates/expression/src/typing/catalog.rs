@@ -39,7 +39,9 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
     let by = |name, expr, ty| fold_call(builtins::special(name, vec![expr], ty));
     let halfway = match (expr.ty(), to) {
         // Only binding can look a name up, and it does so before it comes here.
-        (from, Reg(_) | Array(_)) => return Err(Error::unsupported(format!("a cast from {from} to {to} in this place"))),
+        (from, Reg(_) | Array(_)) => {
+            return Err(Error::unsupported(format!("a cast from {from} to {to} in this place")));
+        }
         (Name | Letter, _) => retyped(expr, Text),
         (_, Name | Letter) => super::cast(expr, Text, coercion, environment)?,
         (Reg(_), _) => by("oid_of_name", expr, Oid),
@@ -53,7 +55,9 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
 
 /// A call of one of the helpers in `builtins/catalog.rs`, which no user's SQL can name.
 pub fn catalog_call(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
-    let builtin = builtins::catalog_helper(name).ok_or_else(|| Error::internal(format!("there is no helper {name}")))?;
-    let args = args.into_iter().zip(builtin.params).map(|(arg, &ty)| super::cast(arg, ty, Coercion::Assignment, environment));
+    let builtin =
+        builtins::catalog_helper(name).ok_or_else(|| Error::internal(format!("there is no helper {name}")))?;
+    let args =
+        args.into_iter().zip(builtin.params).map(|(arg, &ty)| super::cast(arg, ty, Coercion::Assignment, environment));
     Ok(builtins::special(name, args.collect::<Result<_>>()?, (builtin.returns)(&[])))
 }

@@ -17,7 +17,7 @@ pub use aggregate::{
 };
 pub use arrays::{array_of, compare_with_elements, elements_of, several_dimensions, slice, subscript};
 pub use catalog::catalog_call;
-pub use coerce::{least_coercion, Coercion, cast, common_type, common_type_of};
+pub use coerce::{Coercion, cast, common_type, common_type_of, least_coercion};
 use coerce::{implicit, unify};
 pub use compare::{in_list, require_order};
 pub use conditional::{case, coalesce};

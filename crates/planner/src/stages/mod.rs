@@ -86,18 +86,23 @@ impl Planner {
             stats.rows = (stats.rows as f64 * scale) as u64;
             stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
         }
-        let Query { shared, root, output, order, mut names } = query;
+        let Query { mut shared, root, output, order, mut names } = query;
         let validator = Validator::new(&context, &goal, shared.iter().chain([&root]).flat_map(tables));
         let mut lowering = Lowering {
             names: &mut names,
             stats: &context.stats,
             settings: context.settings,
             shared: Default::default(),
+            counted_shared: Default::default(),
             numbered: 0,
             may_try: context.settings.is_free() && context.settings.uses(Technique::Thresholds),
         };
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
-        let root = lowering.lower(normalize(root), &wanted);
+        let mut root = normalize(root);
+        lowering.drop_repeats(&mut root, &wanted, true);
+        lowering.share_stars(&mut root, &mut shared, &context);
+        lowering.split_alternatives(&mut root, context.memory_bytes as f64);
+        let root = lowering.lower(root, &wanted);
         let mut techniques = Techniques::default();
         let lower = |(index, mut logical)| {
             let readers = lowering.shared.remove(&index)?;
@@ -106,14 +111,17 @@ impl Planner {
                 techniques = techniques.with(Technique::SharedFilters);
                 logical = Logical::Filter { input: Box::new(logical), condition };
             }
-            Some(lowering.lower(normalize(logical), &readers.columns))
+            let mut logical = normalize(logical);
+            lowering.drop_repeats(&mut logical, &readers.columns, lowering.counted_shared.contains(&index));
+            lowering.split_alternatives(&mut logical, context.memory_bytes as f64);
+            Some(lowering.lower(logical, &readers.columns))
         };
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();
         let scans = shared.iter().flatten().chain([&root]).flat_map(LogicalNode::scans).collect_vec();
         let mut knowledge = Knowledge::new(CommonValues::new(scale));
         for scan in &scans {
-            let Source::Table(table) = &scan.source;
+            let Source::Table(table) = &scan.source else { continue };
             for &(position, column) in &scan.columns {
                 if let Some(stats) = context.stats.get(&table.id).and_then(|it| it.columns.get(position)) {
                     knowledge.common.note(column, stats);
@@ -156,7 +164,12 @@ impl Planner {
         let mut jobs: Vec<_> = holds.iter().map(|it| self.job(&it.candidate, Sink::Hold(it.hold.clone()))).collect();
         jobs.extend(samples.iter().map(|sample| self.sample_job(sample)));
         if jobs.is_empty() {
-            jobs.push(self.job(&plan, if matches!(self.goal, Goal::Answer) { Sink::Answer } else { Sink::Write }));
+            let sink = match &self.goal {
+                Goal::Answer => Sink::Answer,
+                Goal::Write(_) => Sink::Write,
+                Goal::Export(export) => Sink::Files(export.clone()),
+            };
+            jobs.push(self.job(&plan, sink));
         }
         model::interrupt::limit_depth(|| jobs.iter().any(|job| job.plan.depth() > model::plan::Plan::MAX_DEPTH));
         let stage = Stage { jobs };
@@ -259,6 +272,10 @@ impl Planner {
         }
         let finish = |plan| match &self.goal {
             Goal::Answer => search.answer(plan, &self.output, &self.order),
+            Goal::Export(export) if export.is_one_file || !self.order.is_empty() => {
+                search.answer(plan, &self.output, &self.order)
+            }
+            Goal::Export(_) => search.pinned(plan).project(&self.output, vec![]),
             Goal::Write(table) => search.write(plan, &self.output, table),
         };
         search.plan(&self.root, &Learned::default()).iter().map(finish).collect::<Choices>().best().clone()

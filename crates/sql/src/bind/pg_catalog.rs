@@ -47,7 +47,11 @@ impl Relation {
             let mut binder = Binder::new(&schema, &Default::default(), Parameters::NONE);
             binder.is_outlining = true;
             let outputs = binder.catalog_relation(self).expect("the catalog's views are valid").outputs.into_iter();
-            let column = |(name, value): (_, Expr)| TableColumn { name, ty: expression::oids::without_modifier(value.ty()), not_null: false };
+            let column = |(name, value): (_, Expr)| TableColumn {
+                name,
+                ty: expression::oids::without_modifier(value.ty()),
+                not_null: false,
+            };
             outputs.map(column).collect()
         })
     }
@@ -74,8 +78,11 @@ impl<'a> Binder<'a> {
             Definition::Table(constants) => self.catalog_table(relation, constants)?,
             Definition::View(text) => {
                 let parsed = parse(text)?;
-                let Syntax::Query(query) = parsed[0].syntax() else { return Err(Error::internal("a view is no query")) };
-                let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes), self.respellings.take());
+                let Syntax::Query(query) = parsed[0].syntax() else {
+                    return Err(Error::internal("a view is no query"));
+                };
+                let outside =
+                    (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes), self.respellings.take());
                 let was_in_view = std::mem::replace(&mut self.catalog.is_in_view, true);
                 let rows = self.query(query);
                 ((self.blocks, self.ctes, self.respellings), self.catalog.is_in_view) = (outside, was_in_view);
@@ -95,7 +102,10 @@ impl<'a> Binder<'a> {
                 None => varying.push(column),
                 Some(pg_catalog::NULL) => fixed.push((column, tree::null(*ty))),
                 Some(text) => {
-                    fixed.push((column, Expr::Literal(expression::parse_text(text.as_bytes(), *ty, &self.environment)?, *ty)));
+                    fixed.push((
+                        column,
+                        Expr::Literal(expression::parse_text(text.as_bytes(), *ty, &self.environment)?, *ty),
+                    ));
                 }
             }
         }
@@ -154,7 +164,8 @@ impl<'a> Binder<'a> {
         };
         let args = izip!(args, &function.parameters).map(pass).collect::<Result<_>>()?;
         self.catalog.arguments.push(args);
-        let value = self.within(Scope::default(), Clause::Plain("a function"), |binder| binder.expr(&expr_in(function.body)?));
+        let value =
+            self.within(Scope::default(), Clause::Plain("a function"), |binder| binder.expr(&expr_in(function.body)?));
         self.catalog.arguments.pop();
         match (value?, function.result) {
             (value, ty @ Type::Reg(_)) => Ok(expression::retyped(value, ty)),
@@ -174,7 +185,9 @@ impl<'a> Binder<'a> {
 
     /// Only a key that is not a constant needs the whole map in the plan.
     fn look_up_in_map(&mut self, args: &[Expr]) -> Result<Expr> {
-        let [name @ Expr::Literal(Value::Text(map), _), key] = args else { return Err(Error::internal("a map has no name")) };
+        let [name @ Expr::Literal(Value::Text(map), _), key] = args else {
+            return Err(Error::internal("a map has no name"));
+        };
         let key = self.cast(key.clone(), Type::Text, Coercion::Explicit)?;
         let key = if key.columns().is_empty() { expression::fold(key) } else { key };
         let (mut found, mut entries) = (Value::Null, Draft::default());
@@ -204,7 +217,8 @@ impl<'a> Binder<'a> {
             [array] => array.ty().element().filter(|ty| matches!(ty, Type::SmallInt | Type::Integer | Type::Oid)),
             _ => None,
         };
-        self.catalog.expanded = Some(element.ok_or_else(|| Error::unsupported("_pg_expandarray of anything but integers"))?);
+        self.catalog.expanded =
+            Some(element.ok_or_else(|| Error::unsupported("_pg_expandarray of anything but integers"))?);
         let x = self.set_in_select_list("unnest", args.clone(), None)?;
         let n = self.set_in_select_list("generate_subscripts", vec![args[0].clone(), quoted("1")], None)?;
         self.call("concat", vec![quoted("("), x, quoted(","), n, quoted(")")])

@@ -66,10 +66,25 @@ pub static TYPES: LazyLock<BTreeMap<u32, TypeEntry>> = LazyLock::new(|| {
     let read = |line: &'static str| {
         let [oid, name, length, kind, category, is_preferred, element, array, input, alignment, storage, collation] =
             line.split(' ').collect_array()?;
-        let (oid, element, array, length) = (oid.parse().ok()?, element.parse().ok()?, array.parse().ok()?, length.parse().ok()?);
+        let (oid, element, array, length) =
+            (oid.parse().ok()?, element.parse().ok()?, array.parse().ok()?, length.parse().ok()?);
         let other = SQL_NAMES.iter().find(|(short, _)| *short == name).map_or(name, |(_, long)| long);
         let (name, sql_name) = (name.into(), oids::type_of(oid, -1).map_or(other.into(), |ty| ty.to_string()));
-        Some(TypeEntry { oid, name, sql_name, length, kind, category, is_preferred, element, array, input, alignment, storage, collation })
+        Some(TypeEntry {
+            oid,
+            name,
+            sql_name,
+            length,
+            kind,
+            category,
+            is_preferred,
+            element,
+            array,
+            input,
+            alignment,
+            storage,
+            collation,
+        })
     };
     let scalars = include_str!("types.txt").lines().filter_map(read);
     scalars.flat_map(|entry| [entry.of_arrays(), Some(entry)]).flatten().map(|entry| (entry.oid, entry)).collect()
@@ -139,7 +154,20 @@ pub fn fill(table: &str, rows: &mut Rows) -> Result<()> {
 }
 
 fn add_type(ty: &TypeEntry, rows: &mut Rows) -> Result<()> {
-    let TypeEntry { oid, name, length, kind, category, is_preferred, element, array, alignment, storage, collation, .. } = ty;
+    let TypeEntry {
+        oid,
+        name,
+        length,
+        kind,
+        category,
+        is_preferred,
+        element,
+        array,
+        alignment,
+        storage,
+        collation,
+        ..
+    } = ty;
     let [input, output, receive, send] = &ty.formats();
     #[rustfmt::skip]
     let cells: [&dyn std::fmt::Display; _] = [

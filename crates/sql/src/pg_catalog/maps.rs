@@ -39,7 +39,11 @@ impl Directory<'_> {
             "is visible" => self.all_relations().try_for_each(|(name, oid)| add(&oid, &self.is_visible(name))),
             "type oid" => TYPES.values().try_for_each(|ty| {
                 let (name, brackets) = ty.name.strip_prefix('_').map_or((&*ty.name, ""), |element| (element, "[]"));
-                let aliases = TYPE_ALIASES.iter().filter(|it| it.1 == name).map(|it| it.0).chain((name != "char").then_some(name));
+                let aliases = TYPE_ALIASES
+                    .iter()
+                    .filter(|it| it.1 == name)
+                    .map(|it| it.0)
+                    .chain((name != "char").then_some(name));
                 let names = aliases.map(|name| format!("{name}{brackets}")).chain([ty.sql_name.clone()]);
                 names.chain((name != ty.name).then(|| ty.name.clone())).try_for_each(|name| add(&name, &ty.oid))
             }),
@@ -57,19 +61,25 @@ impl Directory<'_> {
             "function oid" => functions().unique_by(|it| &it.0.name).try_for_each(|(it, oid)| add(&it.name, &oid)),
             "function name" => functions().try_for_each(|(it, oid)| add(&oid, &it.name)),
             "function result" => functions().try_for_each(|(it, oid)| add(&oid, &TYPES[&it.result].sql_name)),
-            "function arguments" => {
-                functions().try_for_each(|(it, oid)| add(&oid, &it.parameters.iter().map(|ty| &TYPES[ty].sql_name).join(", ")))
-            }
+            "function arguments" => functions()
+                .try_for_each(|(it, oid)| add(&oid, &it.parameters.iter().map(|ty| &TYPES[ty].sql_name).join(", "))),
             "search path" => {
                 add(&true, &array_text(self.lookup_path()))?;
-                add(&false, &array_text(self.environment.search_path.iter().map(String::as_str).filter(|it| *it != temporary::ALIAS)))
+                add(
+                    &false,
+                    &array_text(
+                        self.environment.search_path.iter().map(String::as_str).filter(|it| *it != temporary::ALIAS),
+                    ),
+                )
             }
             "setting" => self.settings().try_for_each(|(name, value)| add(&name.to_lowercase(), value)),
             "description" => {
                 self.schema_comments().try_for_each(|(oid, text)| add(&format!("pg_namespace {oid} 0"), &text))?;
                 self.each_relation(|relation| {
                     let mut texts = descriptions(&relation).into_iter();
-                    texts.try_for_each(|(at, text)| add(&format!("pg_class {} {}", relation.oid, at.map_or(0, |at| at + 1)), &text))
+                    texts.try_for_each(|(at, text)| {
+                        add(&format!("pg_class {} {}", relation.oid, at.map_or(0, |at| at + 1)), &text)
+                    })
                 })
             }
             "condition" => self.each_relation(|Described { oid, properties, .. }| {
@@ -77,7 +87,9 @@ impl Directory<'_> {
                 checks.try_for_each(|(name, check)| add(&self.constraints[&(oid, name.clone())], &check.condition.sql))
             }),
             "view" => self.each_relation(|it| match it.view.filter(|_| is_wanted(&it.oid.to_string())) {
-                Some(view) => add(&it.oid, &crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone())),
+                Some(view) => {
+                    add(&it.oid, &crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone()))
+                }
                 None => Ok(()),
             }),
             "bytes" => {
@@ -103,7 +115,9 @@ fn array_text<'a>(names: impl Iterator<Item = &'a str>) -> String {
 }
 
 /// Where there is no comment, the place in which psql would show one tells how a table is distributed.
-fn descriptions(Described { table, columns, properties, .. }: &Described) -> std::collections::BTreeMap<Option<usize>, String> {
+fn descriptions(
+    Described { table, columns, properties, .. }: &Described,
+) -> std::collections::BTreeMap<Option<usize>, String> {
     let mut texts = std::collections::BTreeMap::new();
     match table.map(|table| &table.distribution) {
         None => {}
@@ -112,7 +126,10 @@ fn descriptions(Described { table, columns, properties, .. }: &Described) -> std
             texts.extend([(None, "distributed randomly".into())]);
         }
         Some(Distribution::Hashed(key)) => {
-            texts.insert(None, format!("distributed by ({})", key.iter().map(|&at| quote_ident(&columns[at].name)).join(", ")));
+            texts.insert(
+                None,
+                format!("distributed by ({})", key.iter().map(|&at| quote_ident(&columns[at].name)).join(", ")),
+            );
             texts.extend(key.iter().zip(1..).map(|(&at, place): (_, usize)| match key.len() {
                 1 => (Some(at), "distribution key".into()),
                 count => (Some(at), format!("distribution key, {place} of {count}")),

@@ -48,7 +48,12 @@ static RELATIONS: LazyLock<BTreeMap<FullName, Relation>> = LazyLock::new(|| {
     let views = include_str!("views.sql").split("CREATE VIEW ").skip(1).map(|text| {
         let (name, query) = text.split_once(" AS").expect("a view has a query");
         let (oid, (schema, name)) = (directory::hashed_oid(name), name.split_once('.').expect("a view has a schema"));
-        Relation { oid, name: FullName::new(schema, name), definition: Definition::View(query), columns: OnceLock::new() }
+        Relation {
+            oid,
+            name: FullName::new(schema, name),
+            definition: Definition::View(query),
+            columns: OnceLock::new(),
+        }
     });
     tables.chain(views).map(|relation| (relation.name.clone(), relation)).collect()
 });
@@ -76,7 +81,9 @@ fn column_type(name: &str) -> Type {
 
 /// Each paragraph's first line, and its others.
 fn entries(file: &'static str) -> impl Iterator<Item = (&'static str, &'static str)> {
-    file.split("\n\n").filter(|paragraph| !paragraph.starts_with('#')).filter_map(|paragraph| paragraph.split_once('\n'))
+    file.split("\n\n")
+        .filter(|paragraph| !paragraph.starts_with('#'))
+        .filter_map(|paragraph| paragraph.split_once('\n'))
 }
 
 pub struct Function {
@@ -116,7 +123,8 @@ mod tests {
     #[test]
     fn every_relation_and_function_binds() {
         let environment = Environment::default();
-        let definitions = "CREATE TABLE t (a serial CHECK (a > 0), b text[] DEFAULT '{}'); CREATE VIEW v AS SELECT * FROM t";
+        let definitions =
+            "CREATE TABLE t (a serial CHECK (a > 0), b text[] DEFAULT '{}'); CREATE VIEW v AS SELECT * FROM t";
         let schema = MemorySchema::new(definitions, &environment).unwrap();
         let calls = FUNCTIONS.iter().filter(|function| !function.name.starts_with('_')).map(|function| {
             let argument = |&ty: &Type| format!("a::text::{}", crate::declaration(ty));

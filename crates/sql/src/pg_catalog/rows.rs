@@ -65,7 +65,12 @@ impl Rows<'_> {
 }
 
 impl Directory<'_> {
-    pub fn rows<'a>(&self, table: &str, types: &[Type], count: &'a mut dyn FnMut(usize) -> Result<()>) -> Result<Rows<'a>> {
+    pub fn rows<'a>(
+        &self,
+        table: &str,
+        types: &[Type],
+        count: &'a mut dyn FnMut(usize) -> Result<()>,
+    ) -> Result<Rows<'a>> {
         let held_as = |ty| if let Type::Reg(_) = ty { Type::Bytea } else { ty };
         let columns = types.iter().map(|&ty| (ColumnBuilder::new(held_as(ty), TimeZone::default()), ty)).collect();
         let mut rows = Rows { pieces: Vec::new(), longest_piece_rows: 0, columns, rows: 0, texts: Vec::new(), count };
@@ -93,7 +98,8 @@ impl Directory<'_> {
             // Hints are not in `pg_index` or `pg_class`, where tools would take them for indexes.
             "pg_indexes" => self.each_relation(|Described { name: table, columns, properties, .. }| {
                 properties.indexes.iter().try_for_each(|(name, index)| {
-                    let definition = crate::index_definition(name, index, table, columns, |name| quote_ident(name).into());
+                    let definition =
+                        crate::index_definition(name, index, table, columns, |name| quote_ident(name).into());
                     rows.add(&[&table.schema, &table.name, name, &definition])
                 })
             }),
@@ -144,7 +150,8 @@ impl Directory<'_> {
     /// A view's rule is part of the view, and depends on what it reads. Tools learn from this what a CASCADE drops.
     fn dependencies(&self, Described { oid, view, .. }: Described, rows: &mut Rows) -> Result<()> {
         let Some(view) = view else { return Ok(()) };
-        let read = view.sources.iter().filter_map(|it| it.table.map(oid_of_origin).or(self.relations.get(&it.name).copied()));
+        let read =
+            view.sources.iter().filter_map(|it| it.table.map(oid_of_origin).or(self.relations.get(&it.name).copied()));
         let all: BTreeSet<_> = read.map(|read| (read, 'n')).chain([(oid, 'i')]).collect();
         all.iter().try_for_each(|(read, kind)| rows.add(&[&oid, read, kind]))
     }
@@ -161,7 +168,8 @@ fn defaults(Described { oid, name, columns, properties, .. }: Described, rows: &
 }
 
 fn attributes(Described { oid, columns, properties, table, .. }: Described, rows: &mut Rows) -> Result<()> {
-    let system = SYSTEM_COLUMNS.into_iter().filter(|_| table.is_some()).zip(1..).map(|((name, ty), n)| (name, ty, -n, None));
+    let system =
+        SYSTEM_COLUMNS.into_iter().filter(|_| table.is_some()).zip(1..).map(|((name, ty), n)| (name, ty, -n, None));
     let own = columns.iter().enumerate().map(|(at, it)| (&*it.name, oids::oid(it.ty), at as i16 + 1, Some((at, it))));
     system.chain(own).try_for_each(|(name, ty, number, own): (_, _, _, Option<(usize, &TableColumn)>)| {
         let (at, column) = own.unzip();
