@@ -96,6 +96,10 @@ impl<'a> Pipelines<'a> {
 
     /// `filters` come from joins above, which have no use for rows that fail them.
     fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+        Ok(self.streams_in_any_form(plan, filters)?.into_iter().map(model::form::flatten_stream).collect())
+    }
+
+    fn streams_in_any_form(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         memory::check()?;
         let streams = match &plan.operator {
             Operator::Scan(scan) if expression::can_swell(&scan.filter) => {
@@ -127,13 +131,13 @@ impl<'a> Pipelines<'a> {
                 let for_probe = [if passes { filters } else { &[] }, std::slice::from_ref(&filter)].concat();
                 let (left, right) =
                     if join.build == Side::Left { (&[][..], &*for_probe) } else { (&*for_probe, &[][..]) };
-                let inputs = vec![self.streams(&plan.inputs[0], left)?, self.streams(&plan.inputs[1], right)?];
-                operators::run_join(plan, inputs, &self.context, filter)?
+                let inputs = vec![self.streams_in_any_form(&plan.inputs[0], left)?, self.streams_in_any_form(&plan.inputs[1], right)?];
+                operators::run_in_any_form(plan, inputs, &self.context, filter)?
             }
             operator => {
                 let filters = if matches!(operator, Operator::Filter(_) | Operator::Map(_)) { filters } else { &[] };
-                let inputs = plan.inputs.iter().map(|input| self.streams(input, filters)).collect::<Result<_>>()?;
-                operators::run(plan, inputs, &self.context)?
+                let inputs = plan.inputs.iter().map(|input| self.streams_in_any_form(input, filters)).collect::<Result<_>>()?;
+                operators::run_in_any_form(plan, inputs, &self.context, ProbeFilter::default())?
             }
         };
         // A deep plan allocates as this recursion returns, and again as the first poll descends through it.

@@ -30,7 +30,7 @@ pub fn open(
         (participant.clone(), scan.clone(), delivered.to_vec(), filters.to_vec());
     async move {
         let Participant { node, snapshot, account, .. } = &*participant;
-        let request = request(&scan.columns, scan.filter, &delivered, &filters)?;
+        let request = request(&scan.columns, scan.filter, &delivered, &filters)?.in_any_form();
         let (streams, groups) = match scan.source {
             Source::Table(table) => {
                 let shards = splits.into_iter().map(ShardId::from).collect();

@@ -5,7 +5,10 @@ use std::fmt;
 use arrow::datatypes::i256;
 use model::{Error, Numeric, SqlState, Type};
 
-use crate::formats::digits::write_padded;
+use crate::{
+    formats::digits::write_padded,
+    long::{GROUP_DIGITS, SIGNIFICANT_DIGITS},
+};
 
 pub const MAX_DIGITS: u8 = 38;
 
@@ -100,6 +103,12 @@ impl Decimal {
         }
     }
 
+    /// `at_scale` for a scale that is no less than its own. It has no branch on whether the two are equal.
+    #[inline(always)]
+    pub fn raised_to(self, scale: u8) -> Option<i128> {
+        checked_mul(self.digits, pow10(scale - self.scale))
+    }
+
     #[inline]
     pub fn rounded_to(self, to: Numeric) -> Option<i128> {
         self.at_scale(to.scale).filter(|&digits| fits(digits, to.precision))
@@ -136,6 +145,34 @@ impl Decimal {
             (Some(a), Some(b)) => a.checked_rem(b),
             _ => self.wide_at(scale)?.checked_rem(divisor.wide_at(scale)?)?.to_i128(),
         }
+    }
+
+    /// As `Long::over`. None if the divisor is zero, or 128 bits are too few.
+    #[inline(always)]
+    pub fn over(self, divisor: Self) -> Option<Self> {
+        let ((weight, first), (its_weight, its_first)) = (self.first_group(), divisor.first_group());
+        let exponent = (weight - its_weight - i64::from(first <= its_first)) * GROUP_DIGITS;
+        let scale = (SIGNIFICANT_DIGITS - exponent).max(self.scale.max(divisor.scale).into()) as usize;
+        let unit = POWERS.get(scale + usize::from(divisor.scale) - usize::from(self.scale))?;
+        let dividend = checked_mul(self.digits, *unit).filter(|&it| fits(it, MAX_DIGITS) && divisor.digits != 0)?;
+        Some(Self::new(divide_rounding(dividend, divisor.digits), scale as u8))
+    }
+
+    /// The power of 10,000 of its first group of digits, and that group.
+    #[inline(always)]
+    fn first_group(self) -> (i64, u64) {
+        let size = self.digits.unsigned_abs();
+        if size == 0 {
+            return (0, 0);
+        }
+        // Its bits leave two possibilities.
+        let most = ((u128::BITS - size.leading_zeros()) as usize * 1233) >> 12;
+        let last = most as i64 - i64::from(size < POWERS[most] as u128);
+        let weight = (last - i64::from(self.scale)).div_euclid(GROUP_DIGITS);
+        let dropped = i64::from(self.scale) + weight * GROUP_DIGITS;
+        let (down, up) = (POWERS[dropped.max(0) as usize], POWERS[(-dropped).max(0) as usize]);
+        let kept = u64::try_from(size).map_or_else(|_| (size / down as u128) as u64, |size| size / down as u64);
+        (weight, kept * up as u64)
     }
 
     fn wide_at(self, scale: u8) -> Option<i256> {

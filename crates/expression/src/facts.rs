@@ -23,8 +23,7 @@ pub fn can_fail(expr: &Expr) -> bool {
 /// Whether it can make a text of any length from a short one, so that one batch might take it minutes.
 pub fn can_swell(expr: &Expr) -> bool {
     let Expr::Call { function, args, .. } = expr else { return false };
-    let swells = matches!(function, Function::Builtin(id) if matches!(builtins::get(*id).name(), "repeat" | "lpad" | "rpad" | "format"));
-    swells || args.iter().any(can_swell)
+    call_can_swell(*function) || args.iter().any(can_swell)
 }
 
 /// Whether a NULL in any argument makes the result NULL.
@@ -36,6 +35,10 @@ pub fn is_strict(function: Function) -> bool {
         And | Or | IsNull | In | Case | Coalesce | OnlyRow => false,
         Builtin(id) => builtins::get(id).strict,
     }
+}
+
+pub(crate) fn call_can_swell(function: Function) -> bool {
+    matches!(function, Function::Builtin(id) if matches!(builtins::get(id).name(), "repeat" | "lpad" | "rpad" | "format"))
 }
 
 pub(crate) fn call_is_volatile(function: Function) -> bool {

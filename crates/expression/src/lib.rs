@@ -35,6 +35,7 @@ mod zone;
 
 pub use builtins::{Constraint, checked, function_signatures, key_bucket, key_range, quote_ident, signatures};
 pub use comoments::CoMoments;
+pub use decimal::Decimal;
 pub use display::display;
 pub use environment::{Environment, LiteralClock};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
@@ -47,7 +48,7 @@ pub use limit::{
 pub use long::Long;
 pub use moments::{LongPowerSums, Moments, PowerSums};
 pub use places::Places;
-pub use run::{Compiled, as_numeric, canonical, evaluate_constant, take, to_text};
+pub use run::{Compiled, as_numeric, as_scaled, canonical, evaluate_constant, take, to_text};
 pub use typing::{
     Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list, interpolate,
     is_paired_statistic, number_literal, pair, paired_statistic, spread, sum_type, summand_type,

@@ -74,10 +74,5 @@ pub fn text_bytes(value: &Value) -> usize {
 
 /// The size of the values alone.
 pub fn values_bytes(array: &dyn Array) -> usize {
-    match (array.as_string_opt::<i32>(), array.as_binary_opt::<i32>()) {
-        (Some(texts), _) => (texts.offsets()[texts.len()] - texts.offsets()[0]) as usize,
-        (_, Some(bytes)) => (bytes.offsets()[bytes.len()] - bytes.offsets()[0]) as usize,
-        _ if let Some(long) = array.as_binary_opt::<i64>() => (long.offsets()[long.len()] - long.offsets()[0]) as usize,
-        _ => array.data_type().primitive_width().unwrap_or(0) * array.len(),
-    }
+    model::form::varying_bytes(array) + array.data_type().primitive_width().unwrap_or(0) * array.len()
 }

@@ -43,7 +43,7 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     datatypes::DataType,
 };
-use model::Type;
+use model::{Type, form::Form};
 
 /// An array's own structs, and the owners of its buffers.
 const ARRAY_BYTES: usize = 256;
@@ -66,20 +66,16 @@ pub fn least_value_bytes(ty: Type) -> usize {
 /// A boolean counts as a byte, which is the least that it takes in a sort key, a hash table or an answer.
 pub fn batch_bytes(batch: &RecordBatch) -> usize {
     let bytes = |array: &ArrayRef| {
-        let (array, rows) = (model::form::flatten(array), array.len());
-        let with_offsets = |offsets: &[i32]| (offsets[rows] - offsets[0]) as usize + size_of_val(offsets);
-        let values_bytes = match array.data_type() {
+        let rows = array.len();
+        let fixed_bytes = match model::form::flat_type(array.data_type()) {
+            _ if Form::of(array) == Form::Scaled => rows * array.data_type().primitive_width().unwrap_or(0),
             DataType::Boolean => rows,
-            DataType::Utf8 => with_offsets(array.as_string().value_offsets()),
-            DataType::Binary => with_offsets(array.as_binary().value_offsets()),
-            DataType::LargeBinary => {
-                let offsets = array.as_binary::<i64>().value_offsets();
-                (offsets[rows] - offsets[0]) as usize + size_of_val(offsets)
-            }
-            DataType::FixedSizeBinary(width) => rows * *width as usize,
+            DataType::Utf8 | DataType::Binary => (rows + 1) * size_of::<i32>(),
+            DataType::LargeBinary => (rows + 1) * size_of::<i64>(),
+            DataType::FixedSizeBinary(width) => rows * width as usize,
             other => other.primitive_width().map_or_else(|| array.get_buffer_memory_size(), |width| rows * width),
         };
-        values_bytes + array.nulls().map_or(0, |_| rows.div_ceil(8))
+        fixed_bytes + model::form::varying_bytes(array) + array.nulls().map_or(0, |_| rows.div_ceil(8))
     };
     batch.columns().iter().map(bytes).sum()
 }

@@ -1,18 +1,26 @@
 //! The forms that a column can have in memory. They differ in size and speed, and never in their values.
 //!
-//! Any batch may have any form in any column, whatever the batch before it had. Code that has no loop for a form calls
-//! `flatten` first, which is always right. So a batch is bounded by what it takes once it is flat.
+//! Arrays are flat unless their consumer has asked for any form. Then any batch may have any form in any column, whatever
+//! the batch before it had. Code that has no loop for a form calls `flatten` first, which is always right. So a batch is
+//! bounded by what it takes once it is flat.
 
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, DictionaryArray, RecordBatch, UInt32Array},
-    compute::take,
-    datatypes::{DataType, Decimal64Type, Decimal128Type, Field, Schema, UInt32Type},
+    array::{Array, ArrayRef, AsArray, Decimal64Array, DictionaryArray, RecordBatch, RecordBatchOptions, UInt32Array},
+    buffer::BooleanBuffer,
+    compute,
+    datatypes::{DataType, Decimal64Type, Decimal128Type, Field, Schema, SchemaRef, UInt32Type},
 };
 use futures::{StreamExt, TryStreamExt};
 
-use crate::Batches;
+use crate::{Batches, Physical, Result, scaled, take};
+
+/// Entries are *even* if the longest has at most twice their mean length, and this much more.
+const EVEN_SLACK_BYTES: usize = 16;
+
+/// Hashing an entry costs about as much as copying the texts of this many rows.
+const ROWS_WORTH_AN_ENTRY: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Form {
@@ -23,35 +31,43 @@ pub enum Form {
     Dictionary,
     /// A decimal in 64 bits. The array has the precision of its type, which may be more digits than these values have.
     Narrow,
+    /// Numerics of no declared scale, each as an integer and its scale. See `scaled`.
+    Scaled,
 }
 
 impl Form {
-    pub const ALL: [Self; 3] = [Self::Flat, Self::Dictionary, Self::Narrow];
+    pub const ALL: [Self; 4] = [Self::Flat, Self::Dictionary, Self::Narrow, Self::Scaled];
 
     #[inline]
     pub fn of(array: &dyn Array) -> Self {
         match array.data_type() {
             DataType::Dictionary(..) => Self::Dictionary,
             DataType::Decimal64(..) => Self::Narrow,
+            DataType::Decimal256(..) => Self::Scaled,
             _ => Self::Flat,
         }
     }
 
     /// The same values in this form, or flat if they have no such form. It is for tests of consumers, so a dictionary
-    /// is as awkward as it may be: its entries are reversed and repeated, and NULLs are among both codes and entries.
+    /// is as awkward as it may be: its entries are reversed, some are shared and some repeated, and NULLs are among both codes and entries.
     pub fn example(self, array: &ArrayRef) -> ArrayRef {
         let flat = flatten(array);
         match (self, flat.data_type()) {
             (Self::Dictionary, _) => {
-                let reversed = || (0..flat.len() as u32).rev();
-                let entries = take(&flat, &UInt32Array::from_iter_values(reversed()), None).expect("they are its rows");
-                let codes =
-                    reversed().enumerate().map(|(row, code)| (flat.is_valid(row) || row % 2 == 0).then_some(code));
-                Arc::new(DictionaryArray::<UInt32Type>::new(codes.collect(), entries))
+                let (mut rows, is_same) = (Vec::new(), |a: usize, b: u32| *flat.slice(a, 1) == *flat.slice(b as usize, 1));
+                let mut code = |row: usize| {
+                    let known = rows.iter().take(12).position(|&known| is_same(row, known)).filter(|_| row % 16 != 1);
+                    rows.extend(known.is_none().then_some(row as u32));
+                    (flat.is_valid(row) || row.is_multiple_of(2)).then_some(known.unwrap_or(rows.len() - 1) as u32)
+                };
+                let codes: Vec<_> = (0..flat.len()).rev().map(&mut code).collect();
+                dictionary(codes.into_iter().rev().collect(), take(&flat, &rows.into()).expect("they are its rows"))
             }
-            (Self::Narrow, &DataType::Decimal128(precision, scale)) => {
-                let narrow = flat.as_primitive::<Decimal128Type>().try_unary::<_, Decimal64Type, _>(i64::try_from);
-                narrow.map_or(flat, |narrow| Arc::new(narrow.with_data_type(DataType::Decimal64(precision, scale))))
+            (Self::Narrow, _) => narrowed(&flat).map_or(flat, |narrow| Arc::new(narrow)),
+            (Self::Scaled, DataType::LargeBinary) => {
+                // Other types than numerics have such bytes too.
+                let scaled = scaled::from_flat(flat.as_binary()).map(|scaled| Arc::new(scaled) as ArrayRef);
+                scaled.filter(|scaled| *flatten(scaled) == *flat).unwrap_or(flat)
             }
             _ => flat,
         }
@@ -65,14 +81,148 @@ pub fn flatten(array: &ArrayRef) -> ArrayRef {
         Form::Flat => array.clone(),
         Form::Dictionary => {
             let dictionary = array.as_dictionary::<UInt32Type>();
-            flatten(&take(dictionary.values(), dictionary.keys(), None).expect("a flat array holds less than 2 GiB"))
+            flatten(&take(dictionary.values(), dictionary.keys()).expect("a flat array holds less than 2 GiB"))
         }
         Form::Narrow => {
             let narrow = array.as_primitive::<Decimal64Type>();
             let wide = DataType::Decimal128(narrow.precision(), narrow.scale());
             Arc::new(narrow.unary::<_, Decimal128Type>(i128::from).with_data_type(wide))
         }
+        Form::Scaled => scaled::to_flat(array.as_primitive()),
     }
+}
+
+/// The type of an array of this type, once it is flat.
+pub fn flat_type(ty: &DataType) -> DataType {
+    match ty {
+        DataType::Dictionary(_, entries) => flat_type(entries),
+        &DataType::Decimal64(precision, scale) => DataType::Decimal128(precision, scale),
+        DataType::Decimal256(..) => Physical::KeyedBytes.arrow(),
+        flat => flat.clone(),
+    }
+}
+
+/// A decimal in 64 bits, if it is one and all of its values fit.
+pub fn narrowed(array: &ArrayRef) -> Option<Decimal64Array> {
+    let &DataType::Decimal128(precision, scale) = array.data_type() else { return array.as_primitive_opt().cloned() };
+    let wide = array.as_primitive::<Decimal128Type>().values();
+    let (values, lost) = vectors::zip_noting(wide, wide, |it, _| (it as i64, ((it >> 64) as i64 ^ (it as i64 >> 63)) as u64));
+    let narrow = Decimal64Array::new(values.into(), array.nulls().cloned());
+    (lost == 0).then(|| narrow.with_data_type(DataType::Decimal64(precision, scale)))
+}
+
+/// The rows of `entries` that `codes` name, without a copy. The entries are no dictionary, and should be even.
+pub fn dictionary(codes: UInt32Array, entries: ArrayRef) -> ArrayRef {
+    if vectors::fold(codes.values(), 0, u32::max) as usize >= entries.len() {
+        return Arc::new(DictionaryArray::new(codes, entries));
+    }
+    // SAFETY: every code has an entry.
+    #[expect(unsafe_code, reason = "Arrow makes the same check, but a code at a time")]
+    Arc::new(unsafe { DictionaryArray::new_unchecked(codes, entries) })
+}
+
+/// The codes and the entries.
+#[inline]
+pub fn as_dictionary(array: &dyn Array) -> Option<(&UInt32Array, &ArrayRef)> {
+    array.as_dictionary_opt::<UInt32Type>().map(|dictionary| (dictionary.keys(), dictionary.values()))
+}
+
+/// Whether no value of a flat array is much longer than their mean. Only such values are made a dictionary's entries,
+/// so that its size can be judged without reading its codes.
+pub fn are_even(entries: &dyn Array) -> bool {
+    longest_bytes(entries) <= longest_even_bytes(entries)
+}
+
+/// Of the values of a flat array, if their lengths vary.
+pub fn longest_bytes(array: &dyn Array) -> usize {
+    fn longest<O: Copy + Ord + Default + std::ops::Sub<Output = O>>(offsets: &[O]) -> O {
+        vectors::widest(
+            #[inline(always)]
+            || {
+                let mut most = O::default();
+                for (&start, &end) in offsets.iter().zip(&offsets[1..]) {
+                    most = most.max(end - start);
+                }
+                most
+            },
+        )
+    }
+    match array.data_type() {
+        DataType::Utf8 => longest(array.as_string::<i32>().offsets()) as usize,
+        DataType::Binary => longest(array.as_binary::<i32>().offsets()) as usize,
+        DataType::LargeBinary => longest(array.as_binary::<i64>().offsets()) as usize,
+        _ => 0,
+    }
+}
+
+/// None of these entries is longer, if they are even.
+pub fn longest_even_bytes(entries: &dyn Array) -> usize {
+    2 * varying_bytes(entries) / entries.len().max(1) + EVEN_SLACK_BYTES
+}
+
+/// The bytes of all values whose lengths vary. A dictionary's rows count as much as its mean entry.
+pub fn varying_bytes(array: &dyn Array) -> usize {
+    let between = |offsets: &[i32]| (offsets[array.len()] - offsets[0]) as usize;
+    match array.data_type() {
+        DataType::Utf8 => between(array.as_string().offsets()),
+        DataType::Binary => between(array.as_binary().offsets()),
+        DataType::LargeBinary => {
+            let offsets = array.as_binary::<i64>().offsets();
+            (offsets[array.len()] - offsets[0]) as usize
+        }
+        _ => as_dictionary(array).map_or(0, |(_, entries)| varying_bytes(entries) * array.len() / entries.len().max(1)),
+    }
+}
+
+/// The positions of the set bits, in order.
+pub fn positions(bits: &BooleanBuffer) -> Vec<u32> {
+    vectors::positions(&bits.bit_chunks().iter_padded().collect::<Vec<_>>())
+}
+
+/// A batch of arrays in any form. Each must have the same flat type as its field in `schema`.
+pub fn batch(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let is_other_form = |(field, array): &(&Arc<Field>, &ArrayRef)| {
+        field.data_type() != array.data_type() && flat_type(field.data_type()) == flat_type(array.data_type())
+    };
+    let field = |pair: (&Arc<Field>, &ArrayRef)| match is_other_form(&pair) {
+        true => Arc::new(Field::new(pair.0.name(), pair.1.data_type().clone(), true)),
+        false => pair.0.clone(),
+    };
+    let pairs = || schema.fields().iter().zip(&arrays);
+    let schema = match schema.fields().len() == arrays.len() && pairs().any(|pair| is_other_form(&pair)) {
+        true => Arc::new(Schema::new(pairs().map(field).collect::<arrow::datatypes::Fields>())),
+        false => schema.clone(),
+    };
+    Ok(RecordBatch::try_new_with_options(schema, arrays, &RecordBatchOptions::new().with_row_count(Some(rows)))?)
+}
+
+/// The rows of at least one batch, in order. A column keeps its form if it has the same one in all, and that pays.
+pub fn concat(batches: &[RecordBatch]) -> Result<RecordBatch> {
+    if let [only] = batches {
+        return Ok(only.clone());
+    }
+    let column = |at: usize| concat_arrays(batches.iter().map(|batch| batch.column(at).clone()).collect());
+    let arrays = (0..batches[0].num_columns()).map(column).collect::<Result<_>>()?;
+    batch(batches[0].schema_ref(), arrays, batches.iter().map(RecordBatch::num_rows).sum())
+}
+
+fn concat_arrays(mut arrays: Vec<ArrayRef>) -> Result<ArrayRef> {
+    if let Some(parts) = arrays.iter().map(|array| as_dictionary(array)).collect::<Option<Vec<_>>>() {
+        if parts.iter().all(|(_, entries)| Arc::ptr_eq(entries, parts[0].1)) {
+            let codes = compute::concat(&parts.iter().map(|&(codes, _)| codes as _).collect::<Vec<_>>())?;
+            return Ok(dictionary(codes.as_primitive().clone(), parts[0].1.clone()));
+        }
+        let [rows, entries] = parts.iter().fold([0, 0], |sums, part| [sums[0] + part.0.len(), sums[1] + part.1.len()]);
+        if entries * ROWS_WORTH_AN_ENTRY <= rows
+            && let Some(united) = crate::dictionary::unite(&arrays, entries, usize::MAX)
+        {
+            return Ok(united);
+        }
+    }
+    if arrays.iter().any(|array| array.data_type() != arrays[0].data_type() || Form::of(array) == Form::Dictionary) {
+        arrays = arrays.iter().map(flatten).collect();
+    }
+    Ok(compute::concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
 }
 
 pub fn flatten_batch(batch: RecordBatch) -> RecordBatch {
@@ -85,11 +235,8 @@ pub fn flatten_stream(batches: Batches) -> Batches {
 
 /// The batch with each column in the form that `change` gives it.
 pub fn map_columns(batch: &RecordBatch, change: impl FnMut(&ArrayRef) -> ArrayRef) -> RecordBatch {
-    let arrays: Vec<_> = batch.columns().iter().map(change).collect();
-    let field = |(old, array): (&Arc<Field>, &ArrayRef)| Field::clone(old).with_data_type(array.data_type().clone());
-    let schema = Schema::new(batch.schema_ref().fields().iter().zip(&arrays).map(field).collect::<Vec<_>>());
-    let options = arrow::array::RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(schema.into(), arrays, &options).expect("each column keeps its rows")
+    let arrays = batch.columns().iter().map(change).collect();
+    self::batch(batch.schema_ref(), arrays, batch.num_rows()).expect("each column keeps its rows and its type")
 }
 
 #[cfg(test)]

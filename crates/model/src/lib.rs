@@ -5,6 +5,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
 mod cluster_version;
+pub mod dictionary;
 mod error;
 mod expr;
 pub mod form;
@@ -21,10 +22,12 @@ pub mod plan;
 mod properties;
 mod right;
 mod row_id;
+pub mod scaled;
 mod shard_map;
 mod stats;
 mod stored;
 mod table;
+mod take;
 pub mod temporary;
 mod types;
 mod value;
@@ -41,6 +44,7 @@ pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
+pub use take::{take, take_bits, take_primitive};
 pub use types::{Numeric, Temporal, Type, schema_of};
 pub use value::{Float, Value};
 

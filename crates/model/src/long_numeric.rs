@@ -80,6 +80,42 @@ pub fn write(is_negative: bool, digits: &[u8], scale: usize, out: &mut Vec<u8>) 
 /// Appends `number` over ten to the power of `scale`.
 #[inline]
 pub fn write_fixed(number: i128, scale: usize, out: &mut Vec<u8>) {
+    const HALF: u128 = 100_u128.pow(8);
+    let (size, fraction) = (number.unsigned_abs(), scale.div_ceil(2));
+    if size >= HALF * HALF / 10 || fraction >= 16 {
+        return write_wide(number, scale, out);
+    }
+    // The sixteen digits are the bytes of one integer, so that no step loops over them.
+    let size = size * if scale % 2 == 1 { 10 } else { 1 };
+    let high = if size < HALF { 0 } else { size / HALF };
+    let digits = u128::from(eight_digits(high as u64)) << 64 | u128::from(eight_digits((size - high * HALF) as u64));
+    let whole = (16 - digits.leading_zeros() as usize / 8).saturating_sub(fraction);
+    let dropped = fraction.min(digits.trailing_zeros() as usize / 8);
+    let ends_in_zero = ((digits >> (8 * dropped)) as u8).is_multiple_of(10);
+    let zeros = scale - (2 * (fraction - dropped)).saturating_sub(ends_in_zero.into());
+    let (mask, end) = ((number >> 127) as u128, 2 + whole + fraction - dropped);
+    let stored = (digits + u128::MAX / 255).unbounded_shl(8 * (16 - whole - fraction) as u32) ^ mask;
+
+    let start = out.len();
+    out.extend_from_slice(&[0; 36]);
+    let bytes = &mut out[start..];
+    bytes[..2].copy_from_slice(&((NOT_NEGATIVE | whole as u16) ^ mask as u16).to_be_bytes());
+    bytes[2..18].copy_from_slice(&stored.to_be_bytes());
+    bytes[end] = mask as u8;
+    bytes[end + 1..end + 17].fill(2);
+    bytes[end + 1 + zeros / 2] = 1;
+    out.truncate(start + end + 1 + zeros.div_ceil(2));
+}
+
+/// The digits of a number below `100^8`, one in each byte.
+#[inline(always)]
+fn eight_digits(number: u64) -> u64 {
+    let two = |number: u32| (number / 100) << 8 | (number % 100);
+    let four = |number: u32| u64::from(two(number / 10_000) << 16 | two(number % 10_000));
+    four((number / 100_000_000) as u32) << 32 | four((number % 100_000_000) as u32)
+}
+
+fn write_wide(number: i128, scale: usize, out: &mut Vec<u8>) {
     let (mut digits, mut start, mut rest) = ([0; 21], 21, number.unsigned_abs());
     let mut push = |digit: u8| {
         start -= 1;
@@ -195,6 +231,18 @@ mod tests {
         let mut out = Vec::new();
         write_fixed(number, scale, &mut out);
         out
+    }
+
+    #[test]
+    fn short_and_wide_numbers_are_written_alike() {
+        let sizes = (0..36).flat_map(|zeros| [0, 1, 9, 10, 37, 101].map(|first| first * 10_i128.pow(zeros)));
+        for number in sizes.flat_map(|size| [size, size - 1, -size, -size - 1]) {
+            for scale in 0..40 {
+                let mut wide = Vec::new();
+                write_wide(number, scale, &mut wide);
+                assert_eq!(bytes(number, scale), wide, "{number} at scale {scale}");
+            }
+        }
     }
 
     #[test]

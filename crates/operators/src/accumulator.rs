@@ -4,7 +4,7 @@ use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{array::*, datatypes::*};
 use expression::{CoMoments, LongPowerSums, Moments, PowerSums};
-use model::{Aggregate, Error, Float, Physical, Result, SqlState, Type, Value, hash::interval_nanos};
+use model::{Aggregate, Error, Float, Physical, Result, SqlState, Type, Value, form::{Form, flatten}, hash::interval_nanos};
 
 use crate::{
     cells::{CellStore, Cells, each_integer, is_integer, nulls_of},
@@ -16,6 +16,11 @@ use crate::{
 pub trait Accumulator: Clone + Default + Send + Sync + 'static {
     /// Whether `heap_bytes` can be above zero.
     const USES_HEAP: bool = false;
+
+    /// An argument of any form, in one that `add` can read.
+    fn readable(arg: &ArrayRef) -> ArrayRef {
+        flatten(arg)
+    }
 
     /// Calls `visit` with the accumulator of each single row, NULL or not, and with that row's element of `beside`.
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, visit: impl FnMut(B, Self));
@@ -85,6 +90,10 @@ pub fn choose<W: WithAccumulator>(function: Aggregate, ty: Type, maker: W) -> W:
     }
 }
 
+fn flat_or_narrow(array: &ArrayRef) -> ArrayRef {
+    if Form::of(array) == Form::Narrow { array.clone() } else { flatten(array) }
+}
+
 /// The argument of `count(*)`: that many rows, none of them NULL.
 pub fn no_argument(rows: usize) -> ArrayRef {
     Arc::new(StructArray::new_empty_fields(rows, None))
@@ -95,6 +104,10 @@ pub fn no_argument(rows: usize) -> ArrayRef {
 struct Count<const OF_COUNTS: bool>(i64);
 
 impl<const OF_COUNTS: bool> Accumulator for Count<OF_COUNTS> {
+    fn readable(arg: &ArrayRef) -> ArrayRef {
+        if OF_COUNTS { flatten(arg) } else { Arc::new(StructArray::new_empty_fields(arg.len(), arg.logical_nulls())) }
+    }
+
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         match OF_COUNTS {
             true => each_integer(arg, beside, |b, count| visit(b, Self(count))),
@@ -124,11 +137,15 @@ struct ExactSum {
 }
 
 impl Accumulator for ExactSum {
+    fn readable(arg: &ArrayRef) -> ArrayRef {
+        flat_or_narrow(arg)
+    }
+
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         let one = |sum| Self { sum, carries: 0, any: true };
-        match arg.as_primitive_opt::<Decimal128Type>() {
-            Some(decimals) => beside.zip(decimals.values().iter()).for_each(|(b, &value)| visit(b, one(value))),
-            None => each_integer(arg, beside, |b, value| visit(b, one(value.into()))),
+        match arg.data_type() {
+            DataType::Decimal64(..) | DataType::Decimal128(..) => i128::each(arg, beside, |b, value| visit(b, one(value))),
+            _ => each_integer(arg, beside, |b, value| visit(b, one(value.into()))),
         }
     }
 
@@ -290,7 +307,10 @@ impl Scalar for i64 {
 
 impl Scalar for i128 {
     fn each<B>(array: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
-        beside.zip(array.as_primitive::<Decimal128Type>().values()).for_each(|(b, &value)| visit(b, value));
+        match array.as_primitive_opt::<Decimal64Type>() {
+            Some(narrow) => beside.zip(narrow.values()).for_each(|(b, &value)| visit(b, value.into())),
+            None => beside.zip(array.as_primitive::<Decimal128Type>().values()).for_each(|(b, &value)| visit(b, value)),
+        }
     }
 
     fn compare(&self, other: &Self) -> Ordering {
@@ -351,6 +371,10 @@ impl<T, const GREATEST: bool> Default for Extreme<T, GREATEST> {
 }
 
 impl<T: Scalar, const GREATEST: bool> Accumulator for Extreme<T, GREATEST> {
+    fn readable(arg: &ArrayRef) -> ArrayRef {
+        flat_or_narrow(arg)
+    }
+
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         T::each(arg, beside, |b, value| visit(b, Self(Some(value))));
     }

@@ -3,17 +3,16 @@
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array},
+    array::{Array, ArrayRef, RecordBatch, UInt32Array},
     buffer::OffsetBuffer,
-    compute::concat_batches,
     datatypes::{DataType, SchemaRef},
 };
 use async_stream::try_stream;
 use futures::StreamExt;
-use model::{Batches, Column, Error, Result, schema_of};
+use model::{Batches, Column, Error, Result, form::{self, Form}, schema_of};
 
 use crate::{
-    cells::{Cells, offset_bytes},
+    cells::{Cells, offset_bytes, width_bytes},
     limits::Limits,
     workers::yield_if_due,
 };
@@ -21,9 +20,9 @@ use crate::{
 /// Rows wait for at most this many later batches, so that a LIMIT above a rare match does not wait for the whole input.
 const MOST_WAITED_BATCHES: usize = 256;
 
+/// The arrays may have any form.
 pub fn new_batch(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
+    form::batch(schema, arrays, rows)
 }
 
 pub fn schema_for(columns: &[Column]) -> SchemaRef {
@@ -47,7 +46,7 @@ pub fn canonical_columns(batch: &RecordBatch, positions: &[usize]) -> Vec<ArrayR
 /// An array is copied at most once, however many keys name it.
 pub fn canonical_arrays<'a>(arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Vec<ArrayRef> {
     let mut copies = HashMap::new();
-    let canonical = |array: &ArrayRef| match is_copied(array.data_type()) {
+    let canonical = |array: &ArrayRef| match Form::of(array) != Form::Flat || is_copied(array.data_type()) {
         true => copies.entry(Arc::as_ptr(array).cast::<()>()).or_insert_with(|| expression::canonical(array)).clone(),
         false => array.clone(),
     };
@@ -63,6 +62,11 @@ pub fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
     let rows = UInt32Array::from(rows);
     let arrays = batch.columns().iter().map(|array| expression::take(array, &rows));
     new_batch(batch.schema_ref(), arrays.collect::<Result<_>>()?, rows.len())
+}
+
+/// Whether it is a dictionary that keeps more alive than its rows would take if they were flat.
+pub fn is_sparse_dictionary(array: &ArrayRef) -> bool {
+    form::as_dictionary(array).is_some_and(|(codes, entries)| entries.len() > codes.len())
 }
 
 /// `batch`, or a copy of it if it keeps much more memory alive than its rows need. For batches that are kept for long.
@@ -105,6 +109,8 @@ pub struct Widths {
     /// What a row of NULLs takes.
     pub fixed_bytes: usize,
     offsets: Vec<OffsetBuffer<i32>>,
+    /// Of dictionaries: their codes, and the offsets of their entries.
+    coded: Vec<(UInt32Array, OffsetBuffer<i32>)>,
     /// No row is wider.
     pub most_bytes: usize,
 }
@@ -113,14 +119,20 @@ impl Widths {
     pub fn new<'a>(arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Self {
         let mut widths = Self::default();
         for array in arrays {
-            match Cells::new(array) {
-                Cells::Bits(_) => widths.fixed_bytes += 1,
-                Cells::Fixed { width, .. } => widths.fixed_bytes += width,
-                Cells::Varying { offsets, .. } => {
-                    widths.fixed_bytes += offset_bytes(array);
-                    widths.most_bytes += offsets.windows(2).map(|ends| ends[1] - ends[0]).max().unwrap_or(0) as usize;
-                    widths.offsets.push(offsets);
-                }
+            let (codes, values) = form::as_dictionary(array).map_or((None, array), |(codes, all)| (Some(codes), all));
+            let Cells::Varying { offsets, .. } = Cells::new(values) else {
+                let width = width_bytes(&form::flat_type(values.data_type())).or(width_bytes(values.data_type()));
+                widths.fixed_bytes += width.unwrap_or(0);
+                continue;
+            };
+            widths.fixed_bytes += offset_bytes(values);
+            widths.most_bytes += match is_sparse_dictionary(array) {
+                true => form::longest_even_bytes(values),
+                false => form::longest_bytes(values),
+            };
+            match codes {
+                Some(codes) => widths.coded.push((codes.clone(), offsets)),
+                None => widths.offsets.push(offsets),
             }
         }
         widths.most_bytes += widths.fixed_bytes;
@@ -128,7 +140,11 @@ impl Widths {
     }
 
     pub fn of(&self, row: usize) -> usize {
-        self.fixed_bytes + self.offsets.iter().map(|offsets| (offsets[row + 1] - offsets[row]) as usize).sum::<usize>()
+        let length = |offsets: &OffsetBuffer<i32>, at: usize| (offsets[at + 1] - offsets[at]) as usize;
+        let coded = self.coded.iter().filter(|(codes, _)| codes.is_valid(row));
+        self.fixed_bytes
+            + self.offsets.iter().map(|offsets| length(offsets, row)).sum::<usize>()
+            + coded.map(|(codes, offsets)| length(offsets, codes.value(row) as usize)).sum::<usize>()
     }
 }
 
@@ -209,6 +225,13 @@ impl Waiting {
             self.rows += batch.num_rows();
             self.bytes += bytes;
             self.arrays += batch.num_columns();
+            // Many small batches must not each keep other entries alive.
+            let mut firsts = self.batches.first().unwrap_or(&batch).columns().iter();
+            let entries = |array: &ArrayRef| form::as_dictionary(array).map(|(_, entries)| Arc::as_ptr(entries).addr());
+            let batch = form::map_columns(&batch, |array| {
+                let is_other = firsts.next().and_then(entries) != entries(array);
+                if is_other && is_sparse_dictionary(array) { form::flatten(array) } else { array.clone() }
+            });
             self.batches.push(batch);
         }
         self.waited_batches += usize::from(self.rows > 0);
@@ -216,7 +239,7 @@ impl Waiting {
 
     fn take(&mut self) -> Result<RecordBatch> {
         let Self { batches, .. } = std::mem::take(self);
-        Ok(concat_batches(batches[0].schema_ref(), &batches)?)
+        form::concat(&batches)
     }
 }
 

@@ -58,6 +58,24 @@ impl Spread {
     }
 }
 
+/// Runs `$body` with `Spread::place`, compiled anew for each kind of spread, so that its loops have no branch.
+macro_rules! with_spread {
+    ($spread:expr, |$place:ident| $body:expr) => {
+        match $spread {
+            Spread::Scattered => {
+                let $place = |code, places| Spread::Scattered.place(code, places);
+                $body
+            }
+            Spread::InOrder { shift_bits } => {
+                let $place = move |code, places| Spread::InOrder { shift_bits }.place(code, places);
+                $body
+            }
+        }
+    };
+}
+
+pub(crate) use with_spread;
+
 /// Spreads any pattern of codes over the high bits.
 #[inline(always)]
 pub fn scatter(code: u64) -> u64 {
@@ -194,7 +212,7 @@ impl Buckets {
 
 /// Unlike `contains`, it is done a vector at a time.
 pub fn has_none(numbers: &[u32]) -> bool {
-    numbers.iter().fold(false, |any, &number| any | (number == NONE))
+    vectors::fold(numbers, 0, u32::max) == NONE
 }
 
 /// As `vec![value; count]`, which would take seconds on a large node without a poll.

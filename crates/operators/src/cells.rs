@@ -7,7 +7,7 @@ use arrow::{
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
-use model::{Result, Type, long_numeric};
+use model::{Result, Type, form, long_numeric};
 
 /// The values of an array. What lies under a NULL means nothing.
 pub enum Cells {
@@ -71,6 +71,18 @@ pub fn offset_bytes(array: &dyn Array) -> usize {
     if *array.data_type() == DataType::LargeBinary { size_of::<i64>() } else { size_of::<i32>() }
 }
 
+/// Exactly what the array takes once it is flat, without the marks of its NULLs. It is not scaled.
+pub fn flat_bytes(array: &ArrayRef) -> usize {
+    if let Some(width) = width_bytes(&form::flat_type(array.data_type())) {
+        return array.len() * width;
+    }
+    let Some((codes, entries)) = form::as_dictionary(array) else {
+        return form::varying_bytes(array) + array.len() * offset_bytes(array);
+    };
+    let cells = Cells::new(entries);
+    codes.iter().flatten().map(|code| cells.get(code as usize).len()).sum::<usize>() + array.len() * offset_bytes(entries)
+}
+
 /// Whether `each_integer` can read the type.
 pub fn is_integer(ty: Type) -> bool {
     ty.physical().is_integer()
@@ -106,8 +118,37 @@ pub fn each_integer<B>(array: &dyn Array, beside: impl Iterator<Item = B>, mut v
 }
 
 #[inline(always)]
-pub fn map_integers<T>(array: &dyn Array, map: impl Fn(i64) -> T) -> Vec<T> {
-    with_integers!(array, |values| values.map(map).collect())
+pub fn map_integers<T>(array: &dyn Array, map: impl Fn(i64) -> T + Copy) -> Vec<T> {
+    let narrow = |values: &[i32]| vectors::map(values, move |value| map(value.into()));
+    let wide = |values: &[i64]| vectors::map(values, map);
+    match array.data_type() {
+        DataType::Int32 => narrow(array.as_primitive::<Int32Type>().values()),
+        DataType::Date32 => narrow(array.as_primitive::<Date32Type>().values()),
+        DataType::Int64 => wide(array.as_primitive::<Int64Type>().values()),
+        _ => wide(&with_integers!(array, |values| values.collect::<Vec<_>>())),
+    }
+}
+
+/// The least and the greatest value, if it is a flat array of integers that are not all NULL.
+pub fn bounds_of(array: &ArrayRef) -> Option<(i64, i64)> {
+    fn of<T: ArrowPrimitiveType<Native: Ord + Into<i64>>>(array: &ArrayRef) -> Option<(i64, i64)> {
+        let mut values = array.as_primitive::<T>().values().clone();
+        if let Some(nulls) = nulls_of(array) {
+            values = vectors::gather(&values, &form::positions(nulls.inner())).into();
+        }
+        let first = *values.first()?;
+        let (least, greatest) = vectors::fold(&values, (first, first), |(low, high), it| (low.min(it), high.max(it)));
+        Some((least.into(), greatest.into()))
+    }
+    match array.data_type() {
+        DataType::Boolean => Some((0, 1)),
+        DataType::Int16 => of::<Int16Type>(array),
+        DataType::Int32 => of::<Int32Type>(array),
+        DataType::Int64 => of::<Int64Type>(array),
+        DataType::Date32 => of::<Date32Type>(array),
+        DataType::Timestamp(..) => of::<TimestampMicrosecondType>(array),
+        _ => None,
+    }
 }
 
 /// The array's NULLs, unless it has none.

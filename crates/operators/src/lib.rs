@@ -50,12 +50,15 @@ pub struct Context {
 ///
 /// No work is done until a stream is polled. The streams wait for one another, so all must be polled, or all dropped.
 /// There is at least one, and exactly one if the output is ordered. An input may be dropped before its end.
+///
+/// The inputs may have any form, and the output is flat.
 pub fn run(plan: &Plan, inputs: Vec<Vec<Batches>>, context: &Context) -> Result<Vec<Batches>> {
-    run_within(plan, inputs, &Limits::new(context), ProbeFilter::default())
+    let outputs = run_in_any_form(plan, inputs, context, ProbeFilter::default())?;
+    Ok(outputs.into_iter().map(model::form::flatten_stream).collect())
 }
 
-/// Like `run` for a join, which fills in `filter` before it first polls its probe side.
-pub fn run_join(
+/// Like `run`, but the output need not be flat. A join fills in `filter` before it first polls its probe side.
+pub fn run_in_any_form(
     plan: &Plan,
     inputs: Vec<Vec<Batches>>,
     context: &Context,
@@ -78,17 +81,18 @@ fn run_within(
     for streams in inputs.iter_mut().filter(|streams| streams.is_empty()) {
         streams.push(workers::empty());
     }
-    // No operator has loops for other forms yet. One that gains them takes its input as it comes.
+    // An operator that has loops for other forms takes its input as it comes.
+    let as_is = std::mem::take::<Vec<Batches>>;
     let take = |streams: &mut Vec<Batches>| streams.drain(..).map(model::form::flatten_stream).collect::<Vec<_>>();
     match (&plan.operator, inputs.as_mut_slice()) {
         (Operator::Values(rows), []) => Ok(vec![streaming::values(plan, rows, limits)]),
         (Operator::Series(series), []) => Ok(vec![streaming::series(plan, *series, limits)?]),
-        (Operator::Filter(condition), [input]) => streaming::filter(plan, condition, take(input), limits),
-        (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, take(input), limits),
+        (Operator::Filter(condition), [input]) => streaming::filter(plan, condition, as_is(input), limits),
+        (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, as_is(input), limits),
         (Operator::Limit { offset, count }, [input]) => Ok(vec![streaming::limit(plan, *offset, *count, take(input))?]),
         (Operator::Union, inputs) => Ok(streaming::union(inputs.iter_mut().map(take).collect())),
-        (Operator::Join(join), [left, right]) => join::run(plan, join, [take(left), take(right)], limits, filter),
-        (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, take(input), limits),
+        (Operator::Join(join), [left, right]) => join::run(plan, join, [as_is(left), as_is(right)], limits, filter),
+        (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, as_is(input), limits),
         (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, take(input), limits)?]),
         (Operator::Window(window), [input]) => Ok(vec![window::run(plan, window, take(input), limits)?]),
         (other, inputs) => Err(Error::internal(format!("cannot run {other:?} on {} inputs", inputs.len()))),

@@ -2,21 +2,58 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryBuilder, LargeBinaryBuilder};
-use expression::{Long, LongPowerSums};
-use model::{Result, Type, long_numeric::key};
+use arrow::{array::{Array, ArrayRef, AsArray, BinaryBuilder, LargeBinaryBuilder}, datatypes::Decimal256Type};
+use expression::{Decimal, Long, LongPowerSums};
+use model::{Result, Type, form::flatten, long_numeric::{self, key}, scaled};
 
 use crate::accumulator::{ALLOCATION_BYTES, Accumulator, add_cells};
 
-/// It has the greatest scale of its terms.
+/// It has the greatest scale of its terms. They are added in 128 bits, and only what does not fit there goes into `rest`.
 #[derive(Clone, Default)]
-pub struct LongSum(Option<Long>);
+pub struct LongSum {
+    digits: i128,
+    scale: u8,
+    any: bool,
+    rest: Option<Box<Long>>,
+}
 
 impl LongSum {
+    /// Returns by how much its heap bytes grew.
+    #[inline(always)]
+    fn add_short(&mut self, (digits, scale): (i128, u8)) -> isize {
+        self.any = true;
+        if scale <= self.scale
+            && let Some(sum) = Decimal::new(digits, scale).raised_to(self.scale).and_then(|it| it.checked_add(self.digits))
+        {
+            self.digits = sum;
+            return 0;
+        }
+        self.make_room_and_add(digits, scale)
+    }
+
+    #[cold]
+    fn make_room_and_add(&mut self, digits: i128, scale: u8) -> isize {
+        let (own, before_bytes) = (Decimal::new(self.digits, self.scale), self.heap_bytes());
+        let sum = (scale > own.scale).then(|| own.raised_to(scale)?.checked_add(digits)).flatten();
+        if sum.is_none() {
+            self.add_long(&own.into());
+        }
+        (self.digits, self.scale) = (sum.unwrap_or(digits), scale);
+        self.heap_bytes() as isize - before_bytes as isize
+    }
+
     /// A short term can make a sum kilobytes longer. None is added once the statement has been stopped, and `finish` then fails.
-    fn add_term(&mut self, term: &Long) {
+    fn add_long(&mut self, term: &Long) {
+        self.any = true;
         if memory::check().is_ok() {
-            self.0.get_or_insert_default().add(term);
+            self.rest.get_or_insert_default().add(term);
+        }
+    }
+
+    fn add_flat(&mut self, value: &[u8]) {
+        match scaled::read(value) {
+            Some(short) => _ = self.add_short(short),
+            None => self.add_long(&Long::read(value)),
         }
     }
 }
@@ -24,30 +61,54 @@ impl LongSum {
 impl Accumulator for LongSum {
     const USES_HEAP: bool = true;
 
+    fn readable(arg: &ArrayRef) -> ArrayRef {
+        expression::as_scaled(arg).map_or_else(|| flatten(arg), |scaled| Arc::new(scaled))
+    }
+
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
-        beside.zip(arg.as_binary::<i64>()).for_each(|(b, value)| visit(b, Self(value.map(Long::read))));
+        for (b, value) in beside.zip(arg.as_binary::<i64>()) {
+            let mut one = Self::default();
+            value.into_iter().for_each(|value| one.add_flat(value));
+            visit(b, one);
+        }
     }
 
     fn merge(&mut self, later: &Self) {
-        later.0.iter().for_each(|term| self.add_term(term));
+        if later.any {
+            self.add_short((later.digits, later.scale));
+        }
+        later.rest.iter().for_each(|term| self.add_long(term));
     }
 
     fn finish(accumulators: &[Self], _: Type) -> Result<ArrayRef> {
         let (mut sums, mut bytes) = (LargeBinaryBuilder::with_capacity(accumulators.len(), 0), Vec::new());
-        for Self(sum) in accumulators {
+        for &Self { digits, scale, any, ref rest } in accumulators {
             memory::check()?;
             bytes.clear();
-            sums.append_option(sum.as_ref().map(|sum| sum.write(&mut bytes)).transpose()?.map(|()| &bytes));
+            match rest {
+                Some(rest) => Long::new(digits, scale.into()).plus(rest).write(&mut bytes)?,
+                None => long_numeric::write_fixed(digits, scale.into(), &mut bytes),
+            }
+            sums.append_option(any.then_some(&bytes));
         }
         Ok(Arc::new(sums.finish()))
     }
 
     fn heap_bytes(&self) -> usize {
-        self.0.as_ref().map_or(0, |sum| sum.heap_bytes() + ALLOCATION_BYTES)
+        self.rest.as_ref().map_or(0, |rest| size_of::<Long>() + rest.heap_bytes() + ALLOCATION_BYTES)
     }
 
     fn add(accumulators: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
-        add_cells(accumulators, groups, arg, |sum, value| sum.add_term(&Long::read(value)))
+        let Some(terms) = arg.as_primitive_opt::<Decimal256Type>() else {
+            return add_cells(accumulators, groups, arg, Self::add_flat);
+        };
+        let (mut grown_bytes, nulls) = (0, terms.nulls());
+        for (row, (&group, &term)) in groups.iter().zip(terms.values()).enumerate() {
+            if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
+                grown_bytes += accumulators[group as usize].add_short(scaled::parts(term));
+            }
+        }
+        grown_bytes
     }
 }
 

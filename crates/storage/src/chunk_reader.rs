@@ -13,7 +13,7 @@ use arrow::{
     datatypes::UInt32Type,
 };
 use expression::take;
-use model::{Result, Type};
+use model::{Result, Type, form};
 
 use crate::{
     index::{Chunk, Encoding, Page},
@@ -63,9 +63,12 @@ impl<'a> ChunkReader<'a> {
         Self { ty, chunk, dictionary: None, decoded: None, is_tested }
     }
 
+    /// The result may have any form.
     pub fn read(&mut self, selection: &Selection, source: &mut PageSource) -> Result<ArrayRef> {
-        if let Some(dictionary) = self.dictionary_of_all_rows(source)? {
-            return take(&dictionary, &self.keys(selection, source)?);
+        if let Some(entries) = self.dictionary_of_all_rows(source)? {
+            let keys = self.keys(selection, source)?;
+            let is_smaller = entries.len() < keys.len() && form::are_even(&entries);
+            return if is_smaller { Ok(form::dictionary(keys, entries)) } else { take(&entries, &keys) };
         }
         self.gather(selection, source, true)
     }
@@ -156,23 +159,17 @@ impl Decoded {
             (Self::Values(values), None) => values.slice(start, rows),
             (Self::Values(values), Some(picked)) => take(&values.slice(start, rows), &UInt32Array::new(picked, None))?,
             (Self::Keys(keys), None) => Arc::new(UInt32Array::new(keys.slice(start, rows), None)),
-            (Self::Keys(keys), Some(picked)) => Arc::new(UInt32Array::from_iter_values(at(&keys[range], &picked))),
+            (Self::Keys(keys), Some(picked)) => Arc::new(UInt32Array::from(vectors::gather(&keys[range], &picked))),
             (Self::Offsets { base, offsets, nulls }, None) => {
                 let nulls = nulls.as_ref().map(|nulls| nulls.slice(start, rows));
-                widen(ty, *base, offsets[range].iter().copied(), nulls)
+                widen(ty, *base, &offsets[range], nulls)
             }
             (Self::Offsets { base, offsets, nulls }, Some(picked)) => {
-                let pick = |nulls: &NullBuffer| {
-                    BooleanBuffer::collect_bool(picked.len(), |row| nulls.is_valid(start + picked[row] as usize)).into()
-                };
-                widen(ty, *base, at(&offsets[range], &picked), nulls.as_ref().map(pick))
+                let pick = |nulls: &NullBuffer| model::take_bits(&nulls.inner().slice(start, rows), &picked).into();
+                widen(ty, *base, &vectors::gather(&offsets[range], &picked), nulls.as_ref().map(pick))
             }
         })
     }
-}
-
-fn at(numbers: &[u32], rows: &[u32]) -> impl Iterator<Item = u32> {
-    rows.iter().map(move |&row| numbers[row as usize])
 }
 
 impl Selection {
@@ -184,17 +181,7 @@ impl Selection {
     /// The rows whose bit is set, counted from the start of the range. The list is made once for all columns.
     pub fn picked(&self) -> Option<&ScalarBuffer<u32>> {
         let mask = self.mask.as_ref()?;
-        Some(self.picked.get_or_init(|| {
-            let mut picked = Vec::with_capacity(self.rows);
-            for (mut word, start) in mask.bit_chunks().iter_padded().zip((0..).step_by(64)) {
-                picked.extend((0..word.count_ones()).map(|_| {
-                    let row = start + word.trailing_zeros();
-                    word &= word - 1;
-                    row
-                }));
-            }
-            picked.into()
-        }))
+        Some(self.picked.get_or_init(|| form::positions(mask).into()))
     }
 
     /// As `picked`, for a part of the range.

@@ -1,11 +1,11 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions, new_null_array},
+    array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, new_null_array},
     buffer::BooleanBuffer,
     datatypes::SchemaRef,
 };
-use model::{BATCH_BYTES, Error, Result, Type};
+use model::{BATCH_BYTES, Error, Result, Type, form};
 
 use crate::{
     ScanRequest, SegmentFile,
@@ -27,7 +27,7 @@ pub(crate) struct GroupReader<'a> {
     /// One for each of the request's columns, but for ids that are not stored and columns that were added since.
     chunks: Vec<Option<ChunkReader<'a>>>,
     /// The conditions that the group's bounds leave open, with their answer for each entry of a dictionary once known.
-    open: Vec<(&'a Condition, Option<Vec<bool>>)>,
+    open: Vec<(&'a Condition, Option<BooleanBuffer>)>,
 }
 
 impl<'a> GroupReader<'a> {
@@ -96,7 +96,8 @@ impl<'a> GroupReader<'a> {
                 return Ok(None);
             }
         }
-        self.batch(&self.request.delivered, &self.request.schema, &selection, source).map(Some)
+        let batch = self.batch(&self.request.delivered, &self.request.schema, &selection, source)?;
+        Ok(Some(if self.request.takes_any_form { batch } else { form::flatten_batch(batch) }))
     }
 
     /// The mask of the selected rows that also pass the open condition at `at`.
@@ -113,29 +114,27 @@ impl<'a> GroupReader<'a> {
                 Some(answers) => answers,
                 none => {
                     let entries = RecordBatch::try_new(condition.schema.clone(), vec![dictionary])?;
-                    none.insert(compiled.select(&entries)?.values().iter().collect())
+                    none.insert(compiled.select(&entries)?.values().clone())
                 }
             };
-            let keys = chunk.keys(&all, source)?;
-            let keys = keys.values();
-            return Ok(on_all_rows(BooleanBuffer::collect_bool(keys.len(), |row| answers[keys[row] as usize])));
+            return Ok(on_all_rows(model::take_bits(answers, chunk.keys(&all, source)?.values())));
         }
 
         let only_selected = condition.guarded || condition.reads_strings || selection.rows * SPARSE_ONE_IN < all.rows;
         let rows = if only_selected { selection } else { &all };
         let batch = self.batch(&condition.inputs, &condition.schema, rows, source)?;
-        match (&condition.check, rows.picked()) {
-            (Check::Expr(compiled), None) => Ok(on_all_rows(compiled.select(&batch)?.values().clone())),
-            (Check::Expr(compiled), Some(picked)) => {
-                Ok(mask_of(all.rows, compiled.select(&batch)?.values().set_indices().map(|at| picked[at])))
-            }
-            (Check::RuntimeFilter(runtime_filter, backoff), picked) => {
+        let passed = match &condition.check {
+            Check::Expr(compiled) => compiled.select(&batch)?.values().clone(),
+            Check::RuntimeFilter(runtime_filter, backoff) => {
                 let passed = runtime_filter(batch.columns());
-                backoff.judge(rows.rows, passed.len());
-                let row = |&at: &u32| picked.map_or(at, |picked| picked[at as usize]);
-                Ok(on_all_rows(mask_of(all.rows, passed.iter().map(row))))
+                backoff.judge(rows.rows, passed.count_set_bits());
+                passed
             }
-        }
+        };
+        Ok(match rows.picked() {
+            None => on_all_rows(passed),
+            Some(picked) => mask_of(all.rows, passed.set_indices().map(|at| picked[at])),
+        })
     }
 
     fn batch(
@@ -162,8 +161,7 @@ impl<'a> GroupReader<'a> {
             }
         };
         let arrays = columns.iter().map(read).map(|array| memory::check().and(array)).collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(selection.rows));
-        Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
+        form::batch(schema, arrays, selection.rows)
     }
 
     fn stored(&self) -> impl Iterator<Item = &Chunk> {

@@ -9,7 +9,7 @@ use arrow::{
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
-use model::{Physical, Result, Type, long_numeric};
+use model::{Physical, Result, Type, form::positions, long_numeric};
 use parquet::{
     basic::{LogicalType, Repetition, TimeUnit::MICROS, Type as Stored},
     schema::types::Type as ParquetType,
@@ -149,7 +149,7 @@ impl Encoded<'_> {
             Physical::Int64 => self.integers::<Int64Type, 8>(int64, |v| v),
             Physical::Timestamp { .. } => self.integers::<TimestampMicrosecondType, 8>(int64, |v| v),
             Physical::Decimal(numeric) if numeric.precision <= INT64_DIGITS => {
-                self.integers::<Decimal128Type, 8>(int64, i128::from)
+                self.integers::<Decimal64Type, 8>(int64, |v| v)
             }
             Physical::Decimal(_) => self.plain::<Decimal128Type, 16>(i128::from_be_bytes),
             Physical::Float32 => self.plain::<Float32Type, 4>(f32::from_le_bytes),
@@ -184,7 +184,7 @@ impl Encoded<'_> {
     pub fn spread<T: Copy>(&self, values: Vec<T>, filler: T) -> Vec<T> {
         let Some(nulls) = &self.nulls else { return values };
         let mut rows = vec![filler; self.rows];
-        nulls.valid_indices().zip(values).for_each(|(row, value)| rows[row] = value);
+        positions(nulls.inner()).into_iter().zip(values).for_each(|(row, value)| rows[row as usize] = value);
         rows
     }
 
@@ -201,30 +201,36 @@ impl Encoded<'_> {
     }
 
     fn plain<T: ArrowPrimitiveType, const BYTES: usize>(self, read: impl Fn([u8; BYTES]) -> T::Native) -> ArrayRef {
-        let values = self.bytes.as_chunks().0.iter().map(|&bytes| read(bytes)).collect();
+        let values = vectors::map(self.bytes.as_chunks().0, read);
         self.array::<T>(values)
     }
 
     fn array<T: ArrowPrimitiveType>(self, values: Vec<T::Native>) -> ArrayRef {
         let values = self.spread(values, T::Native::default());
-        Arc::new(PrimitiveArray::<T>::new(values.into(), self.nulls).with_data_type(self.ty.arrow()))
+        array::<T>(self.ty, values, self.nulls)
     }
 }
 
+/// A decimal is narrow if `T` is.
+fn array<T: ArrowPrimitiveType>(ty: Type, values: Vec<T::Native>, nulls: Option<NullBuffer>) -> ArrayRef {
+    let data_type = match (T::DATA_TYPE, ty.arrow()) {
+        (DataType::Decimal64(..), DataType::Decimal128(precision, scale)) => DataType::Decimal64(precision, scale),
+        (_, flat) => flat,
+    };
+    Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(data_type))
+}
+
 /// The integers, dates, timestamps or short decimals that lie these offsets above `base`.
-pub(crate) fn widen(ty: Type, base: i64, offsets: impl Iterator<Item = u32>, nulls: Option<NullBuffer>) -> ArrayRef {
-    fn array<T: ArrowPrimitiveType>(ty: Type, values: Vec<T::Native>, nulls: Option<NullBuffer>) -> ArrayRef {
-        Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(ty.arrow()))
-    }
-    let narrow = |offset: u32| (base as u32).wrapping_add(offset) as i32;
-    let wide = |offset: u32| base + i64::from(offset);
+pub(crate) fn widen(ty: Type, base: i64, offsets: &[u32], nulls: Option<NullBuffer>) -> ArrayRef {
+    let narrow = move |offset: u32| (base as u32).wrapping_add(offset) as i32;
+    let wide = || vectors::map(offsets, move |offset| base + i64::from(offset));
     match ty.physical() {
-        Physical::Int16 => array::<Int16Type>(ty, offsets.map(|offset| narrow(offset) as i16).collect(), nulls),
-        Physical::Int32 => array::<Int32Type>(ty, offsets.map(narrow).collect(), nulls),
-        Physical::Days => array::<Date32Type>(ty, offsets.map(narrow).collect(), nulls),
-        Physical::Int64 => array::<Int64Type>(ty, offsets.map(wide).collect(), nulls),
-        Physical::Decimal(_) => array::<Decimal128Type>(ty, offsets.map(|offset| wide(offset).into()).collect(), nulls),
-        _ => array::<TimestampMicrosecondType>(ty, offsets.map(wide).collect(), nulls),
+        Physical::Int16 => array::<Int16Type>(ty, vectors::map(offsets, move |offset| narrow(offset) as i16), nulls),
+        Physical::Int32 => array::<Int32Type>(ty, vectors::map(offsets, narrow), nulls),
+        Physical::Days => array::<Date32Type>(ty, vectors::map(offsets, narrow), nulls),
+        Physical::Int64 => array::<Int64Type>(ty, wide(), nulls),
+        Physical::Decimal(_) => array::<Decimal64Type>(ty, wide(), nulls),
+        _ => array::<TimestampMicrosecondType>(ty, wide(), nulls),
     }
 }
 

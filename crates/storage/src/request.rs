@@ -3,7 +3,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use arrow::{array::ArrayRef, datatypes::SchemaRef};
+use arrow::{array::ArrayRef, buffer::BooleanBuffer, datatypes::SchemaRef};
 use expression::Compiled;
 use model::{Column, Error, Expr, Result, Type, schema_of};
 
@@ -27,10 +27,11 @@ pub struct ScanRequest {
     pub(crate) conditions: Vec<Condition>,
     pub(crate) delivered: Vec<usize>,
     pub(crate) schema: SchemaRef,
+    pub(crate) takes_any_form: bool,
 }
 
-/// Given the keys of some rows, it lists in order those that may be of use. A scan is free to deliver others too.
-pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
+/// Given the keys of some rows, which may have any form, it marks those that may be of use. A scan is free to deliver others too.
+pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> BooleanBuffer + Send + Sync>;
 
 pub(crate) struct Condition {
     pub check: Check,
@@ -96,7 +97,13 @@ impl ScanRequest {
             conditions,
             delivered: indexes(delivered)?,
             schema: schema_of(delivered.iter().map(|column| column.ty)),
+            takes_any_form: false,
         })
+    }
+
+    /// Lets the scan deliver dictionaries and narrow decimals as they are stored.
+    pub fn in_any_form(self) -> Self {
+        Self { takes_any_form: true, ..self }
     }
 
     /// Whether rows within these bounds could pass the filter.

@@ -9,7 +9,6 @@ use std::{
 use arrow::{
     array::{BooleanBufferBuilder, RecordBatch},
     buffer::BooleanBuffer,
-    compute::concat_batches,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture};
@@ -400,7 +399,7 @@ impl Coalescer {
     fn take(&mut self) -> Result<Option<RecordBatch>> {
         let Self { mut batches, .. } = std::mem::take(self);
         match &batches[..] {
-            [first, _, ..] => Ok(Some(concat_batches(first.schema_ref(), &batches)?)),
+            [_, _, ..] => Ok(Some(model::form::concat(&batches)?)),
             _ => Ok(batches.pop()),
         }
     }

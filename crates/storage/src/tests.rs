@@ -300,8 +300,7 @@ async fn a_runtime_filter_is_used_while_it_drops_most_rows_and_skipped_while_it_
         let counter = seen.clone();
         let runtime_filter = move |key: &[arrow::array::ArrayRef]| {
             counter.fetch_add(key[0].len(), Relaxed);
-            let rows = (0..).zip(key[0].as_primitive::<Int64Type>().values());
-            rows.filter(|(_, id)| *id % one_in == 0).map(|(row, _)| row).collect()
+            key[0].as_primitive::<Int64Type>().values().iter().map(|id| id % one_in == 0).collect()
         };
         stored.runtime_filters = vec![(vec![stored.column(0)], Arc::new(runtime_filter))];
         let batches = stored.scan(stored.compare(1, Less, Value::Int(kept_percent)), &[0], 1).await.unwrap();

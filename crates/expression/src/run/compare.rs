@@ -59,6 +59,7 @@ pub fn compare(comparison: Comparison, left: &ArrayRef, right: &ArrayRef) -> Res
         DataType::Date32 => integers::<Date32Type>(comparison, left, right),
         DataType::Int64 => integers::<Int64Type>(comparison, left, right),
         DataType::Timestamp(..) => integers::<TimestampMicrosecondType>(comparison, left, right),
+        DataType::Decimal64(..) => integers::<Decimal64Type>(comparison, left, right),
         DataType::Decimal128(..) => integers::<Decimal128Type>(comparison, left, right),
         _ => None,
     };
@@ -85,7 +86,7 @@ fn integers<T: ArrowPrimitiveType>(comparison: Comparison, left: &ArrayRef, righ
     #[inline(always)]
     fn each<N: Copy>(left: &[N], right: &[N], test: impl Fn(N, N) -> bool) -> BooleanBuffer {
         match *right {
-            [b] => bits_where(left, left, |a, _| test(a, b)),
+            [b] => bits_where(left, left, move |a, _| test(a, b)),
             _ => bits_where(left, right, test),
         }
     }
@@ -104,14 +105,9 @@ fn integers<T: ArrowPrimitiveType>(comparison: Comparison, left: &ArrayRef, righ
     Some(BooleanArray::new(if is_opposite { !&bits } else { bits }, nulls))
 }
 
-/// The answers are first written as bytes, which any processor's vectors can do, and then packed eight at a time.
 #[inline(always)]
 fn bits_where<N: Copy>(left: &[N], right: &[N], test: impl Fn(N, N) -> bool) -> BooleanBuffer {
-    let mut bytes: Vec<u8> = Vec::with_capacity(left.len().next_multiple_of(8));
-    bytes.extend(left.iter().zip(right).map(|(&a, &b)| u8::from(test(a, b))));
-    bytes.resize(left.len().next_multiple_of(8), 0);
-    let pack = |&eight: &[u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-    BooleanBuffer::new(bytes.as_chunks().0.iter().map(pack).collect::<Vec<_>>().into(), 0, left.len())
+    BooleanBuffer::new(vectors::bits_where(left, right, test).into(), 0, left.len())
 }
 
 /// The literals of an IN list.

@@ -5,18 +5,13 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder},
     buffer::{BooleanBuffer, NullBuffer},
-    compute::concat,
 };
-use model::{Function, Result};
+use model::{Function, Result, form};
 
-use super::{CompiledNode, Rows, Step, take};
-use crate::{values_bytes, within_limit};
+use super::{CompiledNode, Rows, Step, pieces::Pieces};
 
 /// Picking out rows costs more for each than a comparison does, so it pays only when this few of them remain.
 const PICK_BELOW_ONE_IN: usize = 8;
-
-/// The pieces of a result are copied together, so only the first few may be columns with all of their rows.
-const MOST_WHOLE_PIECES: usize = 2;
 
 /// The rows for which a condition is true, and those for which it is false. For the rest it is NULL.
 struct Truth {
@@ -64,7 +59,7 @@ pub fn case(args: &[CompiledNode], rows: &Rows) -> Result<ArrayRef> {
         open = &open ^ &taken;
         pieces.add(result, rows, &taken)?;
     }
-    pieces.finish()
+    pieces.finish(args[args.len() - 1].ty)
 }
 
 pub fn coalesce(args: &[CompiledNode], rows: &Rows) -> Result<ArrayRef> {
@@ -73,7 +68,7 @@ pub fn coalesce(args: &[CompiledNode], rows: &Rows) -> Result<ArrayRef> {
     for arg in args {
         open = &open ^ &pieces.add(arg, rows, &open)?;
     }
-    pieces.finish()
+    pieces.finish(args[0].ty)
 }
 
 /// It is right for the `open` rows, and says anything about the others.
@@ -90,7 +85,7 @@ fn truth(condition: &CompiledNode, rows: &Rows, open: &BooleanBuffer) -> Result<
 }
 
 /// A bit for each row, from `bits` for all rows, for the `open` ones if they were `picked`, or one for all.
-fn place(bits: BooleanBuffer, picked: bool, open: &BooleanBuffer) -> BooleanBuffer {
+pub fn place(bits: BooleanBuffer, picked: bool, open: &BooleanBuffer) -> BooleanBuffer {
     match bits.len() {
         1 if bits.value(0) => open.clone(),
         0 | 1 => BooleanBuffer::new_unset(open.len()),
@@ -105,58 +100,11 @@ fn place(bits: BooleanBuffer, picked: bool, open: &BooleanBuffer) -> BooleanBuff
 }
 
 impl Rows<'_> {
-    fn among(&self, wanted: &BooleanBuffer) -> Self {
-        let picks: Vec<u32> = match &self.picks {
-            None => wanted.set_indices_u32().collect(),
-            Some(picks) => wanted.set_indices().map(|row| picks.value(row)).collect(),
-        };
+    pub(super) fn among(&self, wanted: &BooleanBuffer) -> Self {
+        let mut picks = form::positions(wanted);
+        if let Some(earlier) = &self.picks {
+            picks = vectors::gather(earlier.values(), &picks);
+        }
         Self { columns: self.columns, count: picks.len(), picks: Some(picks.into()), held_bytes: self.held_bytes }
-    }
-}
-
-/// A result whose rows come from several arrays.
-struct Pieces {
-    arrays: Vec<ArrayRef>,
-    /// For each row, its place in all of the arrays together.
-    sources: Vec<u32>,
-    /// What the constants will take once each row has its own.
-    repeated_bytes: usize,
-}
-
-impl Pieces {
-    fn new(rows: usize) -> Self {
-        Self { arrays: Vec::new(), sources: vec![0; rows], repeated_bytes: 0 }
-    }
-
-    /// Takes the `wanted` rows from `node`, and returns those of them that are not NULL.
-    fn add(&mut self, node: &CompiledNode, rows: &Rows, wanted: &BooleanBuffer) -> Result<BooleanBuffer> {
-        let count = wanted.count_set_bits();
-        if count == 0 {
-            return Ok(wanted.clone());
-        }
-        let is_free = match node.step {
-            Step::Column(_) => self.arrays.len() < MOST_WHOLE_PIECES,
-            _ => node.args.is_empty(),
-        };
-        let pick = count < rows.count && !is_free;
-        let array = if pick { node.evaluate(&rows.among(wanted))? } else { node.evaluate(rows)? };
-        if array.len() == 1 && array.null_count() == 0 {
-            self.repeated_bytes += values_bytes(&array) * count;
-            within_limit(self.repeated_bytes)?;
-        }
-        let (first, step) = (self.arrays.iter().map(|array| array.len()).sum::<usize>(), usize::from(array.len() > 1));
-        for (nth, row) in wanted.set_indices().enumerate() {
-            self.sources[row] = (first + step * if pick { nth } else { row }) as u32;
-        }
-        let valid = array.nulls().map_or(wanted.clone(), |valid| wanted & &place(valid.inner().clone(), pick, wanted));
-        self.arrays.push(array);
-        Ok(valid)
-    }
-
-    fn finish(self) -> Result<ArrayRef> {
-        match &self.arrays[..] {
-            [only] => Ok(only.clone()),
-            arrays => take(&concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?, &self.sources.into()),
-        }
     }
 }

@@ -6,10 +6,13 @@ mod arithmetic;
 mod cast;
 mod compare;
 mod conditional;
+mod forms;
 mod kernel;
 mod long;
+mod narrow;
+mod pieces;
+mod scaled;
 mod seconds;
-mod take;
 
 use std::{cell::Cell, sync::Arc};
 
@@ -23,9 +26,9 @@ use compare::ValueSet;
 pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 pub use long::as_numeric;
-use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value, form::flatten};
+use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value, form::{Form, flatten}};
+pub use scaled::of as as_scaled;
 pub use seconds::round_seconds;
-pub use take::take;
 
 use crate::{builtins, facts, is_beyond_limit, values_bytes, within_limit};
 
@@ -38,6 +41,8 @@ struct CompiledNode {
     args: Vec<CompiledNode>,
     ty: Type,
     can_fail: bool,
+    /// The one column that it reads, if it may also be computed for values which no row has.
+    only_column: Option<usize>,
 }
 
 enum Step {
@@ -65,6 +70,11 @@ impl Compiled {
         let held_bytes = Cell::new(0);
         let rows = Rows::of(batch, &held_bytes);
         spread(self.0.evaluate(&rows)?, rows.count)
+    }
+
+    /// As `evaluate`, but the result need not be flat.
+    pub fn evaluate_in_any_form(&self, batch: &RecordBatch) -> Result<ArrayRef> {
+        spread(self.0.in_any_form(&Rows::of(batch, &Cell::new(0)))?, batch.num_rows())
     }
 
     /// The rows for which the condition is true. The result has no nulls.
@@ -100,7 +110,10 @@ pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
 impl CompiledNode {
     fn new(expr: &Expr, input: &[Column]) -> Result<Self> {
         memory::check()?;
-        let leaf = |step| Ok(Self { step, args: Vec::new(), ty: expr.ty(), can_fail: false });
+        let leaf = |step| {
+            let only_column = if let Step::Column(at) = step { Some(at) } else { None };
+            Ok(Self { step, args: Vec::new(), ty: expr.ty(), can_fail: false, only_column })
+        };
         let (function, args, ty) = match expr {
             Expr::Column(column) => {
                 let at = input.iter().position(|known| known.id == column.id);
@@ -119,15 +132,27 @@ impl CompiledNode {
             nodes.sort_by_key(|node| node.can_fail);
         }
         let can_fail = facts::call_can_fail(function, args, ty) || nodes.iter().any(|node| node.can_fail);
-        Ok(Self { step, args: nodes, ty, can_fail })
+        let mut read = nodes.iter().filter(|node| !matches!(node.step, Step::Literal(_))).map(|node| node.only_column);
+        let is_harmless = !can_fail && !facts::call_is_volatile(function) && !facts::call_can_swell(function);
+        let only_column = read.next().flatten().filter(|&first| is_harmless && read.all(|other| other == Some(first)));
+        Ok(Self { step, args: nodes, ty, can_fail, only_column })
     }
 
-    /// A value for each row, or one for all.
+    /// A value for each row, or one for all. It is flat.
     fn evaluate(&self, rows: &Rows) -> Result<ArrayRef> {
+        let is_copy = matches!(self.step, Step::Column(at) if Form::of(&rows.columns[at]) != Form::Flat);
+        self.counted(rows, is_copy, |array| flatten(&array))
+    }
+
+    fn in_any_form(&self, rows: &Rows) -> Result<ArrayRef> {
+        self.counted(rows, false, |array| array)
+    }
+
+    fn counted(&self, rows: &Rows, is_copy: bool, finish: fn(ArrayRef) -> ArrayRef) -> Result<ArrayRef> {
         memory::check()?;
         let before_bytes = rows.held_bytes.get();
-        let array = self.compute(rows)?;
-        if !self.args.is_empty() || rows.picks.is_some() {
+        let array = finish(self.compute(rows)?);
+        if is_copy || !self.args.is_empty() || rows.picks.is_some() {
             // Nested calls do all of their work as the recursion returns.
             memory::check()?;
             rows.held_bytes.set(before_bytes + values_bytes(&array));
@@ -142,30 +167,39 @@ impl CompiledNode {
             return Ok(new_empty_array(&self.ty.arrow()));
         }
         match (&self.step, &rows.picks) {
-            (Step::Column(at), None) => Ok(flatten(&rows.columns[*at])),
-            (Step::Column(at), Some(picks)) => Ok(flatten(&take(&rows.columns[*at], picks)?)),
+            (Step::Column(at), None) => Ok(rows.columns[*at].clone()),
+            (Step::Column(at), Some(picks)) => take(&rows.columns[*at], picks),
             (Step::Literal(value), _) => Ok(value.clone()),
+            _ if let Some(array) = forms::on_entries(self, rows) => Ok(array),
             (Step::In(set), _) => Ok(Arc::new(set.find(&self.args[0].evaluate(rows)?))),
             (Step::Call(Function::And, ..), _) => conditional::connective(&self.args, false, rows),
             (Step::Call(Function::Or, ..), _) => conditional::connective(&self.args, true, rows),
             (Step::Call(Function::Case, ..), _) => conditional::case(&self.args, rows),
             (Step::Call(Function::Coalesce, ..), _) => conditional::coalesce(&self.args, rows),
             (Step::Call(function, types, regexes), _) => {
-                let args = self.args.iter().map(|arg| arg.evaluate(rows)).collect::<Result<Vec<_>>>()?;
+                let has_shortcut = forms::has_shortcut(*function, types);
+                let evaluate = if has_shortcut { Self::in_any_form } else { Self::evaluate };
+                let args = self.args.iter().map(|arg| evaluate(arg, rows)).collect::<Result<Vec<_>>>()?;
                 let constant = args.iter().all(|arg| arg.len() == 1) && !facts::call_is_volatile(*function);
                 let rows = if constant { 1 } else { rows.count };
-                apply(*function, &Call { args: &args, types, ty: self.ty, rows, regexes })
+                let call = Call { args: &args, types, ty: self.ty, rows, regexes };
+                if facts::is_strict(*function) && args.iter().any(|arg| arg.logical_null_count() == arg.len()) {
+                    Ok(new_null_array(&call.ty.arrow(), 1))
+                } else if !has_shortcut {
+                    apply(*function, &call)
+                } else if let Some(array) = forms::apply(*function, &call) {
+                    Ok(array)
+                } else {
+                    apply(*function, &Call { args: &args.iter().map(flatten).collect::<Vec<_>>(), ..call })
+                }
             }
         }
     }
 }
 
-/// Runs a function that needs all of its arguments.
+/// Runs a function that needs all of its arguments, which are flat.
 fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
     let args = call.args;
-    if facts::is_strict(function) && args.iter().any(|arg| arg.null_count() == arg.len()) {
-        return Ok(new_null_array(&call.ty.arrow(), 1));
-    }
     match function {
         Function::Not => Ok(Arc::new(compute::not(args[0].as_boolean())?)),
         Function::IsNull => Ok(Arc::new(compute::is_null(&args[0])?)),
@@ -191,6 +225,12 @@ impl<'a> Rows<'a> {
     fn of(batch: &'a RecordBatch, held_bytes: &'a Cell<usize>) -> Self {
         Self { columns: batch.columns(), picks: None, count: batch.num_rows(), held_bytes }
     }
+}
+
+/// `model::take`, unless the statement has been stopped.
+pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
+    memory::check()?;
+    model::take(array, rows)
 }
 
 /// Repeats a constant for each row.

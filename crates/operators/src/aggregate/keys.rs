@@ -6,9 +6,9 @@
 
 use std::{borrow::Cow, hash::BuildHasher, ops::Range};
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::ArrayRef;
 use hashbrown::DefaultHashBuilder;
-use model::{Result, Type, long_numeric};
+use model::{Result, Type, form, long_numeric};
 
 use crate::{
     buckets::{Buckets, positions_where, scatter},
@@ -34,7 +34,6 @@ pub struct Keys {
 }
 
 struct KeyColumn {
-    position: usize,
     word: usize,
     /// Narrow columns share a word.
     shift_bits: usize,
@@ -54,13 +53,13 @@ struct LongStrings {
 impl Keys {
     pub fn new(keys: &[(usize, Type)]) -> Self {
         let (mut columns, mut used_bits) = (Vec::new(), 0_usize);
-        for &(position, ty) in keys {
+        for &(_, ty) in keys {
             let width = width_bytes(&ty.arrow());
             let bits = 8 * width.unwrap_or(SHORT_STRING_BYTES + 1);
             let start = used_bits.next_multiple_of(bits.min(64));
             let (word, shift_bits, varies) = (start / 64, start % 64, width.is_none());
             let is_keyed = ty.physical() == model::Physical::KeyedBytes;
-            columns.push(KeyColumn { position, word, shift_bits, varies, is_keyed, values: CellStore::new(ty) });
+            columns.push(KeyColumn { word, shift_bits, varies, is_keyed, values: CellStore::new(ty) });
             used_bits = start + bits;
         }
         let first_null_word = used_bits.div_ceil(64);
@@ -77,17 +76,17 @@ impl Keys {
         self.groups = 1;
     }
 
-    /// Each row's group. There must be room for every row to start one.
-    pub fn groups_of(&mut self, batch: &RecordBatch) -> Vec<u32> {
-        let rows = batch.num_rows();
+    /// The group of each row of these key columns. There must be room for every row to start one.
+    pub fn groups_of(&mut self, keys: &[ArrayRef], rows: usize) -> Vec<u32> {
         if self.columns.is_empty() {
             self.ensure_one_group();
             return vec![0; rows];
         }
-        let (mut words, long_strings) = self.words_of(batch);
+        let keys: &[_] = &keys.iter().map(form::flatten).collect::<Vec<_>>();
+        let (mut words, long_strings) = self.words_of(keys, rows);
         loop {
             let (groups, added) = self.buckets.find_or_add(&codes(&words, rows));
-            self.store(batch, &words, &added);
+            self.store(keys, &words, &added);
             if self.words.iter().all(Option::is_none) && long_strings.is_empty() {
                 return groups;
             }
@@ -111,11 +110,10 @@ impl Keys {
         }
     }
 
-    fn words_of(&self, batch: &RecordBatch) -> (Vec<Words>, Vec<LongStrings>) {
-        let rows = batch.num_rows();
+    fn words_of(&self, keys: &[ArrayRef], rows: usize) -> (Vec<Words>, Vec<LongStrings>) {
         let (mut words, mut long_strings) = (vec![None; self.words.len()], Vec::new());
         for (at, column) in self.columns.iter().enumerate() {
-            let array = expression::canonical(batch.column(column.position));
+            let array = expression::canonical(&keys[at]);
             let (cells, mut long_rows) = (Cells::new(&array), Vec::new());
             let (mut low, mut high) = column_words(&cells, &mut long_rows);
             if let Some(nulls) = nulls_of(&array) {
@@ -144,7 +142,7 @@ impl Keys {
         (words, long_strings)
     }
 
-    fn store(&mut self, batch: &RecordBatch, words: &[Words], added: &[u32]) {
+    fn store(&mut self, keys: &[ArrayRef], words: &[Words], added: &[u32]) {
         for (stored, words) in self.words.iter_mut().zip(words).skip(1) {
             if let Some(words) = words {
                 let stored = stored.get_or_insert_with(|| Vec::with_capacity(self.capacity));
@@ -155,8 +153,8 @@ impl Keys {
             }
         }
         self.groups += added.len();
-        for column in self.columns.iter_mut().filter(|_| !added.is_empty()) {
-            column.values.extend(batch.column(column.position), added);
+        for (column, key) in self.columns.iter_mut().zip(keys).filter(|_| !added.is_empty()) {
+            column.values.extend(key, added);
         }
     }
 
@@ -187,11 +185,10 @@ impl Keys {
         self.buckets.held_bytes() + values_bytes + words * size_of::<u64>()
     }
 
-    /// What must be allocated if all strings in `batch` are new.
-    pub fn next_allocations_bytes(&self, batch: &RecordBatch) -> usize {
-        let more_bytes = |column: &KeyColumn| Cells::new(batch.column(column.position)).varying_bytes();
-        let varying = self.columns.iter().filter(|column| column.varies);
-        varying.map(|column| column.values.next_allocation_bytes(more_bytes(column))).sum()
+    /// What must be allocated if all strings in these key columns are new.
+    pub fn next_allocations_bytes(&self, keys: &[ArrayRef]) -> usize {
+        let varying = self.columns.iter().zip(keys).filter(|(column, _)| column.varies);
+        varying.map(|(column, key)| column.values.next_allocation_bytes(form::varying_bytes(key))).sum()
     }
 
     pub fn grow(&mut self, capacity: usize) {
@@ -297,7 +294,7 @@ fn codes(words: &[Words], rows: usize) -> Cow<'_, [u64]> {
 
 #[cfg(test)]
 mod tests {
-    use model::{Value, schema_of};
+    use model::Value;
 
     use super::*;
 
@@ -307,11 +304,10 @@ mod tests {
         let colliding = |second: i64| [code(0, second as u64).wrapping_neg() as i64, second].map(Value::Int);
         let rows = [1, 2, 3, 2, 1, 3].map(colliding);
         let arrays = [0, 1].map(|at| Value::to_array(Type::BigInt, rows.iter().map(|row| &row[at])));
-        let batch = RecordBatch::try_new(schema_of([Type::BigInt; 2]), arrays.into()).unwrap();
 
         let mut keys = Keys::new(&[(0, Type::BigInt), (1, Type::BigInt)]);
         keys.grow(12);
-        assert_eq!(keys.groups_of(&batch), [0, 1, 2, 1, 0, 2]);
-        assert_eq!(keys.groups_of(&batch.slice(2, 2)), [2, 1]);
+        assert_eq!(keys.groups_of(&arrays, 6), [0, 1, 2, 1, 0, 2]);
+        assert_eq!(keys.groups_of(&arrays.map(|array| array.slice(2, 2)), 2), [2, 1]);
     }
 }

@@ -4,6 +4,7 @@
 //! result so far, which is an ordinary value. So merging the workers' tables or spilled partitions is just another
 //! aggregation, of states.
 
+mod dense;
 mod keys;
 mod string_agg;
 mod table;
@@ -163,14 +164,17 @@ impl Task {
                     }
                     continue;
                 }
+                let is_futile = |table: &Table| table.groups() > table.rows() / 10 * 9;
+                let has_tried_enough = |table: &Table| self.partial && is_futile(table) && table.groups() >= TRIAL_GROUPS;
+                if !has_tried_enough(&table) && table.try_add_dense(&batch)? {
+                    continue;
+                }
                 let step_rows = table.step_rows();
                 for start in (0..batch.num_rows()).step_by(step_rows) {
                     let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
-                    let futile = table.groups() > table.rows() / 10 * 9;
-                    let tried_enough = self.partial && futile && table.groups() >= TRIAL_GROUPS;
-                    let full = tried_enough || !table.try_make_room(&rows)?;
+                    let full = has_tried_enough(&table) || !table.try_make_room(&rows)?;
                     if full && table.groups() > 1 && level.depth < MOST_LEVELS {
-                        rows_to_pass = if futile { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
+                        rows_to_pass = if is_futile(&table) { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
                         for states in std::mem::replace(&mut table, new_table()).into_states() {
                             if let Some(states) = self.set_aside(states?)? {
                                 yield states;

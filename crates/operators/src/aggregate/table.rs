@@ -3,17 +3,16 @@
 use std::ops::Range;
 
 use arrow::{
-    array::{ArrayRef, RecordBatch},
+    array::{ArrayRef, RecordBatch, UInt32Array},
     datatypes::SchemaRef,
 };
-use model::{Error, Result, SqlState, Type};
+use model::{Error, Result, SqlState, Type, form};
 
-use super::{Call, Spec, keys::Keys};
+use super::{Call, Spec, dense::DenseGroups, keys::Keys};
 use crate::{
     accumulator::{self, ALLOCATION_BYTES, Accumulator, WithAccumulator},
     batch::{fitting_rows, new_batch},
-    buckets::Buckets,
-    cells::Cells,
+    buckets::{Buckets, has_none},
     limits::{Budget, Limits},
 };
 
@@ -36,6 +35,7 @@ pub struct Table<'a> {
     spec: &'a Spec,
     limits: &'a Limits,
     keys: Keys,
+    dense: DenseGroups,
     accumulators: Vec<Box<dyn Accumulators>>,
     budget: Budget,
     /// The groups for which every list has room.
@@ -46,7 +46,7 @@ pub struct Table<'a> {
 impl<'a> Table<'a> {
     pub fn new(spec: &'a Spec, limits: &'a Limits, sharers: usize) -> Self {
         let (keys, accumulators) = (Keys::new(&spec.keys), spec.calls.iter().map(new_accumulators).collect());
-        Self { spec, limits, keys, accumulators, budget: limits.budget(sharers), capacity: 0, rows: 0 }
+        Self { spec, limits, keys, dense: DenseGroups::default(), accumulators, budget: limits.budget(sharers), capacity: 0, rows: 0 }
     }
 
     pub fn groups(&self) -> usize {
@@ -72,23 +72,38 @@ impl<'a> Table<'a> {
     }
 
     fn held_bytes(&self) -> usize {
-        self.keys.held_bytes() + self.accumulators.iter().map(|accumulators| accumulators.held_bytes()).sum::<usize>()
+        self.keys.held_bytes() + self.dense.held_bytes() + self.accumulators.iter().map(|accumulators| accumulators.held_bytes()).sum::<usize>()
     }
 
-    fn needed_capacity(&self, batch: &RecordBatch) -> usize {
-        if self.spec.keys.is_empty() { 1 } else { self.groups() + batch.num_rows() }
+    fn needed_capacity(&self, new_groups: usize) -> usize {
+        if self.spec.keys.is_empty() { 1 } else { self.groups() + new_groups }
+    }
+
+    fn key_columns(&self, batch: &RecordBatch) -> Vec<ArrayRef> {
+        self.spec.keys.iter().map(|&(at, _)| batch.column(at).clone()).collect()
     }
 
     /// Reserves all that adding `batch` can take at its peak, if that is granted.
     pub fn try_make_room(&mut self, batch: &RecordBatch) -> Result<bool> {
+        let keys = self.key_columns(batch);
+        let has_room = self.try_make_room_for(batch, &keys, batch.num_rows())?;
+        if has_room || self.dense.held_bytes() == 0 {
+            return Ok(has_room);
+        }
+        self.dense = DenseGroups::default();
+        self.try_make_room_for(batch, &keys, batch.num_rows())
+    }
+
+    /// Only the `new_groups` rows of `new_keys` can start a group.
+    fn try_make_room_for(&mut self, batch: &RecordBatch, new_keys: &[ArrayRef], new_groups: usize) -> Result<bool> {
         let heap_args =
             self.spec.calls.iter().zip(&self.accumulators).filter(|(_, accumulators)| accumulators.uses_heap());
-        let heap_bytes = |at| 2 * Cells::new(batch.column(at)).varying_bytes() + batch.num_rows() * ALLOCATION_BYTES;
+        let heap_bytes = |at| 2 * form::varying_bytes(batch.column(at)) + batch.num_rows() * ALLOCATION_BYTES;
         let bytes = self.held_bytes()
-            + self.keys.next_allocations_bytes(batch)
+            + self.keys.next_allocations_bytes(new_keys)
             + heap_args.filter_map(|(call, _)| call.arg).map(heap_bytes).sum::<usize>()
-            + batch.num_rows() * SCRATCH_BYTES_PER_ROW;
-        let needed = self.needed_capacity(batch);
+            + scratch_bytes(batch, new_groups);
+        let needed = self.needed_capacity(new_groups);
         if needed <= self.capacity {
             return Ok(self.budget.try_resize(bytes));
         }
@@ -116,19 +131,44 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
+    /// Adds a whole batch if `DenseGroups` suits its keys and there is room. Only rows that it has not seen are hashed.
+    pub fn try_add_dense(&mut self, batch: &RecordBatch) -> Result<bool> {
+        let (keys, other_bytes) = (self.key_columns(batch), self.held_bytes() - self.dense.held_bytes());
+        // Asking for more than is spare would make other queries spill.
+        let has_room = |bytes| other_bytes + 2 * bytes <= self.budget.most_bytes() && self.budget.try_resize(other_bytes + bytes);
+        let Some(slots) = self.dense.slots_of(&keys, has_room) else { return Ok(false) };
+        let mut groups = self.dense.groups_of(&slots);
+        let new_rows = UInt32Array::from(if has_none(&groups) { self.dense.first_rows(&slots) } else { Vec::new() });
+        let new_keys = keys.iter().filter(|_| !new_rows.is_empty()).map(|key| Ok(form::flatten(&expression::take(key, &new_rows)?)));
+        let new_keys = new_keys.collect::<Result<Vec<_>>>()?;
+        if !self.try_make_room_for(batch, &new_keys, new_rows.len())? {
+            return Ok(false);
+        }
+        if !new_rows.is_empty() {
+            self.dense.remember(&slots, new_rows.values(), &self.keys.groups_of(&new_keys, new_rows.len()));
+            groups = self.dense.groups_of(&slots);
+        }
+        self.accumulate(batch, &groups, scratch_bytes(batch, new_rows.len())).map(|()| true)
+    }
+
     /// Takes the memory even if no room was made.
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
-        if self.needed_capacity(batch) > self.capacity {
-            self.grow(self.needed_capacity(batch))?;
+        let rows = batch.num_rows();
+        if self.needed_capacity(rows) > self.capacity {
+            self.grow(self.needed_capacity(rows))?;
         }
-        let groups = self.keys.groups_of(batch);
+        let groups = self.keys.groups_of(&self.key_columns(batch), rows);
+        self.accumulate(batch, &groups, scratch_bytes(batch, rows))
+    }
+
+    fn accumulate(&mut self, batch: &RecordBatch, groups: &[u32], scratch_bytes: usize) -> Result<()> {
         for (call, accumulators) in self.spec.calls.iter().zip(&mut self.accumulators) {
             memory::check()?;
-            accumulators.add(self.keys.groups(), &groups, &argument(call, batch));
+            accumulators.add(self.keys.groups(), groups, &argument(call, batch));
         }
         self.rows += batch.num_rows();
         let held_bytes = self.held_bytes();
-        self.budget.resize(held_bytes + batch.num_rows() * SCRATCH_BYTES_PER_ROW);
+        self.budget.resize(held_bytes + scratch_bytes);
         if self.groups() == 1 && held_bytes > ONE_GROUP_BYTES.start {
             let room_bytes = self.limits.account.share_bytes() / 2;
             if self.accumulators.iter().map(|accumulators| accumulators.heap_bytes(0)).sum::<usize>()
@@ -149,6 +189,7 @@ impl<'a> Table<'a> {
 
     pub fn into_states(mut self) -> impl Iterator<Item = Result<RecordBatch>> + Send {
         self.keys.free_index();
+        self.dense = DenseGroups::default();
         self.budget.resize(self.held_bytes());
         let (schema, mut start) = (self.spec.states_schema(), 0);
         std::iter::from_fn(move || {
@@ -176,6 +217,11 @@ impl<'a> Table<'a> {
     }
 }
 
+/// A row that is not hashed has only its slot and its group.
+fn scratch_bytes(batch: &RecordBatch, hashed_rows: usize) -> usize {
+    hashed_rows * SCRATCH_BYTES_PER_ROW + (batch.num_rows() - hashed_rows) * 2 * size_of::<u32>()
+}
+
 /// Each row as a group of its own, with no hashing.
 pub fn states_of_single_rows(spec: &Spec, batch: &RecordBatch) -> Result<RecordBatch> {
     let rows = batch.num_rows();
@@ -186,7 +232,7 @@ pub fn states_of_single_rows(spec: &Spec, batch: &RecordBatch) -> Result<RecordB
         accumulators.add(rows, &groups, &argument(call, batch));
         accumulators.finish(0..rows, call.ty)
     });
-    let keys = spec.keys.iter().map(|&(at, _)| Ok(batch.column(at).clone()));
+    let keys = spec.keys.iter().map(|&(at, _)| Ok(form::flatten(batch.column(at))));
     new_batch(&spec.states_schema(), keys.chain(results).collect::<Result<_>>()?, rows)
 }
 
@@ -250,7 +296,7 @@ impl<A: Accumulator> Accumulators for AccumulatorList<A> {
 
     fn add(&mut self, group_count: usize, groups: &[u32], arg: &ArrayRef) {
         self.resize(group_count);
-        self.heap_bytes = self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, arg));
+        self.heap_bytes = self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, &A::readable(arg)));
     }
 
     fn finish(&self, groups: Range<usize>, ty: Type) -> Result<ArrayRef> {

@@ -8,12 +8,13 @@ use arrow::{
     compute::filter_record_batch,
 };
 use futures::{StreamExt, stream};
-use model::{Batches, Result};
+use model::{Batches, Result, form::{Form, flatten_batch}};
 use parking_lot::Mutex;
 
 use super::{
     ProbeFilter, Spilled, Task,
     codes::KeyRanges,
+    columns::admitted,
     index::index_bytes,
     shape::Shape,
     spiller::Spiller,
@@ -21,7 +22,7 @@ use super::{
 };
 use crate::{
     batch::compact,
-    cells::{Cells, nulls_of, offset_bytes},
+    cells::{flat_bytes, nulls_of},
     limits::Budget,
     workers::merge,
 };
@@ -58,7 +59,7 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
     };
     let hopeful = |stream: Batches| {
         let task = task.clone();
-        stream.map(move |batch| without_hopeless_rows(&task.shape, batch?)).boxed()
+        stream.map(move |batch| without_hopeless_rows(&task.shape, admitted(&task.shape, batch?))).boxed()
     };
 
     let mut input = merge(streams.into_iter().map(hopeful).map(split).collect());
@@ -67,6 +68,7 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
         resident.ranges.merge(&KeyRanges::of(shape, &batch));
         // More partitions may have gone to disk since its worker split this batch.
         if spiller.spilled() > 0 && batch.num_rows() > 0 {
+            batch = flatten_batch(batch);
             batch = spiller.partitions.spill(&batch, &task.assign(&batch, &shape.build), spiller.spilled())?;
         }
         resident.push(batch)?;
@@ -144,10 +146,12 @@ impl Resident {
             self.held_bytes += memory::held_bytes(&batch);
             self.copied_bytes += copied_bytes(&self.keys, &batch);
             for (bytes, array) in self.column_bytes.iter_mut().zip(batch.columns()) {
-                *bytes += match Cells::new(array) {
-                    Cells::Fixed { bytes, .. } => bytes.len(),
-                    cells => cells.varying_bytes() + offset_bytes(array) * array.len(),
-                };
+                let flat_bytes = flat_bytes(array);
+                *bytes += flat_bytes;
+                // It may have to be flattened, if other pieces of its column are flat.
+                if Form::of(array) != Form::Flat {
+                    self.held_bytes += flat_bytes - array.len() * array.data_type().primitive_width().unwrap_or(size_of::<u32>());
+                }
             }
             self.batches.push(batch);
         }

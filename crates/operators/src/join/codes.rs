@@ -2,11 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use arrow::{
-    array::{Array, ArrayRef, RecordBatch},
-    compute::{max, min},
-    datatypes::*,
-};
+use arrow::array::{Array, ArrayRef, RecordBatch};
 use hashbrown::DefaultHashBuilder;
 
 use super::{
@@ -15,7 +11,7 @@ use super::{
 };
 use crate::{
     buckets::{NO_CODE, NONE},
-    cells::{Cells, each_integer, is_integer, map_integers, nulls_of},
+    cells::{Cells, bounds_of, is_integer, map_integers, nulls_of},
 };
 
 pub enum Coder {
@@ -74,24 +70,22 @@ impl Coder {
 
 fn forget_nulls(key: &ArrayRef, codes: &mut [u64]) {
     if let Some(nulls) = nulls_of(key) {
-        (!nulls.inner()).set_indices().for_each(|row| codes[row] = NO_CODE);
+        model::form::positions(&!nulls.inner()).into_iter().for_each(|row| codes[row as usize] = NO_CODE);
     }
 }
 
 impl Digit {
     fn add(&self, key: &ArrayRef, codes: &mut [u64]) {
         let &Self { least, inverse_step, values, weight, nulls_match } = self;
-        let term = |value: i64| {
+        let mut terms = map_integers(key, move |value| {
             let digit = (value.wrapping_sub(least) as u64).wrapping_mul(inverse_step);
             std::hint::select_unpredictable(digit < values, digit.wrapping_mul(weight), NO_CODE)
-        };
-        let Some(nulls) = nulls_of(key) else {
-            return each_integer(key, codes.iter_mut(), |code, value| *code = code.saturating_add(term(value)));
-        };
-        let null_term = if nulls_match { values * weight } else { NO_CODE };
-        each_integer(key, codes.iter_mut().zip(nulls), |(code, valid), value| {
-            *code = code.saturating_add(std::hint::select_unpredictable(valid, term(value), null_term));
         });
+        if let Some(nulls) = nulls_of(key) {
+            let null_term = if nulls_match { values * weight } else { NO_CODE };
+            model::form::positions(&!nulls.inner()).into_iter().for_each(|row| terms[row as usize] = null_term);
+        }
+        vectors::update(codes, &terms, u64::saturating_add);
     }
 }
 
@@ -176,20 +170,4 @@ impl KeyRanges {
 /// Modulo 2 to the 64th. The first guess has three bits right, and each step of Newton's method doubles that.
 fn inverse(odd: u64) -> u64 {
     (0..5).fold(odd, |guess, _| guess.wrapping_mul(2_u64.wrapping_sub(odd.wrapping_mul(guess))))
-}
-
-fn bounds_of(array: &ArrayRef) -> Option<(i64, i64)> {
-    fn of<T: ArrowNumericType<Native: Into<i64>>>(array: &ArrayRef) -> Option<(i64, i64)> {
-        let array = arrow::array::AsArray::as_primitive::<T>(array);
-        Some((min(array)?.into(), max(array)?.into()))
-    }
-    match array.data_type() {
-        DataType::Boolean => Some((0, 1)),
-        DataType::Int16 => of::<Int16Type>(array),
-        DataType::Int32 => of::<Int32Type>(array),
-        DataType::Int64 => of::<Int64Type>(array),
-        DataType::Date32 => of::<Date32Type>(array),
-        DataType::Timestamp(..) => of::<TimestampMicrosecondType>(array),
-        _ => None,
-    }
 }

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::{array::{ArrayRef, RecordBatch}, buffer::BooleanBuffer};
 use model::{Column, Comparison, Expr, Function, Type, Value};
 
 use super::{codes::KeyRanges, shape::Shape, table::Table};
@@ -24,8 +24,8 @@ pub struct ProbeFilter {
     runtime_filter: Arc<OnceLock<(Vec<Column>, RuntimeFilter)>>,
 }
 
-/// From the key columns of some probe rows to the positions of those that may have a match, in order.
-pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
+/// From the key columns of some probe rows to a bit for each, which is set if it may have a match.
+pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> BooleanBuffer + Send + Sync>;
 
 impl ProbeFilter {
     /// Each reads one column of the probe side. There are none until the build side has been read, and none for a join
@@ -48,7 +48,7 @@ impl ProbeFilter {
         let (columns, table) = (shape.probe.keys.iter().map(|&at| shape.probe.columns[at]), Arc::downgrade(table));
         let runtime_filter = move |keys: &[ArrayRef]| match table.upgrade() {
             Some(table) => table.possible_matches(&canonical_arrays(keys)),
-            None => (0..keys[0].len() as u32).collect(),
+            None => BooleanBuffer::new_set(keys[0].len()),
         };
         self.runtime_filter.get_or_init(|| (columns.collect(), Arc::new(runtime_filter)));
     }

@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
-use arrow::array::ArrayRef;
-use model::{BATCH_ROWS, Result, interrupt::watched};
+use arrow::{array::ArrayRef, buffer::BooleanBuffer};
+use vectors::Clamped;
+use model::{BATCH_ROWS, Result, form::positions, interrupt::watched};
 
 use super::codes::{Coder, KeyRanges};
 use crate::{
-    buckets::{Buckets, NO_CODE, NONE, Spread, has_none, positions_where, repeated},
+    buckets::{Buckets, NO_CODE, NONE, Spread, has_none, repeated, with_spread},
     workers::yield_if_due,
 };
 
@@ -155,13 +156,14 @@ impl Index {
         Some((self, next))
     }
 
-    /// The positions of the codes that may be there.
-    pub fn possible_matches(&self, codes: &[u64]) -> Vec<u32> {
-        let (spread, words) = (self.filter.spread, self.filter.words.as_slice());
-        positions_where(codes.iter(), move |&code| {
-            let bit = spread.place(code, words.len() * 64);
-            words[bit / 64] >> (bit % 64) & 1 == 1
-        })
+    /// Which codes may be there.
+    pub fn possible_matches(&self, codes: &[u64]) -> BooleanBuffer {
+        let (words, bits) = (Clamped::new(&self.filter.words), self.filter.words.len() * 64);
+        let is_set = move |bit: usize| words.at_wide(bit as u64 / 64) >> (bit % 64) & 1 == 1;
+        let passed = with_spread!(self.filter.spread, |place| {
+            vectors::bits_where(codes, codes, move |code, _| is_set(place(code, bits)))
+        });
+        BooleanBuffer::new(passed.into(), 0, codes.len())
     }
 
     /// Codes in order, each with its first row. If only keys matter, any row stands for it. With `uses_filter`, most
@@ -169,8 +171,8 @@ impl Index {
     pub fn find(&self, codes: Vec<u64>, uses_filter: bool) -> Pairs {
         let filtered = |codes: Vec<u64>| match uses_filter {
             true => {
-                let probe = self.possible_matches(&codes);
-                (probe.iter().map(|&row| codes[row as usize]).collect(), probe)
+                let probe = positions(&self.possible_matches(&codes));
+                (vectors::gather(&codes, &probe), probe)
             }
             false => {
                 let probe = (0..codes.len() as u32).collect();
@@ -179,13 +181,12 @@ impl Index {
         };
         match &self.firsts {
             Firsts::Unneeded => {
-                let probe = self.possible_matches(&codes);
+                let probe = positions(&self.possible_matches(&codes));
                 Pairs { build: vec![0; probe.len()], probe }
             }
             Firsts::Array(firsts) => {
-                let ((codes, probe), firsts): ((Vec<_>, _), _) = (filtered(codes), firsts.as_slice());
-                let first = move |&code: &u64| firsts[(code as usize).min(firsts.len() - 1)];
-                Pairs { probe, build: codes.iter().map(first).collect() }
+                let ((codes, probe), firsts) = (filtered(codes), Clamped::new(firsts));
+                Pairs { probe, build: vectors::map(&codes, move |code| firsts.at_wide(code)) }
             }
             Firsts::Buckets(buckets) => {
                 let (codes, probe) = filtered(codes);
@@ -224,9 +225,13 @@ impl Pairs {
         self.build.truncate(kept);
     }
 
+    pub fn keep(&mut self, positions: &[u32]) {
+        *self = Self { probe: vectors::gather(&self.probe, positions), build: vectors::gather(&self.build, positions) };
+    }
+
     pub fn drop_unmatched(&mut self) {
         if has_none(&self.build) {
-            self.retain(|_, _, build| build != NONE);
+            self.keep(&vectors::positions(&vectors::bits_where(&self.build, &self.build, |row, _| row != NONE)));
         }
     }
 }

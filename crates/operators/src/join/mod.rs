@@ -7,6 +7,7 @@
 mod blocks;
 mod build;
 mod codes;
+mod columns;
 mod filter;
 mod index;
 mod probe;
@@ -25,6 +26,7 @@ pub use filter::{ProbeFilter, RuntimeFilter};
 use futures::{FutureExt, StreamExt};
 use model::{
     Batches, Result, Type,
+    form::flatten_batch,
     plan::{Join, Plan, Side},
 };
 
@@ -101,7 +103,8 @@ impl Task {
                     in_flight.resize(Probe::working_bytes(&batch));
                     let mut probe = Probe::new(&table, shape, limits, batch, &mut selective).with_last_table();
                     while let Some(output) = probe.next()? {
-                        yield output;
+                        // A dictionary would keep the table's memory from the partitions that come after it.
+                        yield if spilled.is_some() { flatten_batch(output) } else { output };
                     }
                 }
                 drop((input, in_flight));
@@ -121,7 +124,7 @@ impl Task {
                 }
                 while let Some(mut outputs) = task.next_pair(&spilled, workers) {
                     while let Some(output) = outputs.next().await {
-                        yield output?;
+                        yield flatten_batch(output?);
                     }
                 }
             })

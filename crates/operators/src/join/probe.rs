@@ -180,7 +180,7 @@ impl<'a> Probe<'a> {
                 pairs.retain(|_, _, build| !table.is_matched(build));
             }
             let selected = residual.select(&self.gather(layout, pairs.clone())?)?;
-            pairs.retain(|at, _, _| selected.value(at));
+            pairs.keep(&model::form::positions(selected.values()));
             if shape.probe.role.tracks_matches() {
                 pairs.probe.iter().for_each(|&row| self.matched[row as usize] = true);
             }
@@ -220,9 +220,9 @@ impl<'a> Probe<'a> {
         let probe_rows = UInt32Array::from(probe);
         let build_rows = match self.pads && has_none(&build) {
             true => {
-                let valid = BooleanBuffer::collect_bool(rows, |at| build[at] != NONE);
-                let rows = build.iter().map(|&row| if row == NONE { 0 } else { row });
-                UInt32Array::new(rows.collect(), Some(NullBuffer::new(valid)))
+                let valid = BooleanBuffer::new(vectors::bits_where(&build, &build, |row, _| row != NONE).into(), 0, rows);
+                let rows = vectors::map(&build, |row| if row == NONE { 0 } else { row });
+                UInt32Array::new(rows.into(), Some(NullBuffer::new(valid)))
             }
             false => UInt32Array::from(build),
         };
@@ -233,7 +233,7 @@ impl<'a> Probe<'a> {
                 Source::Build(at) if self.table.rows() == 0 => {
                     new_null_array(self.table.batch.column(at).data_type(), rows)
                 }
-                Source::Build(at) => take(self.table.batch.column(at), &build_rows)?,
+                Source::Build(at) => self.table.pick(at, &build_rows)?,
                 Source::Mark => unreachable!("a join with a mark delivers no pairs"),
             })
         };

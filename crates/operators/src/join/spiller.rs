@@ -59,6 +59,7 @@ impl Spiller {
                     yield batch;
                     continue;
                 }
+                let batch = model::form::flatten_batch(batch);
                 assigned.extend(assign(&batch));
                 // Rows of no columns take no bytes, but their hashes do.
                 bytes += memory::held_bytes(&batch).max(batch.num_rows() * size_of::<u64>());

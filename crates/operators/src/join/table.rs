@@ -2,26 +2,22 @@
 
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}},
 };
 
-use arrow::{
-    array::{Array, ArrayRef, Capacities, MutableArrayData, RecordBatch, make_array, new_empty_array},
-    compute::concat,
-    datatypes::DataType,
-};
-use expression::values_bytes;
-use model::{Error, Result};
+use arrow::{array::{Array, ArrayRef, RecordBatch, UInt32Array}, buffer::BooleanBuffer};
+use model::{Error, Result, form};
 use parking_lot::Mutex;
 
 use super::{
     codes::{Coder, KeyRanges, forget_unequal},
+    columns::{as_entries, put_together},
     index::{Index, Pairs, in_batches},
     probe::{alone, most_alone},
     shape::{Shape, Source},
 };
 use crate::{
-    batch::{Widths, canonical_columns, fitting_rows, is_copied, new_batch},
+    batch::{Widths, canonical_columns, fitting_rows, is_copied},
     buckets::NONE,
     cells::offset_bytes,
     limits::{Budget, Limits},
@@ -31,11 +27,11 @@ use crate::{
 /// Two of a billion keys share a hash for one seed in twenty.
 const MOST_SEEDS: usize = 16;
 
-/// A column may take gigabytes. So much of it is copied in some tens of milliseconds.
-const COPIED_BYTES_PER_CHECK: usize = 64 << 20;
-
 pub struct Table {
+    /// Its keys are flat. The other columns may have any form.
     pub batch: RecordBatch,
+    /// For each column that is delivered as a dictionary over the rows of the table.
+    entries: Vec<Option<ArrayRef>>,
     /// Of the columns that are gathered.
     pub widths: Widths,
     coder: Coder,
@@ -48,7 +44,7 @@ pub struct Table {
     matched: Vec<AtomicBool>,
     /// Rows before this one have been handed out by `next_leftovers`.
     leftovers_from: Mutex<usize>,
-    _budget: Budget,
+    _budget: Arc<Budget>,
 }
 
 impl Table {
@@ -73,7 +69,9 @@ impl Table {
             Source::Build(at) => Some(batch.column(at)),
             _ => None,
         });
+        let budget = Arc::new(budget);
         Ok(Self {
+            entries: batch.columns().iter().map(|column| as_entries(column, &budget)).collect(),
             widths: Widths::new(gathered),
             batch,
             coder,
@@ -90,6 +88,14 @@ impl Table {
         self.batch.num_rows()
     }
 
+    /// These rows of the column at `at`, in any form.
+    pub fn pick(&self, at: usize, rows: &UInt32Array) -> Result<ArrayRef> {
+        match &self.entries[at] {
+            Some(entries) => Ok(form::dictionary(rows.clone(), entries.clone())),
+            None => expression::take(self.batch.column(at), rows),
+        }
+    }
+
     /// The rows of these canonical keys that have a match, in order, each with its first. If only keys matter, any row
     /// stands for that.
     ///
@@ -103,7 +109,7 @@ impl Table {
     }
 
     /// The rows of these canonical keys that may have a match.
-    pub fn possible_matches(&self, keys: &[ArrayRef]) -> Vec<u32> {
+    pub fn possible_matches(&self, keys: &[ArrayRef]) -> BooleanBuffer {
         self.index.possible_matches(&self.coder.codes(keys, keys[0].len()))
     }
 
@@ -150,54 +156,6 @@ pub fn copied_bytes(keys: &[usize], batch: &RecordBatch) -> usize {
     copied.map(|array| expression::values_bytes(array) + offsets_bytes(array)).sum()
 }
 
-/// One batch of all rows. Each column's pieces are freed before the next column is copied.
-async fn put_together(shape: &Shape, batches: Vec<RecordBatch>) -> Result<RecordBatch> {
-    let rows = batches.iter().map(RecordBatch::num_rows).sum();
-    let mut pieces = vec![Vec::new(); shape.build.columns.len()];
-    for batch in batches {
-        pieces.iter_mut().zip(batch.columns()).for_each(|(pieces, array)| pieces.push(array.clone()));
-    }
-    let mut arrays = Vec::new();
-    for (pieces, column) in pieces.into_iter().zip(&shape.build.columns) {
-        arrays.push(match pieces.is_empty() {
-            true => new_empty_array(&column.ty.arrow()),
-            false => concat_in_steps(&pieces, COPIED_BYTES_PER_CHECK)?,
-        });
-        yield_if_due().await;
-    }
-    new_batch(&shape.build.schema, arrays, rows)
-}
-
-/// Asks for room before each step, since a copy that has been refused its memory would otherwise be made all the same.
-fn concat_in_steps(pieces: &[ArrayRef], step_bytes: usize) -> Result<ArrayRef> {
-    let bytes_of = |piece: &ArrayRef| match piece.data_type() {
-        DataType::FixedSizeBinary(width) => piece.len() * *width as usize,
-        _ => values_bytes(piece),
-    };
-    let bytes: usize = pieces.iter().map(bytes_of).sum();
-    memory::check_room(bytes.min(step_bytes))?;
-    if bytes <= step_bytes {
-        return Ok(concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
-    }
-    let rows = pieces.iter().map(|piece| piece.len()).sum();
-    let capacities = match pieces[0].data_type() {
-        DataType::Utf8 | DataType::Binary | DataType::LargeBinary => Capacities::Binary(rows, Some(bytes)),
-        _ => Capacities::Array(rows),
-    };
-    let sources: Vec<_> = pieces.iter().map(|piece| piece.to_data()).collect();
-    let (mut all, mut copied_bytes) =
-        (MutableArrayData::with_capacities(sources.iter().collect(), false, capacities), 0);
-    for (at, piece) in pieces.iter().enumerate() {
-        if copied_bytes >= step_bytes {
-            memory::check_room(step_bytes)?;
-            copied_bytes = 0;
-        }
-        all.try_extend(at, 0, piece.len())?;
-        copied_bytes += bytes_of(piece);
-    }
-    Ok(make_array(all.freeze()))
-}
-
 /// Tries seeds until no two different keys share a hash. Then a probe need only compare the first row of a chain.
 async fn hash_without_collisions(shape: &Shape, keys: &[ArrayRef], rows: usize) -> Result<(Coder, Index, Vec<u32>)> {
     'seeds: for _ in 0..MOST_SEEDS {
@@ -215,40 +173,4 @@ async fn hash_without_collisions(shape: &Shape, keys: &[ArrayRef], rows: usize) 
         return Ok((coder, index, next));
     }
     Err(Error::internal("the keys of a join collide under every seed"))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use arrow::array::{Int64Array, StringArray};
-    use memory::Governor;
-    use model::{SqlState, interrupt::watched};
-
-    use super::*;
-    use crate::buckets::Buckets;
-
-    /// Whether `work` gets to its end, though its statement is canceled once it has begun.
-    fn outlasts_a_cancel<T>(work: impl FnOnce() -> Result<T>) -> bool {
-        let (mut checks, mut has_ended) = (0, false);
-        let watch = Governor::new(1 << 20, std::env::temp_dir()).unwrap().account().watch_with(move |_| {
-            checks += 1;
-            if checks > 2 { Err(Error::new(SqlState::QUERY_CANCELED, "canceled")) } else { Ok(()) }
-        });
-        _ = watch.run(|| work().map(|_| has_ended = true));
-        has_ended
-    }
-
-    #[test]
-    fn a_large_table_is_copied_and_made_in_steps_that_can_be_stopped() {
-        let numbers: ArrayRef = Arc::new(Int64Array::from_iter((0..99).map(|at| (at % 7 > 0).then_some(at))));
-        let texts = StringArray::from_iter((0..99).map(|at| (at % 7 > 0).then(|| "é".repeat(at))));
-        for whole in [numbers, Arc::new(texts)] {
-            let pieces: Vec<_> = (0..33).map(|at| whole.slice(3 * at, 3)).collect();
-            assert_eq!(&concat_in_steps(&pieces, 50).unwrap(), &whole);
-            assert!(!outlasts_a_cancel(|| concat_in_steps(&pieces, 50)));
-        }
-        let buckets = || Ok(Buckets::unlinked(0, Buckets::scattered_over(10_000_000)));
-        assert!(!outlasts_a_cancel(|| watched(memory::check, buckets)));
-    }
 }

@@ -106,7 +106,7 @@ fn simple_join(kind: JoinKind, build: &[i64], probe: Vec<Batches>, filter: Probe
     };
     let context = Context { account: Governor::new(1 << 30, std::env::temp_dir()).unwrap().account(), workers: 1 };
     let plan = plan(Operator::Join(join), [&[left][..], &[right]], &[left]);
-    crate::run_join(&plan, vec![probe, case.streams(&build, 1)], &context, filter).unwrap()
+    crate::run_in_any_form(&plan, vec![probe, case.streams(&build, 1)], &context, filter).unwrap()
 }
 
 fn failing() -> Batches {
@@ -141,7 +141,7 @@ async fn the_filter_is_ready_when_the_probe_side_is_first_polled() {
         let passing = expected.iter().map(|&row| row as u32).collect::<Vec<_>>();
         let look = async move {
             assert_eq!(
-                seen.runtime_filter().map(|(_, test)| test(&[keys])),
+                seen.runtime_filter().map(|(_, test)| model::form::positions(&test(&[keys]))),
                 (kind == JoinKind::Inner).then_some(passing)
             );
             sender.send(seen.conditions())

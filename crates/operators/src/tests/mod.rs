@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use memory::Governor;
 use model::{
     Batches, Column, ColumnId, Float, Result, SortKey, Type, Value,
-    form::{Form, map_columns},
+    form::{Form, flatten_stream, map_columns},
     plan::{Operator, Plan},
 };
 use rand::prelude::*;
@@ -139,10 +139,16 @@ impl Case {
     fn streams(&mut self, relation: &Relation, count: usize) -> Vec<Batches> {
         let (all, mut start) = (relation.batch(), 0);
         let mut streams = vec![Vec::new(); count];
+        // Slices of these share their dictionaries.
+        let wholes = [0, 1].map(|_| map_columns(&all, |array| self.pick(&[Form::Dictionary, Form::Narrow]).example(array)));
+        let sharing_odds = self.pick(&[0.0, 0.9]);
         while start < all.num_rows() {
             let rows = self.pick(&[0, 1, 3, 20, 20, 90]).min(all.num_rows() - start);
             let mut forms = Form::ALL.iter().cycle().skip(start % Form::ALL.len());
-            let batch = map_columns(&all.slice(start, rows), |array| forms.next().unwrap().example(array));
+            let batch = match self.rng.random_bool(sharing_odds) {
+                true => wholes[start / 150 % 2].slice(start, rows),
+                false => map_columns(&all.slice(start, rows), |array| forms.next().unwrap().example(array)),
+            };
             streams[self.rng.random_range(0..count)].push(Ok(batch));
             start += rows;
         }
@@ -168,7 +174,7 @@ impl Case {
             };
             let inputs = inputs.iter().map(|input| self.streams(input, workers)).collect();
             let outputs = crate::run_within(plan, inputs, &limits, ProbeFilter::default()).unwrap();
-            let batches: Result<Vec<_>> = runtime.block_on(crate::merge(outputs).try_collect());
+            let batches: Result<Vec<_>> = runtime.block_on(flatten_stream(crate::merge(outputs)).try_collect());
             let succeeded = batches.is_ok();
             check(batches.map(|batches| {
                 assert!(batches.iter().all(|batch| batch.schema() == schema_for(&plan.columns)));

@@ -1,0 +1,138 @@
+//! Picking rows out of an array, faster than Arrow does for numbers and for the short strings that dimensions are made of.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::*,
+    buffer::{BooleanBuffer, NullBuffer, OffsetBuffer},
+    datatypes::*,
+};
+use vectors::Clamped;
+
+use crate::{Result, form};
+
+/// Copying this fixed size is a few instructions and not a call. The next string overwrites the excess.
+const SHORT_STRING_BYTES: usize = 32;
+
+/// The last strings of an array cannot be copied so. In a small one they matter, and it is padded first.
+const MOST_PADDED_BYTES: usize = 4 << 10;
+
+/// The result has the form of `array`. What lies under a NULL in `rows` must be a row all the same, if there are any.
+pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
+    fn numbers<T: ArrowPrimitiveType>(array: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
+        Arc::new(take_primitive(array.as_primitive::<T>(), rows))
+    }
+    let is_short = |text: &StringArray| form::varying_bytes(text) < text.len() * SHORT_STRING_BYTES;
+    Ok(match array.data_type() {
+        _ if array.is_empty() => arrow::compute::take(array, rows, None)?,
+        DataType::Int16 => numbers::<Int16Type>(array, rows),
+        DataType::Int32 => numbers::<Int32Type>(array, rows),
+        DataType::Date32 => numbers::<Date32Type>(array, rows),
+        DataType::Int64 => numbers::<Int64Type>(array, rows),
+        DataType::Float64 => numbers::<Float64Type>(array, rows),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => numbers::<TimestampMicrosecondType>(array, rows),
+        DataType::Decimal64(..) => numbers::<Decimal64Type>(array, rows),
+        DataType::Decimal128(..) => numbers::<Decimal128Type>(array, rows),
+        DataType::Boolean => {
+            Arc::new(BooleanArray::new(take_bits(array.as_boolean().values(), rows.values()), take_nulls(array, rows)))
+        }
+        DataType::Utf8 if is_short(array.as_string()) => take_short_strings(array.as_string(), rows)?,
+        _ if let Some((codes, entries)) = form::as_dictionary(array) => {
+            form::dictionary(take_primitive(codes, rows), entries.clone())
+        }
+        _ => arrow::compute::take(array, rows, None)?,
+    })
+}
+
+/// `array` may be empty only if `rows` is.
+pub fn take_primitive<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, rows: &UInt32Array) -> PrimitiveArray<T> {
+    let values = vectors::gather(array.values(), rows.values());
+    PrimitiveArray::new(values.into(), take_nulls(array, rows)).with_data_type(array.data_type().clone())
+}
+
+fn take_nulls(array: &dyn Array, rows: &UInt32Array) -> Option<NullBuffer> {
+    let own = array.nulls().filter(|nulls| nulls.null_count() > 0);
+    let own = own.map(|nulls| NullBuffer::new(take_bits(nulls.inner(), rows.values())));
+    NullBuffer::union(rows.nulls(), own.as_ref()).filter(|nulls| nulls.null_count() > 0)
+}
+
+pub fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
+    // Vectors load words and not bytes, so few bits are copied into words first.
+    let words = if bits.len() / 32 <= rows.len() {
+        let words: Vec<u32> = bits.bit_chunks().iter_padded().flat_map(|it| [it as u32, (it >> 32) as u32]).collect();
+        let words = Clamped::new(&words);
+        vectors::bits_where(rows, rows, move |row, _| words.at(row / 32) >> (row % 32) & 1 == 1)
+    } else {
+        vectors::bits_where(rows, rows, |row, _| bits.value(row as usize))
+    };
+    BooleanBuffer::new(words.into(), 0, rows.len())
+}
+
+fn take_short_strings(text: &StringArray, rows: &UInt32Array) -> Result<ArrayRef> {
+    let (offsets, picks) = (text.value_offsets(), &rows.values()[..]);
+    let length = |row: u32| (offsets[row as usize + 1] - offsets[row as usize]) as usize;
+    let (mut ends, mut end) = (vec![0; picks.len() + 1], 0);
+    let add = |(slot, length): (&mut i32, usize)| {
+        end += length;
+        *slot = end as i32;
+    };
+    match rows.nulls() {
+        None => ends[1..].iter_mut().zip(picks.iter().map(|&row| length(row))).for_each(add),
+        Some(valid) => {
+            let lengths = picks.iter().zip(valid).map(|(&row, valid)| length(row) * usize::from(valid));
+            ends[1..].iter_mut().zip(lengths).for_each(add);
+        }
+    }
+    if end > i32::MAX as usize {
+        return Ok(arrow::compute::take(text, rows, None)?);
+    }
+
+    let bytes = text.value_data();
+    let padded = (bytes.len() <= MOST_PADDED_BYTES).then(|| [bytes, &[0; SHORT_STRING_BYTES]].concat());
+    let (bytes, mut strings) = (padded.as_deref().unwrap_or(bytes), vec![0; end + SHORT_STRING_BYTES]);
+    for (&row, pair) in picks.iter().zip(ends.windows(2)) {
+        let (from, to, length) = (offsets[row as usize] as usize, pair[0] as usize, (pair[1] - pair[0]) as usize);
+        match bytes.get(from..from + SHORT_STRING_BYTES) {
+            Some(short) if length <= SHORT_STRING_BYTES => strings[to..to + SHORT_STRING_BYTES].copy_from_slice(short),
+            _ => copy_exactly(&bytes[from..from + length], &mut strings[to..to + length]),
+        }
+    }
+    strings.truncate(end);
+    // SAFETY: the ends rise from zero to the length of `strings`, and between two of them lies a whole string of `text`.
+    #[expect(unsafe_code, reason = "checking the strings again would take as long as copying them")]
+    let taken = unsafe {
+        StringArray::new_unchecked(OffsetBuffer::new_unchecked(ends.into()), strings.into(), take_nulls(text, rows))
+    };
+    Ok(Arc::new(taken))
+}
+
+/// If it were inlined, the compiler would make one call of both kinds of copy.
+#[inline(never)]
+fn copy_exactly(from: &[u8], to: &mut [u8]) {
+    to.copy_from_slice(from);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_arrow() {
+        let strings = [0, 32, 33, 1].map(|length| Some("x".repeat(length))).into_iter().chain([None, Some("é".into())]);
+        for repeats in [1, 1000] {
+            let all: ArrayRef = Arc::new(strings.clone().cycle().take(6 * repeats + 1).collect::<StringArray>());
+            let (array, last) = (all.slice(1, 6 * repeats), 6 * repeats as u32 - 1);
+            let rows: UInt32Array = (0..6).flat_map(|row| [Some(last - row), None, Some(row)]).collect();
+            for rows in [rows.clone(), rows.iter().flatten().collect()] {
+                assert_eq!(&take(&array, &rows).unwrap(), &arrow::compute::take(&array, &rows, None).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn a_null_takes_no_room_whatever_row_lies_under_it() {
+        let strings = ["x".repeat(1000)].into_iter().chain(vec![String::new(); 1000]);
+        let taken = take(&(Arc::new(StringArray::from_iter_values(strings)) as _), &UInt32Array::new_null(100));
+        assert_eq!(form::varying_bytes(&taken.unwrap()), 0);
+    }
+}

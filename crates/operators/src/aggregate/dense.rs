@@ -1,0 +1,165 @@
+//! Finds groups in an array, where every key column is a dictionary or an integer of a small range.
+//!
+//! The columns' codes are the digits of one number, the row's *slot*. The array only remembers which group the hash table
+//! gave to the first row in each slot. So it decides nothing about equality: two slots may have one group, and it can be
+//! forgotten at any time. That happens whenever a batch brings another dictionary, whose codes mean something else.
+
+use std::sync::{Arc, Weak};
+
+use arrow::{
+    array::{Array, ArrayRef},
+    buffer::ScalarBuffer,
+};
+use model::form;
+
+use crate::{
+    buckets::NONE,
+    cells::{bounds_of, map_integers, nulls_of},
+};
+
+/// Beyond this the array misses the cache as often as the hash table does.
+const MOST_SLOTS: usize = 1 << 24;
+
+/// Each row earns this much credit. Clearing a slot costs one, and filling it costs `FILL_PRICE`. Without credit the array
+/// is not used, so keys that it cannot help lose little to it.
+const CREDIT_PER_ROW: isize = 2;
+const FILL_PRICE: isize = 6;
+
+/// A range of integers is widened by this part at each end, so that later batches seldom fall outside it.
+const MARGIN_DIVISOR: u64 = 16;
+
+#[derive(Default)]
+pub struct DenseGroups {
+    digits: Vec<Digit>,
+    /// For each slot: its group, or `NONE`. Empty until there is credit and room for it.
+    groups: Vec<u32>,
+    credit: isize,
+}
+
+/// How one key column becomes a digit. NULL comes after all of its `values`.
+enum Digit {
+    /// The weak pointer keeps no entries alive, and yet no other dictionary can get their address.
+    Code { entries: Weak<dyn Array>, values: usize },
+    /// Its codes are those of an earlier column, as when both come from one row of a join's table. It adds no digit.
+    SameCode { entries: Weak<dyn Array>, column: usize },
+    Integer { least: i64, values: usize },
+}
+
+impl DenseGroups {
+    pub fn held_bytes(&self) -> usize {
+        size_of_val(&self.groups[..])
+    }
+
+    /// Each row's slot, if the array is to be used for these key columns. `has_room` is asked before it allocates.
+    pub fn slots_of(&mut self, keys: &[ArrayRef], has_room: impl FnOnce(usize) -> bool) -> Option<ScalarBuffer<u32>> {
+        self.credit += keys.first()?.len() as isize * CREDIT_PER_ROW;
+        if self.credit < 0 {
+            return None;
+        }
+        if self.digits.is_empty() || !self.digits.iter().enumerate().all(|(at, digit)| digit.suits(keys, at)) {
+            let digits = (0..keys.len()).map(|at| Digit::new(keys, at, self.digits.get(at))).collect::<Option<_>>();
+            (self.digits, self.groups) = (digits.unwrap_or_default(), Vec::new());
+            self.digits.first()?;
+        }
+        if self.groups.is_empty() {
+            let slots = self.digits.iter().try_fold(1_usize, |slots, digit| slots.checked_mul(digit.base()))?;
+            if slots > MOST_SLOTS.min(self.credit as usize) || !has_room(slots * size_of::<u32>()) {
+                return None;
+            }
+            (self.groups, self.credit) = (vec![NONE; slots], self.credit - slots as isize);
+        }
+        let mut digits = self.digits.iter().zip(keys).filter_map(|(digit, key)| Some((digit.of(key)?, digit.base() as u32)));
+        let (mut slots, _) = digits.next()?;
+        for (digit, base) in digits {
+            slots = vectors::zip_noting(&slots, &digit, move |slot, digit| (slot * base + digit, 0)).0.into();
+        }
+        Some(slots)
+    }
+
+    /// Each slot's group, or `NONE` if it has not been told.
+    pub fn groups_of(&self, slots: &[u32]) -> Vec<u32> {
+        vectors::gather(&self.groups, slots)
+    }
+
+    /// The first row of each slot that has no group.
+    pub fn first_rows(&mut self, slots: &[u32]) -> Vec<u32> {
+        let mut rows = Vec::new();
+        for (row, &slot) in (0..).zip(slots) {
+            if self.groups[slot as usize] == NONE {
+                self.groups[slot as usize] = 0;
+                rows.push(row);
+            }
+        }
+        rows.iter().for_each(|&row| self.groups[slots[row as usize] as usize] = NONE);
+        self.credit -= rows.len() as isize * FILL_PRICE;
+        rows
+    }
+
+    pub fn remember(&mut self, slots: &[u32], rows: &[u32], groups: &[u32]) {
+        rows.iter().zip(groups).for_each(|(&row, &group)| self.groups[slots[row as usize] as usize] = group);
+    }
+}
+
+impl Digit {
+    /// For the column at `at`. A range also covers that of the `earlier` digit.
+    fn new(keys: &[ArrayRef], at: usize, earlier: Option<&Self>) -> Option<Self> {
+        if let Some((_, entries)) = form::as_dictionary(&keys[at]) {
+            let (values, entries) = (entries.len(), Arc::downgrade(entries));
+            return Some(match (0..at).find(|&column| have_same_codes(&keys[column], &keys[at])) {
+                Some(column) => Self::SameCode { entries, column },
+                None => Self::Code { entries, values },
+            });
+        }
+        let (mut least, mut greatest) = match (bounds_of(&keys[at]), earlier) {
+            (_, Some(digit @ &Self::Integer { least, values })) if digit.suits(keys, at) => {
+                return Some(Self::Integer { least, values });
+            }
+            (bounds, _) => bounds?,
+        };
+        if let Some(&Self::Integer { least: earlier, values }) = earlier {
+            (least, greatest) = (least.min(earlier), greatest.max(earlier + (values as i64 - 1)));
+        }
+        let margin = greatest.abs_diff(least) / MARGIN_DIVISOR;
+        let (least, greatest) = (least.saturating_sub_unsigned(margin), greatest.saturating_add_unsigned(margin));
+        let span = Some(greatest.abs_diff(least) as usize).filter(|&span| span < MOST_SLOTS)?;
+        Some(Self::Integer { least, values: span + 1 })
+    }
+
+    fn suits(&self, keys: &[ArrayRef], at: usize) -> bool {
+        let has_entries = |known: &Weak<dyn Array>| {
+            form::as_dictionary(&keys[at]).is_some_and(|(_, own)| std::ptr::addr_eq(known.as_ptr(), Arc::as_ptr(own)))
+        };
+        match *self {
+            Self::Code { ref entries, .. } => has_entries(entries),
+            Self::SameCode { ref entries, column } => has_entries(entries) && have_same_codes(&keys[column], &keys[at]),
+            Self::Integer { least, values } => {
+                bounds_of(&keys[at]).is_some_and(|own| own.0 >= least && own.1.abs_diff(least) < values as u64)
+            }
+        }
+    }
+
+    fn base(&self) -> usize {
+        match self {
+            Self::Code { values, .. } | Self::Integer { values, .. } => values + 1,
+            Self::SameCode { .. } => 1,
+        }
+    }
+
+    /// For a column that it suits.
+    fn of(&self, key: &ArrayRef) -> Option<ScalarBuffer<u32>> {
+        let digits = match *self {
+            Self::Code { .. } => form::as_dictionary(key)?.0.values().clone(),
+            Self::SameCode { .. } => return None,
+            Self::Integer { least, .. } => map_integers(key, move |value| value.wrapping_sub(least) as u32).into(),
+        };
+        let Some(nulls) = nulls_of(key) else { return Some(digits) };
+        let mut digits = Vec::from(digits);
+        form::positions(&!nulls.inner()).into_iter().for_each(|row| digits[row as usize] = self.base() as u32 - 1);
+        Some(digits.into())
+    }
+}
+
+fn have_same_codes(left: &ArrayRef, right: &ArrayRef) -> bool {
+    let both = form::as_dictionary(left).zip(form::as_dictionary(right));
+    both.is_some_and(|((left, _), (right, _))| left.values() == right.values() && nulls_of(left) == nulls_of(right))
+}
