@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use arrow::{
     array::{Int64Array, RecordBatch},
-    compute::{cast, filter_record_batch},
+    compute::cast,
 };
 use async_stream::try_stream;
 use expression::{Compiled, is_beyond_limit, value_limit_bytes, values_bytes, within_limit};
@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use model::{Batches, Column, Error, Expr, Result, SqlState, Value, logical::Series, plan::Plan};
 
 use crate::{
-    batch::{Projection, even_out, new_batch, schema_for},
+    batch::{Projection, even_out, new_batch, schema_for, take_rows},
     limits::Limits,
     workers::{self, merge, yield_if_due},
 };
@@ -44,7 +44,8 @@ pub fn filter(plan: &Plan, condition: &Expr, input: Vec<Batches>, limits: &Limit
     let columns = &plan.inputs[0].columns;
     let (condition, projection) = (Compiled::new(condition, columns)?, Projection::new(columns, &plan.columns)?);
     let kept = in_steps(input, limits, 0, move |batch| {
-        Ok((filter_record_batch(&projection.apply(batch)?, &condition.select_at_once(batch)?)?, 0))
+        let (all, rows) = (projection.apply(batch)?, model::form::positions(condition.select_at_once(batch)?.values()));
+        Ok((if rows.len() == all.num_rows() { all } else { take_rows(&all, rows)? }, 0))
     });
     Ok(kept.into_iter().map(|stream| even_out(stream, limits)).collect())
 }
@@ -60,7 +61,7 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
     Ok(in_steps(input, limits, row_bytes, move |batch| {
         let (mut arrays, mut made_bytes) = (batch.columns().to_vec(), 0);
         for expr in &compiled {
-            let array = expr.evaluate(batch)?;
+            let array = expr.evaluate_in_any_form(batch)?;
             made_bytes += if arrays.iter().any(|had| Arc::ptr_eq(had, &array)) { 0 } else { values_bytes(&array) };
             within_limit(made_bytes)?;
             arrays.push(array);

@@ -63,6 +63,7 @@ pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limi
     if !entries.is_empty() {
         let schema = schema_of(columns.iter().map(|column| column.ty).chain(entries.iter().map(|_| Type::Bytea)));
         input = each_batch(input, move |batch| {
+            let batch = &model::form::flatten_batch(batch.clone());
             let made = entries.iter().map(|entries| entries.encode(batch));
             let arrays = batch.columns().iter().cloned().map(Ok).chain(made).collect::<Result<_>>()?;
             new_batch(&schema, arrays, batch.num_rows())
