@@ -38,7 +38,8 @@ pub fn is_strict(function: Function) -> bool {
 }
 
 pub(crate) fn call_can_swell(function: Function) -> bool {
-    matches!(function, Function::Builtin(id) if matches!(builtins::get(id).name(), "repeat" | "lpad" | "rpad" | "format"))
+    matches!(function, Function::Builtin(id) if matches!(builtins::get(id).name(), "repeat" | "lpad" | "rpad" | "format"
+        | "array_fill" | "integer_series" | "numeric_series" | "time_series"))
 }
 
 pub(crate) fn call_is_volatile(function: Function) -> bool {
@@ -68,7 +69,7 @@ fn cast_can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
         _ if from == to => false,
         (_, Type::Varchar(Some(limit))) => !matches!(from, Type::Varchar(Some(own)) if own <= limit),
-        (_, Type::Text | Type::Varchar(None) | Type::Bpchar) => false,
+        (_, Type::Text | Type::Varchar(None) | Type::Bpchar | Type::Name | Type::Letter) => false,
         _ if is_text(from) || from == Type::Unknown => true,
         (_, Type::LongNumeric) => decimal::shape(from).is_none(),
         (Type::LongNumeric, _) => true,
