@@ -131,12 +131,16 @@ impl<'a> Pipelines<'a> {
                 let for_probe = [if passes { filters } else { &[] }, std::slice::from_ref(&filter)].concat();
                 let (left, right) =
                     if join.build == Side::Left { (&[][..], &*for_probe) } else { (&*for_probe, &[][..]) };
-                let inputs = vec![self.streams_in_any_form(&plan.inputs[0], left)?, self.streams_in_any_form(&plan.inputs[1], right)?];
+                let inputs = vec![
+                    self.streams_in_any_form(&plan.inputs[0], left)?,
+                    self.streams_in_any_form(&plan.inputs[1], right)?,
+                ];
                 operators::run_in_any_form(plan, inputs, &self.context, filter)?
             }
             operator => {
                 let filters = if matches!(operator, Operator::Filter(_) | Operator::Map(_)) { filters } else { &[] };
-                let inputs = plan.inputs.iter().map(|input| self.streams_in_any_form(input, filters)).collect::<Result<_>>()?;
+                let inputs =
+                    plan.inputs.iter().map(|input| self.streams_in_any_form(input, filters)).collect::<Result<_>>()?;
                 operators::run_in_any_form(plan, inputs, &self.context, ProbeFilter::default())?
             }
         };

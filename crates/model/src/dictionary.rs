@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{Array, ArrayRef, AsArray, NullBufferBuilder, StringArray, UInt32Array},
-};
+use arrow::array::{Array, ArrayRef, AsArray, NullBufferBuilder, StringArray, UInt32Array};
 use hashbrown::HashMap;
 
 use crate::form;
@@ -31,7 +29,8 @@ pub fn unite(pieces: &[ArrayRef], most_entries: usize, most_bytes: usize) -> Opt
         }
     }
     let entries = StringArray::from_iter_values(entries.texts);
-    form::are_even(&entries).then(|| form::dictionary(UInt32Array::new(codes.into(), nulls.finish()), Arc::new(entries)))
+    form::are_even(&entries)
+        .then(|| form::dictionary(UInt32Array::new(codes.into(), nulls.finish()), Arc::new(entries)))
 }
 
 #[derive(Default)]

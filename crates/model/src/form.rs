@@ -54,7 +54,8 @@ impl Form {
         let flat = flatten(array);
         match (self, flat.data_type()) {
             (Self::Dictionary, _) => {
-                let (mut rows, is_same) = (Vec::new(), |a: usize, b: u32| *flat.slice(a, 1) == *flat.slice(b as usize, 1));
+                let (mut rows, is_same) =
+                    (Vec::new(), |a: usize, b: u32| *flat.slice(a, 1) == *flat.slice(b as usize, 1));
                 let mut code = |row: usize| {
                     let known = rows.iter().take(12).position(|&known| is_same(row, known)).filter(|_| row % 16 != 1);
                     rows.extend(known.is_none().then_some(row as u32));
@@ -106,7 +107,8 @@ pub fn flat_type(ty: &DataType) -> DataType {
 pub fn narrowed(array: &ArrayRef) -> Option<Decimal64Array> {
     let &DataType::Decimal128(precision, scale) = array.data_type() else { return array.as_primitive_opt().cloned() };
     let wide = array.as_primitive::<Decimal128Type>().values();
-    let (values, lost) = vectors::zip_noting(wide, wide, |it, _| (it as i64, ((it >> 64) as i64 ^ (it as i64 >> 63)) as u64));
+    let (values, lost) =
+        vectors::zip_noting(wide, wide, |it, _| (it as i64, ((it >> 64) as i64 ^ (it as i64 >> 63)) as u64));
     let narrow = Decimal64Array::new(values.into(), array.nulls().cloned());
     (lost == 0).then(|| narrow.with_data_type(DataType::Decimal64(precision, scale)))
 }

@@ -4,7 +4,11 @@ use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{array::*, datatypes::*};
 use expression::{CoMoments, LongPowerSums, Moments, PowerSums};
-use model::{Aggregate, Error, Float, Physical, Result, SqlState, Type, Value, form::{Form, flatten}, hash::interval_nanos};
+use model::{
+    Aggregate, Error, Float, Physical, Result, SqlState, Type, Value,
+    form::{Form, flatten},
+    hash::interval_nanos,
+};
 
 use crate::{
     cells::{CellStore, Cells, each_integer, is_integer, nulls_of},
@@ -144,7 +148,9 @@ impl Accumulator for ExactSum {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         let one = |sum| Self { sum, carries: 0, any: true };
         match arg.data_type() {
-            DataType::Decimal64(..) | DataType::Decimal128(..) => i128::each(arg, beside, |b, value| visit(b, one(value))),
+            DataType::Decimal64(..) | DataType::Decimal128(..) => {
+                i128::each(arg, beside, |b, value| visit(b, one(value)))
+            }
             _ => each_integer(arg, beside, |b, value| visit(b, one(value.into()))),
         }
     }

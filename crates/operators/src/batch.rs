@@ -9,7 +9,11 @@ use arrow::{
 };
 use async_stream::try_stream;
 use futures::StreamExt;
-use model::{Batches, Column, Error, Result, form::{self, Form}, schema_of};
+use model::{
+    Batches, Column, Error, Result,
+    form::{self, Form},
+    schema_of,
+};
 
 use crate::{
     cells::{Cells, offset_bytes, width_bytes},

@@ -80,7 +80,8 @@ pub fn flat_bytes(array: &ArrayRef) -> usize {
         return form::varying_bytes(array) + array.len() * offset_bytes(array);
     };
     let cells = Cells::new(entries);
-    codes.iter().flatten().map(|code| cells.get(code as usize).len()).sum::<usize>() + array.len() * offset_bytes(entries)
+    codes.iter().flatten().map(|code| cells.get(code as usize).len()).sum::<usize>()
+        + array.len() * offset_bytes(entries)
 }
 
 /// Whether `each_integer` can read the type.

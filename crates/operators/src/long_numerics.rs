@@ -2,9 +2,17 @@
 
 use std::sync::Arc;
 
-use arrow::{array::{Array, ArrayRef, AsArray, BinaryBuilder, LargeBinaryBuilder}, datatypes::Decimal256Type};
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BinaryBuilder, LargeBinaryBuilder},
+    datatypes::Decimal256Type,
+};
 use expression::{Decimal, Long, LongPowerSums};
-use model::{Result, Type, form::flatten, long_numeric::{self, key}, scaled};
+use model::{
+    Result, Type,
+    form::flatten,
+    long_numeric::{self, key},
+    scaled,
+};
 
 use crate::accumulator::{ALLOCATION_BYTES, Accumulator, add_cells};
 
@@ -23,7 +31,8 @@ impl LongSum {
     fn add_short(&mut self, (digits, scale): (i128, u8)) -> isize {
         self.any = true;
         if scale <= self.scale
-            && let Some(sum) = Decimal::new(digits, scale).raised_to(self.scale).and_then(|it| it.checked_add(self.digits))
+            && let Some(sum) =
+                Decimal::new(digits, scale).raised_to(self.scale).and_then(|it| it.checked_add(self.digits))
         {
             self.digits = sum;
             return 0;

@@ -28,7 +28,8 @@ pub fn bits_where<A: Copy, B: Copy>(left: &[A], right: &[B], test: impl Fn(A, B)
     widest(
         #[inline(always)]
         move || {
-            let (test, (left, left_rest), (right, right_rest)) = (test, left.as_chunks::<64>(), right.as_chunks::<64>());
+            let (test, (left, left_rest), (right, right_rest)) =
+                (test, left.as_chunks::<64>(), right.as_chunks::<64>());
             for ((word, left), right) in slots.iter_mut().zip(left).zip(right) {
                 *word = word_where(left, right, &test);
             }
@@ -62,7 +63,9 @@ fn high_bits(bytes: [u8; 16]) -> u16 {
     return unsafe { std::arch::x86_64::_mm_movemask_epi8(bytemuck::cast(bytes)) as u16 };
     #[cfg(not(target_arch = "x86_64"))]
     {
-        let pack = |eight| ((u64::from_le_bytes(eight) & 0x0101_0101_0101_0101).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+        let pack = |eight| {
+            ((u64::from_le_bytes(eight) & 0x0101_0101_0101_0101).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+        };
         u16::from_le_bytes(bytemuck::cast::<_, [[u8; 8]; 2]>(bytes).map(pack))
     }
 }

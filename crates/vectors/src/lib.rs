@@ -130,7 +130,11 @@ mod tests {
         at_every_level(|| {
             for count in [0, 1, 7, 63, 64, 65, 1000] {
                 let values: Vec<u32> = (0..count).map(|at| at * 7919 % 1013).collect();
-                assert!(map(&values, |value| u64::from(value) * 3).into_iter().eq(values.iter().map(|&it| u64::from(it) * 3)));
+                assert!(
+                    map(&values, |value| u64::from(value) * 3)
+                        .into_iter()
+                        .eq(values.iter().map(|&it| u64::from(it) * 3))
+                );
                 assert_eq!(fold(&values, 0, u32::max), values.iter().copied().max().unwrap_or(0));
                 assert!(gather(&[5, 6, 7], &values).into_iter().eq(values.iter().map(|&at| 5 + at.min(2))));
                 for below in [0, 20, 500, 2000] {

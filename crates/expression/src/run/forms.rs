@@ -25,7 +25,9 @@ pub fn has_shortcut(function: Function, types: &[Type]) -> bool {
         IsNull => true,
         Add | Subtract | Multiply | Divide | Modulo | Negate | Compare(_) => types[0].is_numeric(),
         Cast => types[0] == Type::LongNumeric || decimal::shape(types[0]).is_some(),
-        Builtin(id) => types.first() == Some(&Type::LongNumeric) && matches!(builtins::get(id).name(), "round" | "trunc"),
+        Builtin(id) => {
+            types.first() == Some(&Type::LongNumeric) && matches!(builtins::get(id).name(), "round" | "trunc")
+        }
         _ => false,
     }
 }
@@ -76,7 +78,9 @@ pub fn on_entries(node: &CompiledNode, rows: &Rows) -> Option<ArrayRef> {
     let results = node.evaluate(&Rows { columns: &vec![entries; at + 1], picks: None, count, held_bytes }).ok()?;
     match results.len() {
         1 => Some(results),
-        _ if node.ty.physical().varies_in_length() => form::are_even(&results).then(|| form::dictionary(codes, results)),
+        _ if node.ty.physical().varies_in_length() => {
+            form::are_even(&results).then(|| form::dictionary(codes, results))
+        }
         _ => take(&results, &codes).ok(),
     }
 }

@@ -26,7 +26,10 @@ use compare::ValueSet;
 pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 pub use long::as_numeric;
-use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value, form::{Form, flatten}};
+use model::{
+    Column, Error, Expr, Function, Result, SqlState, Type, Value,
+    form::{Form, flatten},
+};
 pub use scaled::of as as_scaled;
 pub use seconds::round_seconds;
 

@@ -35,7 +35,8 @@ pub fn arithmetic(function: Function, call: &Call) -> Option<ArrayRef> {
     let values = match function {
         Function::Multiply => product(a.values(), b.values())?,
         Function::Add | Function::Subtract => {
-            let (a, b) = (raised(&a, to.scale.checked_sub(left.scale)?)?, raised(&b, to.scale.checked_sub(right.scale)?)?);
+            let (a, b) =
+                (raised(&a, to.scale.checked_sub(left.scale)?)?, raised(&b, to.scale.checked_sub(right.scale)?)?);
             let (sums, sizes) = match function {
                 Function::Add => each(a.values(), b.values(), |a, b| (a.wrapping_add(b), size(a) | size(b))),
                 _ => each(a.values(), b.values(), |a, b| (a.wrapping_sub(b), size(a) | size(b))),

@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::{array::*, buffer::{BooleanBuffer, NullBuffer}, compute::concat, datatypes::*};
+use arrow::{
+    array::*,
+    buffer::{BooleanBuffer, NullBuffer},
+    compute::concat,
+    datatypes::*,
+};
 use model::{Result, Type, form};
 
 use super::{CompiledNode, Rows, Step, conditional::place, forms, take};

@@ -39,10 +39,19 @@ pub struct DenseGroups {
 /// How one key column becomes a digit. NULL comes after all of its `values`.
 enum Digit {
     /// The weak pointer keeps no entries alive, and yet no other dictionary can get their address.
-    Code { entries: Weak<dyn Array>, values: usize },
+    Code {
+        entries: Weak<dyn Array>,
+        values: usize,
+    },
     /// Its codes are those of an earlier column, as when both come from one row of a join's table. It adds no digit.
-    SameCode { entries: Weak<dyn Array>, column: usize },
-    Integer { least: i64, values: usize },
+    SameCode {
+        entries: Weak<dyn Array>,
+        column: usize,
+    },
+    Integer {
+        least: i64,
+        values: usize,
+    },
 }
 
 impl DenseGroups {
@@ -68,7 +77,8 @@ impl DenseGroups {
             }
             (self.groups, self.credit) = (vec![NONE; slots], self.credit - slots as isize);
         }
-        let mut digits = self.digits.iter().zip(keys).filter_map(|(digit, key)| Some((digit.of(key)?, digit.base() as u32)));
+        let mut digits =
+            self.digits.iter().zip(keys).filter_map(|(digit, key)| Some((digit.of(key)?, digit.base() as u32)));
         let (mut slots, _) = digits.next()?;
         for (digit, base) in digits {
             slots = vectors::zip_noting(&slots, &digit, move |slot, digit| (slot * base + digit, 0)).0.into();

@@ -46,7 +46,16 @@ pub struct Table<'a> {
 impl<'a> Table<'a> {
     pub fn new(spec: &'a Spec, limits: &'a Limits, sharers: usize) -> Self {
         let (keys, accumulators) = (Keys::new(&spec.keys), spec.calls.iter().map(new_accumulators).collect());
-        Self { spec, limits, keys, dense: DenseGroups::default(), accumulators, budget: limits.budget(sharers), capacity: 0, rows: 0 }
+        Self {
+            spec,
+            limits,
+            keys,
+            dense: DenseGroups::default(),
+            accumulators,
+            budget: limits.budget(sharers),
+            capacity: 0,
+            rows: 0,
+        }
     }
 
     pub fn groups(&self) -> usize {
@@ -72,7 +81,9 @@ impl<'a> Table<'a> {
     }
 
     fn held_bytes(&self) -> usize {
-        self.keys.held_bytes() + self.dense.held_bytes() + self.accumulators.iter().map(|accumulators| accumulators.held_bytes()).sum::<usize>()
+        self.keys.held_bytes()
+            + self.dense.held_bytes()
+            + self.accumulators.iter().map(|accumulators| accumulators.held_bytes()).sum::<usize>()
     }
 
     fn needed_capacity(&self, new_groups: usize) -> usize {
@@ -135,11 +146,15 @@ impl<'a> Table<'a> {
     pub fn try_add_dense(&mut self, batch: &RecordBatch) -> Result<bool> {
         let (keys, other_bytes) = (self.key_columns(batch), self.held_bytes() - self.dense.held_bytes());
         // Asking for more than is spare would make other queries spill.
-        let has_room = |bytes| other_bytes + 2 * bytes <= self.budget.most_bytes() && self.budget.try_resize(other_bytes + bytes);
+        let has_room =
+            |bytes| other_bytes + 2 * bytes <= self.budget.most_bytes() && self.budget.try_resize(other_bytes + bytes);
         let Some(slots) = self.dense.slots_of(&keys, has_room) else { return Ok(false) };
         let mut groups = self.dense.groups_of(&slots);
         let new_rows = UInt32Array::from(if has_none(&groups) { self.dense.first_rows(&slots) } else { Vec::new() });
-        let new_keys = keys.iter().filter(|_| !new_rows.is_empty()).map(|key| Ok(form::flatten(&expression::take(key, &new_rows)?)));
+        let new_keys = keys
+            .iter()
+            .filter(|_| !new_rows.is_empty())
+            .map(|key| Ok(form::flatten(&expression::take(key, &new_rows)?)));
         let new_keys = new_keys.collect::<Result<Vec<_>>>()?;
         if !self.try_make_room_for(batch, &new_keys, new_rows.len())? {
             return Ok(false);
@@ -296,7 +311,8 @@ impl<A: Accumulator> Accumulators for AccumulatorList<A> {
 
     fn add(&mut self, group_count: usize, groups: &[u32], arg: &ArrayRef) {
         self.resize(group_count);
-        self.heap_bytes = self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, &A::readable(arg)));
+        self.heap_bytes =
+            self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, &A::readable(arg)));
     }
 
     fn finish(&self, groups: Range<usize>, ty: Type) -> Result<ArrayRef> {

@@ -8,7 +8,10 @@ use arrow::{
     compute::filter_record_batch,
 };
 use futures::{StreamExt, stream};
-use model::{Batches, Result, form::{Form, flatten_batch}};
+use model::{
+    Batches, Result,
+    form::{Form, flatten_batch},
+};
 use parking_lot::Mutex;
 
 use super::{
@@ -150,7 +153,8 @@ impl Resident {
                 *bytes += flat_bytes;
                 // It may have to be flattened, if other pieces of its column are flat.
                 if Form::of(array) != Form::Flat {
-                    self.held_bytes += flat_bytes - array.len() * array.data_type().primitive_width().unwrap_or(size_of::<u32>());
+                    self.held_bytes +=
+                        flat_bytes - array.len() * array.data_type().primitive_width().unwrap_or(size_of::<u32>());
                 }
             }
             self.batches.push(batch);

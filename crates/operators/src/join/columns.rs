@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Capacities, MutableArrayData, RecordBatch, StringArray, make_array, new_empty_array},
+    array::{
+        Array, ArrayRef, AsArray, Capacities, MutableArrayData, RecordBatch, StringArray, make_array, new_empty_array,
+    },
     buffer::Buffer,
     compute::concat,
     datatypes::DataType,

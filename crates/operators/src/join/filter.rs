@@ -5,7 +5,10 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use arrow::{array::{ArrayRef, RecordBatch}, buffer::BooleanBuffer};
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    buffer::BooleanBuffer,
+};
 use model::{Column, Comparison, Expr, Function, Type, Value};
 
 use super::{codes::KeyRanges, shape::Shape, table::Table};

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use arrow::{array::ArrayRef, buffer::BooleanBuffer};
-use vectors::Clamped;
 use model::{BATCH_ROWS, Result, form::positions, interrupt::watched};
+use vectors::Clamped;
 
 use super::codes::{Coder, KeyRanges};
 use crate::{

@@ -220,7 +220,8 @@ impl<'a> Probe<'a> {
         let probe_rows = UInt32Array::from(probe);
         let build_rows = match self.pads && has_none(&build) {
             true => {
-                let valid = BooleanBuffer::new(vectors::bits_where(&build, &build, |row, _| row != NONE).into(), 0, rows);
+                let valid =
+                    BooleanBuffer::new(vectors::bits_where(&build, &build, |row, _| row != NONE).into(), 0, rows);
                 let rows = vectors::map(&build, |row| if row == NONE { 0 } else { row });
                 UInt32Array::new(rows.into(), Some(NullBuffer::new(valid)))
             }

@@ -2,10 +2,16 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use arrow::{array::{Array, ArrayRef, RecordBatch, UInt32Array}, buffer::BooleanBuffer};
+use arrow::{
+    array::{Array, ArrayRef, RecordBatch, UInt32Array},
+    buffer::BooleanBuffer,
+};
 use model::{Error, Result, form};
 use parking_lot::Mutex;
 

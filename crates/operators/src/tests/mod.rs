@@ -140,7 +140,8 @@ impl Case {
         let (all, mut start) = (relation.batch(), 0);
         let mut streams = vec![Vec::new(); count];
         // Slices of these share their dictionaries.
-        let wholes = [0, 1].map(|_| map_columns(&all, |array| self.pick(&[Form::Dictionary, Form::Narrow]).example(array)));
+        let wholes =
+            [0, 1].map(|_| map_columns(&all, |array| self.pick(&[Form::Dictionary, Form::Narrow]).example(array)));
         let sharing_odds = self.pick(&[0.0, 0.9]);
         while start < all.num_rows() {
             let rows = self.pick(&[0, 1, 3, 20, 20, 90]).min(all.num_rows() - start);
