@@ -19,6 +19,7 @@ use super::{
     codes::KeyRanges,
     columns::admitted,
     index::index_bytes,
+    search::Paths,
     shape::Shape,
     spiller::Spiller,
     table::{Table, copied_bytes},
@@ -125,6 +126,8 @@ pub struct Resident {
     column_bytes: Vec<usize>,
     keys: Vec<usize>,
     copied_bytes: usize,
+    paths: Option<Arc<Paths>>,
+    search_bytes: usize,
 }
 
 impl Resident {
@@ -139,6 +142,8 @@ impl Resident {
             column_bytes,
             keys: shape.build.keys.clone(),
             copied_bytes: 0,
+            paths: shape.paths().cloned(),
+            search_bytes: 0,
         }
     }
 
@@ -148,6 +153,7 @@ impl Resident {
             self.rows += batch.num_rows();
             self.held_bytes += memory::held_bytes(&batch);
             self.copied_bytes += copied_bytes(&self.keys, &batch);
+            self.search_bytes += self.paths.as_ref().map_or(0, |paths| paths.index_bytes(&batch));
             for (bytes, array) in self.column_bytes.iter_mut().zip(batch.columns()) {
                 let flat_bytes = flat_bytes(array);
                 *bytes += flat_bytes;
@@ -164,7 +170,7 @@ impl Resident {
 
     /// The memory stays reserved.
     fn take_batches(&mut self) -> Vec<RecordBatch> {
-        (self.rows, self.held_bytes, self.copied_bytes) = (0, 0, 0);
+        (self.rows, self.held_bytes, self.copied_bytes, self.search_bytes) = (0, 0, 0, 0);
         self.column_bytes.fill(0);
         std::mem::take(&mut self.batches)
     }
@@ -178,11 +184,12 @@ impl Resident {
     /// Columns are put together one at a time, and the copies of the keys and the index are made after that.
     fn peak_bytes(&self) -> usize {
         let largest_column_bytes = self.column_bytes.iter().copied().max().unwrap_or(0);
-        self.held_bytes + largest_column_bytes.max(self.copied_bytes + index_bytes(self.rows, &self.ranges))
+        self.held_bytes
+            + largest_column_bytes.max(self.copied_bytes + self.search_bytes + index_bytes(self.rows, &self.ranges))
     }
 
     pub async fn into_table(mut self, shape: &Shape) -> Result<Table> {
         self.budget.resize(self.peak_bytes());
-        Table::new(shape, self.batches, &self.ranges, self.budget).await
+        Table::new(shape, self.batches, &self.ranges, self.search_bytes, self.budget).await
     }
 }
