@@ -43,6 +43,7 @@ pub use builtins::{
     Constraint, checked, function_signatures, key_bucket, key_range, plain_functions, quote_ident, signatures,
 };
 pub use comoments::CoMoments;
+pub use decimal::Decimal;
 pub use display::display;
 pub use environment::{Environment, LiteralClock};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
@@ -55,7 +56,7 @@ pub use limit::{
 pub use long::Long;
 pub use moments::{LongPowerSums, Moments, PowerSums};
 pub use places::Places;
-pub use run::{Compiled, as_numeric, canonical, evaluate_constant, take, to_text};
+pub use run::{Compiled, as_numeric, as_scaled, canonical, evaluate_constant, take, to_text};
 pub use typing::{
     Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, catalog_call, coalesce, common_type,
     common_type_of, compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function,
