@@ -13,12 +13,26 @@ use crate::{Aggregate, AggregateCall, Column, ColumnId, Expr, SortKey, Table, Ty
 pub struct Query {
     /// Results that are read more than once and computed once. Each may read earlier ones.
     pub shared: Vec<Logical>,
+    /// In the order of their shared results. None lies within another.
+    pub recursions: Vec<Recursion>,
     pub root: Logical,
     /// The columns of `root` that make the answer. One may appear twice.
     pub output: Vec<Column>,
     /// The order of the answer. Its columns need not be in `output`.
     pub order: Vec<SortKey>,
     pub names: Names,
+}
+
+/// Two of `Query::shared` that are computed in rounds, until a round gives no row. Those between them belong to a round.
+///
+/// Both have columns of the same types. The last is a bigint, which the planner sets to the number of the round.
+#[derive(Clone, Debug)]
+pub struct Recursion {
+    pub name: String,
+    /// Its plan is the first round. Its readers get the rows of the latest round.
+    pub latest: usize,
+    /// Its plan is each further round. Its readers, of which that plan may be one, get the rows of all rounds so far.
+    pub all: usize,
 }
 
 #[derive(Debug, PartialEq)]

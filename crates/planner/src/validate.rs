@@ -83,6 +83,11 @@ impl Validator {
         Self { assignment, coordinator, goal: goal.clone(), tables, held: HashMap::new() }
     }
 
+    /// Takes over what the validator of earlier stages has proved of these held results.
+    pub fn inherit(&mut self, earlier: &Self, ids: &[HeldId]) {
+        self.held.extend(ids.iter().filter_map(|id| Some((*id, earlier.held.get(id)?.clone()))));
+    }
+
     pub fn check(&mut self, stage: &Stage) -> Result<()> {
         let results: Vec<_> = stage.jobs.iter().map(|job| self.job(job)).try_collect()?;
         for (job, rows) in stage.jobs.iter().zip(results) {

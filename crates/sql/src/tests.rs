@@ -100,7 +100,7 @@ fn parameters_take_their_types_from_their_places() {
 #[test]
 fn what_we_lack_is_refused() {
     for text in [
-        "WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r",
+        "WITH RECURSIVE r AS (SELECT * FROM s), s AS (SELECT 1) SELECT * FROM r",
         "SELECT * FROM a FOR UPDATE",
         "SELECT * FROM a TABLESAMPLE SYSTEM (1)",
         "SELECT * INTO c FROM a",

@@ -59,13 +59,14 @@ pub struct Knowledge {
     pub holds: u16,
 }
 
+#[derive(Clone)]
 pub struct Held {
     /// Reads it.
     pub candidate: Arc<Candidate>,
     /// As in `Checkpoint`, but corrected by the measurement.
     pub full_rows: f64,
     pub reduced: bool,
-    id: HeldId,
+    pub id: HeldId,
     made_by: Arc<Candidate>,
 }
 
@@ -96,6 +97,11 @@ impl Knowledge {
 
     pub fn held(&self, origin: Origin) -> Option<&Held> {
         self.held.iter().rev().find(|it| it.0 == origin).map(|it| &it.1)
+    }
+
+    /// Takes a shared result over from the planner that has held it.
+    pub fn inherit(&mut self, index: usize, held: Held) {
+        self.held.push((Origin::Shared(index), held));
     }
 
     pub fn made_by(&self, id: HeldId) -> Option<&Arc<Candidate>> {

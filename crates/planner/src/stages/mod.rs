@@ -2,13 +2,14 @@
 
 pub mod held;
 pub mod learned;
+mod recursion;
 pub mod sample;
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Assignment, Column, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Table, Type,
+    Assignment, Column, Error, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Table, Type,
     logical::{Logical, Names, Query, Source},
     plan::{Exchange, Job, Join, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
@@ -16,6 +17,7 @@ use model::{
 use self::{
     held::{Knowledge, Pending},
     learned::Learned,
+    recursion::Parts,
     sample::Sample,
 };
 use crate::{
@@ -59,6 +61,8 @@ pub struct Planner {
     validator: Validator,
     exchanges: u16,
     rounds: Vec<Round>,
+    /// Of a recursive query. All other fields are then about its current part.
+    parts: Option<Box<Parts>>,
 }
 
 /// One turn of the loop.
@@ -81,12 +85,15 @@ impl Round {
 
 impl Planner {
     pub fn new(query: Query, goal: Goal, mut context: Context) -> Result<Self> {
+        if !query.recursions.is_empty() {
+            return Parts::first_planner(query, goal, context);
+        }
         let scale = context.settings.size_scale;
         for stats in context.stats.values_mut().filter(|_| scale != 1.0).map(Arc::make_mut) {
             stats.rows = (stats.rows as f64 * scale) as u64;
             stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
         }
-        let Query { mut shared, root, output, order, mut names } = query;
+        let Query { mut shared, root, output, order, mut names, .. } = query;
         let validator = Validator::new(&context, &goal, shared.iter().chain([&root]).flat_map(tables));
         let mut lowering = Lowering {
             names: &mut names,
@@ -145,11 +152,13 @@ impl Planner {
             validator,
             exchanges: 0,
             rounds: vec![],
+            parts: None,
         })
     }
 
     /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
     pub fn next_stage(&mut self) -> Result<Option<Stage>> {
+        self.turn_to_next_part()?;
         if self.rounds.last().is_some_and(Round::is_last) {
             return Ok(None);
         }
@@ -164,6 +173,9 @@ impl Planner {
         let mut jobs: Vec<_> = holds.iter().map(|it| self.job(&it.candidate, Sink::Hold(it.hold.clone()))).collect();
         jobs.extend(samples.iter().map(|sample| self.sample_job(sample)));
         if jobs.is_empty() {
+            if self.has_parts_left() {
+                return Err(Error::internal("a part of a recursive query would be its answer"));
+            }
             let sink = match &self.goal {
                 Goal::Answer => Sink::Answer,
                 Goal::Write(_) => Sink::Write,
@@ -180,6 +192,9 @@ impl Planner {
 
     /// About how many rows one node will handle, by the plan of the stage last given out and of all that follows it.
     pub fn rows_per_node(&self) -> f64 {
+        if self.has_parts_left() {
+            return f64::INFINITY;
+        }
         let mut rows = 0.0;
         let mut add = |candidate: &Candidate| {
             rows += candidate.rows() / candidate.nodes();
@@ -200,6 +215,7 @@ impl Planner {
     pub fn ran(&mut self, mut measurements: Vec<Measurement>, profile: Profile) {
         let scaled = |count: u64| (count as f64 * self.context.settings.size_scale) as u64;
         let round = self.rounds.last_mut().expect("a stage has been given out");
+        self.parts.iter_mut().for_each(|parts| parts.note(&round.holds, &measurements));
         for it in &mut measurements {
             // This is the one place where a measurement decides an answer.
             let origin = round.holds.iter().find(|pending| pending.hold.id == it.id).map(|it| it.checkpoint.origin);
@@ -223,13 +239,16 @@ impl Planner {
 
     /// Held results that no stage from now on will read.
     pub fn superseded(&self) -> Vec<HeldId> {
-        self.knowledge.superseded()
+        let retired = self.parts.iter().flat_map(|parts| parts.retired.clone());
+        retired.chain(self.knowledge.superseded()).collect()
     }
 
     /// Before any stage has run, the plan on estimates. After the last, what happened.
     pub fn explain(&self, node_name: &dyn Fn(NodeId) -> String) -> Vec<String> {
         let explainer = Explainer::new(&self.names, &self.context, node_name, self.techniques);
-        if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) }
+        let own =
+            if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) };
+        self.parts.iter().flat_map(|parts| parts.explain()).chain(own).collect()
     }
 
     /// Of the stage last given out. None if the plan is too large to keep.
@@ -242,6 +261,10 @@ impl Planner {
     /// On estimates alone, before any stage has run.
     pub fn forecast(&self) -> Forecast {
         Forecast::of(&self.search())
+    }
+
+    fn has_parts_left(&self) -> bool {
+        self.parts.as_ref().is_some_and(|parts| !parts.is_at_rest())
     }
 
     /// The cheapest plan for all that has not been computed yet.

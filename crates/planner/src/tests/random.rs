@@ -248,7 +248,7 @@ impl Generator<'_> {
         let output = (0..self.rng.random_range(1..5)).map(|_| *root.columns().choose(self.rng).unwrap()).collect_vec();
         let order = if self.rng.random_bool(0.3) { ascending(&output) } else { vec![] };
         let answer = self.simulator.logical(&root, &self.shared).sort(&order).project(&output).rows;
-        (Query { shared, root, output, order, names: self.names }, answer)
+        (Query { recursions: vec![], shared, root, output, order, names: self.names }, answer)
     }
 
     fn relation(&mut self, depth: u32) -> Logical {

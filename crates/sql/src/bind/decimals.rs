@@ -11,7 +11,9 @@ use model::{
 /// A numeric whose values carry their scales stays so if no decimal suits it.
 pub fn decimal_types(query: &Query) -> Vec<Type> {
     let mut known = Known::default();
-    query.shared.iter().chain([&query.root]).for_each(|plan| known.learn(plan));
+    // The first round of a recursion says nothing of the later ones.
+    let shared = query.shared.iter().enumerate().filter(|it| query.recursions.iter().all(|own| own.latest != it.0));
+    shared.map(|it| it.1).chain([&query.root]).for_each(|plan| known.learn(plan));
     query.output.iter().map(|it| known.0.get(it).and_then(|places| places.decimal()).unwrap_or(it.ty)).collect()
 }
 

@@ -31,6 +31,7 @@ mod origins;
 mod parameters;
 mod pg_catalog;
 mod query;
+mod recursion;
 mod relations;
 mod row_order;
 mod sample;

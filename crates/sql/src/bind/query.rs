@@ -10,7 +10,9 @@ use sqlparser::ast;
 use super::{
     Binder, RowOrder, Rows,
     expr::unnested,
-    fail, refuse,
+    fail,
+    recursion::mentions,
+    refuse,
     scope::{Clause, Field, Scope},
 };
 use crate::{
@@ -128,8 +130,13 @@ impl Binder<'_> {
         {
             refuse(&[
                 (from.is_some(), "FROM after a WITH query"),
-                (*recursive && mentions(query, &names[at..]), "a recursive query"),
+                (*recursive && mentions(query, &names[at + 1..]) > 0, "a WITH query that reads a later one"),
             ])?;
+            if *recursive && mentions(query, &names[at..=at]) > 0 {
+                let rows = self.recursion(query, alias)?;
+                self.ctes.push((names[at].clone(), rows));
+                continue;
+            }
             let rows = self.query(query)?;
             let order = rows.order.clone();
             let (plan, mut fields) = self.fields(rows)?;
@@ -248,15 +255,4 @@ impl Binder<'_> {
 /// A second key on the same column could never decide anything.
 pub fn sort_keys(order: &[Order], columns: impl IntoIterator<Item = Column>) -> Vec<SortKey> {
     order.iter().zip(columns).map(|(key, column)| key.on(column)).unique_by(|key| key.column).collect()
-}
-
-/// Whether `query` reads a table with one of these names.
-fn mentions(query: &ast::Query, names: &[String]) -> bool {
-    let found = ast::visit_relations(query, |relation| match &relation.0[..] {
-        [ast::ObjectNamePart::Identifier(name)] if names.contains(&identifier(name)) => {
-            std::ops::ControlFlow::Break(())
-        }
-        _ => std::ops::ControlFlow::Continue(()),
-    });
-    found.is_break()
 }

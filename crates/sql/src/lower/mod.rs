@@ -37,6 +37,7 @@ pub type Columns = HashSet<Column>;
 pub struct Builder {
     pub names: Names,
     shared: Vec<sharing::Shared>,
+    recursions: Vec<model::logical::Recursion>,
     relations: usize,
     pub scales: HashMap<Column, Scale>,
     /// The texts whose collation is C.

@@ -2,7 +2,7 @@
 
 use model::{
     Aggregate, AggregateCall, Column, Error, Expr, Function, Result, SortKey, Type,
-    logical::{Logical, Query},
+    logical::{Logical, Query, Recursion},
 };
 
 use super::{
@@ -42,6 +42,36 @@ impl Builder {
         let condition = passing(&parameters);
         self.shared.push(Shared { never_null: self.never_null(&plan), plan, materialized, parameters });
         Ok(tree::filter(Logical::Shared { index: self.shared.len() - 1, columns }, condition))
+    }
+
+    /// The index that the next shared result will have.
+    pub fn next_shared(&self) -> usize {
+        self.shared.len()
+    }
+
+    /// Adds one of the two shared results of a `Recursion`, in which the columns `own` of `plan` become `columns`.
+    pub fn share_round(&mut self, plan: Logical, own: Vec<Column>, columns: Vec<Column>) -> Result<()> {
+        if !tree::outer_columns(&plan).is_empty() {
+            return Err(Error::unsupported("a recursive query that reads a column of an outer query"));
+        }
+        let plan = Logical::Union { inputs: vec![(plan, own)], columns };
+        self.shared.push(Shared { plan, never_null: Columns::default(), materialized: true, parameters: Vec::new() });
+        Ok(())
+    }
+
+    pub fn add_recursion(&mut self, recursion: Recursion) -> Result<()> {
+        if self.recursions.last().is_some_and(|inner| inner.all > recursion.latest) {
+            return Err(Error::unsupported("a recursive query in the recursive term of another"));
+        }
+        // Put where it is read, it would give other values in every round.
+        self.shared[..recursion.latest].iter_mut().for_each(|it| it.materialized |= tree::is_volatile(&it.plan));
+        self.recursions.push(recursion);
+        Ok(())
+    }
+
+    /// Whether `plan` reads a shared result, be it through others.
+    pub fn reads_shared(&self, plan: &Logical, index: usize) -> bool {
+        readers_of(&self.shared, plan)[index] > 0
     }
 
     /// If `operator` calls a template: which, and with what outer columns.
@@ -89,31 +119,31 @@ impl Builder {
 
     /// Drops the shared results that nothing reads, and puts those that are read once where they are read.
     pub fn finish(&mut self, mut root: Logical, output: Vec<Column>, order: Vec<SortKey>) -> Result<Query> {
-        let Self { names, shared, .. } = std::mem::take(self);
-        let mut readers = vec![0; shared.len()];
-        count_readers(&root, &mut readers);
-        for (index, result) in shared.iter().enumerate().rev() {
-            if readers[index] > 0 {
-                count_readers(&result.plan, &mut readers);
-            }
-        }
+        let Self { names, shared, mut recursions, .. } = std::mem::take(self);
+        let readers = readers_of(&shared, &root);
         let (mut kept, mut places) = (Vec::new(), Vec::new());
         for (Shared { mut plan, materialized, parameters, .. }, readers) in shared.into_iter().zip(readers) {
             if readers > 0 && !parameters.is_empty() {
                 return Err(Error::internal("a correlated subquery was left without its outer rows"));
             }
+            // A recursive result may read itself.
+            let own = places.len();
+            places.push(Place::Kept(kept.len()));
             if readers > 0 {
                 settle(&mut plan, &mut places)?;
             }
-            places.push(if readers > 1 || (readers == 1 && materialized) {
-                kept.push(plan);
-                Place::Kept(kept.len() - 1)
-            } else {
-                Place::Inline(plan)
-            });
+            match readers > 1 || (readers == 1 && materialized) {
+                true => kept.push(plan),
+                false => places[own] = Place::Inline(plan),
+            }
         }
+        recursions.retain_mut(|it| {
+            let (Place::Kept(latest), Place::Kept(all)) = (&places[it.latest], &places[it.all]) else { return false };
+            (it.latest, it.all) = (*latest, *all);
+            true
+        });
         settle(&mut root, &mut places)?;
-        Ok(Query { shared: kept, root, output, order, names })
+        Ok(Query { shared: kept, recursions, root, output, order, names })
     }
 }
 
@@ -150,6 +180,18 @@ fn is_repeatable(plan: &Logical) -> bool {
 enum Place {
     Kept(usize),
     Inline(Logical),
+}
+
+/// How often each result is read on behalf of `root`.
+fn readers_of(shared: &[Shared], root: &Logical) -> Vec<usize> {
+    let mut readers = vec![0; shared.len()];
+    count_readers(root, &mut readers);
+    for (index, result) in shared.iter().enumerate().rev() {
+        if readers[index] > 0 {
+            count_readers(&result.plan, &mut readers);
+        }
+    }
+    readers
 }
 
 fn count_readers(plan: &Logical, readers: &mut [usize]) {
