@@ -49,6 +49,9 @@ pub const ALL: &[Builtin] = &[
     total!("@>", (outer: List, inner: List) -> Bool, !has_any(outer, inner, false)),
     total!("&&", (ours: List, theirs: List) -> Bool, has_any(ours, theirs, true)),
     total!("any_element", (one: One, array: List, orders: Int) -> Bool, any_element(one, array, orders)),
+    total!("bit_and_of", (array: List) -> Big, items(array).filter_map(Item::integer).reduce(|a, b| a & b)),
+    total!("bit_or_of", (array: List) -> Big, items(array).filter_map(Item::integer).reduce(|a, b| a | b)),
+    total!("bit_xor_of", (array: List) -> Big, items(array).filter_map(Item::integer).reduce(|a, b| a ^ b)),
     total!("array_of_parts", (parts: Bytea) -> List, filled(|out| out.extend(arrays_in(parts).flat_map(items)))),
 ];
 

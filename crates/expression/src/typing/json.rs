@@ -110,30 +110,35 @@ pub fn cast(document: Expr, to: Type, environment: &Environment) -> Result<Expr>
     }
 }
 
-/// `array_agg`, `json_agg`, `json_object_agg` or their `jsonb` twins.
+/// `array_agg`, `json_agg`, `json_object_agg` or their `jsonb` twins; or `bit_and`, `bit_or` or `bit_xor`.
 ///
 /// Each row gives a small array. `Aggregate::StringAgg` puts their bytes one after another, in order, and `finish` makes
 /// the result of that. So these aggregates need no operator of their own.
 pub struct Gathering {
     /// The type of each row's array.
     part: Type,
-    /// The function that makes a `json` of all elements, and the type that the aggregate gives.
-    json: Option<(&'static str, Type)>,
+    /// The function that makes one value of all elements, and the type that the aggregate gives.
+    last_step: Option<(&'static str, Type)>,
 }
 
 impl Gathering {
-    pub const NAMES: [&str; 5] = ["array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg"];
+    pub const NAMES: [&str; 8] = ["array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "bit_and", "bit_or", "bit_xor"];
 
     /// Also gives a row's array. With `is_of_rows`, the value is a `json` that stands for a row.
     pub fn new(name: &str, args: &[Expr], is_of_rows: bool, environment: &Environment) -> Result<(Self, Expr)> {
-        let result = if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
+        let mut result = if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
+        let of_bits = ["bit_and_of", "bit_or_of", "bit_xor_of"].into_iter().find(|step| step.starts_with(name));
         let json = |name, value: &Expr| builder(name, vec![value.clone()], environment);
         let (elements, finish) = match args {
+            [value] if of_bits.is_some() && matches!(value.ty(), Type::SmallInt | Type::Integer | Type::BigInt) => {
+                result = value.ty();
+                (args.to_vec(), of_bits)
+            }
             [key, value] if name.contains("object") => {
                 check_key(key)?;
                 (vec![json("to_json_key", key)?, json("to_json", value)?], Some("json_of_pairs"))
             }
-            [value] if !name.contains("object") => match value.ty() {
+            [value] if !name.contains("object") && of_bits.is_none() => match value.ty() {
                 Type::Unknown if name == "array_agg" => return Err(super::overload::ambiguous(name, &[Type::Unknown])),
                 Type::Unknown => return Err(unknown_type()),
                 _ if name == "array_agg" => (args.to_vec(), None),
@@ -144,17 +149,18 @@ impl Gathering {
         };
         let ty = elements[0].ty().unmodified();
         let part = array_of(elements, ty)?;
-        Ok((Self { part: part.ty(), json: finish.map(|finish| (finish, result)) }, part))
+        Ok((Self { part: part.ty(), last_step: finish.map(|finish| (finish, result)) }, part))
     }
 
     /// `parts` is the bytea of all rows' arrays.
     pub fn finish(&self, parts: Expr, environment: &Environment) -> Result<Expr> {
         let all = special("array_of_parts", vec![parts], self.part);
-        let Some((finish, result)) = self.json else { return Ok(all) };
-        let json = match finish {
+        let Some((finish, result)) = self.last_step else { return Ok(all) };
+        let value = match finish {
             "json_of_pairs" => special(finish, vec![all], Type::Json),
+            _ if finish.starts_with("bit") => special(finish, vec![all], Type::BigInt),
             _ => builder(finish, vec![all], environment)?,
         };
-        super::cast(json, result, Coercion::Explicit, environment)
+        super::cast(value, result, Coercion::Explicit, environment)
     }
 }

@@ -16,7 +16,7 @@ use crate::lower::{Candidates, tree};
 
 #[rustfmt::skip]
 pub const NAMES: &[&str] = &[
-    "array_agg", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg",
+    "array_agg", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg", "bit_and", "bit_or", "bit_xor",
     "avg", "bool_and", "bool_or", "corr", "count", "covar_pop", "covar_samp", "every", "max", "min", "regr_avgx",
     "regr_avgy", "regr_count", "regr_intercept", "regr_r2", "regr_slope", "regr_sxx", "regr_sxy", "regr_syy", "stddev",
     "stddev_pop", "stddev_samp", "string_agg", "sum", "var_pop", "var_samp", "variance",

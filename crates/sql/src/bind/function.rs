@@ -21,7 +21,7 @@ pub struct Call<'e> {
 }
 
 /// PostgreSQL's aggregates that we lack. They are refused, where any other unknown name is undefined.
-const OTHER_AGGREGATES: &[&str] = &["bit_and", "bit_or", "bit_xor", "range_agg", "xmlagg"];
+const OTHER_AGGREGATES: &[&str] = &["range_agg", "xmlagg"];
 
 const EXPAND_ARRAY: &str = "_pg_expandarray";
 

@@ -102,6 +102,8 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             if token.token != Token::Question {
                 raw.next();
             }
+        } else if last == Some(&Token::RParen) && is_search_or_cycle(&token.token, raw.as_slice()) {
+            return Err(Error::unsupported("SEARCH or CYCLE in a recursive query"));
         } else if is("by") && before(&["distinct"]) {
             return Err(Error::unsupported("GROUP BY DISTINCT"));
         } else if let Token::Word(word) = &mut token.token
@@ -113,6 +115,14 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
     super::depth::check_tokens(&tokens)?;
     Ok(tokens)
+}
+
+/// Either word may also be an alias.
+fn is_search_or_cycle(token: &Token, after: &[TokenWithSpan]) -> bool {
+    let is_next = |words| after.first().is_some_and(|next| is_any(&next.token, words));
+    let after_names = || after.iter().skip(1).step_by(2).find(|it| it.token != Token::Comma);
+    is_any(token, &["search"]) && is_next(&["breadth", "depth"])
+        || is_any(token, &["cycle"]) && after_names().is_some_and(|it| is_any(&it.token, &["set"]))
 }
 
 /// The positions of the brackets that are open, and of the one that was closed last.
