@@ -50,7 +50,7 @@ fn copies(cluster: &Cluster) -> BTreeMap<OsString, usize> {
 }
 
 /// How many segments the table has, and how many rows they hold, deleted ones included.
-async fn stored(client: &Client) -> [usize; 2] {
+pub async fn stored(client: &Client) -> [usize; 2] {
     let row = client.row("SELECT segments, rows + deleted_rows FROM shardline.tables WHERE name = 't'").await;
     let (segments, rows) = row.split_once('|').unwrap();
     [segments, rows].map(|number| number.parse().unwrap())

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "tests spawn as they like")]
 
+mod absences;
 mod activity;
 mod admission;
 mod advice;

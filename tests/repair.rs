@@ -4,7 +4,6 @@ use std::{fs, process::Command};
 
 use crate::{
     harness::{Client, Cluster, eventually, patiently},
-    known_bug,
     shop::{Errors, Shop, balanced},
 };
 
@@ -96,9 +95,11 @@ async fn an_open_transaction_reads_replicas_that_were_made_after_it_began() {
         balanced(&client, 4).await;
     }
     assert_eq!(client.row("SELECT sum(n) FROM t").await, "500500");
-    let answer = patiently(reader.query_one("SELECT sum(n)::bigint FROM t", &[])).await;
-    assert!(answer.iter().all(|row| row.get::<_, i64>(0) == 500_500));
-    known_bug::shows("an open transaction reads the replicas that repair has made", answer.is_ok());
+    client.run("INSERT INTO t SELECT -n FROM generate_series(1, 1000) n").await;
+    assert_eq!(reader.row("SELECT sum(n) FROM t").await, "500500");
+    assert_eq!(reader.row("SELECT count(*) FROM t a JOIN t b ON a.n = b.n + 1").await, "999");
+    reader.run("UPDATE t SET n = 2 * n; COMMIT").await;
+    assert_eq!(client.row("SELECT count(*), sum(n) FROM t").await, "2000|500500");
 }
 
 /// Waits, without a query that could make it fetch them, until the third node has its files, and deletes the others'.

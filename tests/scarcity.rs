@@ -13,7 +13,7 @@ use crate::{
     monitoring::ask,
 };
 
-async fn start(nodes: usize) -> Cluster {
+pub async fn start(nodes: usize) -> Cluster {
     let mut cluster = Cluster::unstarted();
     cluster.preload(include_str!("preload/scarcity.rs"));
     cluster.launcher(&format!("up --port 0 --nodes {nodes} {REFERENCE}")).await;

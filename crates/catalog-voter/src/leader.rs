@@ -77,21 +77,33 @@ impl Voter {
             never = self.announce_versions(node) => never,
             never = self.judge_nodes(node) => never,
             never = self.keep_voters(node) => never,
+            never = self.resign_when_slow(node) => never,
         }
     }
 
     /// Makes the voter that has the most of the log, of those that answer, are fit and stay, the leader.
     pub async fn hand_over(&self, node: &CatalogNode) {
-        let verdicts = self.office.lock().judge.verdicts();
-        let is_fit =
-            |voter: &NodeId| matches!(verdicts.get(voter), None | Some(Verdict::Straggler | Verdict::Starting));
-        let others = self.raft.voter_ids().filter(|voter| *voter != node.id && is_fit(voter));
+        let others = self.possible_heirs(node).into_iter();
         let ask = |voter| async move {
             timeouts::timeout_in_ticks(HEIR_TIMEOUT, node.compare_with(voter)).await?.then_some(voter)
         };
         let answering = join_all(others.map(ask)).await.into_iter().flatten();
         let matched = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-        let Some(heir) = answering.max_by_key(|voter| matched.get(voter).copied()) else { return };
+        if let Some(heir) = answering.max_by_key(|voter| matched.get(voter).copied()) {
+            self.hand_over_to(heir).await;
+        }
+    }
+
+    /// The other voters, but for those with a verdict that would matter in a leader.
+    pub(super) fn possible_heirs(&self, node: &CatalogNode) -> Vec<NodeId> {
+        let verdicts = self.office.lock().judge.verdicts();
+        let is_fit = |voter: &NodeId| {
+            matches!(verdicts.get(voter), None | Some(Verdict::Straggler | Verdict::Starting | Verdict::Behind))
+        };
+        self.raft.voter_ids().filter(|voter| *voter != node.id && is_fit(voter)).collect()
+    }
+
+    pub(super) async fn hand_over_to(&self, heir: NodeId) {
         let leads = |metrics: &openraft::RaftMetrics<crate::raft::Types>| metrics.current_leader == Some(heir);
         if self.raft.trigger().transfer_leader(heir).await.is_ok()
             && self.raft.wait(None).metrics(leads, "the heir leads").await.is_ok()
@@ -144,7 +156,7 @@ impl Voter {
         self.has_heard_no_majority_for(timeouts::MAJORITY_LOST_AFTER)
     }
 
-    fn has_heard_no_majority_for(&self, time: Duration) -> bool {
+    pub(super) fn has_heard_no_majority_for(&self, time: Duration) -> bool {
         let heard = self.raft.data_metrics().borrow_watched().last_quorum_acked;
         self.raft.voter_ids().count() > 1 && heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) > time)
     }
@@ -327,7 +339,7 @@ impl Voter {
     }
 
     /// For upkeep, which is simply tried again on a later tick if it fails.
-    async fn propose(&self, command: Command) {
+    pub(super) async fn propose(&self, command: Command) {
         let write = async {
             command.check_allowed_in(self.machine.applied().borrow().cluster_version)?;
             self.raft.client_write(Proposal { draw: self.draw, command }).await.map_err(Error::internal)

@@ -25,6 +25,7 @@ mod recovery;
 mod register;
 #[cfg(test)]
 mod replay_tests;
+mod slowness;
 mod transfers;
 mod trimming;
 mod verdicts;

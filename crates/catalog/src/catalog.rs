@@ -83,6 +83,11 @@ impl Catalog {
         self.node.say_serving().await;
     }
 
+    /// Has pins list this node as slow for the next few seconds, since it lacks files.
+    pub async fn say_behind(&self) {
+        self.node.testify(vec![Evidence::Behind], timeouts::NOTICE_TIMEOUT).await;
+    }
+
     /// Hands over the leadership, if this node has it, and has later pins list this node as slow. It gives up within
     /// two seconds.
     pub async fn give_notice(&self) {

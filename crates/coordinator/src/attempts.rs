@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     Run, Tracker, Wait,
     failover::Failure,
-    retry::{Retries, Setback, Work, neighbours_of},
+    retry::{Retries, Setback, Work, is_gone, neighbours_of},
     stages::Planned,
 };
 
@@ -24,8 +24,9 @@ const PLAN_KEPT: Duration = Duration::from_millis(20);
 
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
+        self.use_later_replicas(&self.scope.node.catalog.silent());
         let (node, snapshot) = (self.scope.node.clone(), self.view.snapshot.clone());
-        let mut retries = Retries::new(&snapshot, &self.view, node.catalog.clone());
+        let mut retries = Retries::new(&snapshot, &self.view, &work, node.catalog.clone());
         let mut clocks = Clocks::start(&self.scope.tracker);
         loop {
             let is_retried_write = work.writes() && retries.failover.has_failed();
@@ -53,10 +54,21 @@ impl Run {
                 }
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;
+                    if self.use_later_replicas(&[retries.avoided(), &[culprit]].concat()) {
+                        retries.failover.set_map(self.view.snapshot.shard_map().as_ref().clone());
+                    }
                     self.fail_over(error, culprit, &mut retries, &mut clocks).await?;
                 }
             }
         }
+    }
+
+    /// Gives the shards whose replicas are all gone or `out` those that were made since the snapshot. Says whether there are any.
+    fn use_later_replicas(&mut self, out: &[NodeId]) -> bool {
+        let latest = self.scope.node.catalog.latest();
+        let replicas = self.view.snapshot.replacements(&latest, |node| out.contains(&node) || is_gone(&latest, node));
+        self.view.snapshot = self.view.snapshot.with_later_replicas(&replicas);
+        !replicas.is_empty()
     }
 
     async fn try_once(&mut self, work: &Work, retries: &Retries<'_>) -> Result<Finished, Setback> {

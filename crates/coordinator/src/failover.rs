@@ -3,6 +3,7 @@
 //! This is a state machine without clocks or I/O: failed attempts go in, and decisions come out. `Run` drives it.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -22,17 +23,23 @@ const EXHAUSTED_NODES_SPARED: usize = 2;
 /// often for nodes that are unwell, and then stays with them for as long as they make progress.
 const COSTLY_MOVES: usize = 2;
 
+/// An overload's verdicts come close together, and lapse. So while verdicts are far apart, or all still stand, a statement
+/// goes around this many nodes, each once.
+const SICK_NODES: usize = 5;
+
 /// Of the nodes that are not well. One that is out of reach has stopped.
 pub type Conditions = BTreeMap<NodeId, Condition>;
 
 pub struct Failover<'a> {
-    map: &'a ShardMap,
+    map: Cow<'a, ShardMap>,
     /// The latest to fail is last.
     avoided: Vec<NodeId>,
     /// Those that have only a verdict against them. To need one of them is no outage.
     unwell: BTreeSet<NodeId>,
     /// Attempts that were dropped to go around such nodes. Those that follow each other closely count as one.
     costly_moves: usize,
+    /// The nodes that were unwell at any of its moves.
+    left: BTreeSet<NodeId>,
     /// How long the attempts ran that were dropped since the last one that counted. None before the first move.
     dropped_work: Option<Duration>,
     /// All that were ever avoided, even if we could not do without them.
@@ -81,10 +88,11 @@ impl<'a> Failover<'a> {
     pub fn new(map: &'a ShardMap, doubtful: impl IntoIterator<Item = NodeId>) -> Self {
         let (avoided, considered, failed, culprits, exhausted_nodes, has_met_a_hang, granted) = Default::default();
         let mut failover = Self {
-            map,
+            map: Cow::Borrowed(map),
             avoided,
             unwell: BTreeSet::new(),
             costly_moves: 0,
+            left: BTreeSet::new(),
             dropped_work: None,
             considered,
             failed,
@@ -97,6 +105,11 @@ impl<'a> Failover<'a> {
         doubtful.into_iter().for_each(|node| failover.avoid(node));
         failover.make_do();
         failover
+    }
+
+    /// The same shards have gained replicas.
+    pub fn set_map(&mut self, map: ShardMap) {
+        (self.map, self.outage) = (Cow::Owned(map), None);
     }
 
     /// Goes around all of these nodes that it can. Of a shard's replicas that are all among them, it uses the best.
@@ -118,7 +131,9 @@ impl<'a> Failover<'a> {
         let is_cheap = self.dropped_work.unwrap_or_default() + ran_for < FAILURE_NOTICED_WITHIN;
         let is_better = |other| self.condition(other, conditions) < self.condition(node, conditions);
         let mut shards = self.map.shards.iter().filter(|shard| shard.replicas.iter().any(|it| it.node == node));
-        (is_cheap || self.costly_moves < COSTLY_MOVES)
+        let is_no_overload = ran_for >= LONG_ATTEMPT || self.left.iter().all(|it| conditions.contains_key(it));
+        let is_another_fault = is_no_overload && self.left.len() < SICK_NODES && !self.left.contains(&node);
+        (is_cheap || self.costly_moves < COSTLY_MOVES || is_another_fault)
             && !self.avoided.contains(&node)
             && shards.all(|shard| shard.replicas.iter().any(|replica| is_better(replica.node)))
     }
@@ -130,6 +145,7 @@ impl<'a> Failover<'a> {
         self.costly_moves += usize::from(is_costly);
         self.dropped_work = Some(if is_costly { Duration::ZERO } else { dropped });
         self.heed(conditions);
+        self.left.extend(&self.unwell);
         if ran_for >= LONG_ATTEMPT {
             return STALL_LIMIT - FAILURE_NOTICED_WITHIN;
         }
@@ -212,7 +228,7 @@ impl<'a> Failover<'a> {
         let is_exhausted = failed_though_avoided || outage.is_some();
         // A write fails on two silent replicas already, so the third may never be avoided together with them.
         self.failed.extend(suspected.into_iter().chain([culprit]));
-        let outage = outage.or_else(|| Assignment::new(self.map, &Vec::from_iter(self.failed.iter().copied())).err());
+        let outage = outage.or_else(|| Assignment::new(&self.map, &Vec::from_iter(self.failed.iter().copied())).err());
         // A replica that answers, but has no sound file, is another matter than one that cannot be reached.
         self.outage = outage.or(self.outage.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
 
@@ -233,7 +249,7 @@ impl<'a> Failover<'a> {
 
     /// They are not yet known to have failed, so they are the first to get another chance.
     fn avoid_if_spare(&mut self, nodes: Vec<NodeId>) {
-        if Assignment::new(self.map, &[&self.avoided[..], &nodes].concat()).is_ok() {
+        if Assignment::new(&self.map, &[&self.avoided[..], &nodes].concat()).is_ok() {
             self.considered.extend(&nodes);
             self.avoided.splice(..0, nodes);
         }
@@ -244,7 +260,7 @@ impl<'a> Failover<'a> {
     fn make_do(&mut self) -> Option<Error> {
         let (avoided, mut outage) = (&mut self.avoided, None);
         while !avoided.is_empty()
-            && let Err(error) = Assignment::new(self.map, avoided)
+            && let Err(error) = Assignment::new(&self.map, avoided)
         {
             let shards = &self.map.shards;
             let cut_off =

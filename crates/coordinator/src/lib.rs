@@ -9,10 +9,6 @@ mod attempts;
 mod canceller;
 mod copy;
 mod failover;
-#[cfg(test)]
-#[path = "../../../tests/known_bug.rs"]
-#[expect(dead_code, reason = "the open bugs of this crate show in every run")]
-mod known_bug;
 mod node;
 mod outcome;
 mod part;

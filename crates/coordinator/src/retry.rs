@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use catalog::{Catalog, Snapshot};
+use catalog::{Catalog, MemberState, Snapshot};
 use health::{Ailment, Condition, Monitor, Resource, Verdict};
 use model::{Assignment, Error, NodeId, Result, TableId, logical::Query, plan::Stage};
 use planner::Goal;
@@ -61,11 +61,15 @@ impl From<Error> for Setback {
 
 impl<'a> Retries<'a> {
     /// `snapshot` is that of the view.
-    pub fn new(snapshot: &'a Snapshot, view: &View, catalog: Catalog) -> Self {
+    pub fn new(snapshot: &'a Snapshot, view: &View, work: &Work, catalog: Catalog) -> Self {
+        let latest = catalog.latest();
+        // An owner makes a shard's new segments on its own disk.
+        let full = Vec::from_iter(latest.members().iter().filter(|it| it.is_full && work.writes()).map(|it| it.id));
+        let gone = Vec::from_iter(snapshot.members().iter().map(|it| it.id).filter(|&node| is_gone(&latest, node)));
         let suspected = catalog.suspected();
         let neighbours: Vec<_> = suspected.iter().flat_map(|&node| neighbours_of(snapshot, node)).collect();
         let failover =
-            Failover::new(snapshot.shard_map(), [view.slow(), &neighbours, &suspected, view.down()].concat());
+            Failover::new(snapshot.shard_map(), [view.slow(), &neighbours, &full, &suspected, view.down(), &gone].concat());
         let (unwell, down): (Vec<_>, _) =
             view.down().iter().partition(|&&it| matches!(view.verdict(it), Some(Verdict::Unwell(_))));
         let mut retries = Self { failover, catalog, time_for_catalog: None, down };
@@ -171,6 +175,11 @@ impl<'a> Retries<'a> {
         sleep(Deadline::current().left().max(RETRY_PAUSE)).await;
         self.failover.overdue(&self.suspected())
     }
+}
+
+/// Whether the node has been given up, replaced or removed, which an older snapshot does not show.
+pub fn is_gone(latest: &Snapshot, node: NodeId) -> bool {
+    latest.member(node).is_none_or(|member| matches!(member.state, MemberState::Lost | MemberState::Superseded))
 }
 
 /// The other nodes of `node`'s failure domain, if the cluster can do without that domain. A machine takes all of its

@@ -7,7 +7,7 @@ use std::{
 
 use catalog::Class;
 use executor::{Attempt, Finished, Terms};
-use model::{Assignment, AttemptId, Batches, Error, NodeId, Result, Table, TableId, logical::Query, plan::Stage};
+use model::{Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, Table, TableId, logical::Query, plan::Stage};
 use planner::{Context, Goal, Planner};
 use timeouts::Deadline;
 use tokio::time::Instant;
@@ -91,6 +91,7 @@ impl Run {
             history: self.scope.node.catalog.history(),
             uncommitted: self.view.uncommitted_in(read),
             avoided: avoided.to_vec(),
+            later_replicas: self.view.snapshot.later_replicas().to_vec(),
             class,
             write: target.cloned().zip(self.view.intent),
             explain: self.explain,
@@ -106,8 +107,10 @@ impl Run {
         let node = &self.scope.node;
         let stats = |table| (table, node.shards.table_stats(&self.view.snapshot, table));
         let me = node.catalog.me();
+        let writes_replicated = matches!(&goal, Goal::Write(table) if table.distribution == Distribution::Replicated);
+        let spares_disk = self.lacks_files || writes_replicated && !assignment.owners().contains(&me);
         let context = Context {
-            replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && self.lacks_files),
+            replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && spares_disk),
             assignment,
             coordinator: me,
             stats: tables_read(&query).into_iter().map(stats).collect::<HashMap<_, _>>(),

@@ -49,6 +49,8 @@ pub struct Terms {
     pub uncommitted: Vec<Change>,
     /// Nodes that own no shard in this attempt.
     pub avoided: Vec<NodeId>,
+    /// Replicas that were made after `version`, for shards whose replicas of that time are all out of reach.
+    pub later_replicas: Vec<(model::ShardId, model::Replica)>,
     pub class: Class,
     /// Where a `Sink::Write` puts its rows.
     pub write: Option<(Table, IntentId)>,

@@ -42,6 +42,7 @@ impl Participant {
         )?;
         let account = node.governor.account_within(terms.memory_kib);
         let listings = reserve_listings(&uncommitted, &account)?;
+        let snapshot = snapshot.with_later_replicas(&terms.later_replicas);
         Self::new(node, terms.clone(), snapshot.with_uncommitted(&uncommitted)?, account, Some(listings))
     }
 

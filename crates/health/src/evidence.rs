@@ -24,4 +24,6 @@ pub enum Evidence {
     Serving,
     /// The sender is about to stop.
     Stopping,
+    /// The sender's replicas lack files that others have, so its scans would wait for them.
+    Behind,
 }

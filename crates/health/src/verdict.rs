@@ -18,6 +18,8 @@ pub enum Verdict {
     Straggler,
     Starting,
     Stopping,
+    /// Its replicas lack files that others have.
+    Behind,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +72,7 @@ impl fmt::Display for Verdict {
             Self::Straggler => "it is quarantined, because queries had to wait for it",
             Self::Starting => "it is starting",
             Self::Stopping => "it is stopping",
+            Self::Behind => "it is catching up with writes that it missed",
         })
     }
 }

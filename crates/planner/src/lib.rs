@@ -43,7 +43,7 @@ pub enum Goal {
 pub struct Context {
     pub assignment: Arc<Assignment>,
     pub coordinator: NodeId,
-    /// The node that reads replicated tables for all others, because the coordinator's disk cannot take them.
+    /// The node that reads and writes replicated tables for all others, because the coordinator's disk cannot take them.
     pub replicated_from: Option<NodeId>,
     /// A table that is missing here is planned on defaults.
     pub stats: HashMap<TableId, Arc<TableStats>>,

@@ -14,10 +14,12 @@ use model::{
     hash::remix,
 };
 use storage::{RowSet, row_ids};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
-    Shards, Written, gate,
+    Shards, Written,
+    duty::{Absent, copies},
+    gate,
     load::Load,
     piece::{request_for, stored_columns},
     place::FileId,
@@ -47,6 +49,28 @@ const ADDED_NULLS: u64 = 1 << 20;
 const PATIENT_BYTES: u64 = 512 << 10;
 const PRESSING_SEGMENTS: usize = 48;
 
+/// The files of a rewrite that fails stay until they are swept. So that they never fill a disk, a node that has written
+/// this many bytes in vain starts no job of `PATIENT_BYTES` until a sweep has passed.
+const WASTED_BYTES: u64 = 4 << 20;
+const WASTE_IS_SWEPT_WITHIN: Duration = crate::upkeep::SWEEP_EVERY.saturating_mul(2);
+
+/// The bytes of a node's recent rewrites that were not committed, and when the last of those ended.
+#[derive(Default)]
+pub(crate) struct Waste(parking_lot::Mutex<Option<(u64, Instant)>>);
+
+impl Waste {
+    fn bytes(&self) -> u64 {
+        self.0.lock().filter(|(_, at)| at.elapsed() < WASTE_IS_SWEPT_WITHIN).map_or(0, |(bytes, _)| bytes)
+    }
+
+    fn add(&self, bytes: u64) {
+        if bytes >= PATIENT_BYTES {
+            let sum = self.bytes() + bytes;
+            *self.0.lock() = Some((sum, Instant::now()));
+        }
+    }
+}
+
 /// What one compaction replaces, all in one shard.
 struct Job {
     shard: ShardId,
@@ -61,6 +85,10 @@ impl Job {
         self.segments.len() + self.vectors.len()
     }
 
+    fn bytes(&self) -> u64 {
+        self.segments.iter().chain(&self.vectors).map(|segment| segment.bytes).sum()
+    }
+
     fn can_wait(&self) -> bool {
         let bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
         self.vectors.is_empty() && bytes >= PATIENT_BYTES && self.segments.len() < PRESSING_SEGMENTS
@@ -72,17 +100,22 @@ type Tidy = HashMap<TableId, (Version, Vec<ShardId>)>;
 
 impl Shards {
     pub(crate) async fn compact_shards(&self, pace: Pace) -> Infallible {
-        let (mut tidy, mut idle_at) = (Tidy::new(), None);
+        let (mut tidy, mut idle_at, mut absent) = (Tidy::new(), None, Absent::default());
         loop {
             let rest = REST.max(REST_PER_NODE * self.0.catalog.latest().members().len() as u32);
             sleep(rest.mul_f64(rand::random_range(0.5..1.5))).await;
             let tables = self.0.catalog.latest();
-            if idle_at.replace(tables.version()) == Some(tables.version()) {
+            if idle_at == Some(tables.version()) && !absent.may_pass() || !tables.has_stored_map() {
                 continue;
             }
+            let Ok(now) = self.0.catalog.pin().await.map(|pin| Absent::of(&pin)) else { continue };
+            if std::mem::replace(&mut absent, now) != absent {
+                tidy.clear();
+            }
+            idle_at = Some(tables.version());
             let replicas = self.own_replicas(&tables).into_iter().map(|(shard, _)| shard);
             let shards: Vec<_> =
-                replicas.filter(|shard| self.may_compact(&tables, shard)).map(|shard| shard.id).collect();
+                replicas.filter(|shard| self.may_compact(&tables, shard, &absent)).map(|shard| shard.id).collect();
             let mut earlier = std::mem::take(&mut tidy);
             for table in tables.loaded_tables() {
                 let version = tables.segments_version(table);
@@ -92,7 +125,7 @@ impl Shards {
                     tokio::task::consume_budget().await;
                     continue;
                 }
-                let round = self.charged(async |account| self.compact(table, tidy, pace, &account).await);
+                let round = self.charged(async |account| self.compact(table, tidy, &absent, pace, &account).await);
                 let had_work = round.await.unwrap_or_else(|error| {
                     tracing::debug!(%error, %table, "a compaction is put off");
                     true
@@ -107,6 +140,7 @@ impl Shards {
         &self,
         table: TableId,
         tidy: &mut Vec<ShardId>,
+        absent: &Absent,
         pace: Pace,
         account: &Account,
     ) -> Result<bool> {
@@ -116,8 +150,8 @@ impl Shards {
         // A shard whose job fails, as over a lost file, does not hold up the others.
         let (mut jobs, mut has_work, mut outcome) = (Vec::new(), false, Ok(()));
         for shard in self.own_replicas(&latest).into_iter().map(|(shard, _)| shard) {
-            if self.may_compact(&latest, shard) && !tidy.contains(&shard.id) {
-                match self.find_job(&latest, table, shard.id, account).await {
+            if self.may_compact(&latest, shard, absent) && !tidy.contains(&shard.id) {
+                match self.find_job(&latest, table, shard.id, |it| absent.freezes(shard, it), account).await {
                     Ok(Some(job)) => jobs.push((shard, job)),
                     Ok(None) => tidy.push(shard.id),
                     Err(error) => outcome = Err(error),
@@ -142,51 +176,42 @@ impl Shards {
     ) -> Result<()> {
         let (catalog, is_loading) = (&self.0.catalog, Arc::strong_count(&self.0.writing) > 1);
         jobs.retain(|(_, job)| !(is_loading && job.can_wait()));
+        jobs.retain(|(_, job)| job.bytes() < PATIENT_BYTES || self.0.waste.bytes() < WASTED_BYTES);
         if jobs.is_empty() || !account.governor().admits() {
             return Ok(());
         }
         // The pin keeps the files of every job that can still commit.
-        let pin = catalog.pin().await?;
-        jobs.retain(|(shard, _)| shard.replicas.iter().all(|replica| !pin.down().contains(&replica.node)));
-        if jobs.is_empty() {
-            return Ok(());
-        }
+        let _pin = catalog.pin().await?;
         let intent = catalog.begin_write().await?;
         gate::pass("compact").await;
         let (mut written, mut removals, mut outcome) = (Written::default(), Vec::new(), Ok(()));
         for (shard, job) in jobs {
             let replaced = || job.segments.iter().chain(&job.vectors);
-            self.0
-                .throttle
-                .pass(replaced().map(|segment| segment.bytes).sum::<u64>() * shard.replicas.len() as u64, pace)
-                .await;
-            let new = match self.rewrite(latest, table, &job, intent.id(), account).await {
-                Ok(new) => new,
-                Err(error) => {
-                    outcome = Err(error);
-                    continue;
+            self.0.throttle.pass(job.bytes() * shard.replicas.len() as u64, pace).await;
+            match self.rewrite(latest, table, &job, intent.id(), account).await {
+                // A majority is enough for new rows, but old ones must not end up with fewer copies than they had.
+                Ok(new) if new.segments.iter().all(|it| Some(copies(it)) >= replaced().map(copies).max()) => {
+                    let ids = replaced().map(|segment| segment.id).collect();
+                    removals.push(Change::RemoveSegments { table: table.id, shard: job.shard, ids });
+                    written.merge(new);
                 }
-            };
-            // A majority is enough for new rows, but old ones must not end up with fewer replicas than they had.
-            if new.segments.iter().all(|segment| shard.replicas.iter().all(|replica| segment.holders.contains(replica)))
-            {
-                let ids = replaced().map(|segment| segment.id).collect();
-                removals.push(Change::RemoveSegments { table: table.id, shard: job.shard, ids });
-                written.merge(new);
+                in_vain => {
+                    self.0.waste.add(job.bytes());
+                    outcome = in_vain.and(outcome);
+                }
             }
         }
         if removals.is_empty() && outcome.is_err() {
             return outcome;
         }
         gate::pass("compacted").await;
-        self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.and(outcome)
+        let bytes = written.segments.iter().map(|segment| segment.bytes).sum();
+        let committed = self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await;
+        committed.inspect_err(|_| self.0.waste.add(bytes)).and(outcome)
     }
 
-    /// It is the job of the replica that queries read. A shard that is being copied or cut is left alone, or that work
-    /// would have to be done again.
-    fn may_compact(&self, snapshot: &Snapshot, shard: &Shard) -> bool {
-        let is_still = snapshot.incoming(shard.id).is_empty() && snapshot.cuts(shard.id).is_empty();
-        is_still && shard.replicas[0].node == self.0.me
+    fn may_compact(&self, snapshot: &Snapshot, shard: &Shard, absent: &Absent) -> bool {
+        absent.rewriter(snapshot, shard) == Some(self.0.me)
     }
 
     async fn find_job(
@@ -194,8 +219,10 @@ impl Shards {
         snapshot: &Arc<Snapshot>,
         table: &Table,
         shard: ShardId,
+        is_frozen: impl Fn(&Segment) -> bool,
         account: &Account,
     ) -> Result<Option<Job>> {
+        let must_stay = |segment: &Segment| is_lost(snapshot, segment) || is_frozen(segment);
         if table.distribution == Distribution::Replicated && snapshot.home_shard(table.id).id != shard {
             return Ok(None);
         }
@@ -206,7 +233,7 @@ impl Shards {
         // Rows are rewritten with all vectors that bear on them. If there are very many, they are first merged by themselves.
         let (mut vectors, mut lost_vectors, mut unread) = (Vec::new(), Vec::new(), listed(true));
         while let Some(vector) = unread.try_next().await? {
-            if is_lost(snapshot, &vector) {
+            if must_stay(&vector) {
                 lost_vectors.push(vector);
                 continue;
             }
@@ -217,9 +244,9 @@ impl Shards {
                 return Ok(Some(Job { shard, segments: Vec::new(), vectors: small.to_vec() }));
             }
         }
-        // Those that cannot be read stay as they are, and the rest are merged around them.
+        // Those that are frozen or cannot be read stay as they are, and the rest are merged around them.
         let is_unreadable = |segment: &Segment| {
-            is_lost(snapshot, segment) || lost_vectors.iter().any(|vector| vector.overlaps(segment))
+            must_stay(segment) || lost_vectors.iter().any(|vector| vector.overlaps(segment))
         };
         let mut has_parts = lost_vectors.iter().any(|vector| vector.part_of.is_some());
         let (mut segments, mut unread) = (Vec::new(), listed(false).fuse());

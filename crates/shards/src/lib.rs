@@ -13,10 +13,12 @@
 //!
 //! It must never know what a query does with the rows, or how a segment is laid out.
 
+mod behind;
 mod commit;
 mod compact;
 mod cut;
 mod damage;
+mod duty;
 mod gate;
 #[cfg(test)]
 #[allow(dead_code)]

@@ -18,6 +18,7 @@ use tokio::{
 use transport::{Service, Transport};
 
 use crate::{
+    compact::Waste,
     pacing::Backlog,
     piece::{NO_HASHES, deletions_within, narrowed, request_for, stored_columns, widen},
     place::{FileId, fingerprint},
@@ -59,6 +60,7 @@ pub(crate) struct StorageNode {
     /// Held while a shard's files are read for `release`, so that the first to be asked for is the first to be done.
     pub verifying: tokio::sync::Mutex<()>,
     pub room: Room,
+    pub waste: Waste,
     pub stalls: Stalls,
     pub cut_short: CutShort,
     /// Each write that is running holds a clone.
@@ -95,6 +97,7 @@ impl Shards {
             cutting: Default::default(),
             verifying: Default::default(),
             room: Room::default(),
+            waste: Waste::default(),
             stalls: Stalls::default(),
             cut_short: CutShort::default(),
             writing: Arc::default(),

@@ -15,7 +15,7 @@ use tokio::{runtime::Handle, sync::watch, time::sleep};
 use crate::{Shards, damage, node::StorageNode, place::FileId, throttle::Pace};
 
 /// A sweep costs a call to the catalog's leader, which 1,000 nodes then make 33 times a second.
-const SWEEP_EVERY: Duration = Duration::from_secs(30);
+pub(crate) const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
 /// How long the filling of caches rests after it has failed. Meanwhile scans fetch what they need.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -75,6 +75,7 @@ impl Shards {
     pub async fn start_keeping(&self, policy: Policy, background: &Handle) {
         self.check_names().await;
         self.0.has_reported_losses.store(true, Ordering::SeqCst);
+        self.report_lag().await;
         memory::spawn(TheNode, self.clone().watch_replicas(policy));
         memory::spawn_on(background, TheNode, self.clone().work_on_replicas(policy));
     }
@@ -84,6 +85,7 @@ impl Shards {
             never = self.move_when_leading(policy) => never,
             never = self.keep_checking_names(NAMES_EVERY) => never,
             never = self.report_room() => never,
+            never = self.keep_reporting_lag() => never,
         }
     }
 

@@ -233,6 +233,13 @@ pub const HAND_OVER_TIMEOUT: Duration = seconds(3);
 /// A node's word that it is starting or stopping holds this long. By then it serves, or has been found down.
 pub const NOTICE_LASTS: Duration = seconds(10);
 
+/// A node whose replicas lack files says so this often. Statements avoid it until it has not said so for `BEHIND_LASTS`.
+pub const BEHIND_EVERY: Duration = seconds(1);
+pub const BEHIND_LASTS: Duration = BEHIND_EVERY.saturating_mul(3);
+
+/// A leader that cannot commit within this time, again and again, looks for a voter that would be faster.
+pub const SLOW_COMMIT: Duration = millis(600);
+
 /// A node repeats that it is stopping, since only the leader remembers it, and the leader may change.
 pub const NOTICE_EVERY: Duration = millis(250);
 

@@ -85,16 +85,23 @@ impl Mirror {
     }
 
     /// The segments that only older snapshots read, each with this node's replica that should have its file.
-    pub fn replaced(&self) -> impl Iterator<Item = (Replica, Segment)> + use<> {
+    pub fn replaced(&mut self) -> impl Iterator<Item = (Replica, Segment)> + use<> {
         let (me, store, gc_watermark) = (self.me, self.store.clone(), self.records.gc_watermark);
         let replicas: Arc<BTreeSet<_>> = Arc::new(self.replicas().collect());
+        let latest = self.latest();
         let of_manifest = move |manifest: ManifestId| {
-            let replicas = replicas.clone();
+            let (replicas, latest) = (replicas.clone(), latest.clone());
             let read = move |rows: &FrozenRows, listing: Listing| {
                 let is_ours =
                     |it: &&Replica| it.node == me && replicas.contains(&(listing.segment.shard, it.generation));
-                let replica = listing.segment.holders.iter().find(is_ours).filter(|_| listing.outlives(gc_watermark));
-                let Some(&replica) = replica else { return Ok(None) };
+                // A replica that is newer than the listing inherits its file from a holder that has left the shard.
+                let heir = || {
+                    let shard = latest.shard(listing.segment.shard)?;
+                    let is_short = listing.segment.copies_on(&shard.replicas) < listing.segment.holders.len();
+                    shard.replicas.iter().find(|it| is_short && it.node == me && it.generation > listing.added.0)
+                };
+                let replica = listing.segment.holders.iter().find(is_ours).or_else(heir);
+                let Some(&replica) = replica.filter(|_| listing.outlives(gc_watermark)) else { return Ok(None) };
                 // After a split, the same file is also listed under the new shard.
                 let prefix = Space::File.key(listing.segment.id.numbers());
                 let files: Vec<(_, File)> = rows.scan(prefix.clone(), &prefix)?.try_collect()?;

@@ -1,3 +1,4 @@
+mod later_replicas;
 mod uncommitted;
 
 use std::{
@@ -59,7 +60,7 @@ pub struct Uncommitted {
 }
 
 /// The part that grows with the cluster and seldom changes, which successive snapshots share.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Cluster {
     /// When the newest of its records was made, and how many there are. Versions that agree on both see the same ones.
     stamp: (Version, usize),
@@ -76,6 +77,8 @@ struct Cluster {
     /// Until the first write it is only implied by the members, and is worked out if somebody asks.
     map: OnceLock<Arc<ShardMap>>,
     is_map_stored: bool,
+    /// Those replicas of the map that the version itself does not have.
+    later_replicas: Vec<(ShardId, Replica)>,
     positions: OnceLock<HashMap<ShardId, usize>>,
 }
 

@@ -181,5 +181,17 @@ fn a_third_node_that_turns_unwell_under_a_long_statement_is_left() {
     }
     let when_due = LONG_ATTEMPT + timeouts::PROMISED_AVOIDANCE;
     let is_left = failover.should_move_off(NodeId(4), &conditions("xx-x--"), when_due);
-    crate::known_bug::shows("a long statement goes around a third unwell node within 10 seconds", is_left);
+    assert!(is_left);
+    assert!(failover.should_move_off(NodeId(4), &conditions("xx-x--"), LONG_ATTEMPT / 2));
+    assert!(failover.should_move_off(NodeId(4), &conditions("---x--"), when_due));
+}
+
+#[test]
+fn a_node_that_is_unwell_again_and_again_cannot_keep_a_long_statement_from_ending() {
+    let map = map();
+    let mut failover = Failover::new(&map, []);
+    for nodes in ["x-----", "---x--"] {
+        failover.after_move(&conditions(nodes), LONG_ATTEMPT, STALL_LIMIT);
+    }
+    assert!(!failover.should_move_off(NodeId(1), &conditions("x-----"), LONG_ATTEMPT));
 }

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, mem::take, time::Duration};
 
 pub use links::{LinkTest, LinkTimes};
 use model::{NodeId, hash::remix};
-use timeouts::{BULLETIN_EVERY, JUDGE_TICK, NOTICE_LASTS};
+use timeouts::{BEHIND_LASTS, BULLETIN_EVERY, JUDGE_TICK, NOTICE_LASTS};
 
 use self::{links::Links, progress::Progress, reachability::Reachability, stragglers::Stragglers};
 use crate::{Ailment, Bulletin, Evidence, Reading, Verdict};
@@ -30,6 +30,8 @@ pub struct Judge {
     links: Links,
     /// Nodes that have said that they are starting or stopping, and until when that holds.
     notices: BTreeMap<NodeId, (Verdict, Duration)>,
+    /// Nodes that have said that they lack files, or have just come back and may, and until when that holds.
+    behind: BTreeMap<NodeId, Duration>,
     /// The last bulletin's list, and its time.
     published: (Vec<(NodeId, Ailment)>, Duration),
     /// Nodes on lossy links that no bulletin has named yet.
@@ -70,10 +72,12 @@ impl Judge {
             Evidence::Starting => {
                 self.reachability.clear(from);
                 self.progress.clear(from);
+                self.behind.remove(&from);
                 self.notices.insert(from, (Verdict::Starting, now + NOTICE_LASTS));
             }
             Evidence::Serving => self.notices.retain(|node, notice| (*node, &notice.0) != (from, &Verdict::Starting)),
             Evidence::Stopping => drop(self.notices.insert(from, (Verdict::Stopping, now + NOTICE_LASTS))),
+            Evidence::Behind => drop(self.behind.insert(from, now + BEHIND_LASTS)),
         }
     }
 
@@ -83,6 +87,10 @@ impl Judge {
     }
 
     pub fn checked(&mut self, node: NodeId, has_answered: bool) {
+        // After a pause or a lost link, a node needs a moment to learn what it has missed.
+        if has_answered && self.reachability.down_for(node, self.now) >= Some(NOTICE_LASTS) {
+            self.hear(node, Evidence::Behind);
+        }
         self.reachability.checked(node, has_answered, self.now);
     }
 
@@ -101,6 +109,7 @@ impl Judge {
         self.member_count = members.len();
         let now = self.now;
         self.notices.retain(|_, (_, ends)| now < *ends);
+        self.behind.retain(|_, ends| now < *ends);
         self.stragglers.tick(now);
         let lossy = self.links.judge(members, now);
         let stopping = self.notices.iter().filter(|(_, notice)| notice.0 == Verdict::Stopping).map(|(node, _)| node);
@@ -132,6 +141,7 @@ impl Judge {
     pub fn verdicts(&self) -> BTreeMap<NodeId, Verdict> {
         let mut verdicts =
             BTreeMap::from_iter(self.stragglers.quarantined(self.now).map(|it| (it, Verdict::Straggler)));
+        verdicts.extend(self.behind.keys().map(|&node| (node, Verdict::Behind)));
         verdicts.extend(self.notices.iter().map(|(node, (verdict, _))| (*node, verdict.clone())));
         verdicts.extend(self.links.quarantined().map(|node| (node, Verdict::LossyLink)));
         verdicts.extend(self.progress.unwell().map(|(node, ailment)| (node, Verdict::Unwell(ailment.clone()))));

@@ -276,7 +276,8 @@ impl Search<'_> {
     /// The query's rows on the nodes that write them.
     pub fn write(&self, input: &Arc<Candidate>, output: &[Column], table: &Table) -> Arc<Candidate> {
         let Distribution::Hashed(positions) = &table.distribution else {
-            return self.collect(input).project(output, vec![]);
+            let elsewhere = self.context.replicated_from.map(|writer| self.gather(input, writer));
+            return elsewhere.unwrap_or_else(|| self.collect(input)).project(output, vec![]);
         };
         let key = positions.iter().map(|&position| output[position]).collect_vec();
         let (held, everywhere) = (&input.partitioning, Place::Owners(self.owners.clone()));

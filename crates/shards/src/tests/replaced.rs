@@ -1,7 +1,7 @@
 //! Files that only older snapshots read.
 
 use super::*;
-use crate::{known_bug, throttle::Pace};
+use crate::throttle::Pace;
 
 impl Cluster {
     /// Gives a snapshot and one of its segments, which the table no longer has.
@@ -45,5 +45,5 @@ async fn a_new_replica_gets_the_files_that_only_an_open_snapshot_reads() {
     fs::remove_file(cluster.path(&segment, segment.holders[0])).unwrap();
 
     spare.mend_replaced(true, Pace::Full).await;
-    known_bug::shows("an open snapshot's files get back to three copies", cluster.is_sound(&segment, replica));
+    assert!(cluster.is_sound(&segment, replica));
 }

@@ -1,0 +1,111 @@
+//! A leader that is slow, but never stalls, gets no verdict and holds up every write. So it times its own commits, and hands
+//! over to a voter whose disk or link is clearly faster.
+//!
+//! When all voters are slow, as in an overload, none is clearly faster. An election would then only add to the delay.
+
+use std::{convert::Infallible, time::Duration};
+
+use catalog_copy::{node::CatalogNode, protocol::Request};
+use catalog_state::state::Command;
+use futures::future::join_all;
+use health::{Monitor, Reading};
+use model::NodeId;
+use timeouts::{HAND_OVER_TIMEOUT, LINK_TEST_TIMEOUT, RAFT_HEARTBEAT, SLOW_COMMIT, VITALS_WINDOW, timeout_in_ticks};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{verdicts::call, voter::Voter};
+
+/// So many commits in a row must be slow. One short stall is not worth an election.
+const SLOW_COMMITS: usize = 5;
+
+/// The leader must have waited this many times as long as a majority of the voters.
+const TIMES_SLOWER: u32 = 8;
+
+/// How long a node has lately had to wait for its disk, and for an answer from another voter.
+#[derive(Clone, Copy, Debug)]
+struct Delays {
+    disk: Duration,
+    link: Duration,
+}
+
+impl Voter {
+    pub(super) async fn resign_when_slow(&self, node: &CatalogNode) -> Infallible {
+        loop {
+            sleep(RAFT_HEARTBEAT).await;
+            // These two cost nothing to read, so a sound leader writes nothing to time itself.
+            let has_symptom =
+                own_disk_delay(node) >= SLOW_COMMIT / 2 || self.has_heard_no_majority_for(RAFT_HEARTBEAT + SLOW_COMMIT / 2);
+            if has_symptom && self.commits_are_slow().await {
+                if let Some(heir) = self.faster_voter(node).await {
+                    tracing::warn!(%heir, "this node is too slow to lead the catalog");
+                    timeout_in_ticks(HAND_OVER_TIMEOUT, self.hand_over_to(heir)).await;
+                }
+                sleep(VITALS_WINDOW / 2).await;
+            }
+        }
+    }
+
+    async fn commits_are_slow(&self) -> bool {
+        for _ in 0..SLOW_COMMITS {
+            if timeout(SLOW_COMMIT, self.propose(Command::Abort(Vec::new()))).await.is_ok() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Each of the other voters times its link to the next.
+    async fn faster_voter(&self, node: &CatalogNode) -> Option<NodeId> {
+        let others = self.possible_heirs(node);
+        let survey = async |(&voter, &next): (&NodeId, &NodeId)| {
+            let (asked, time_link) = (Instant::now(), Request::TimeLink(next));
+            let vitals = async {
+                let readings: Vec<Reading> = call(node, voter, &Request::Vitals, LINK_TEST_TIMEOUT).await?;
+                Some((disk_delay(&readings), asked.elapsed()))
+            };
+            let (vitals, link) = tokio::join!(vitals, call(node, voter, &time_link, LINK_TEST_TIMEOUT));
+            let (disk, round_trip) = vitals?;
+            Some(((voter, Delays { disk, link: link? }), round_trip))
+        };
+        let answers = join_all(others.iter().zip(others.iter().cycle().skip(1)).map(survey)).await;
+        let (voters, round_trips): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
+        let own = Delays { disk: own_disk_delay(node), link: round_trips.into_iter().min()? };
+        choose_heir(own, voters, self.raft.voter_ids().count())
+    }
+}
+
+fn own_disk_delay(node: &CatalogNode) -> Duration {
+    disk_delay(&node.transport.health().read(Monitor::vitals))
+}
+
+fn disk_delay(readings: &[Reading]) -> Duration {
+    readings.iter().filter(|it| it.resource.is_disk()).map(|reading| reading.longest).max().unwrap_or_default()
+}
+
+/// The fastest of the `others`, if those that are clearly faster than the leader can commit by themselves.
+fn choose_heir(own: Delays, mut others: Vec<(NodeId, Delays)>, voters: usize) -> Option<NodeId> {
+    let total = |delays: Delays| delays.disk + delays.link;
+    others.retain(|&(_, delays)| total(delays) * TIMES_SLOWER <= total(own) && total(own) >= SLOW_COMMIT / 2);
+    let fastest = others.iter().min_by_key(|&&(_, delays)| total(delays))?;
+    (others.len() > voters / 2).then_some(fastest.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each pair is the milliseconds of a disk and of a link. The leader is first.
+    fn heir(voters: [(u64, u64); 5]) -> Option<u32> {
+        let [own, others @ ..] =
+            voters.map(|(disk, link)| Delays { disk: Duration::from_millis(disk), link: Duration::from_millis(link) });
+        choose_heir(own, (2..).map(NodeId).zip(others).collect(), 5).map(|node| node.0)
+    }
+
+    #[test]
+    fn a_leader_hands_over_only_if_a_majority_is_clearly_faster() {
+        assert_eq!(heir([(1500, 1), (9, 1), (5, 1), (9, 1), (1500, 1)]), Some(3));
+        assert_eq!(heir([(5, 900), (5, 1), (9, 1), (9, 1), (9, 1)]), Some(2));
+        assert_eq!(heir([(1500, 1), (5, 1), (5, 1), (900, 1), (5, 900)]), None);
+        assert_eq!(heir([(40, 1), (1, 1), (1, 1), (1, 1), (1, 1)]), None);
+    }
+}
