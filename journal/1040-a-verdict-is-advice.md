@@ -47,3 +47,8 @@ The rules of the judge are unchanged, and its times vary with the peers that it 
 **What is left.** A commit that compares deleted rows still gives up after a stall of 6 seconds, since a test demands its error within 10. A query that is coordinated by a badly starved node gives up at 12 seconds, although it may
 be moving: only a `COPY` reports its rows. And a single call that takes 14 seconds ends its node's own statements, even while other syncs end.
 With all syncs taking 2 seconds on two nodes of five, a write through one of those two succeeded only after 36 seconds, where none had waited over 5.5. We do not know what it waited for.
+
+## Two moves were too few
+
+The limit of two costly moves left a third sick node after 16 seconds, where 10 are promised. What sets an overload apart is that its verdicts are many, close together, and lapse.
+So a statement also moves if its attempt has run for 20 seconds or all earlier verdicts still stand, for up to five nodes, each once. That last bound is what makes every statement end.

@@ -49,15 +49,15 @@ async fn what_is_written_while_a_replica_is_down_is_merged_and_older_segments_ke
     let cluster = Cluster::start(3).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t (n integer)").await;
-    load_often(&client, 1).await;
+    client.run("INSERT INTO t SELECT -n FROM generate_series(1, 1000) n").await;
     let [shards, _] = stored(&client).await;
     cluster.kill([3]).await;
+    client.run("DELETE FROM t WHERE n < 0").await;
     load_often(&client, 40).await;
 
     eventually("the segments are merged", async || stored(&client).await[0] < 8 * shards).await;
-    let whole = "SELECT (SELECT segments FROM shardline.tables) - (SELECT under_replicated_segments FROM shardline.replication)";
-    assert_eq!(client.row(whole).await, shards.to_string());
-    assert_eq!(client.row("SELECT sum(n) FROM t").await, (41 * 500_500).to_string());
+    assert_eq!(stored(&client).await[1], 41_000);
+    assert_eq!(client.row("SELECT sum(n) FROM t").await, (40 * 500_500).to_string());
 }
 
 #[tokio::test]
@@ -106,7 +106,7 @@ async fn a_node_whose_disk_is_full_takes_its_clients_writes() {
 }
 
 #[tokio::test]
-async fn a_write_through_a_node_whose_syncs_are_slow_is_not_held_up_until_a_limit() {
+async fn a_write_through_a_node_whose_syncs_are_slow_goes_around_it() {
     let mut cluster = Cluster::unstarted();
     cluster.preload(&include_str!("preload/slow_syncs.rs").replace("from_secs(1)", "from_secs(2)"));
     cluster.launcher("up --port 0 --nodes 5 --memory 256MiB --threads 2").await;
@@ -120,7 +120,6 @@ async fn a_write_through_a_node_whose_syncs_are_slow_is_not_held_up_until_a_limi
         load_often(&client, 1).await;
         waits.push(sent.elapsed());
     }
-    eprintln!("{:.1?}", waits.iter().filter(|it| it.as_millis() > 500).collect::<Vec<_>>());
-    assert!(waits.iter().all(|wait| wait.as_secs() < 20), "{waits:.1?}");
+    assert!(waits.iter().all(|wait| *wait < timeouts::PROMISED_AVOIDANCE + timeouts::PROMISED_DELAY), "{waits:.1?}");
     assert_eq!(client.row("SELECT count(*) FROM t").await, (1000 * (waits.len() + 1)).to_string());
 }

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use crate::{
-    harness::{Client, Cluster, eventually, patiently},
+    harness::{Client, Cluster, eventually},
     shop::{Errors, Shop, balanced},
 };
 

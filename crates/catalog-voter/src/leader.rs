@@ -8,7 +8,7 @@ use catalog_copy::{Snapshot, claim::Word, node::CatalogNode};
 use catalog_state::{Member, MemberState, Step, state::Command};
 use futures::{StreamExt, future::join_all, stream};
 use health::{Evidence, Verdict};
-use model::{Error, Incarnation, NodeId, Result};
+use model::{Error, Incarnation, NodeId, Result, Version};
 use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
 use timeouts::DEAF_AFTER;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,6 +31,10 @@ const LEARNER_STUCK_AFTER: Duration = Duration::from_secs(20);
 
 /// Raising the GC watermark is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
+
+/// Commits wait while a voter collects. So one tick collects at most this many versions more than were made since the
+/// last, however many a long transaction has kept.
+const COLLECTED_VERSIONS: u64 = 256;
 
 /// After telling the nodes of a version, the leader rests this long for each, so that a stream of small commits or of
 /// joins reaches a large cluster in batches. A node that needs a version sooner asks for it.
@@ -162,7 +166,7 @@ impl Voter {
     }
 
     async fn end_leases(&self) -> Infallible {
-        let mut ticks = 0;
+        let (mut ticks, mut at_last_tick) = (0, self.machine.applied().borrow().version);
         loop {
             let applied = self.machine.applied().borrow().clone();
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
@@ -172,9 +176,12 @@ impl Voter {
             } else if !lapsed.intents.is_empty() {
                 self.propose(Command::Abort(lapsed.intents)).await;
             } else if lapsed.gc_watermark > applied.gc_watermark && ticks >= COLLECT_EVERY_TICKS {
-                self.propose(Command::Collect(lapsed.gc_watermark)).await;
-                ticks = 0;
+                let step = COLLECTED_VERSIONS + applied.version.0.saturating_sub(at_last_tick.0);
+                let gc_watermark = lapsed.gc_watermark.min(Version(applied.gc_watermark.0 + step));
+                self.propose(Command::Collect(gc_watermark)).await;
+                ticks = if gc_watermark == lapsed.gc_watermark { 0 } else { ticks };
             }
+            at_last_tick = applied.version;
             self.office.lock().queue.tick();
             ticks += 1;
             sleep(TICK).await;

@@ -80,6 +80,11 @@ impl Shards {
         let is_spoiled = |segments: &[Segment], latest: &Snapshot| {
             is_rewrite && segments.iter().any(|segment| has_restarted_holder(segment, read, latest))
         };
+        // A stand-in that this node has yet to hear of would pass for one that was dropped, and its copy for lost.
+        let newest = segments.iter().flat_map(|segment| &segment.holders).map(|it| Version(it.generation)).max();
+        if let Some(version) = newest.filter(|&version| version > *self.0.catalog.changes().borrow()) {
+            unless(stop(), self.0.catalog.at(version)).await?;
+        }
         let latest = self.0.catalog.latest();
         if is_spoiled(&segments, &latest) {
             return Err(too_few_holders());

@@ -29,6 +29,9 @@ pub use files::Needed;
 /// The queries that run at one time use a few recent versions. Another is made again from the records.
 const CACHED_SNAPSHOTS: usize = 8;
 
+/// Statements wait for the feed. So an update forgets at most this many versions more than it brings.
+const COLLECTED_VERSIONS: u64 = 256;
+
 /// The part of the catalog that one node follows, at every version from the GC watermark through the feed's.
 ///
 /// Only the latest records of nodes, shards and users are in memory. What grows with the tables, or behind an open snapshot,
@@ -127,6 +130,8 @@ impl Mirror {
         let (mut unfollowed, mut collect) = (Vec::new(), None);
         if new_store.is_none() {
             let unread = self.records.gc_watermark.min(self.store.oldest_reader().unwrap_or(self.records.gc_watermark));
+            let brought = update.version.0.saturating_sub(self.records.version.0);
+            let unread = unread.min(Version(self.collected.0 + brought + COLLECTED_VERSIONS));
             collect = (unread > self.collected).then_some(unread);
             (unfollowed, self.collected) = (mem::take(&mut self.unfollowed), unread.max(self.collected));
         }
@@ -157,8 +162,8 @@ impl Mirror {
             return;
         }
         if let Some(store) = arriving.new_store {
-            (self.former_replicas, self.manifests, self.snapshots, self.unfollowed, self.collected) =
-                Default::default();
+            (self.former_replicas, self.manifests, self.snapshots, self.unfollowed) = Default::default();
+            self.collected = Version(arriving.gc_watermark.0.saturating_sub(1));
             self.records = Records::new(arriving.entries.into_iter().collect(), update.version, Version(0));
             self.store = store;
         } else {

@@ -1,0 +1,15 @@
+# A leader that is slow hands over
+
+**Problem.** With its packets 0.9 seconds late, a leader made all writes take up to 18 seconds. With a disk that takes 1.5 seconds for any work, up to 14. No probe stalled, so it got no verdict.
+
+| Option | Why not, or why |
+|---|---|
+| Lower the probes' limits | They apply to all nodes, and an overload already brings too many verdicts ([1040](1040-a-verdict-is-advice.md)). |
+| Let followers time the leader, and call an election | A follower cannot tell its own slow link from the leader's, and an election costs more than a handover. |
+| Hand over whenever commits are slow | When all disks are slow, leadership would go round, and each change needs several syncs. |
+| **Hand over when commits are slow and a majority is clearly faster** | It needs a survey, which is made only after five slow commits in a row. |
+
+The leader reads two figures that it has anyway: its disk's longest recent wait, and the age of the last acknowledgment by a majority. Only if one is high does it time empty commits.
+It then asks each voter for its disk's wait and the time of its link to the next voter, which leaves the leader's own link out. The heir is the fastest.
+
+**Test.** `sluggish::a_leader_that_is_slow_is_replaced` in the simulation.
