@@ -10,3 +10,5 @@ With a leader whose disk took 1.5 seconds for any work, they took up to 14, for 
 **Test.** `sluggish::a_leader_that_is_slow_is_replaced`, which is expected to fail.
 
 **Cost.** None.
+
+**Mended later,** by [1462](../1462-a-slow-leader.md).

@@ -10,8 +10,6 @@ That takes no step in the catalog. The hint of XX001 now says to try a new trans
 
 **Test.** `a_file_that_only_an_open_snapshot_reads_is_fetched_again_if_it_is_missing_or_damaged` in [replaced.rs](../../crates/shards/src/tests/replaced.rs). It failed before.
 
-**Still open.** A new replica gets none of these files, so a snapshot ends when all three nodes that it knew for a shard are gone for good. No row of the table is lost, and no answer is wrong.
-Copying them would not be enough: a statement takes its owners from its snapshot's shard map, and would have to learn of later replicas. That was not tried.
-`a_new_replica_gets_the_files_that_only_an_open_snapshot_reads` shows the missing copy.
+**New replicas** get these files too: see [855](855-an-open-transaction-and-new-replicas.md).
 
 **Cost.** One `stat` call for each replaced file every 20 seconds, and the scrub reads those files too. Not measured. A node may fetch a file that lies between two open snapshots, and that neither reads. No format changed.

@@ -63,10 +63,16 @@ fn every_removed_listing_is_kept_and_read_until_the_gc_watermark_passes_it() {
             assert_eq!(kept(&bench, mirror), left);
         }
     }
-    // What is left is two tables with their two indexes, and one size.
-    let (store, write) = eager.begin(&mut Update::default());
-    store.write(write);
+    let mut update = || {
+        let (store, write) = eager.begin(&mut Update::default());
+        store.write(write);
+        store
+    };
+    let store = update();
     let count = |space: Space| store.rows().scan::<()>(space.key([]), &space.key([])).unwrap().count();
+    assert!(count(Space::RemovedListing) > 500, "one update has forgotten many versions");
+    (0..8).for_each(|_| drop(update()));
+    // What is left is two tables with their two indexes, and one size.
     assert_eq!(count(Space::Object), 7);
     let history = [Space::ObjectChange, Space::RemovedListing, Space::ListingRemoval, Space::Touch, Space::File];
     assert_eq!(history.map(count), [0; 5]);
