@@ -25,16 +25,21 @@ pub fn open(
 ) -> impl Future<Output = Result<Vec<Batches>>> + use<> {
     let progress = participant.progress.add_scan(match scan.source {
         Source::Table(table) => participant.snapshot.rows(table),
+        Source::Files(ref files) => files.estimated_rows,
     });
     let (participant, scan, delivered, filters) =
         (participant.clone(), scan.clone(), delivered.to_vec(), filters.to_vec());
     async move {
         let Participant { node, snapshot, account, .. } = &*participant;
-        let request = request(&scan.columns, scan.filter, &delivered, &filters)?;
+        let request = request(&scan.columns, scan.filter, &delivered, &filters)?.in_any_form();
         let (streams, groups) = match scan.source {
             Source::Table(table) => {
                 let shards = splits.into_iter().map(ShardId::from).collect();
                 node.shards.scan(snapshot, table, request, shards, node.workers_per_operator, account).await?
+            }
+            Source::Files(files) => {
+                let location = snapshot.location(&files.location)?;
+                files::scan(files, location, &splits, request, node.workers_per_operator, account)?
             }
         };
         progress.get_or_init(|| groups);

@@ -23,8 +23,7 @@ pub fn can_fail(expr: &Expr) -> bool {
 /// Whether it can make a text of any length from a short one, so that one batch might take it minutes.
 pub fn can_swell(expr: &Expr) -> bool {
     let Expr::Call { function, args, .. } = expr else { return false };
-    let swells = matches!(function, Function::Builtin(id) if matches!(builtins::get(*id).name(), "repeat" | "lpad" | "rpad" | "format"));
-    swells || args.iter().any(can_swell)
+    call_can_swell(*function) || args.iter().any(can_swell)
 }
 
 /// Whether a NULL in any argument makes the result NULL.
@@ -36,6 +35,11 @@ pub fn is_strict(function: Function) -> bool {
         And | Or | IsNull | In | Case | Coalesce | OnlyRow => false,
         Builtin(id) => builtins::get(id).strict,
     }
+}
+
+pub(crate) fn call_can_swell(function: Function) -> bool {
+    matches!(function, Function::Builtin(id) if matches!(builtins::get(id).name(), "repeat" | "lpad" | "rpad" | "format"
+        | "array_fill" | "integer_series" | "numeric_series" | "time_series"))
 }
 
 pub(crate) fn call_is_volatile(function: Function) -> bool {
@@ -65,7 +69,7 @@ fn cast_can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
         _ if from == to => false,
         (_, Type::Varchar(Some(limit))) => !matches!(from, Type::Varchar(Some(own)) if own <= limit),
-        (_, Type::Text | Type::Varchar(None) | Type::Bpchar) => false,
+        (_, Type::Text | Type::Varchar(None) | Type::Bpchar | Type::Name | Type::Letter) => false,
         _ if is_text(from) || from == Type::Unknown => true,
         (_, Type::LongNumeric) => decimal::shape(from).is_none(),
         (Type::LongNumeric, _) => true,

@@ -4,6 +4,7 @@
 //! result so far, which is an ordinary value. So merging the workers' tables or spilled partitions is just another
 //! aggregation, of states.
 
+mod dense;
 mod keys;
 mod string_agg;
 mod table;
@@ -56,12 +57,13 @@ pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limi
                 ty: Type::Bytea,
             });
             entries.push(Entries::new(call, columns)?);
-            strings.push(keys.len() + at);
+            strings.push((keys.len() + at, call.output.ty));
         }
     }
     if !entries.is_empty() {
         let schema = schema_of(columns.iter().map(|column| column.ty).chain(entries.iter().map(|_| Type::Bytea)));
         input = each_batch(input, move |batch| {
+            let batch = &model::form::flatten_batch(batch.clone());
             let made = entries.iter().map(|entries| entries.encode(batch));
             let arrays = batch.columns().iter().cloned().map(Ok).chain(made).collect::<Result<_>>()?;
             new_batch(&schema, arrays, batch.num_rows())
@@ -73,8 +75,8 @@ pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limi
     let states = Task::new(spec, *partial, limits, Level::FIRST, input.len()).start(input);
     let finished = each_batch(states, move |states| {
         let mut arrays = states.columns().to_vec();
-        for &at in &strings {
-            arrays[at] = string_agg::finish(&arrays[at])?;
+        for &(at, ty) in &strings {
+            arrays[at] = string_agg::finish(&arrays[at], ty)?;
         }
         projection.pick(&arrays, states.num_rows())
     });
@@ -163,14 +165,17 @@ impl Task {
                     }
                     continue;
                 }
+                let is_futile = |table: &Table| table.groups() > table.rows() / 10 * 9;
+                let has_tried_enough = |table: &Table| self.partial && is_futile(table) && table.groups() >= TRIAL_GROUPS;
+                if !has_tried_enough(&table) && table.try_add_dense(&batch)? {
+                    continue;
+                }
                 let step_rows = table.step_rows();
                 for start in (0..batch.num_rows()).step_by(step_rows) {
                     let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
-                    let futile = table.groups() > table.rows() / 10 * 9;
-                    let tried_enough = self.partial && futile && table.groups() >= TRIAL_GROUPS;
-                    let full = tried_enough || !table.try_make_room(&rows)?;
+                    let full = has_tried_enough(&table) || !table.try_make_room(&rows)?;
                     if full && table.groups() > 1 && level.depth < MOST_LEVELS {
-                        rows_to_pass = if futile { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
+                        rows_to_pass = if is_futile(&table) { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
                         for states in std::mem::replace(&mut table, new_table()).into_states() {
                             if let Some(states) = self.set_aside(states?)? {
                                 yield states;

@@ -1,8 +1,11 @@
 //! Aggregates over frames whose ends only move forward.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, ops::Range};
 
-use arrow::array::{ArrayRef, AsArray, StringBuilder};
+use arrow::{
+    array::{ArrayRef, BinaryBuilder},
+    compute::interleave,
+};
 use futures::{FutureExt, future::BoxFuture};
 use memory::Reservation;
 use model::{Aggregate, Error, Result, SqlState, Type};
@@ -10,10 +13,14 @@ use model::{Aggregate, Error, Result, SqlState, Type};
 use super::tape::{Cursor, Tape};
 use crate::{
     accumulator::{self, Accumulator, WithAccumulator},
+    cells::Cells,
     workers::yield_if_due,
 };
 
 const ROWS_PER_CHECK: u64 = 1 << 16;
+
+/// Up to this length, adding each frame of floats anew costs less than sorting the rows did (journal 1323).
+const MOST_ROWS_IN_ORDER: u64 = 128;
 
 /// A frame's text may always be this long, and may never be longer than PostgreSQL's values.
 const TEXT_BYTES: Range<usize> = 4 << 20..1 << 30;
@@ -23,17 +30,20 @@ pub trait Sliding: Send + Sync {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>>;
 }
 
-pub fn aggregate(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> Box<dyn Sliding + '_> {
-    struct Maker<'a>(&'a Tape, usize, Type, bool);
+pub fn aggregate(
+    tape: &Tape,
+    function: Aggregate,
+    column: usize,
+    ty: Type,
+    start_moves: bool,
+) -> Box<dyn Sliding + '_> {
+    struct Maker<'a>(&'a Tape, usize, Type, bool, bool);
     impl<'a> WithAccumulator for Maker<'a> {
         type Made = Box<dyn Sliding + 'a>;
 
         fn with<A: Accumulator>(self) -> Self::Made {
-            let Self(tape, column, ty, adds_floats) = self;
-            if adds_floats {
-                return Box::new(InOrder::<A> { ty, singles: Singles::new(tape, column), last: Default::default() });
-            }
-            Box::new(TwoStacks::<A> {
+            let Self(tape, column, ty, adds_floats, start_moves) = self;
+            let stacks = TwoStacks::<A> {
                 ty,
                 front: Singles::new(tape, column),
                 back: Singles::new(tape, column),
@@ -43,11 +53,41 @@ pub fn aggregate(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> B
                 middle: 0,
                 tail: A::default(),
                 end: 0,
-            })
+            };
+            if !adds_floats {
+                return Box::new(stacks);
+            }
+            let in_order = InOrder::<A> { ty, singles: Singles::new(tape, column), last: Default::default() };
+            if start_moves { Box::new(FloatSums { in_order, stacks }) } else { Box::new(in_order) }
         }
     }
     let adds_floats = function == Aggregate::Sum && matches!(ty, Type::Real | Type::Double);
-    accumulator::choose(function, ty, Maker(tape, column, ty, adds_floats))
+    accumulator::choose(function, ty, Maker(tape, column, ty, adds_floats, start_moves))
+}
+
+/// Adding every frame from its first row on takes the rows times the frame's length. So only short frames are.
+struct FloatSums<'a, A> {
+    in_order: InOrder<'a, A>,
+    stacks: TwoStacks<'a, A>,
+}
+
+impl<A: Accumulator> Sliding for FloatSums<'_, A> {
+    fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
+        let work = async move {
+            let (mut parts, mut places) = ([Vec::new(), Vec::new()], Vec::with_capacity(frames.len()));
+            for frame in frames {
+                let part = usize::from(frame.end - frame.start > MOST_ROWS_IN_ORDER);
+                places.push((part, parts[part].len()));
+                parts[part].push(frame.clone());
+            }
+            match self.stacks.over(&parts[1]).await {
+                // A part of a sum may overflow where the sum in order does not.
+                Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => self.in_order.over(frames).await,
+                long => Ok(interleave(&[&self.in_order.over(&parts[0]).await?, &long?], &places)?),
+            }
+        };
+        work.boxed()
+    }
 }
 
 /// A sum of floats depends on the order of its terms. So, as in PostgreSQL, a frame is added from its first row on,
@@ -238,25 +278,26 @@ impl<'a, A: Accumulator> Singles<'a, A> {
     }
 }
 
-pub fn strings(tape: &Tape, text: usize, separator: usize) -> Box<dyn Sliding + '_> {
+pub fn strings(tape: &Tape, text: usize, separator: usize, ty: Type) -> Box<dyn Sliding + '_> {
     let (texts, separators) = (Cursor::new(tape, text), Cursor::new(tape, separator));
     let reservation = tape.account().reservation();
-    Box::new(Strings { texts, separators, entries: VecDeque::new(), entries_bytes: 0, end: 0, reservation })
+    Box::new(Strings { ty, texts, separators, entries: VecDeque::new(), entries_bytes: 0, end: 0, reservation })
 }
 
 /// `string_agg` keeps its frame, which is no larger than one result.
 struct Strings<'a> {
+    ty: Type,
     texts: Cursor<'a>,
     separators: Cursor<'a>,
     /// The row, separator and text of each row in the frame whose text is not NULL.
-    entries: VecDeque<(u64, String, String)>,
+    entries: VecDeque<(u64, Vec<u8>, Vec<u8>)>,
     entries_bytes: usize,
     end: u64,
     reservation: Reservation,
 }
 
 impl Strings<'_> {
-    const ENTRY_BYTES: usize = 2 * size_of::<(u64, String, String)>();
+    const ENTRY_BYTES: usize = 2 * size_of::<(u64, Vec<u8>, Vec<u8>)>();
 
     async fn enter(&mut self, row: u64) -> Result<()> {
         memory::check()?;
@@ -264,7 +305,7 @@ impl Strings<'_> {
         self.separators.load(row).await?;
         let value = |cursor: &Cursor| {
             let at = cursor.index(row);
-            cursor.array.is_valid(at).then(|| cursor.array.as_string::<i32>().value(at).to_owned())
+            cursor.array.is_valid(at).then(|| Cells::new(&cursor.array.slice(at, 1)).get(0).to_vec())
         };
         if let Some(text) = value(&self.texts) {
             let separator = value(&self.separators).unwrap_or_default();
@@ -285,7 +326,7 @@ impl Strings<'_> {
 impl Sliding for Strings<'_> {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
         let work = async move {
-            let mut results = StringBuilder::new();
+            let mut results = BinaryBuilder::new();
             for frame in frames {
                 memory::check()?;
                 while let Some((_, separator, text)) = self.entries.pop_front_if(|(row, ..)| *row < frame.start) {
@@ -295,10 +336,10 @@ impl Sliding for Strings<'_> {
                     self.enter(row).await?;
                 }
                 self.end = frame.end;
-                let parts = self.entries.iter().flat_map(|(_, separator, text)| [separator.as_str(), text]);
-                results.append_option((!self.entries.is_empty()).then(|| parts.skip(1).collect::<String>()));
+                let parts = self.entries.iter().flat_map(|(_, separator, text)| [separator.as_slice(), text]);
+                results.append_option((!self.entries.is_empty()).then(|| parts.skip(1).collect::<Vec<_>>().concat()));
             }
-            Ok(Arc::new(results.finish()) as ArrayRef)
+            Ok(arrow::compute::cast(&results.finish(), &self.ty.arrow())?)
         };
         work.boxed()
     }

@@ -81,6 +81,36 @@ pub fn equality(condition: &Expr) -> Option<(&Expr, &Expr, bool)> {
     }
 }
 
+/// One spelling for `a < b` and `b > a`, and for `a = b` and `b = a`.
+pub fn canonical(condition: &Expr) -> Expr {
+    let Expr::Call { function: Function::Compare(comparison), args, .. } = condition else { return condition.clone() };
+    let first = |side: &Expr| side.columns().first().map(|column| column.id);
+    let is_turned = match comparison {
+        Comparison::Greater | Comparison::GreaterOrEqual => true,
+        Comparison::Less | Comparison::LessOrEqual => false,
+        _ => first(&args[0]) < first(&args[1]),
+    };
+    if is_turned { args[1].clone().compare(comparison.mirrored(), args[0].clone()) } else { condition.clone() }
+}
+
+/// A movable condition that follows from one that reads scalar subqueries.
+///
+/// Their check for a second row can fail, so the condition itself must wait for the joins. This one has no check. Where
+/// there is a second row it is true, so the error is still raised by exactly the rows that would have raised it.
+pub fn without_row_checks(condition: &Expr) -> Option<Expr> {
+    let mut alternatives = Vec::new();
+    let unchecked = condition.replace(&mut |part| {
+        let Expr::Call { function: Function::OnlyRow, args, .. } = part else { return None };
+        let few = [0, 1].map(|rows| Expr::Literal(Value::Int(rows), args[1].ty()));
+        let is_few = Expr::call(Function::In, [&args[1..], &few].concat(), Type::Boolean);
+        alternatives.push(Expr::call(Function::Not, [is_few], Type::Boolean));
+        Some(args[0].clone())
+    });
+    (!alternatives.is_empty() && !can_fail(&unchecked) && !is_volatile(condition)).then_some(())?;
+    alternatives.push(unchecked);
+    Some(any(alternatives))
+}
+
 /// An equality that a hash join can use, with the side that reads `left` first.
 ///
 /// Keys are computed for every row of their side, matched or not, as in every hash join. A scalar subquery's check
@@ -160,7 +190,27 @@ pub fn becomes_null(expr: &Expr, columns: &[Column]) -> bool {
 
 /// The conjuncts of a condition, folded, with `(a AND b) OR (a AND c)` written as `a AND (b OR c)`.
 pub fn split(condition: Expr) -> Vec<Expr> {
-    fold(condition).conjuncts().into_iter().flat_map(factor).collect()
+    fold(condition).conjuncts().into_iter().flat_map(factor).map(null_safe).collect()
+}
+
+/// `a = b OR (a IS NULL AND b IS NULL)` is true exactly where `a IS NOT DISTINCT FROM b` is, which can be a join's key.
+/// Elsewhere the first may be NULL and the second false, so this is only for a condition that must hold.
+fn null_safe(condition: Expr) -> Expr {
+    // A cast is NULL only if its argument is.
+    fn uncast(expr: &Expr) -> &Expr {
+        if let Expr::Call { function: Function::Cast, args, .. } = expr { uncast(&args[0]) } else { expr }
+    }
+    let merged = |equal: &[Expr], nulls: &[Expr]| {
+        let ([equal], [first, second]) = (equal, nulls) else { return None };
+        let (a, b, _) = equality(equal).filter(|_| is_movable(equal))?;
+        let tests = |test: &Expr, value| matches!(test, Expr::Call { function: Function::IsNull, args, .. } if uncast(&args[0]) == uncast(value));
+        let is_pair = tests(first, a) && tests(second, b) || tests(first, b) && tests(second, a);
+        is_pair.then(|| a.clone().compare(Comparison::NotDistinct, b.clone()))
+    };
+    match arms(&condition).as_deref() {
+        Some([first, second]) => merged(first, second).or_else(|| merged(second, first)).unwrap_or(condition),
+        _ => condition,
+    }
 }
 
 fn factor(condition: Expr) -> Vec<Expr> {
@@ -186,7 +236,7 @@ pub fn implied(condition: &Expr, columns: &[Column]) -> Option<Expr> {
 }
 
 /// The conjuncts of each alternative of a disjunction.
-fn arms(condition: &Expr) -> Option<Vec<Vec<Expr>>> {
+pub fn arms(condition: &Expr) -> Option<Vec<Vec<Expr>>> {
     let Expr::Call { function: Function::Or, args, .. } = condition else { return None };
     let of = |arg: &Expr| arms(arg).unwrap_or_else(|| vec![arg.clone().conjuncts()]);
     Some(args.iter().flat_map(of).collect::<Vec<_>>()).filter(|arms| !arms.is_empty())

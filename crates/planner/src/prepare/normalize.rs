@@ -8,13 +8,20 @@ use model::{
 
 use crate::prepare::conditions::{
     implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls, restriction, split,
-    substitute,
+    substitute, without_row_checks,
 };
 
 pub fn normalize(node: Logical) -> Logical {
     let below = |input: Box<Logical>| Box::new(normalize(*input));
     match node {
-        Logical::Filter { input, condition } => push(normalize(*input), split(condition)),
+        Logical::Filter { input, condition } => {
+            let mut conditions = split(condition);
+            // One of the joins is the subquery's own.
+            if matches!(&*input, Logical::Join { left, .. } if has_join(left)) {
+                conditions.extend(conditions.iter().filter_map(without_row_checks).collect::<Vec<_>>());
+            }
+            push(normalize(*input), conditions)
+        }
         Logical::Map { input, exprs } => {
             map(normalize(*input), exprs.into_iter().map(|(column, expr)| (column, fold(expr))).collect())
         }
@@ -23,6 +30,7 @@ pub fn normalize(node: Logical) -> Logical {
         }
         Logical::Aggregate { input, keys, calls } => Logical::Aggregate { input: below(input), keys, calls },
         Logical::Window { input, window } => Logical::Window { input: below(input), window },
+        Logical::Unnest { input, unnest } => Logical::Unnest { input: below(input), unnest },
         // Clients ask for no rows to learn a query's columns, and expect neither a wait nor an error.
         Logical::Limit { input, count: Some(0), .. } => Logical::Values { columns: input.columns(), rows: vec![] },
         Logical::Limit { input, order, offset, count } => Logical::Limit { input: below(input), order, offset, count },
@@ -31,6 +39,10 @@ pub fn normalize(node: Logical) -> Logical {
         }
         leaf => leaf,
     }
+}
+
+fn has_join(node: &Logical) -> bool {
+    matches!(node, Logical::Join { .. }) || node.inputs().into_iter().any(has_join)
 }
 
 /// Expressions over literal rows become literal rows, so that an INSERT knows its owners.
@@ -84,6 +96,12 @@ pub fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
         Logical::Window { input, window } => {
             let down = take(&mut conditions, |condition| drops_whole_groups(condition, &window.partition));
             Logical::Window { input: Box::new(push(*input, down)), window }
+        }
+        // As in PostgreSQL, a row's own conditions come first, and so guard the functions that make its sets.
+        Logical::Unnest { input, unnest } => {
+            let own = input.columns();
+            let down = take(&mut conditions, |condition| !is_volatile(condition) && reads_only(condition, &own));
+            Logical::Unnest { input: Box::new(push(*input, down)), unnest }
         }
         Logical::Union { inputs, columns } => {
             let down = take(&mut conditions, |condition| !is_volatile(condition));
