@@ -33,8 +33,8 @@ impl Voter {
         loop {
             sleep(RAFT_HEARTBEAT).await;
             // These two cost nothing to read, so a sound leader writes nothing to time itself.
-            let has_symptom =
-                own_disk_delay(node) >= SLOW_COMMIT / 2 || self.has_heard_no_majority_for(RAFT_HEARTBEAT + SLOW_COMMIT / 2);
+            let has_symptom = own_disk_delay(node) >= SLOW_COMMIT / 2
+                || self.has_heard_no_majority_for(RAFT_HEARTBEAT + SLOW_COMMIT / 2);
             if has_symptom && self.commits_are_slow().await {
                 if let Some(heir) = self.faster_voter(node).await {
                     tracing::warn!(%heir, "this node is too slow to lead the catalog");

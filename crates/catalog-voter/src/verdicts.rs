@@ -147,7 +147,12 @@ impl Voter {
 }
 
 /// A leader that is starved of CPU must still be able to find that out, and to say so.
-pub(super) async fn call<T: DeserializeOwned>(node: &CatalogNode, to: NodeId, request: &Request, patience: Duration) -> Option<T> {
+pub(super) async fn call<T: DeserializeOwned>(
+    node: &CatalogNode,
+    to: NodeId,
+    request: &Request,
+    patience: Duration,
+) -> Option<T> {
     timeout_in_ticks(patience, ask(node, to, request)).await?
 }
 

@@ -68,8 +68,10 @@ impl<'a> Retries<'a> {
         let gone = Vec::from_iter(snapshot.members().iter().map(|it| it.id).filter(|&node| is_gone(&latest, node)));
         let suspected = catalog.suspected();
         let neighbours: Vec<_> = suspected.iter().flat_map(|&node| neighbours_of(snapshot, node)).collect();
-        let failover =
-            Failover::new(snapshot.shard_map(), [view.slow(), &neighbours, &full, &suspected, view.down(), &gone].concat());
+        let failover = Failover::new(
+            snapshot.shard_map(),
+            [view.slow(), &neighbours, &full, &suspected, view.down(), &gone].concat(),
+        );
         let (unwell, down): (Vec<_>, _) =
             view.down().iter().partition(|&&it| matches!(view.verdict(it), Some(Verdict::Unwell(_))));
         let mut retries = Self { failover, catalog, time_for_catalog: None, down };

@@ -7,7 +7,9 @@ use std::{
 
 use catalog::Class;
 use executor::{Attempt, Finished, Terms};
-use model::{Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, Table, TableId, logical::Query, plan::Stage};
+use model::{
+    Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, Table, TableId, logical::Query, plan::Stage,
+};
 use planner::{Context, Goal, Planner};
 use timeouts::Deadline;
 use tokio::time::Instant;

@@ -245,9 +245,8 @@ impl Shards {
             }
         }
         // Those that are frozen or cannot be read stay as they are, and the rest are merged around them.
-        let is_unreadable = |segment: &Segment| {
-            must_stay(segment) || lost_vectors.iter().any(|vector| vector.overlaps(segment))
-        };
+        let is_unreadable =
+            |segment: &Segment| must_stay(segment) || lost_vectors.iter().any(|vector| vector.overlaps(segment));
         let mut has_parts = lost_vectors.iter().any(|vector| vector.part_of.is_some());
         let (mut segments, mut unread) = (Vec::new(), listed(false).fuse());
         while segments.is_empty() {

@@ -22,7 +22,8 @@ impl Absent {
         let (members, down) = (pin.snapshot().members(), pin.down().to_vec());
         let full = members.iter().filter(|member| member.is_full).map(|member| member.id).collect();
         let is_behind = |node: &NodeId| matches!(pin.verdict(*node), Some(Verdict::Behind | Verdict::Starting));
-        let takers = members.iter().filter(|it| it.state == MemberState::Active && !it.is_full && !down.contains(&it.id));
+        let takers =
+            members.iter().filter(|it| it.state == MemberState::Active && !it.is_full && !down.contains(&it.id));
         let missing_copies = REPLICAS.saturating_sub(takers.count());
         Self { behind: pin.slow().iter().copied().filter(is_behind).collect(), missing_copies, down, full }
     }

@@ -114,7 +114,10 @@ async fn a_shard_is_split_although_files_are_lost_and_each_row_counts_once_when_
     assert_eq!(catalog.latest().rows(table), live.len() as u64);
     cluster.assert_shards_hold(&live).await;
 
-    eventually(async || node.compact(table, &mut Vec::new(), &Default::default(), Pace::Full, &account).await == Ok(false)).await;
+    eventually(async || {
+        node.compact(table, &mut Vec::new(), &Default::default(), Pace::Full, &account).await == Ok(false)
+    })
+    .await;
     cluster.assert_shards_hold(&live).await;
     assert_eq!(catalog.latest().rows(table), live.len() as u64);
     for shard in shards {
@@ -133,7 +136,10 @@ async fn the_small_segments_beside_one_that_is_lost_are_merged() {
         cluster.commit(0, (intent, written)).await;
     }
     let account = cluster.governor.account();
-    assert_eq!(cluster.nodes[0].compact(cluster.table.id, &mut Vec::new(), &Default::default(), Pace::Full, &account).await, Ok(true));
+    assert_eq!(
+        cluster.nodes[0].compact(cluster.table.id, &mut Vec::new(), &Default::default(), Pace::Full, &account).await,
+        Ok(true)
+    );
     assert_eq!(cluster.listed(lost.shard).await.len(), 2);
 }
 
@@ -185,7 +191,9 @@ async fn parts_keep_their_rows_through_deletes_cuts_compactions_and_sweeps_and_f
 
     // Some parts are rewritten, and the result is lost and split in its turn.
     let shard_at = |hash| catalog.latest().shard_at(hash).id;
-    node.compact(table, &mut vec![shard_at(at(1)), shard_at(at(3))], &Default::default(), Pace::Full, &account).await.unwrap();
+    node.compact(table, &mut vec![shard_at(at(1)), shard_at(at(3))], &Default::default(), Pace::Full, &account)
+        .await
+        .unwrap();
     check(10).await;
     split_while_lost(shard_at(at(5)), vec![at(6)]).await;
     delete(10).await;
@@ -198,7 +206,10 @@ async fn parts_keep_their_rows_through_deletes_cuts_compactions_and_sweeps_and_f
     assert_ne!(shard_at(at(2)), shard_at(at(3)));
     check(11).await;
 
-    eventually(async || node.compact(table, &mut Vec::new(), &Default::default(), Pace::Full, &account).await == Ok(false)).await;
+    eventually(async || {
+        node.compact(table, &mut Vec::new(), &Default::default(), Pace::Full, &account).await == Ok(false)
+    })
+    .await;
     check(11).await;
     assert_eq!(catalog.latest().size(table).correction_rows, 0);
 }

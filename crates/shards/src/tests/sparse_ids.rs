@@ -54,7 +54,10 @@ async fn are_read_and_compacted_in_little_memory(vectors: usize) {
     assert_reads().await;
     let account = cluster.governor.account();
     // The node's own compaction may get there first.
-    eventually(async || node.compact(table.id, &mut Vec::new(), &Default::default(), Pace::Full, &account).await == Ok(false)).await;
+    eventually(async || {
+        node.compact(table.id, &mut Vec::new(), &Default::default(), Pace::Full, &account).await == Ok(false)
+    })
+    .await;
     assert!(account.peak_bytes() < 2 * MOST_BYTES, "a compaction took {}", account.peak_bytes());
     assert_reads().await;
     let latest = node.0.catalog.latest();
