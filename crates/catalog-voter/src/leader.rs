@@ -9,7 +9,7 @@ use catalog_state::{Member, MemberState, Step, state::Command};
 use futures::{StreamExt, future::join_all, stream};
 use health::{Evidence, Verdict};
 use model::{Error, Incarnation, NodeId, Result, Version};
-use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
+use openraft::{ChangeMembers, EmptyNode, EntryPayload, Membership, Precondition, ServerState, async_runtime::WatchReceiver};
 use timeouts::DEAF_AFTER;
 use tokio::time::{Instant, sleep, timeout};
 use transport::Channel;
@@ -292,10 +292,22 @@ impl Voter {
             let has_goal = |node: &NodeId| matched.get(node).is_some_and(|matched| *matched >= goal);
             let ready: BTreeSet<_> = wanted.into_iter().filter(has_goal).collect();
             return match is_urgent && ready.len() > current.len() && current.is_subset(&ready) {
-                true => self.change(ChangeMembers::ReplaceAllVoters(ready)).await,
+                true => self.replace_voters(ready).await,
                 false => Err(Error::internal(error)),
             };
         }
+        self.replace_voters(wanted).await
+    }
+
+    /// Always through a joint configuration, so that a majority of the old voters knows of the new ones before those decide
+    /// alone. Raft would skip that for a change of one voter. But then a voter on an old disk could take its vote fence from
+    /// witnesses that have never heard of the change.
+    async fn replace_voters(&self, wanted: BTreeSet<NodeId>) -> Result<()> {
+        let stored = self.raft.server_metrics().borrow_watched().membership_config.clone();
+        let nodes = stored.membership().nodes().map(|(&node, _)| node);
+        let joint = Membership::new_with_defaults(vec![stored.voter_ids().collect(), wanted.clone()], nodes);
+        let is_unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+        self.raft.append_membership(joint, EntryPayload::Blank, [is_unchanged]).await.map_err(Error::internal)?;
         self.change(ChangeMembers::ReplaceAllVoters(wanted)).await
     }
 

@@ -111,7 +111,7 @@ pub fn latest_voters<'a>(own: &'a Testimony, others: &'a BTreeMap<NodeId, Testim
     &accounts.max_by_key(|testimony| (testimony.last_log, *testimony.voters.log_id())).unwrap_or(own).voters
 }
 
-/// Every set of voters of which a majority may still decide. Raft adds or removes one voter with no joint configuration.
+/// Every set of voters of which a majority may still decide. An older build may have changed one voter with no joint configuration.
 /// Until that is committed, voters that have not heard of it can elect a leader by the earlier set.
 pub fn deciding_sets(own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Vec<BTreeSet<NodeId>> {
     let latest = latest_voters(own, others);

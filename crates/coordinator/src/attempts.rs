@@ -5,7 +5,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use catalog::{Class, Ticket};
+use catalog::{Class, Snapshot, Ticket};
 use executor::Finished;
 use health::Monitor;
 use model::{Error, NodeId, Result, SqlState};
@@ -24,7 +24,9 @@ const PLAN_KEPT: Duration = Duration::from_millis(20);
 
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
-        self.use_later_replicas(&self.scope.node.catalog.silent());
+        // A replica that is made while the statement waits for a shard has had nobody to get the files from.
+        let latest = self.scope.node.catalog.latest();
+        self.use_later_replicas(&latest, &self.scope.node.catalog.silent());
         let (node, snapshot) = (self.scope.node.clone(), self.view.snapshot.clone());
         let mut retries = Retries::new(&snapshot, &self.view, &work, node.catalog.clone());
         let mut clocks = Clocks::start(&self.scope.tracker);
@@ -54,7 +56,7 @@ impl Run {
                 }
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;
-                    if self.use_later_replicas(&[retries.avoided(), &[culprit]].concat()) {
+                    if self.use_later_replicas(&latest, &[retries.avoided(), &[culprit]].concat()) {
                         retries.failover.set_map(self.view.snapshot.shard_map().as_ref().clone());
                     }
                     self.fail_over(error, culprit, &mut retries, &mut clocks).await?;
@@ -64,9 +66,8 @@ impl Run {
     }
 
     /// Gives the shards whose replicas are all gone or `out` those that were made since the snapshot. Says whether there are any.
-    fn use_later_replicas(&mut self, out: &[NodeId]) -> bool {
-        let latest = self.scope.node.catalog.latest();
-        let replicas = self.view.snapshot.replacements(&latest, |node| out.contains(&node) || is_gone(&latest, node));
+    fn use_later_replicas(&mut self, latest: &Snapshot, out: &[NodeId]) -> bool {
+        let replicas = self.view.snapshot.replacements(latest, |node| out.contains(&node) || is_gone(latest, node));
         self.view.snapshot = self.view.snapshot.with_later_replicas(&replicas);
         !replicas.is_empty()
     }

@@ -1,4 +1,4 @@
-//! All five voters come back on disks from before one of them gave its vote to another node.
+//! Voters come back on disks from before a vote was moved or given up.
 
 use std::path::Path;
 
@@ -87,5 +87,30 @@ fn voters_on_old_disks_wait_for_the_silent_node_that_has_got_a_vote_since() {
         known_bug::shows("voters from before a vote moved deny no commit", !denies(&mut cluster, 1, "v"));
         cluster.start(6);
         assert!(cluster.run_until(SETTLE, |cluster| !cluster.exits(6).is_empty()), "two histories were mixed");
+    });
+}
+
+/// Of four voters, 4 is cut off and 3 gives up its vote. Then 1 and 2 commit by themselves, and 2 forgets that.
+#[test]
+fn a_voter_on_an_old_disk_is_not_misled_by_those_that_missed_a_change_of_voters() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 4);
+        cluster.run_for(SETTLE / 10);
+        let old = cluster.copy_disk(2);
+        cluster.isolate(&[4]);
+        cluster.run_for(SETTLE / 3);
+        cluster.execute(1, "DRAIN NODE 'n3'").unwrap();
+        assert!(cluster.run_until(SETTLE, |cluster| cluster.voters_known_to(1).len() == 3));
+        create(&mut cluster, 1, "v");
+        cluster.kill(2);
+        cluster.restore_disk(2, &old);
+        cluster.heal();
+        cluster.isolate(&[1]);
+        cluster.start(2);
+        cluster.run_for(SETTLE);
+        never_denies(&mut cluster, 4, "v");
+        cluster.heal();
+        cluster.run_for(SETTLE);
+        cluster.execute(4, "SELECT * FROM v").unwrap();
     });
 }
