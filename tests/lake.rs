@@ -276,3 +276,53 @@ async fn a_node_that_wakes_after_an_export_adds_no_file_to_it() {
     assert!(!listed[1].starts_with("part-1-"), "the first attempt wrote {listed:?}");
     eventually("only the listed files are left", async || names_in(&out) == listed).await;
 }
+
+#[tokio::test]
+async fn the_nodes_write_a_backup_and_restore_it() {
+    let (cluster, admin, lake) = with_lake(3).await;
+    admin.run(EVERY_TYPE).await;
+    admin
+        .run(
+            "CREATE TABLE large (n2 bigserial, LIKE every, CHECK (n2 > 0));
+            INSERT INTO large SELECT g * 3 + id, every.* FROM every, generate_series(0, 99999) g",
+        )
+        .await;
+    let summary = "SELECT count(*), sum(n2), id, b, s, i, n, a, r, d, t, v, y, day, at, \"At Zone\", span, u FROM large
+        GROUP BY 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18 ORDER BY id";
+    let expected = admin.rows(summary).await;
+    tool(&cluster, &["backup", "lake/saved"]).await.unwrap();
+    assert_eq!(names_in(&format!("{lake}/saved/0002-public.large")).len(), 1 + 3);
+    for (way, copies) in [("--without-views", "0"), ("--through-client", "2")] {
+        admin.run("DROP TABLE large, every").await;
+        tool(&cluster, &["restore", "lake/saved", way]).await.unwrap();
+        assert_eq!(admin.rows(summary).await, expected);
+        assert_eq!(admin.row("SELECT count(*) FROM shardline.queries WHERE query LIKE 'COPY% STDIN%'").await, copies);
+    }
+}
+
+#[tokio::test]
+async fn json_lines_keep_every_digit_and_lose_no_key() {
+    let (cluster, admin, lake) = with_lake(2).await;
+    let lines = r#"{"ID": 9007199254740993, "price": 0.10, "zip": "01234", "day": "2024-02-29", "tags": ["a \"b\"", null]}
+
+        {"id": 2, "price": null, "zip": "é\n", "tags": []}"#;
+    put(&cluster, "lake/j/n=1/a.jsonl", lines);
+    let expected = ["2|NULL|é\n|NULL|[]|1", r#"9007199254740993|0.10|01234|2024-02-29|["a \"b\"", null]|1"#];
+    assert_eq!(admin.rows(&format!("SELECT * FROM read_json('{lake}/j') ORDER BY id")).await, expected);
+    tool(&cluster, &["load", "j", "lake/j", "--create", "--through-client"]).await.unwrap();
+    assert_eq!(admin.rows("SELECT * FROM j ORDER BY id").await, expected);
+    let tags = format!("SELECT tags[1], cardinality(tags) FROM read_json('{lake}/j') AS j (tags text[]) ORDER BY 2");
+    assert_eq!(admin.rows(&tags).await, ["NULL|0", "a \"b\"|2"]);
+
+    let cases = [
+        (r#"{"price": 0.125}"#, "line 10001, column price"),
+        (r#"{"late": 1}"#, "\"late\""),
+        (r#"{"id": 1, "id": 2}"#, "twice"),
+        ("[1]", "line 10001: it is not one JSON object"),
+    ];
+    for (line, said) in cases {
+        put(&cluster, "lake/bad.jsonl", "{\"id\": 1}\n".repeat(10_000) + line);
+        assert_has(&failure(&admin, &format!("COPY j FROM '{lake}/bad.jsonl'")).await, &[said]);
+    }
+    assert_eq!(admin.row("SELECT count(*) FROM j").await, "2");
+}

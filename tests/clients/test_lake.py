@@ -311,3 +311,24 @@ def test_the_bounds_in_footers_never_change_an_answer(cluster: Cluster, tmp_path
             for test in [*tests, "IS NULL", "IS NOT NULL"]:
                 counts = [f'SELECT count(*) FROM {source} WHERE "{name}" {test}' for source in ["bounds", files]]
                 assert connection.execute(counts[0]).fetchall() == connection.execute(counts[1]).fetchall(), counts[1]
+
+
+def test_lists_are_arrays_and_other_nested_columns_are_documents(cluster: Cluster, tmp_path: Path) -> None:
+    table = pa.table(
+        duckdb.sql("""SELECT range AS id, CASE WHEN id > 0 THEN [id, NULL] END AS ids, ['a "' || id] AS words,
+            {'price': 1.50, 'on': [date '2024-02-29'], 'none': NULL::int} AS item, map {id: [[1], []]} AS lookup,
+            [1.25] AS prices FROM range(20000)""")
+    )
+    pq.write_table(table, tmp_path / "arrow.parquet")
+    duckdb.from_arrow(table).write_parquet(str(tmp_path / "duck.parquet"))
+    rows(cluster, f"CREATE LOCATION nested URL '{tmp_path}'")
+    shardline(cluster, "load", "nested", tmp_path, "--create", "--through-client")
+    item = '{"on": ["2024-02-29"], "none": null, "price": 1.50}'
+    expected = [([id, None] if id else None, [f'a "{id}'], item, {str(id): [[1], []]}) for id in [0, 0, 19999, 19999]]
+    for source in ["nested", f"read_parquet('{tmp_path}')"]:
+        query = f"SELECT ids, words, item::text, lookup FROM {source} WHERE id % 19999 = 0 ORDER BY id"
+        assert rows(cluster, query) == expected
+    assert "would be rounded" in failure(cluster, f"SELECT * FROM read_parquet('{tmp_path}') AS t (prices bigint[])")
+    instants = pa.array([[1]], pa.list_(pa.timestamp("ns")))
+    pq.write_table(pa.table({"instants": instants}), tmp_path / "nanos.parquet")
+    assert "nanoseconds" in failure(cluster, f"SELECT * FROM read_parquet('{tmp_path}/nanos.parquet')")

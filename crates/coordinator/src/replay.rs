@@ -8,7 +8,10 @@ use arrow::{
     buffer::MutableBuffer,
     datatypes::{Int64Type, SchemaRef},
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use memory::{Account, Spool, record};
 use model::{Batches, Error, Result, SqlState, Type, schema_of};
 use tokio::sync::Mutex;
@@ -19,6 +22,10 @@ const MEMORY_BYTES: u64 = 1 << 20;
 /// The rows are seldom read again, so packing them must cost little.
 const ZSTD_LEVEL: i32 = -1;
 
+/// One task packs about half as fast as a connection brings rows. A small node cannot spare the batches for more.
+const MOST_PACKERS: usize = 4;
+const SHARE_BYTES_PER_PACKER: usize = 48 << 20;
+
 /// The rows of a COPY, which the client sends only once, kept so that another attempt can read them from the start.
 #[derive(Clone)]
 pub struct Replay {
@@ -28,7 +35,8 @@ pub struct Replay {
 }
 
 struct State {
-    client: Batches,
+    /// Each batch, with its packed form unless there was no room to make that.
+    client: BoxStream<'static, Result<(RecordBatch, Result<RecordBatch>)>>,
     schema: SchemaRef,
     received: usize,
     /// What came in the place of a batch. Every later attempt gets it too, or that one would go on without those rows.
@@ -39,8 +47,21 @@ struct State {
 
 impl Replay {
     pub fn new(client: Batches, account: &Account) -> Self {
+        let (packers, payer) =
+            ((account.share_bytes() / SHARE_BYTES_PER_PACKER).clamp(1, MOST_PACKERS), account.clone());
+        // Not under the attempt's watch, which is stopped just when the rows are needed again.
+        let with_packed = move |batch: Result<RecordBatch>| {
+            let watch = payer.watch();
+            async move {
+                let (rows, batch) = (batch.clone()?, batch?);
+                if packers == 1 {
+                    return Ok((batch, watch.run(|| pack(&rows))));
+                }
+                Ok((batch, memory::spawn(watch, async move { pack(&rows) }).await.map_err(Error::internal).flatten()))
+            }
+        };
         let state = State {
-            client: client.fuse().boxed(),
+            client: client.map(with_packed).buffered(packers).fuse().boxed(),
             schema: schema_of([]),
             received: 0,
             failure: None,
@@ -80,13 +101,12 @@ impl Replay {
             state.failure = Some(error.clone());
             self.is_whole.store(false, Relaxed);
         });
-        let Some(batch) = next? else { return Ok(None) };
+        let Some((batch, packed)) = next? else { return Ok(None) };
         (state.received, state.schema) = (state.received + 1, batch.schema());
         let keep = |spool: &mut Spool| {
-            spool.push(pack(&batch)?)?;
+            spool.push(packed?)?;
             if spool.bytes() > MEMORY_BYTES { spool.spill() } else { Ok(()) }
         };
-        // Not under the attempt's watch, which is stopped just when the rows are needed again.
         if state.spool.as_mut().is_none_or(|spool| self.account.watch().run(|| keep(spool)).is_err()) {
             state.spool = None;
             self.is_whole.store(false, Relaxed);

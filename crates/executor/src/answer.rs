@@ -27,6 +27,10 @@ const WHOLE_FRAMES_DIVISOR: usize = 16;
 /// A smaller frame is decoded sooner than it is handed to another thread.
 const HANDED_OVER_BYTES: usize = 4 << 10;
 
+/// A client that takes whole columns is several times as fast as one thread decodes them.
+const MOST_FRAMES_AHEAD: usize = 6;
+const POOL_BYTES_PER_FRAME: usize = 96 << 20;
+
 /// Frames from other nodes stay as they came until the client wants their rows. They are about a quarter of the size.
 #[derive(Clone)]
 pub struct Answer {
@@ -77,9 +81,10 @@ impl Answer {
         Ok(Self { pieces: pieces.finish(), frames: frames.finish(), decoder, workers: Handle::current() })
     }
 
-    /// One frame is decoded while the reader writes out the one before.
+    /// Later frames are decoded while the reader writes out the one before.
     pub fn read(self) -> Batches {
         let Self { pieces, frames, decoder, workers } = self;
+        let ahead = (decoder.account.governor().pool_bytes() / POOL_BYTES_PER_FRAME).clamp(2, MOST_FRAMES_AHEAD);
         let decode = move |frame: RecordBatch| {
             let (decoder, workers) = (decoder.clone(), workers.clone());
             async move {
@@ -95,7 +100,7 @@ impl Answer {
                 decoded.await.map_err(Error::internal)?
             }
         };
-        pieces.read().chain(frames.read().map_ok(decode).try_buffered(2).try_flatten()).boxed()
+        pieces.read().chain(frames.read().map_ok(decode).try_buffered(ahead).try_flatten()).boxed()
     }
 }
 

@@ -108,7 +108,10 @@ impl<'a> Pipelines<'a> {
             }
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
             Operator::Input => {
-                vec![self.run.input.lock().take().ok_or_else(|| Error::internal("the client's rows are not here"))?]
+                let rows =
+                    self.run.input.lock().take().ok_or_else(|| Error::internal("the client's rows are not here"))?;
+                // Encoding them for other nodes is most of a coordinator's work in a COPY.
+                if self.orders.stage.exchanges().is_empty() { vec![rows] } else { self.share(rows) }
             }
             &Operator::Stamp(stamp) => {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);

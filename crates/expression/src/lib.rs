@@ -44,6 +44,7 @@ pub use environment::{Environment, LiteralClock};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::{fold, fold_around_marks};
 pub use formats::{ColumnBuilder, ColumnWriter, admit, exponent_bytes, parse_binary, parse_text};
+pub use json::write::JsonWriter;
 pub use limit::{
     VALUES_PER_BUDGET, check_row_lengths, is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,
     values_bytes, within_limit,
@@ -51,7 +52,7 @@ pub use limit::{
 pub use long::Long;
 pub use moments::{LongPowerSums, Moments, PowerSums};
 pub use places::Places;
-pub use run::{Compiled, as_numeric, canonical, evaluate_constant, take, to_text};
+pub use run::{Compiled, as_numeric, canonical, evaluate_constant, from_text, take, to_text};
 pub use typing::{
     Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, coalesce, common_type, common_type_of,
     compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function, json_object_of_row,

@@ -32,7 +32,7 @@ use crate::{
 pub const PROBE: &str = "probe";
 
 /// It lists the files of a folder, and is written last.
-const MANIFEST: &str = "_manifest.json";
+pub const MANIFEST: &str = "_manifest.json";
 
 /// The encoders of one node aim at this part of the statement's memory.
 const SHARE_DIVISOR: usize = 3;
@@ -104,7 +104,7 @@ impl Destination {
             files.push(close(begin(&self.place, &self.export, &self.encoding, &name).await?, name).await?);
         }
         files.sort_by(|one, other| one.name.cmp(&other.name));
-        let entry = |it: &Unnamed| serde_json::json!({ "name": it.name, "rows": it.rows, "bytes": it.bytes, "xxh3": it.checksum });
+        let entry = |it: &Unnamed| serde_json::json!({ "name": it.name, "rows": it.rows, "bytes": it.bytes, "checksum": it.checksum });
         let manifest =
             serde_json::to_vec_pretty(&serde_json::json!({ "files": Vec::from_iter(files.iter().map(entry)) }))?;
         let take_over = |it: Unnamed| NewFile::take_over(place_of(&self.place, &it.name)?, it.handover);

@@ -91,7 +91,7 @@ fn search(location: &DeclaredLocation, request: FileRequest, most_files: usize) 
     let listed = |(file, format): (File, Format)| {
         let splits = match format {
             Format::Parquet => (file.bytes + split_bytes / 2) / split_bytes,
-            Format::Csv => (file.bytes / CSV_SPLIT_BYTES).min(MOST_CSV_SPLITS),
+            Format::Csv | Format::Json => (file.bytes / CSV_SPLIT_BYTES).min(MOST_CSV_SPLITS),
         };
         let (place, below_bytes) = (&file.location.shown, file.below.len() as u32);
         let path =

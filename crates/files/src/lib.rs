@@ -32,7 +32,7 @@ mod writer;
 pub use blocking::blocking;
 pub use csv::Dialect;
 pub use errors::{explained, with_flags};
-pub use export::{Destination, PROBE, Share, Unnamed};
+pub use export::{Destination, MANIFEST, PROBE, Share, Unnamed};
 pub use fence::keep_out_of;
 pub use find::find;
 pub use new_table::Inference;

@@ -13,6 +13,7 @@ use crate::{
     csv::{
         CsvFile,
         infer::{Guess, Survey, guess, survey},
+        json_lines,
     },
     exact::guessed_numeric,
     folders, names,
@@ -50,14 +51,19 @@ impl Inference {
         ensure!(files.iter().all(|file| file.1 == format), "--create needs files of one format");
         let files = files.iter().map(|(file, _)| file.clone()).collect();
         let columns = match format {
-            Format::Csv => self.csv_columns(files).await?,
+            Format::Csv => self.guessed_columns(files, infer_csv).await?,
+            Format::Json => self.guessed_columns(files, infer_json).await?,
             Format::Parquet => parquet_columns(files).await?,
         };
         let known = |ty| if ty == Type::Unknown { Type::Text } else { ty };
         Ok(columns.into_iter().map(|(name, ty)| TableColumn { name, ty: known(ty), not_null: false }).collect())
     }
 
-    async fn csv_columns(&self, files: Vec<File>) -> Result<Vec<(String, Type)>> {
+    async fn guessed_columns(
+        &self,
+        files: Vec<File>,
+        infer_file: fn(&File, Self) -> Result<Guesses>,
+    ) -> Result<Vec<(String, Type)>> {
         let infer = |file| {
             let inference = self.clone();
             blocking(move || infer_file(&file, inference))
@@ -96,7 +102,20 @@ pub fn folder_columns(files: &[(File, Format)], stored: &[TableColumn]) -> Resul
 }
 
 /// Each column's name, what its values are, and any warning about it.
-fn infer_file(file: &File, inference: Inference) -> Result<Vec<(String, Guess, Option<String>)>> {
+type Guesses = Vec<(String, Guess, Option<String>)>;
+
+fn infer_json(file: &File, inference: Inference) -> Result<Guesses> {
+    let (blocks, mut columns) = (json_lines::open(file, &inference.options.reading, inference.progress)?, Vec::new());
+    for block in blocks.take(inference.most_blocks) {
+        for (name, guess) in json_lines::survey(&block?)? {
+            let known = column(&mut columns, name.to_lowercase(), guess);
+            *known = known.and(guess);
+        }
+    }
+    Ok(columns.into_iter().map(|(name, guess)| (name, guess, None)).collect())
+}
+
+fn infer_csv(file: &File, inference: Inference) -> Result<Guesses> {
     let Inference { options, jobs, most_blocks, progress, .. } = inference;
     let (reading, conversion) = (&options.reading, options.conversion()?);
     let Some(CsvFile { layout, blocks }) = CsvFile::open(file, reading, progress)? else { return Ok(Vec::new()) };

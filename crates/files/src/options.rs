@@ -95,7 +95,7 @@ impl ReadOptions {
     }
 
     pub(crate) fn format_of(&self, name: &str) -> Result<Format> {
-        let unknown = || format!("cannot tell by its name whether {name} is CSV or Parquet. Say --format");
+        let unknown = || format!("cannot tell by its name whether {name} is CSV, Parquet or JSON. Say --format");
         self.format.or_else(|| Format::of(name)).with_context(unknown)
     }
 }
@@ -132,7 +132,8 @@ impl WriteOptions {
     /// Whether the destination is a file, and not a folder.
     pub fn is_one_file(destination: &str) -> Result<bool> {
         ensure!(!Format::is_compressed(destination), "compressed CSV is not supported. Parquet is compressed");
-        let is_other = [".json", ".jsonl", ".xlsx", ".txt", ".arrow"].iter().any(|end| destination.ends_with(end));
+        let is_other =
+            [".json", ".jsonl", ".ndjson", ".xlsx", ".txt", ".arrow"].iter().any(|end| destination.ends_with(end));
         ensure!(!is_other, "a file's name must end in .parquet, .csv or .tsv. Any other name would be a folder's");
         Ok(Format::of(destination).is_some())
     }

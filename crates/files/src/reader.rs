@@ -3,7 +3,7 @@
 //! A file is opened once and cut into `Piece`s, in order. Any thread can then decode a piece into `Rows`, whose columns
 //! are converted when they are asked for.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::{
@@ -18,12 +18,19 @@ use model::{
 
 use crate::{
     File, Format, ReadOptions,
-    csv::{Block, CsvFile, convert::CsvConverter},
-    exact, explained,
+    csv::{
+        Block, CsvFile,
+        convert::CsvConverter,
+        json_lines::{self, JsonConverter},
+    },
+    exact, explained, folders,
     matching::{self, Origin},
     parquet::{Group, ParquetColumn, ParquetFile},
     table_formats,
 };
+
+/// A block of lines with its fields, and what a node reads ahead of it.
+const LINES_BYTES: usize = 4 << 20;
 
 pub struct OpenFile {
     pub name: Arc<str>,
@@ -37,6 +44,7 @@ pub struct OpenFile {
 
 enum Decoder {
     Csv(Box<CsvConverter>),
+    Json(Box<JsonConverter>),
     /// `columns` has the file's own positions, in order.
     Parquet {
         file: Box<ParquetFile>,
@@ -86,14 +94,16 @@ impl OpenFile {
     ) -> Result<Option<(Arc<Self>, Pieces)>> {
         let opened = match format {
             Format::Csv => open_csv(file, &shape, &wanted, options, progress)?,
+            Format::Json => open_json(file, &shape, &wanted, options, progress)?,
             Format::Parquet => Some(open_parquet(file, &shape, &wanted, options)?),
         };
         let name = file.location.to_string().into();
         Ok(opened.map(|(origins, decoder, pieces)| (Arc::new(Self { name, shape, origins, wanted, decoder }), pieces)))
     }
 
-    pub fn format(&self) -> Format {
-        if matches!(self.decoder, Decoder::Csv(_)) { Format::Csv } else { Format::Parquet }
+    /// Whether its pieces are blocks of lines.
+    pub fn has_lines(&self) -> bool {
+        !matches!(self.decoder, Decoder::Parquet { .. })
     }
 
     /// Whether neither the file nor its folders have the column at this position.
@@ -114,18 +124,19 @@ impl OpenFile {
         Some((file, *own, &columns[columns.binary_search_by_key(own, |it| it.0).ok()?].1))
     }
 
+    fn of_lines(self: Arc<Self>, (arrays, lines): (Vec<ArrayRef>, Vec<u64>)) -> Decoded {
+        let (first, rows) = (lines.first().copied().unwrap_or(0), lines.len());
+        let is_exact = lines.last().is_none_or(|last| last + 1 == first + rows as u64);
+        let span = Span { file: self.name.clone(), unit: "line", first, rows, is_exact };
+        Box::new(std::iter::once(Ok(Rows { file: self, arrays, span, held_bytes: LINES_BYTES })))
+    }
+
     /// A row group is fetched about `buffer_bytes` at a time.
     pub fn decode(self: Arc<Self>, piece: Piece, buffer_bytes: usize) -> Result<Decoded> {
         let unread = |name: &str| format!("cannot read {name}");
         match (piece, &self.decoder) {
-            (Piece::Lines(block), Decoder::Csv(converter)) => {
-                let (arrays, lines) = converter.convert(block)?;
-                let (first, rows) = (lines.first().copied().unwrap_or(0), lines.len());
-                let is_exact = lines.last().is_none_or(|last| last + 1 == first + rows as u64);
-                let span = Span { file: self.name.clone(), unit: "line", first, rows, is_exact };
-                let held_bytes = converter.held_bytes();
-                Ok(Box::new(std::iter::once(Ok(Rows { file: self, arrays, span, held_bytes }))))
-            }
+            (Piece::Lines(block), Decoder::Csv(converter)) => Ok(self.clone().of_lines(converter.convert(block)?)),
+            (Piece::Lines(block), Decoder::Json(converter)) => Ok(self.clone().of_lines(converter.convert(block)?)),
             (Piece::Group(group), Decoder::Parquet { file, columns, coerces }) => {
                 let own: Vec<_> = columns.iter().map(|it| it.0).collect();
                 let lossy = (!coerces).then(|| file.column_with_nanoseconds(group.index, &own, buffer_bytes));
@@ -158,7 +169,7 @@ impl OpenFile {
 }
 
 impl Rows {
-    /// A wanted column, flat and of its type. With `picked`, only those rows are converted.
+    /// A wanted column, of its type and in any form. With `picked`, only those rows are converted.
     pub fn column(&self, position: usize, picked: Option<&FilterPredicate>) -> model::Result<ArrayRef> {
         let (file, rows) = (&*self.file, picked.map_or(self.span.rows, FilterPredicate::count));
         let own = match &file.origins[position] {
@@ -172,6 +183,7 @@ impl Rows {
         };
         match &file.decoder {
             Decoder::Csv(converter) => Ok(pick(converter.wanted().binary_search_by_key(own, |it| it.0))?.1),
+            Decoder::Json(converter) => Ok(pick(converter.columns.binary_search_by_key(own, |it| it.0))?.1),
             Decoder::Parquet { columns, .. } => {
                 let (at, array) = pick(columns.binary_search_by_key(own, |it| it.0))?;
                 columns[at].1.convert(&array)
@@ -183,7 +195,7 @@ impl Rows {
         self.file.shape.columns[position].ty
     }
 
-    /// All wanted columns.
+    /// All wanted columns, flat.
     pub fn columns(&self) -> Result<Vec<ArrayRef>> {
         self.converted().map_err(|error| self.first_bad_row().unwrap_or_else(|| within(&self.span.of_row(0), error)))
     }
@@ -199,7 +211,8 @@ impl Rows {
     }
 
     fn converted(&self) -> model::Result<Vec<ArrayRef>> {
-        let arrays = self.file.wanted.iter().map(|&position| self.column(position, None));
+        let arrays =
+            self.file.wanted.iter().map(|&position| self.column(position, None).map(|it| model::form::flatten(&it)));
         let arrays = arrays.collect::<Result<Vec<_>, _>>()?;
         expression::check_row_lengths(&arrays).map(|()| arrays)
     }
@@ -277,4 +290,42 @@ fn open_csv(
     let columns = read_from_file(&origins, shape, wanted).into_iter().map(|(own, to)| (own, to.clone())).collect();
     let converter = CsvConverter::new(file.clone(), reading, conversion, layout.names, columns, width);
     Ok(Some((origins, Decoder::Csv(Box::new(converter)), Box::new(blocks.map(|block| block.map(Piece::Lines))))))
+}
+
+/// An object may leave any key out. So the file is taken to have every column, but for those that have a default or a folder
+/// and are in none of its first lines.
+fn open_json(
+    file: &File,
+    shape: &Shape,
+    wanted: &[usize],
+    options: &ReadOptions,
+    progress: ProgressBar,
+) -> Result<Option<Opened>> {
+    let (mut blocks, conversion) = (json_lines::open(file, &options.reading, progress)?, options.conversion()?);
+    let Some(first) = blocks.next().transpose()? else { return Ok(None) };
+    let (seen, folders) = (json_lines::survey(&first)?, folders::values(file)?);
+    let mut seen = BTreeSet::from_iter(seen.into_iter().map(|(key, _)| key.to_lowercase()));
+    let (mut names, mut left_out) = (Vec::new(), Vec::new());
+    for (at, TableColumn { name, .. }) in shape.columns.iter().enumerate() {
+        let lower = name.to_lowercase();
+        let has_other_origin = shape.defaulted.contains(&at) || folders.iter().any(|folder| folder.column == lower);
+        if seen.remove(&lower) || !has_other_origin { names.push(name.clone()) } else { left_out.push(lower) }
+    }
+    names.extend(seen);
+    let origins = matching::by_name(file, &names, shape, conversion)?;
+    let columns: Vec<_> =
+        read_from_file(&origins, shape, wanted).into_iter().map(|(own, to)| (own, to.clone())).collect();
+    let places = || names.iter().enumerate().map(|(own, name)| (name, columns.iter().position(|it| it.0 == own)));
+    let keys =
+        places().map(|(name, at)| (name.to_lowercase(), at)).chain(places().map(|(name, at)| (name.clone(), at)));
+    let converter = JsonConverter {
+        file_name: file.location.to_string(),
+        keys: keys.collect(),
+        refused: (shape.others == OtherColumns::Ignored).then_some(left_out),
+        columns,
+        conversion,
+        date_order: options.reading.date_order,
+    };
+    let pieces = std::iter::once(Ok(first)).chain(blocks).map(|block| block.map(Piece::Lines));
+    Ok(Some((origins, Decoder::Json(Box::new(converter)), Box::new(pieces))))
 }

@@ -64,12 +64,12 @@ pub fn scan(
         wanted,
         buffer_bytes: share_bytes / 2 / workers.max(1),
         all_turns: turns.len(),
-        turns: Mutex::new(turns),
+        queue: Mutex::new(Queue { turns, workers }),
         progress: progress.clone(),
     });
-    let stream = |number| {
+    let stream = |_| {
         let (scan, memory) = (scan.clone(), account.reservation());
-        let worker = Worker { scan, may_retire: number > 0, is_short: false, job: None, decoded: None, memory };
+        let worker = Worker { scan, has_ended: false, is_short: false, job: None, decoded: None, memory };
         let steps = stream::try_unfold(worker, |worker| blocking(|| worker.step()));
         steps.map_err(for_sql).map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed()
     };
@@ -100,9 +100,15 @@ struct Scan {
     wanted: Vec<usize>,
     /// For each worker.
     buffer_bytes: usize,
-    turns: Mutex<VecDeque<Arc<Job>>>,
+    queue: Mutex<Queue>,
     all_turns: usize,
     progress: Arc<Groups>,
+}
+
+struct Queue {
+    turns: VecDeque<Arc<Job>>,
+    /// Those that have not ended.
+    workers: usize,
 }
 
 /// This node's splits of one file, counted within it.
@@ -130,8 +136,8 @@ struct Open {
 
 struct Worker {
     scan: Arc<Scan>,
-    /// All but one leave the rest to the others when memory is short.
-    may_retire: bool,
+    has_ended: bool,
+    /// It has been refused memory.
     is_short: bool,
     job: Option<Arc<Job>>,
     decoded: Option<Decoded>,
@@ -141,12 +147,14 @@ struct Worker {
 impl Worker {
     fn step(mut self) -> Result<Option<(Vec<RecordBatch>, Self)>> {
         let (mut batches, mut bytes, mut seen) = (Vec::new(), 0, 0);
-        while bytes < STEP_BYTES && (batches.is_empty() || seen < STEP_BATCHES) {
+        while !self.has_ended && bytes < STEP_BYTES && (batches.is_empty() || seen < STEP_BATCHES) {
             blocking::check()?;
             let Some(rows) = self.decoded.as_mut().and_then(Iterator::next).transpose()? else {
                 self.decoded = None;
-                let Some((file, piece)) = self.next_piece()? else { break };
-                self.decoded = Some(file.decode(piece, self.scan.buffer_bytes)?);
+                match self.next_piece()? {
+                    Some((file, piece)) => self.decoded = Some(file.decode(piece, self.scan.buffer_bytes)?),
+                    None => self.has_ended = true,
+                }
                 continue;
             };
             let selected = self.scan.request.select(rows.span.rows, |position, picked| rows.column(position, picked));
@@ -168,19 +176,23 @@ impl Worker {
 
     fn next_piece(&mut self) -> Result<Option<(Arc<OpenFile>, Piece)>> {
         loop {
-            if let Some(job) = &self.job
-                && let Some(piece) = self.scan.next_piece(job, self.memory.account())?
-            {
-                return Ok(Some(piece));
+            let mut queue = self.scan.queue.lock();
+            // When memory is short, all but the last leave the rest to the others.
+            if self.is_short && queue.workers > 1 {
+                self.job.take().into_iter().for_each(|job| queue.turns.push_front(job));
+            } else if self.job.is_none() {
+                self.scan.progress.set_taken(self.scan.all_turns.saturating_sub(queue.turns.len()));
+                self.job = queue.turns.pop_front();
             }
-            self.job = None;
-            if self.may_retire && self.is_short {
+            let Some(job) = &self.job else {
+                queue.workers -= 1;
                 return Ok(None);
+            };
+            drop(queue);
+            match self.scan.next_piece(job, self.memory.account())? {
+                Some(piece) => return Ok(Some(piece)),
+                None => self.job = None,
             }
-            let mut turns = self.scan.turns.lock();
-            let Some(job) = turns.pop_front() else { return Ok(None) };
-            self.scan.progress.set_taken(self.scan.all_turns - turns.len() - 1);
-            self.job = Some(job);
         }
     }
 }

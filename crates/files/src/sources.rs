@@ -49,6 +49,14 @@ pub async fn list(
         }
         location.check_count(all.len())?;
     }
+    // Such a file is far more often a description of the others than some of their rows.
+    if let Some((file, _)) = all.iter().find(|it| it.1 == Format::Json && !it.0.below.is_empty()) {
+        ensure!(
+            all.iter().all(|it| it.1 == Format::Json),
+            "{} lies among files of another format. Name those with a pattern, such as *.csv",
+            file.location
+        );
+    }
     check_once(&all).map(|()| all)
 }
 
@@ -80,8 +88,10 @@ async fn data_files(location: &Location, pattern: Option<&Pattern>, warn: Warn) 
     let is_marker = |file: &File| file.bytes == 0 && !file.below.is_empty() && Format::of(&file.below).is_none();
     files.retain(|file| !is_marker(file) && matches(&file.below));
     hidden.extend(files.extract_if(.., |file| file.below.split('/').any(local::is_hidden)).map(|file| file.below));
-    // Markers and checksums, such as `_SUCCESS`, are not worth a word.
-    hidden.retain(|below| (below.ends_with('/') || Format::of(below).is_some()) && matches(below));
+    // Markers and checksums, such as `_SUCCESS` or `_manifest.json`, are not worth a word.
+    hidden.retain(|below| {
+        (below.ends_with('/') || Format::of(below).is_some()) && !below.ends_with(".json") && matches(below)
+    });
     if let Some(first) = hidden.iter().min() {
         let others = if hidden.len() > 1 { format!(" and {} more", hidden.len() - 1) } else { String::new() };
         let why = "A name that starts with _ or . is loaded only if you name it";

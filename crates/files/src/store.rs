@@ -62,6 +62,8 @@ pub struct File {
 pub enum Format {
     Csv,
     Parquet,
+    /// An object on each line. It is only read
+    Json,
 }
 
 impl Format {
@@ -73,6 +75,7 @@ impl Format {
         let name = name.to_lowercase();
         match name.trim_end_matches(".gz").trim_end_matches(".zst").rsplit_once('.')?.1 {
             "csv" | "tsv" => Some(Self::Csv),
+            "json" | "jsonl" | "ndjson" => Some(Self::Json),
             "parquet" => Some(Self::Parquet),
             _ => None,
         }
@@ -338,11 +341,6 @@ impl File {
             (Place::S3(..), Some(_)) => REQUEST_BYTES / 4,
             (Place::Local(_), Some(_)) => REQUEST_BYTES / 16,
         }
-    }
-
-    /// What a `reader` holds.
-    pub(crate) fn ahead_bytes(&self) -> usize {
-        REQUESTS * self.request_bytes() as usize
     }
 
     fn pieces(&self) -> BoxStream<'static, io::Result<Bytes>> {

@@ -53,6 +53,7 @@ impl Encoding {
     pub fn new(columns: &[TableColumn], destination: &str, options: &WriteOptions) -> Result<Arc<Self>> {
         Ok(Arc::new(match options.format_of(destination) {
             Format::Parquet => Self::Parquet(Arc::new(ParquetLayout::new(columns)?)),
+            Format::Json => return Err(model::Error::unsupported("writing JSON").into()),
             Format::Csv => Self::Csv {
                 options: options.dialect.options(destination),
                 columns: columns.iter().map(|column| (column.name.clone(), column.ty)).collect(),

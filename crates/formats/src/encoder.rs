@@ -47,6 +47,11 @@ impl<'a> Encoder<'a> {
         write_tuple(columns, row, out);
     }
 
+    pub fn block(&mut self, block: &arrow::array::RecordBatch, types: &[Type], out: &mut Vec<u8>) {
+        self.sign(out);
+        crate::write_block(block, types, out);
+    }
+
     pub fn names(&self, columns: &[(String, Type)], out: &mut Vec<u8>) {
         for (at, (name, _)) in columns.iter().enumerate() {
             out.extend((at > 0).then_some(self.options.delimiter));

@@ -3,6 +3,7 @@
 //! A node's frontends and the loader share it, so a row means the same whichever way it comes. It never knows where
 //! bytes come from or go to.
 
+mod blocks;
 mod cast;
 pub mod columns;
 mod encoder;
@@ -14,6 +15,7 @@ mod parser;
 mod tests;
 mod tuples;
 
+pub use blocks::{blocks_of, check_types, write_block};
 pub use cast::{Cast, in_column};
 pub use encoder::{Encoder, write_tuple};
 pub use fields::{Field, Fields};

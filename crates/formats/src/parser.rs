@@ -4,6 +4,7 @@ use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, TableColumn, Type,
 use sql::{CopyFormat, CopyOptions};
 
 use crate::{
+    blocks,
     fields::{Field, Fields, bad_format},
     lines::Chunk,
     tuples::next_field,
@@ -51,7 +52,8 @@ impl Parser {
         let mut builders: Vec<_> =
             self.columns.iter().map(|column| ColumnBuilder::new(column.ty, self.time_zone)).collect();
         let end = match self.options.format {
-            CopyFormat::Binary => self.read_tuples(chunk, first, &mut builders, is_full)?,
+            CopyFormat::Columns if first < chunk.lines.len() => return self.read_block(chunk),
+            CopyFormat::Binary | CopyFormat::Columns => self.read_tuples(chunk, first, &mut builders, is_full)?,
             CopyFormat::Text | CopyFormat::Csv => self.read_lines(chunk, first, &mut builders, is_full)?,
         };
         let schema = schema_of(self.columns.iter().map(|column| column.ty));
@@ -131,6 +133,23 @@ impl Parser {
         Ok(chunk.lines.len())
     }
 
+    /// A chunk has one block.
+    fn read_block(&self, chunk: &Chunk) -> Result<RecordBatch> {
+        let [block] = &chunk.lines[..] else { return Err(Error::internal("a chunk has several blocks")) };
+        let (mut block, types) = (&chunk.bytes[block.clone()], || self.columns.iter().map(|column| column.ty));
+        let most_rows = most_rows(types());
+        let mut read = |column: &TableColumn| {
+            let array = blocks::read_column(next_field(&mut block).unwrap_or_default(), column.ty, most_rows)?;
+            if array.null_count() > 0 {
+                self.append_null(column, &mut ColumnBuilder::new(column.ty, self.time_zone))?;
+            }
+            Ok(array)
+        };
+        let place = |name: &str| format!("{}, line {}, column {name}", self.origin, chunk.lines_before + 1);
+        let arrays = self.columns.iter().map(|it| read(it).map_err(|error: Error| error.with_context(place(&it.name))));
+        RecordBatch::try_new(schema_of(types()), arrays.collect::<Result<_>>()?).map_err(|_| blocks::malformed())
+    }
+
     /// The writer checks NOT NULL too, but no longer knows the line.
     fn append_null(&self, column: &TableColumn, builder: &mut ColumnBuilder) -> Result<()> {
         if column.not_null {
@@ -146,8 +165,12 @@ impl Parser {
 
 /// The most rows of a chunk. The bytes of its text do not bound its batch, since an empty field takes its type's full width.
 pub fn chunk_rows(columns: &[TableColumn]) -> usize {
-    let width_bytes = |column: &TableColumn| column.ty.arrow().primitive_width().unwrap_or(size_of::<i128>());
-    (BATCH_BYTES / columns.iter().map(width_bytes).sum::<usize>().max(1)).clamp(1, BATCH_ROWS)
+    most_rows(columns.iter().map(|column| column.ty))
+}
+
+pub(crate) fn most_rows(types: impl Iterator<Item = Type>) -> usize {
+    let width_bytes = |ty: Type| ty.arrow().primitive_width().unwrap_or(size_of::<i128>());
+    (BATCH_BYTES / types.map(width_bytes).sum::<usize>().max(1)).clamp(1, BATCH_ROWS)
 }
 
 fn quote(bytes: &[u8]) -> String {

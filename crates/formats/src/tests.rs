@@ -26,7 +26,7 @@ fn read_in_pieces(options: &CopyOptions, input: &[u8], piece_bytes: usize) -> Re
         time_zone: TimeZone::default(),
     };
     let mut lines: Box<dyn Cutter> = match options.format {
-        CopyFormat::Binary => Box::new(Tuples::new("t", 2)),
+        CopyFormat::Binary | CopyFormat::Columns => Box::new(Tuples::new("t", 2)),
         _ => Box::new(Lines::new(options)),
     };
     let mut batches = Vec::new();

@@ -1,6 +1,6 @@
 //! `shardline backup`: one snapshot as Parquet files, and a manifest that is written last.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use files::{FILE_BYTES, Format, Location, WriteOptions, new_file};
 use model::FullName;
@@ -11,15 +11,23 @@ use crate::{
     definitions::{self, Without},
     interruptible,
     manifest::{FORMAT, Manifest, SavedTable},
+    on_nodes,
     output::Output,
     row_bar,
     rows::{Objects, Rows},
 };
 
+/// Each node writes a file of its own, which a smaller table is not worth.
+const LEAST_ROWS_FOR_NODES: u64 = 1 << 18;
+
 #[derive(Args)]
 pub struct Backup {
     /// A folder that is new or empty, here or as s3://bucket/key
     destination: String,
+    // Turn it on for fewer and larger files. Off because one node then bounds the backup (journal 1424).
+    /// Write the files here, even if the nodes could do so themselves
+    #[arg(long)]
+    through_client: bool,
     #[command(flatten)]
     without: Without,
     #[arg(long, hide = true, default_value_t = FILE_BYTES)]
@@ -71,6 +79,21 @@ impl Backup {
             let options = WriteOptions { format: Some(Format::Parquet), ..WriteOptions::default() };
             outputs.push(Output::new(root.join(&saved.folder)?, &rows.columns, &options, Some(self.file_bytes))?);
             let output = outputs.last_mut().expect("one was just added");
+            saved.rows = rows.expected.with_context(|| format!("the cluster has no count for {table}"))?;
+            if !self.through_client
+                && saved.rows >= LEAST_ROWS_FOR_NODES
+                && let Some(count) =
+                    on_nodes::export(&self.address, connection, &rows, &output.location, &options).await?
+            {
+                saved.files = output.adopt().await?;
+                ensure!(
+                    count == saved.rows,
+                    "{count} rows of {table} were saved, but the catalog counts {}",
+                    saved.rows
+                );
+                progress.inc(count);
+                continue;
+            }
             output.write(connection, &rows, &progress).await.with_context(|| format!("cannot save {table}"))?;
             output.name_files().await?;
             // A bucket for backups may allow no deletes, and a restore reads only what the manifest lists.
@@ -78,7 +101,6 @@ impl Backup {
                 let effect = "The backup can be restored, but this folder cannot be loaded while that file is in it";
                 crate::report(std::io::stderr(), format_args!("warning: {error:#}\n{effect}."));
             }
-            saved.rows = rows.expected.with_context(|| format!("the cluster has no count for {table}"))?;
             saved.files = std::mem::take(&mut output.saved);
         }
         Ok(manifest)

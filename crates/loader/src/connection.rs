@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, anyhow};
 use expression::oids;
 use model::{FullName, TableColumn};
+use sql::{CopyFormat, CopyOptions};
 use tokio_postgres::{
     Client, SimpleQueryMessage,
     error::{Severity, SqlState},
@@ -10,6 +11,8 @@ use tokio_postgres::{
 
 pub struct Connection {
     pub client: Client,
+    /// Whether the cluster knows the format `columns`. An older one does not.
+    pub has_blocks: bool,
 }
 
 /// A table or a view, as the cluster has it.
@@ -21,6 +24,12 @@ pub struct Relation {
 }
 
 impl Connection {
+    /// The fastest format for a COPY of these columns, and its name.
+    pub fn format_for(&self, columns: &[TableColumn]) -> (CopyFormat, &'static str) {
+        let fits = formats::check_types(&CopyOptions::of(CopyFormat::Columns), columns.iter().map(|column| column.ty));
+        if self.has_blocks && fits.is_ok() { (CopyFormat::Columns, "columns") } else { (CopyFormat::Binary, "binary") }
+    }
+
     /// One statement, and never several.
     pub async fn run(&self, sql: &str) -> Result<()> {
         self.client.execute(sql, &[]).await.map(drop).map_err(refusal)

@@ -1,4 +1,4 @@
-//! Leaves a load or an export to the nodes, if its files lie in a location that the user may use.
+//! Leaves a load, an export, a backup or a restore to the nodes, if its files lie in a location that the user may use.
 //!
 //! The same path may lead to other files on a node than here. So the node is asked to prove that it sees what we do, and if it
 //! cannot, the rows go through this client after all.
@@ -10,6 +10,7 @@ use files::{
     File, Format, LISTING, Location, PROBE, ReadOptions, WriteOptions,
     new_file::{self, NewFile},
 };
+use indicatif::ProgressBar;
 use model::files::FileOptions;
 use tokio_postgres::{SimpleQueryMessage, error::SqlState};
 
@@ -19,6 +20,9 @@ use crate::{
     interruptible, progress_bar,
     rows::Rows,
 };
+
+/// A restore commits a piece after each COPY, so this bounds the segments that its coordinator must describe at once.
+const FILES_PER_RESTORE: usize = 256;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
@@ -61,8 +65,14 @@ pub async fn export(
     let Some(url) = location_of(connection, std::slice::from_ref(&path)).await? else { return Ok(None) };
     let name = format!(".shardline-probe-{:x}", rand::random::<u64>());
     let (mut made, probe) = (Vec::new(), Location::parse(&url)?.join(&name)?);
+    // The nodes need the right to delete, which a bucket for backups may give to nobody.
+    let put_twice = async {
+        NewFile::create(probe.clone())?.finish(&mut Vec::new()).await?;
+        new_file::delete(&probe).await?;
+        NewFile::create(probe)?.finish(&mut made).await
+    };
     // In the destination itself, it would be in the way.
-    if path == url || async { NewFile::create(probe)?.finish(&mut made).await }.await.is_err() {
+    if path == url || put_twice.await.is_err() {
         return Ok(None);
     }
     let mut options = options.for_sql();
@@ -71,6 +81,32 @@ pub async fn export(
     let exported = interruptible(attempt(address, connection, &copy, "exporting".into())).await;
     new_file::delete_all(&made).await;
     exported.with_context(|| format!("nothing was exported, unless {folder} has a _manifest.json"))
+}
+
+/// Whether the nodes see this file of a backup. It must be asked outside of a transaction, since a restore's has no savepoints.
+pub async fn can_restore(connection: &Connection, file: &(File, Format)) -> Result<bool> {
+    let (path, digest) = (file.0.location.absolute(), files::digest(std::slice::from_ref(file)));
+    connection.run("BEGIN").await?;
+    let is_declared = location_of(connection, std::slice::from_ref(&path)).await?.is_some();
+    connection.run("ROLLBACK").await?;
+    let read = format!("SELECT 1 FROM read_parquet({}, plain_files => true, {LISTING} => '{digest}')", literal(&path));
+    Ok(is_declared && connection.columns(&read).await.is_ok())
+}
+
+/// `table` is as written in SQL. The nodes read these files only if they are still as they were when they were checked.
+pub async fn restore(
+    connection: &Connection,
+    table: &str,
+    files: &[(File, Format)],
+    progress: &ProgressBar,
+) -> Result<()> {
+    for files in files.chunks(FILES_PER_RESTORE) {
+        let paths = Vec::from_iter(files.iter().map(|(file, _)| literal(&file.location.absolute()))).join(", ");
+        let options = format!("FORMAT parquet, PLAIN_FILES, {LISTING} '{}'", files::digest(files));
+        connection.rows::<0>(&format!("COPY {table} FROM {paths} ({options})")).await?;
+        progress.inc(files.iter().map(|(file, _)| file.bytes).sum());
+    }
+    Ok(())
 }
 
 fn listed(options: &FileOptions) -> String {
@@ -112,9 +148,9 @@ async fn unless_refused(
 ) -> Result<Option<Vec<SimpleQueryMessage>>> {
     connection.run("SAVEPOINT on_nodes").await?;
     match connection.client.simple_query(sql).await {
-        Ok(answer) => Ok(Some(answer)),
+        Ok(answer) => connection.run("RELEASE on_nodes").await.map(|()| Some(answer)),
         Err(error) if error.code().is_some_and(|state| states.contains(state)) => {
-            connection.run("ROLLBACK TO on_nodes").await.map(|()| None)
+            connection.rows::<0>("ROLLBACK TO on_nodes; RELEASE on_nodes").await.map(|_| None)
         }
         Err(error) => Err(anyhow!(files::with_flags(&format!("{:#}", refusal(error))))),
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use files::{
     Encoded, Encoding, FileWriter, Location, WriteOptions,
@@ -16,7 +16,7 @@ use crate::{connection::Connection, default_jobs, rows::Rows};
 
 /// One file, or a folder of them. None has its name until all are written.
 pub struct Output {
-    location: Location,
+    pub location: Location,
     encoding: Arc<Encoding>,
     /// Only for a folder.
     file_bytes: Option<u64>,
@@ -79,6 +79,17 @@ impl Output {
             self.add(encoded.await?, progress).await?;
         }
         self.end_file().await
+    }
+
+    /// Takes over the files that the nodes have written to its folder, and lists them.
+    pub async fn adopt(&mut self) -> Result<Vec<SavedFile>> {
+        let location = self.location.join(files::MANIFEST)?;
+        let file = location.file().await?.with_context(|| format!("{location} is missing"))?;
+        let listing: serde_json::Value = serde_json::from_slice(&file.range(0..file.bytes).await?)?;
+        let files = Vec::<SavedFile>::deserialize(&listing["files"])?;
+        self.made =
+            files.iter().map(|file| self.location.join(&file.name)).chain([Ok(location)]).collect::<Result<_>>()?;
+        Ok(files)
     }
 
     /// Several files have a marker among them until `unmark`.

@@ -20,6 +20,7 @@ use crate::{
     default_jobs,
     definitions::{self, Without, cannot_restore},
     manifest::{Manifest, SavedTable},
+    on_nodes,
     output::SavedFile,
     send::Sender,
 };
@@ -43,6 +44,10 @@ pub struct Restore {
     /// nodes' memory decides how long a row may be
     #[arg(long)]
     check: bool,
+    // Turn it on if a file's pages are too large for the nodes. Off because one node then bounds the restore (journal 1424).
+    /// Read the files here, even if the nodes could do so themselves
+    #[arg(long)]
+    through_client: bool,
     #[command(flatten)]
     without: Without,
     #[command(flatten)]
@@ -61,7 +66,15 @@ impl Restore {
             return Ok(());
         }
         let connection = self.address.connect().await?;
-        write(&connection, &root, &manifest).await.context("nothing was restored")?;
+        let first =
+            manifest.tables.first().and_then(|table| Some(format!("{}/{}", table.folder, table.files.first()?.name)));
+        let on_nodes = match first.filter(|_| !self.through_client) {
+            Some(path) if let Ok(Some(file)) = root.join(&path)?.file().await => {
+                on_nodes::can_restore(&connection, &(file, Format::Parquet)).await.context("nothing was restored")?
+            }
+            _ => false,
+        };
+        write(&connection, &root, &manifest, on_nodes).await.context("nothing was restored")?;
         connection.commit().await?;
         crate::report(std::io::stdout(), format_args!("Restored {}", manifest.summary()));
         Ok(())
@@ -109,7 +122,7 @@ async fn checked_files(root: &Location, manifest: &Manifest) -> Result<Vec<Vec<(
 }
 
 /// All is created first, so that a name that is taken shows at once.
-async fn write(connection: &Connection, root: &Location, manifest: &Manifest) -> Result<()> {
+async fn write(connection: &Connection, root: &Location, manifest: &Manifest, on_nodes: bool) -> Result<()> {
     connection.run("SET search_path = public").await?;
     let started = Instant::now();
     while let Some((statement, error)) = begin_and_create(connection, manifest).await? {
@@ -123,7 +136,7 @@ async fn write(connection: &Connection, root: &Location, manifest: &Manifest) ->
     let progress = byte_bar(String::new(), manifest.bytes());
     for (saved, files) in manifest.tables.iter().zip(files) {
         progress.set_message(format!("restoring {}", saved.full_name()));
-        fill(connection, saved, files, &progress).await.with_context(|| cannot_restore(&saved.statement))?;
+        fill(connection, saved, files, on_nodes, &progress).await.with_context(|| cannot_restore(&saved.statement))?;
     }
     Ok(())
 }
@@ -148,11 +161,16 @@ async fn fill(
     connection: &Connection,
     saved: &SavedTable,
     files: Vec<(File, Format)>,
+    on_nodes: bool,
     progress: &ProgressBar,
 ) -> Result<()> {
     let (name, quoted) = (saved.full_name(), sql::quote_full_name(&saved.full_name()));
-    let columns = connection.columns(&format!("SELECT * FROM {quoted}")).await?;
-    sender(name, columns, progress).send(connection, files).await?;
+    if on_nodes {
+        on_nodes::restore(connection, &quoted, &files, progress).await?;
+    } else {
+        let columns = connection.columns(&format!("SELECT * FROM {quoted}")).await?;
+        sender(name, columns, progress).send(connection, files).await?;
+    }
     check_count(saved, connection.value(&format!("SELECT count(*) FROM {quoted}")).await?.parse()?)
 }
 

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Chunks that are being parsed while the one before is written.
-const CHUNKS_AHEAD: usize = 4;
+const CHUNKS_AHEAD: usize = 8;
 
 /// The smallest node could not list a full catalog in one statement.
 const OBJECTS_AT_ONCE: usize = 2000;
@@ -111,12 +111,13 @@ impl Rows {
         mut take: impl AsyncFnMut(RecordBatch) -> Result<()>,
     ) -> Result<()> {
         let (mut done, (mut parts, enough_parts)) = (0, self.parts);
+        let (format, name) = connection.format_for(&self.columns);
         connection.run("SAVEPOINT parts").await?;
         while done < parts {
             let part = if parts > 1 { format!(", PART '{}/{parts}'", done + 1) } else { String::new() };
-            match connection.client.copy_out(&format!("COPY {} TO STDOUT (FORMAT binary{part})", self.source)).await {
+            match connection.client.copy_out(&format!("COPY {} TO STDOUT (FORMAT {name}{part})", self.source)).await {
                 Ok(messages) => {
-                    let mut batches = pin!(self.batches(messages));
+                    let mut batches = pin!(self.batches(messages, format));
                     while let Some(batch) = batches.try_next().await? {
                         take(batch).await?;
                     }
@@ -132,12 +133,12 @@ impl Rows {
         connection.run("RELEASE parts").await
     }
 
-    fn batches(&self, messages: CopyOutStream) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+    fn batches(&self, messages: CopyOutStream, format: CopyFormat) -> impl Stream<Item = Result<RecordBatch>> + use<> {
         let parser = Arc::new(Parser {
             origin: "the answer".into(),
             table: String::new(),
             columns: self.columns.clone(),
-            options: CopyOptions::of(CopyFormat::Binary),
+            options: CopyOptions::of(format),
             time_zone: TimeZone::default(),
         });
         let cut = |(mut messages, tuples): (Pin<Box<CopyOutStream>>, Option<Tuples>)| async {
@@ -155,7 +156,8 @@ impl Rows {
             let parsed = spawn_blocking(move || parser.parse(&chunk));
             async { parsed.await?.map_err(explained) }
         };
-        let tuples = Tuples::new("the answer", self.columns.len());
+        let most_tuples = if format == CopyFormat::Columns { 1 } else { model::BATCH_ROWS };
+        let tuples = Tuples::new("the answer", self.columns.len()).with_most_rows(most_tuples);
         stream::try_unfold((Box::pin(messages), Some(tuples)), cut).map_ok(parse).try_buffered(CHUNKS_AHEAD)
     }
 }

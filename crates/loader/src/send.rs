@@ -4,13 +4,15 @@
 use std::{pin::pin, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use expression::{ColumnWriter, TimeZone};
 use files::{File, Format, OpenFile, Piece, ReadOptions, Rows, Span};
-use formats::{BINARY_HEADER, write_tuple};
+use formats::{BINARY_HEADER, blocks_of, write_block, write_tuple};
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use model::files::{OtherColumns, Shape};
+use sql::CopyFormat;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::{JoinHandle, spawn_blocking},
@@ -18,9 +20,9 @@ use tokio::{
 
 use crate::connection::{Connection, Relation, refusal};
 
-/// Files or row groups that are read beside the one that is being sent, and the batches that each may have ready.
-const READERS_AHEAD: usize = 3;
-const BATCHES_AHEAD: usize = 16;
+/// For so many threads that convert, one reads a file or a row group ahead. It may have a whole group of the usual size ready.
+const JOBS_PER_READER: usize = 3;
+const BATCHES_AHEAD: usize = 48;
 
 /// A column of a row group may be one page. Together the groups may take this much when decompressed, and a larger one is
 /// read alone.
@@ -45,10 +47,19 @@ type Conversion = Box<dyn FnOnce() -> Result<Converted> + Send>;
 struct Converted {
     /// The positions of the table's columns that the rows have.
     columns: Arc<[usize]>,
-    /// In COPY's binary format.
     tuples: Vec<u8>,
-    span: Span,
+    place: Place,
 }
+
+/// Where some tuples came from.
+struct Place {
+    span: Span,
+    /// The first row of each, if they are blocks.
+    firsts: Option<Vec<u64>>,
+}
+
+/// Which of the table's columns are sent for a file, and how.
+type Sent = (Arc<[usize]>, CopyFormat);
 
 #[derive(Clone)]
 pub struct Sender {
@@ -61,23 +72,26 @@ pub struct Sender {
 impl Sender {
     /// Gives the number of rows. They are part of the connection's open transaction.
     pub async fn send(self, connection: &Connection, files: Vec<(File, Format)>) -> Result<u64> {
-        let table = self.table.clone();
-        let (pieces, starting) = self.convert(files);
+        let (table, (format, format_name)) = (self.table.clone(), connection.format_for(&self.table.columns));
+        let (pieces, starting) = self.convert(files, format);
         let mut pieces = pin!(pieces.peekable());
 
         let mut rows = 0;
         while let Some(first) = pieces.try_next().await? {
             let columns = first.columns.clone();
             let names: Vec<_> = columns.iter().map(|&at| sql::quote(&table.columns[at].name)).collect();
-            let sql =
-                format!("COPY {} ({}) FROM STDIN (FORMAT binary)", sql::quote_full_name(&table.name), names.join(", "));
+            let sql = format!(
+                "COPY {} ({}) FROM STDIN (FORMAT {format_name})",
+                sql::quote_full_name(&table.name),
+                names.join(", ")
+            );
             let mut copy = pin!(connection.client.copy_in(&sql).await.map_err(refusal)?);
             copy.feed(Bytes::from_static(BINARY_HEADER)).await?;
-            let (mut next, mut spans, mut bytes) = (Some(first), Vec::new(), 0);
-            while let Some(Converted { tuples, span, .. }) = next {
+            let (mut next, mut places, mut bytes) = (Some(first), Vec::new(), 0);
+            while let Some(Converted { tuples, place, .. }) = next {
                 let mut tuples = Bytes::from(tuples);
                 bytes += tuples.len();
-                spans.push(span);
+                places.push(place);
                 while !tuples.is_empty() {
                     let message = tuples.split_to(tuples.len().min(MESSAGE_BYTES));
                     copy.feed(message).await.context("the connection to the cluster was lost")?;
@@ -85,8 +99,8 @@ impl Sender {
                 let fits = |piece: &Converted| bytes < COPY_BYTES && piece.columns == columns;
                 next = pieces.as_mut().next_if(|piece| piece.as_ref().map_or(true, fits)).await.transpose()?;
             }
-            let taken = copy.finish().await.map_err(|error| placed(error, &spans))?;
-            let sent: u64 = spans.iter().map(|span| span.rows as u64).sum();
+            let taken = copy.finish().await.map_err(|error| placed(error, &places))?;
+            let sent: u64 = places.iter().map(|place| place.span.rows as u64).sum();
             ensure!(taken == sent, "{sent} rows were sent, but the cluster counted {taken}");
             rows += sent;
         }
@@ -95,20 +109,24 @@ impl Sender {
 
     /// Does all that `send` does but send.
     pub async fn count(self, files: Vec<(File, Format)>) -> Result<u64> {
-        let (pieces, starting) = self.convert(files);
-        let rows = pieces.try_fold(0, async |rows, piece| Ok(rows + piece.span.rows as u64)).await?;
+        let (pieces, starting) = self.convert(files, CopyFormat::Binary);
+        let rows = pieces.try_fold(0, async |rows, piece| Ok(rows + piece.place.span.rows as u64)).await?;
         starting.await?.map(|()| rows)
     }
 
     /// The pieces end early if the task fails.
-    fn convert(self, files: Vec<(File, Format)>) -> (impl Stream<Item = Result<Converted>>, JoinHandle<Result<()>>) {
-        let (jobs, (readers, started)) = (self.jobs, mpsc::channel(READERS_AHEAD));
-        let starting = tokio::spawn(self.start_readers(files, readers));
+    fn convert(
+        self,
+        files: Vec<(File, Format)>,
+        format: CopyFormat,
+    ) -> (impl Stream<Item = Result<Converted>>, JoinHandle<Result<()>>) {
+        let (jobs, (readers, started)) = (self.jobs, mpsc::channel(self.jobs.div_ceil(JOBS_PER_READER)));
+        let starting = tokio::spawn(self.start_readers(files, format, readers));
         let convert = |piece: Result<Conversion>| async { spawn_blocking(piece?).await? };
         (received(started).flat_map(received).map(convert).buffered(jobs), starting)
     }
 
-    async fn start_readers(self, files: Vec<(File, Format)>, readers: Readers) -> Result<()> {
+    async fn start_readers(self, files: Vec<(File, Format)>, format: CopyFormat, readers: Readers) -> Result<()> {
         let Relation { name, columns, defaulted } = &*self.table;
         let others = OtherColumns::NotInTable(name.to_string());
         let shape = Arc::new(Shape {
@@ -130,8 +148,9 @@ impl Sender {
             let Some((file, pieces)) = opened else { continue };
             // A column that the file lacks is left out if it has a default. Else it is NULL, so that files with different
             // columns can share a COPY.
-            let sent: Arc<[_]> = (0..columns.len()).filter(|at| !(file.lacks(*at) && defaulted.contains(at))).collect();
-            if file.format() == Format::Csv {
+            let sent: Sent =
+                ((0..columns.len()).filter(|at| !(file.lacks(*at) && defaulted.contains(at))).collect(), format);
+            if file.has_lines() {
                 start(&readers, move |work| read_lines(file, pieces, sent, work)).await?;
                 continue;
             }
@@ -159,7 +178,7 @@ impl Sender {
 fn read_lines(
     file: Arc<OpenFile>,
     mut blocks: impl Iterator<Item = Result<Piece>>,
-    sent: Arc<[usize]>,
+    sent: Sent,
     work: &Work,
 ) -> Result<()> {
     blocks.try_for_each(|block| {
@@ -168,23 +187,36 @@ fn read_lines(
     })
 }
 
-fn convert(rows: Rows, columns: Arc<[usize]>) -> Result<Converted> {
-    let (arrays, mut tuples) = (rows.columns()?, Vec::new());
-    let writer = |&at: &usize| ColumnWriter::new(&arrays[at], rows.type_of(at), TimeZone::default());
-    let writers: Vec<_> = columns.iter().map(writer).collect();
-    (0..rows.span.rows).for_each(|row| write_tuple(&writers, row, &mut tuples));
-    Ok(Converted { columns, tuples, span: rows.span })
+fn convert(rows: Rows, (columns, format): Sent) -> Result<Converted> {
+    let (arrays, mut tuples, mut firsts) = (rows.columns()?, Vec::new(), None);
+    if format == CopyFormat::Columns {
+        let types: Vec<_> = columns.iter().map(|&at| rows.type_of(at)).collect();
+        let batch = RecordBatch::try_from_iter(columns.iter().map(|&at| ("", arrays[at].clone())))?;
+        let (firsts, mut first) = (firsts.insert(Vec::new()), 0);
+        tuples.reserve(batch.get_array_memory_size());
+        for block in blocks_of(&batch, &types) {
+            write_block(&block, &types, &mut tuples);
+            firsts.push(first);
+            first += block.num_rows() as u64;
+        }
+    } else {
+        let writer = |&at: &usize| ColumnWriter::new(&arrays[at], rows.type_of(at), TimeZone::default());
+        let writers: Vec<_> = columns.iter().map(writer).collect();
+        (0..rows.span.rows).for_each(|row| write_tuple(&writers, row, &mut tuples));
+    }
+    Ok(Converted { columns, tuples, place: Place { span: rows.span, firsts } })
 }
 
 /// A node may refuse a row that we took, such as one that is too long for its budget. It counts from the COPY's start.
-fn placed(error: tokio_postgres::Error, spans: &[Span]) -> anyhow::Error {
+fn placed(error: tokio_postgres::Error, places: &[Place]) -> anyhow::Error {
     let row = |context: &str| context.rsplit_once(", line ")?.1.split(',').next()?.parse::<u64>().ok()?.checked_sub(1);
     let Some(mut row) = error.as_db_error().and_then(|error| row(error.where_()?)) else { return refusal(error) };
-    for span in spans {
-        if row < span.rows as u64 {
-            return refusal(error).context(span.of_row(row));
+    for Place { span, firsts } in places {
+        let tuples = firsts.as_ref().map_or(span.rows, Vec::len) as u64;
+        if row < tuples {
+            return refusal(error).context(span.of_row(firsts.as_ref().map_or(row, |firsts| firsts[row as usize])));
         }
-        row -= span.rows as u64;
+        row -= tuples;
     }
     refusal(error)
 }

@@ -323,6 +323,14 @@ pub enum CopyFormat {
     Text,
     Csv,
     Binary,
+    /// Ours: the binary format, with a block of rows in each tuple.
+    Columns,
+}
+
+impl CopyFormat {
+    pub fn is_binary(self) -> bool {
+        matches!(self, Self::Binary | Self::Columns)
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -1,10 +1,10 @@
 //! A `ScanRequest` applied to rows that are not in segments, such as those of files outside the cluster.
 
 use arrow::{
-    array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions},
+    array::{ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions},
     buffer::BooleanBuffer,
     compute::{FilterBuilder, FilterPredicate},
-    datatypes::SchemaRef,
+    datatypes::{SchemaRef, UInt32Type},
 };
 use model::{Result, Value};
 use statistics::Range;
@@ -51,8 +51,8 @@ impl ScanRequest {
     /// The same for rows that all have one value in some columns. `value_of` gives it as an array of one row.
     pub fn may_match_constants(&self, value_of: impl Fn(usize) -> Option<ArrayRef>) -> bool {
         let passes = |condition: &Condition| {
-            let arrays = condition.inputs.iter().map(|&at| value_of(self.columns[at].0)).collect::<Option<_>>()?;
-            Some(passing(condition, &batch(&condition.schema, arrays, 1).ok()?).ok()?.value(0))
+            let arrays = condition.inputs.iter().map(|&at| value_of(self.columns[at].0)).collect::<Option<Vec<_>>>()?;
+            Some(passing(condition, &arrays, 1).ok()?.value(0))
         };
         self.conditions.iter().filter(|condition| !condition.guarded).all(|it| passes(it) != Some(false))
     }
@@ -65,7 +65,7 @@ impl ScanRequest {
         read: impl Fn(usize, Option<&FilterPredicate>) -> Result<ArrayRef>,
     ) -> Result<Option<RecordBatch>> {
         let mut whole: Vec<Option<ArrayRef>> = vec![None; self.columns.len()];
-        let mut columns = |columns: &[usize], schema: &SchemaRef, only: Option<&BooleanBuffer>| {
+        let mut columns = |columns: &[usize], only: Option<&BooleanBuffer>| {
             let only = only.map(|mask| FilterBuilder::new(&BooleanArray::from(mask.clone())).optimize().build());
             let column = |&at: &usize| match (&whole[at], &only) {
                 (Some(array), None) => Ok(array.clone()),
@@ -73,8 +73,7 @@ impl ScanRequest {
                 (None, None) => Ok(whole[at].insert(read(self.columns[at].0, None)?).clone()),
                 (None, only) => read(self.columns[at].0, only.as_ref()),
             };
-            let arrays = columns.iter().map(column).collect::<Result<_>>()?;
-            batch(schema, arrays, only.as_ref().map_or(rows, FilterPredicate::count))
+            columns.iter().map(column).collect::<Result<Vec<_>>>()
         };
         let (mut mask, mut left) = (BooleanBuffer::new_set(rows), rows);
         for condition in &self.conditions {
@@ -83,8 +82,8 @@ impl ScanRequest {
             }
             let only_left =
                 left < rows && (condition.guarded || condition.reads_strings || left * SPARSE_ONE_IN < rows);
-            let tested = columns(&condition.inputs, &condition.schema, only_left.then_some(&mask))?;
-            let passed = passing(condition, &tested)?;
+            let tested = columns(&condition.inputs, only_left.then_some(&mask))?;
+            let passed = passing(condition, &tested, if only_left { left } else { rows })?;
             if let Check::RuntimeFilter(_, backoff) = &condition.check {
                 backoff.judge(passed.len(), passed.count_set_bits());
             }
@@ -94,11 +93,24 @@ impl ScanRequest {
             };
             left = mask.count_set_bits();
         }
-        (left > 0).then(|| columns(&self.delivered, &self.schema, (left < rows).then_some(&mask))).transpose()
+        (left > 0)
+            .then(|| batch(&self.schema, &columns(&self.delivered, (left < rows).then_some(&mask))?, left))
+            .transpose()
     }
 }
 
-fn passing(condition: &Condition, batch: &RecordBatch) -> Result<BooleanBuffer> {
+fn passing(condition: &Condition, arrays: &[ArrayRef], rows: usize) -> Result<BooleanBuffer> {
+    if let [array] = arrays
+        && let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>()
+        && !condition.guarded
+        && array.null_count() == 0
+        && dictionary.values().len() < rows
+    {
+        let (entries, codes) = (dictionary.values(), dictionary.keys().values());
+        let answers = Vec::from_iter(&passing(condition, std::slice::from_ref(entries), entries.len())?);
+        return Ok(BooleanBuffer::collect_bool(rows, |row| answers[codes[row] as usize]));
+    }
+    let batch = &batch(&condition.schema, arrays, rows)?;
     Ok(match &condition.check {
         Check::Expr(compiled) => compiled.select(batch)?.values().clone(),
         Check::RuntimeFilter(filter, _) => {
@@ -107,7 +119,8 @@ fn passing(condition: &Condition, batch: &RecordBatch) -> Result<BooleanBuffer> 
     })
 }
 
-fn batch(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+fn batch(schema: &SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+    let arrays = arrays.iter().map(model::form::flatten).collect();
     Ok(RecordBatch::try_new_with_options(
         schema.clone(),
         arrays,

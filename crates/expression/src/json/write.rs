@@ -15,7 +15,11 @@ pub struct JsonWriter {
 
 impl JsonWriter {
     pub fn new(column: &ArrayRef, ty: Type, zone: TimeZone) -> Self {
-        Self { writer: ColumnWriter::new(column, ty, zone), ty: ty.scalar().unmodified(), last_row: column.len() - 1 }
+        Self {
+            writer: ColumnWriter::new(column, ty, zone),
+            ty: ty.scalar().unmodified(),
+            last_row: column.len().saturating_sub(1),
+        }
     }
 
     pub fn is_null(&self, row: usize) -> bool {

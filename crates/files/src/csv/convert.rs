@@ -50,11 +50,6 @@ impl CsvConverter {
         &self.columns
     }
 
-    /// A block with its fields, and what the file is read ahead by.
-    pub fn held_bytes(&self) -> usize {
-        4 * model::BATCH_BYTES + self.file.ahead_bytes()
-    }
-
     /// Gives the columns, and the line of each row. This blocks.
     pub fn convert(&self, block: Block) -> Result<(Vec<ArrayRef>, Vec<u64>)> {
         let builder = |(_, column): &(usize, TableColumn)| ColumnBuilder::new(column.ty, self.conversion.time_zone);

@@ -48,6 +48,8 @@ pub enum Guess {
     TimestampTz,
     Uuid,
     Text,
+    /// Objects or lists, which only JSON has.
+    Json,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -103,6 +105,7 @@ impl Guess {
     pub fn and(self, other: Self) -> Self {
         match (self, other) {
             (Self::OnlyNulls, guess) | (guess, Self::OnlyNulls) => guess,
+            (Self::Json, _) | (_, Self::Json) => Self::Json,
             (Self::Number(a), Self::Number(b)) => Self::Number(Digits {
                 whole: a.whole.max(b.whole),
                 places: a.places.max(b.places),
@@ -135,13 +138,14 @@ impl Guess {
             Self::Timestamp => Type::Timestamp,
             Self::TimestampTz => Type::TimestampTz,
             Self::Uuid => Type::Uuid,
+            Self::Json => Type::Jsonb,
             Self::OnlyNulls | Self::Number(_) | Self::Capital(_) | Self::CommaNumber | Self::Text => Type::Text,
         }
     }
 }
 
 /// Has the last word on a value that looks like a time or a uuid, from the code that will read it.
-struct Judge {
+pub struct Judge {
     times: ColumnBuilder,
     uuids: ColumnBuilder,
     has_decimal_commas: bool,
@@ -157,7 +161,7 @@ impl Default for Judge {
 }
 
 impl Judge {
-    fn guess(&mut self, value: &[u8]) -> Guess {
+    pub fn guess(&mut self, value: &[u8]) -> Guess {
         if !self.has_decimal_commas
             && let Some(digits) = digits(value)
         {

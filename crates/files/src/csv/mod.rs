@@ -5,6 +5,7 @@
 
 pub mod convert;
 pub mod infer;
+pub mod json_lines;
 mod layout;
 mod records;
 mod spelling;
@@ -120,6 +121,13 @@ pub struct CsvFile {
 impl CsvFile {
     /// None if it has not even one line. This blocks, as reading its blocks does.
     pub fn open(file: &File, reading: &Reading, progress: ProgressBar) -> Result<Option<Self>> {
+        let mut blocks = Blocks::open(file, reading, progress)?;
+        Ok(Layout::read(&mut blocks, reading)?.map(|layout| Self { layout, blocks }))
+    }
+}
+
+impl Blocks {
+    fn open(file: &File, reading: &Reading, progress: ProgressBar) -> Result<Self> {
         let name = file.location.to_string();
         ensure!(
             file.bytes > 0 || !Format::is_compressed(&name),
@@ -127,7 +135,6 @@ impl CsvFile {
         );
         let text =
             text::open(file.reader(progress), reading.encoding).with_context(|| format!("cannot read {name}"))?;
-        let mut blocks = Blocks::new(name, text, reading);
-        Ok(Layout::read(&mut blocks, reading)?.map(|layout| Self { layout, blocks }))
+        Ok(Self::new(name, text, reading))
     }
 }

@@ -112,6 +112,12 @@ pub struct Block {
 }
 
 impl Block {
+    /// Each with its number, and with its line end.
+    pub(super) fn lines(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let lines = line_ends(&self.text).scan(0, |start, end| Some(&self.text[std::mem::replace(start, end)..end]));
+        (self.splitter.line..).zip(lines)
+    }
+
     pub fn bytes_per_line(&self) -> f64 {
         self.text.len() as f64 / count_lines(&self.text).max(1) as f64
     }

@@ -1,6 +1,7 @@
 //! Parquet files, and our types in them.
 
 mod column;
+mod nested;
 mod pages;
 mod spark;
 mod statistics;
@@ -24,8 +25,9 @@ use parquet::{
             ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
         },
     },
-    basic::{ConvertedType, LogicalType, Type as Physical},
+    basic::{ConvertedType, Encoding, LogicalType, Type as Physical},
     file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader},
+    schema::types::Type as Node,
 };
 use spark::Calendar;
 pub use statistics::Estimator;
@@ -35,6 +37,9 @@ use crate::{File, exact::guessed_numeric, names};
 
 /// A footer takes about this many times its size once it is decoded.
 const FOOTER_GROWTH: usize = 6;
+
+/// A filter is tried on the entries of a dictionary for each batch, which pays only while they are few.
+const SMALL_DICTIONARY_BYTES: i64 = 8 << 10;
 
 /// Most footers are shorter, and so take one request.
 const FOOTER_BYTES: u64 = 64 << 10;
@@ -102,7 +107,7 @@ impl ParquetFile {
         for (field, node) in found.schema().fields().iter().zip(found.parquet_schema().root_schema().get_fields()) {
             let (mut field, info) = (Field::clone(field), node.get_basic_info());
             let name = field.name().clone();
-            field.set_data_type(read_as(field.data_type()));
+            field.set_data_type(nested::map_leaves(field.data_type(), read_as));
             // Spark's old timestamps. Counted in nanoseconds, the year 9999 would wrap around.
             let is_int96 = node.is_primitive() && node.get_physical_type() == Physical::INT96;
             if is_int96 {
@@ -114,7 +119,7 @@ impl ParquetFile {
             }
             let array_type = match (info.logical_type_ref(), info.converted_type()) {
                 _ if field.data_type().is_nested() => {
-                    Err(format!("column {name}: the Arrow type {} is not supported", field.data_type()))
+                    nested_type(&field, node, footer).map_err(|it| format!("column {name}: {it}"))
                 }
                 (_, ConvertedType::INTERVAL) => {
                     Err(format!("column {name} is a Parquet INTERVAL, whose months cannot be read. Write it as text"))
@@ -145,14 +150,17 @@ impl ParquetFile {
         }
         let written: Vec<_> = columns.iter().map(|column| column.name.clone()).collect();
         columns.iter_mut().zip(names::distinct(&written)).for_each(|(column, name)| column.name = name);
+        let schema = found.parquet_schema();
+        let roots: Vec<_> = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).collect();
+        let first_leaf = |own| roots.partition_point(|&root| root < own);
+        let leaves: Vec<_> = (0..columns.len()).map(|own| first_leaf(own)..first_leaf(own + 1)).collect();
+        for (field, leaves) in fields.iter_mut().zip(&leaves) {
+            field.set_data_type(smallest_form(field.data_type(), footer, leaves.start));
+        }
         let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
         let metadata = ArrowReaderMetadata::try_new(footer.clone(), options)?;
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
         let in_nanoseconds = ArrowReaderMetadata::try_new(footer.clone(), options)?;
-        let schema = metadata.parquet_schema();
-        let roots: Vec<_> = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).collect();
-        let first_leaf = |own| roots.partition_point(|&root| root < own);
-        let leaves = (0..columns.len()).map(|own| first_leaf(own)..first_leaf(own + 1)).collect();
         Ok(Self { file, columns, arrays, leaves, metadata, in_nanoseconds })
     }
 
@@ -227,8 +235,14 @@ impl ParquetFile {
     ) -> Result<(ParquetRecordBatchReader, Pages)> {
         let sizes = self.footer().row_group(group);
         let chunks: Vec<_> = own.iter().flat_map(|&own| &sizes.columns()[self.leaves[own].clone()]).collect();
-        let value_bytes = |chunk: &&ColumnChunkMetaData| (chunk.uncompressed_size() / sizes.num_rows().max(1)).max(8);
+        let value_bytes = |chunk: &&ColumnChunkMetaData| {
+            // Strings that share their starts are far longer than their pages.
+            let least_bytes = if chunk.encodings_mask().is_set(Encoding::DELTA_BYTE_ARRAY) { 512 } else { 8_i64 };
+            let least_bytes = least_bytes.max(chunk.column_descr().type_length().into());
+            chunk.uncompressed_size().max(chunk.num_values().saturating_mul(least_bytes)) / sizes.num_rows().max(1)
+        };
         let row_bytes = chunks.iter().map(value_bytes).fold(1, i64::saturating_add);
+        memory::check_room((row_bytes as usize).saturating_mul(4))?;
         let pages = Pages::new(&self.file, &chunks, buffer_bytes)?;
         let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), metadata.clone())
             .with_row_groups(vec![group])
@@ -292,15 +306,60 @@ fn read_footer(file: &File) -> Result<(ParquetMetaData, u64)> {
     Ok((footer.build(), bytes as u64))
 }
 
+/// The values that need more than their Arrow type to be read right are refused within a nested column.
+fn nested_type(field: &Field, node: &Node, footer: &ParquetMetaData) -> model::Result<Type> {
+    fn is_special(node: &Node, footer: &ParquetMetaData) -> bool {
+        if node.is_group() {
+            return node.get_fields().iter().any(|node| is_special(node, footer));
+        }
+        use ConvertedType::*;
+        let converted = node.get_basic_info().converted_type();
+        let is_legacy = Calendar::of(footer, Type::Date, false) != Calendar::Gregorian;
+        node.get_physical_type() == Physical::INT96
+            || converted == INTERVAL
+            || is_legacy && matches!(converted, DATE | TIMESTAMP_MILLIS | TIMESTAMP_MICROS)
+    }
+    if is_special(node, footer) {
+        return Err(model::Error::unsupported("an INT96, an INTERVAL or Spark's legacy calendar in a nested column"));
+    }
+    let without_views = |leaf: &DataType| match leaf {
+        DataType::Utf8View => DataType::Utf8,
+        DataType::BinaryView => DataType::Binary,
+        other => other.clone(),
+    };
+    nested::sql_type(&field.clone().with_data_type(nested::map_leaves(field.data_type(), without_views)))
+}
+
 /// Strings are views into their pages, so a long one that a dictionary repeats takes no room until the batch has been
-/// cut and filtered. And the library misreads a column that was once an Arrow dictionary of fixed-width bytes, if it is
-/// asked for one again.
+/// cut and filtered.
 fn read_as(written: &DataType) -> DataType {
     match written {
-        DataType::Dictionary(_, values) => read_as(values),
         DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
         DataType::Binary | DataType::LargeBinary => DataType::BinaryView,
         other => other.clone(),
+    }
+}
+
+/// The form in which a column is cheapest to decode and to filter.
+fn smallest_form(read_as: &DataType, footer: &ParquetMetaData, leaf: usize) -> DataType {
+    let has_few_values = |chunk: &ColumnChunkMetaData| {
+        // The library would build a dictionary anew for each batch of a chunk that also has plain pages.
+        let mut encodings = chunk.page_encoding_stats_mask().unwrap_or(chunk.encodings_mask()).encodings();
+        encodings.all(|it| matches!(it, Encoding::RLE | Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY))
+            && chunk
+                .dictionary_page_offset()
+                .is_some_and(|start| chunk.data_page_offset() - start <= SMALL_DICTIONARY_BYTES)
+    };
+    match *read_as {
+        DataType::Decimal128(precision @ ..=18, scale)
+            if footer.file_metadata().schema_descr().column(leaf).physical_type() == Physical::INT64 =>
+        {
+            DataType::Decimal64(precision, scale)
+        }
+        DataType::Utf8View if footer.row_groups().iter().all(|group| has_few_values(group.column(leaf))) => {
+            DataType::Dictionary(DataType::UInt32.into(), DataType::Utf8.into())
+        }
+        _ => read_as.clone(),
     }
 }
 
@@ -309,13 +368,23 @@ pub fn slices(batch: RecordBatch) -> Vec<RecordBatch> {
     let long_bytes = |array: &ArrayRef| match array.data_type() {
         DataType::Utf8View => array.as_string_view().total_buffer_bytes_used(),
         DataType::BinaryView => array.as_binary_view().total_buffer_bytes_used(),
+        DataType::Dictionary(..) => {
+            let entries = array.as_any_dictionary().values().as_string::<i32>();
+            array.len() * entries.offsets().lengths().max().unwrap_or(0)
+        }
+        other if other.is_nested() => nested::bytes(array, 0..array.len()),
         _ => 0,
     };
     if batch.columns().iter().map(long_bytes).sum::<usize>() <= 2 * BATCH_BYTES {
         return vec![batch];
     }
     let (mut row_bytes, mut slices, mut start, mut bytes) = (vec![0; batch.num_rows()], Vec::new(), 0, 0);
-    batch.columns().iter().for_each(|array| columns::add_sizes(array, &mut row_bytes));
+    for array in batch.columns() {
+        match array.data_type().is_nested() {
+            true => row_bytes.iter_mut().zip(0..).for_each(|(bytes, row)| *bytes += nested::bytes(array, row..row + 1)),
+            false => columns::add_sizes(array, &mut row_bytes),
+        }
+    }
     for (row, own) in row_bytes.into_iter().enumerate() {
         bytes += own;
         if bytes >= BATCH_BYTES || row + 1 == batch.num_rows() {

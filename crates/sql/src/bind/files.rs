@@ -1,4 +1,4 @@
-//! Files that nodes read and write: `read_parquet` and `read_csv` in FROM, and COPY from and to a path.
+//! Files that nodes read and write: `read_parquet`, `read_csv` and `read_json` in FROM, and COPY from and to a path.
 
 use std::sync::Arc;
 
@@ -31,7 +31,7 @@ impl Binder<'_> {
         args: &[ast::FunctionArg],
         alias: &Option<ast::TableAlias>,
     ) -> Result<Option<Relation>> {
-        let Some(format @ ("parquet" | "csv")) = function.strip_prefix("read_") else { return Ok(None) };
+        let Some(format @ ("parquet" | "csv" | "json")) = function.strip_prefix("read_") else { return Ok(None) };
         let listed = alias.as_ref().map(listed_columns).transpose()?.flatten();
         let mut request = self.file_arguments(function, args)?;
         if request.options.insert("format".into(), format.into()).is_some() {
@@ -137,7 +137,7 @@ impl Binder<'_> {
         let (columns, values) = read.map(column).unzip();
         let plan = Logical::Scan { alias: found.name.clone(), source: Source::Files(found), columns };
         let given = Given { plan, values, draws_where: Default::default(), order: Vec::new() };
-        let (query, numbering) = self.numbered_rows(&table, given)?;
+        let (query, numbering) = self.numbered_rows(&self.as_copied(&table), given)?;
         Ok(Statement::Load(Box::new(Statement::Insert { table, query, numbering })))
     }
 

@@ -107,15 +107,18 @@ impl Binder<'_> {
         }
         let left_out = table.properties.sequences.keys().filter(|at| !targets.contains(at));
         let draws = left_out.map(|&position| Draw { position, only_where: None }).collect_vec();
-        let query = if self.schema.is_being_restored() {
-            // These rows met the constraints once. One that reads the clock or the time zone might refuse them now.
-            let mut unchecked = Table::clone(&table);
-            unchecked.properties.checks.clear();
-            self.input_rows(&unchecked, &targets, &draws)?
-        } else {
-            self.input_rows(&table, &targets, &draws)?
-        };
+        let query = self.input_rows(&self.as_copied(&table), &targets, &draws)?;
         Ok(Statement::Copy { columns, table, options, query, draws })
+    }
+
+    /// The table with the constraints that a COPY tests.
+    pub fn as_copied(&self, table: &Arc<Table>) -> Arc<Table> {
+        let mut table = table.clone();
+        // These rows met the constraints once. One that reads the clock or the time zone might refuse them now.
+        if self.schema.is_being_restored() {
+            Arc::make_mut(&mut table).properties.checks.clear();
+        }
+        table
     }
 
     /// Whole rows from an input that has the columns at `targets`, the conditions of `draws`, and then what those gave.

@@ -152,6 +152,7 @@ fn checked(given: &Options) -> Result<CopyOptions> {
         None | Some("text") => CopyFormat::Text,
         Some("csv") => CopyFormat::Csv,
         Some("binary") => CopyFormat::Binary,
+        Some("columns") => CopyFormat::Columns,
         Some(other) => return Err(invalid(&format!("COPY format \"{other}\" not recognized"))),
     };
     let csv = format == CopyFormat::Csv;
@@ -165,7 +166,7 @@ fn checked(given: &Options) -> Result<CopyOptions> {
         };
         match name.as_str() {
             "format" => drop(text()?),
-            "delimiter" | "null" if format == CopyFormat::Binary => {
+            "delimiter" | "null" if format.is_binary() => {
                 return Err(syntax(format!("cannot specify {} in BINARY mode", name.to_uppercase())));
             }
             "quote" | "escape" | "force_quote" | "force_null" | "force_not_null" if !csv => {
@@ -187,7 +188,7 @@ fn checked(given: &Options) -> Result<CopyOptions> {
     }
     options.escape = escape.unwrap_or(options.quote);
     let CopyOptions { delimiter, quote, ref null, header, .. } = options;
-    if header && format == CopyFormat::Binary {
+    if header && format.is_binary() {
         Err(refused("cannot specify HEADER in BINARY mode"))
     } else if null.len() > crate::limits::MAX_NULL_TEXT_BYTES {
         let message = format!("COPY null representation is longer than {} bytes", crate::limits::MAX_NULL_TEXT_BYTES);

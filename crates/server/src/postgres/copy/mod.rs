@@ -37,7 +37,8 @@ pub async fn receive(
     frontend: &PostgresFrontend,
     user: &str,
 ) -> Result<Grant> {
-    let binary = copy.options.format == CopyFormat::Binary;
+    let (binary, has_blocks) = (copy.options.format.is_binary(), copy.options.format == CopyFormat::Columns);
+    formats::check_types(&copy.options, copy.columns.iter().map(|column| column.ty))?;
     wire.send(CopyInResponse::new(binary.into(), copy.columns.len() as i16, vec![binary.into(); copy.columns.len()]))?;
     wire.flush().await?;
 
@@ -51,7 +52,7 @@ pub async fn receive(
     while parsers < frontend.threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
         parsers += 1;
     }
-    let most_rows = chunk_rows(&copy.columns);
+    let most_rows = if has_blocks { 1 } else { chunk_rows(&copy.columns) };
     let mut lines: Box<dyn Cutter> = match binary {
         true => Box::new(Tuples::new(&copy.table.name, copy.columns.len()).with_most_rows(most_rows)),
         false => Box::new(Lines::new(&copy.options).with_most_rows(most_rows)),
@@ -134,7 +135,7 @@ impl Load<'_> {
         let (parser, watch) = (self.parser.clone(), self.memory.watch_with(|_| Ok(())));
         memory::spawn(watch, async move {
             let batch = memory::interruptible(|| parser.parse_some(&chunk, first))??;
-            let next = first + batch.num_rows();
+            let next = first + batch.num_rows().max(1);
             Ok((batch, (next < chunk.lines.len()).then_some((chunk, next))))
         })
     }

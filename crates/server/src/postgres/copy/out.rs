@@ -21,7 +21,8 @@ pub async fn send(
     time_zone: TimeZone,
 ) -> Result<u64> {
     let mut encoder = Encoder::new(options, columns)?;
-    let binary = options.format == CopyFormat::Binary;
+    formats::check_types(options, columns.iter().map(|(_, ty)| *ty))?;
+    let binary = options.format.is_binary();
     wire.send(CopyOutResponse::new(binary.into(), columns.len() as i16, vec![binary.into(); columns.len()]))?;
     if options.header {
         message(&mut wire.output.buffer, |out| encoder.names(columns, out));
@@ -29,6 +30,16 @@ pub async fn send(
     let (mut rows, types) = (0, columns.iter().map(|(_, ty)| *ty).collect::<Vec<_>>());
     while let Some(batch) = batches.try_next().await? {
         rows += batch.num_rows() as u64;
+        if options.format == CopyFormat::Columns {
+            for block in formats::blocks_of(&model::form::flatten_batch(batch), &types) {
+                memory::check_room_for(&block)?;
+                message(&mut wire.output.buffer, |out| encoder.block(&block, &types, out));
+            }
+            if wire.is_full() {
+                wire.flush_part().await?;
+            }
+            continue;
+        }
         let encode = |columns: &[ColumnWriter], row, out: &mut Vec<u8>| {
             message(out, |out| if binary { encoder.tuple(columns, row, out) } else { encoder.line(columns, row, out) })
         };

@@ -1,0 +1,166 @@
+//! Files with a JSON object on each line. They are cut into blocks as CSV is, and each plain value is read as a field of CSV
+//! would be.
+
+use std::{borrow::Cow, collections::HashMap, fmt};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use arrow::array::ArrayRef;
+use expression::ColumnBuilder;
+use indicatif::ProgressBar;
+use model::{TableColumn, Type};
+use serde::{
+    Deserialize, Deserializer,
+    de::{MapAccess, Visitor},
+};
+use serde_json::value::RawValue;
+
+use super::{
+    Block, Reading,
+    infer::{Guess, Judge},
+    records::{Blocks, Quoting},
+    spelling::{Date, DateOrder},
+};
+use crate::{
+    File,
+    exact::{self, Conversion},
+    explained,
+};
+
+/// Far more than a table can have. Objects that are used as maps would otherwise give a column for each key.
+const MOST_KEYS: usize = 4096;
+
+/// This blocks, as reading the blocks does.
+pub fn open(file: &File, reading: &Reading, progress: ProgressBar) -> Result<Blocks> {
+    Blocks::open(file, &Reading { quoting: Some(Quoting::None), ..reading.clone() }, progress)
+}
+
+/// The keys of a block's objects, in the order in which they appear, each with what its values are. A line that is no
+/// object is passed over. The load will name it.
+pub fn survey(block: &Block) -> Result<Vec<(String, Guess)>> {
+    let (mut found, mut positions, mut judge) = (Vec::<(String, Guess)>::new(), HashMap::new(), Judge::default());
+    for (Text(key), value) in block.lines().filter_map(|(_, line)| members(line).ok()).flatten() {
+        let guess = match value.get().as_bytes() {
+            b"null" => Guess::OnlyNulls,
+            [b'{' | b'[', ..] => Guess::Json,
+            // A number in quotes was meant as a text.
+            [b'"', text @ .., _] => Some(judge.guess(text))
+                .filter(|guess| matches!(guess, Guess::Date | Guess::Timestamp | Guess::TimestampTz | Guess::Uuid))
+                .unwrap_or(Guess::Text),
+            plain => judge.guess(plain),
+        };
+        let at = *positions.entry(key.clone()).or_insert(found.len());
+        found.extend((at == found.len()).then(|| (key.into_owned(), guess)));
+        found[at].1 = found[at].1.and(guess);
+        ensure!(found.len() <= MOST_KEYS, "the objects have more than {MOST_KEYS} different keys");
+    }
+    Ok(found)
+}
+
+pub struct JsonConverter {
+    pub file_name: String,
+    /// Each key that may occur, with the place of its column in `columns` if it is wanted.
+    pub keys: HashMap<String, Option<usize>>,
+    /// The keys that are an error, in lower case. None if all others are.
+    pub refused: Option<Vec<String>>,
+    /// In order, each with its position among the file's names.
+    pub columns: Vec<(usize, TableColumn)>,
+    pub conversion: Conversion,
+    pub date_order: Option<DateOrder>,
+}
+
+impl JsonConverter {
+    /// Gives the columns, and the line of each row.
+    pub fn convert(&self, block: Block) -> Result<(Vec<ArrayRef>, Vec<u64>)> {
+        let builder = |(_, column): &(usize, TableColumn)| ColumnBuilder::new(column.ty, self.conversion.time_zone);
+        let (mut builders, mut lines) = (Vec::from_iter(self.columns.iter().map(builder)), Vec::new());
+        let mut values = vec![None; builders.len()];
+        for (number, line) in block.lines().filter(|(_, line)| !line.trim_ascii().is_empty()) {
+            let place = || format!("{}, line {number}", self.file_name);
+            self.sort_out(line, &mut values).with_context(place)?;
+            for (((_, column), builder), value) in self.columns.iter().zip(&mut builders).zip(&mut values) {
+                let value = value.take().filter(|value| *value != "null");
+                self.append(value, column, builder).with_context(|| format!("{}, column {}", place(), column.name))?;
+            }
+            lines.push(number);
+        }
+        Ok((builders.iter_mut().map(ColumnBuilder::finish).collect(), lines))
+    }
+
+    fn sort_out<'a>(&self, line: &'a [u8], values: &mut [Option<&'a str>]) -> Result<()> {
+        for (Text(key), value) in members(line)? {
+            match self.keys.get(&*key).or_else(|| self.keys.get(&key.to_lowercase())) {
+                Some(&Some(at)) => ensure!(values[at].replace(value.get()).is_none(), "the key \"{key}\" occurs twice"),
+                None if self.refused.as_ref().is_none_or(|refused| refused.contains(&key.to_lowercase())) => {
+                    bail!("the key \"{key:.100}\" is in none of the file's first lines, and would be lost")
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn append(&self, value: Option<&str>, column: &TableColumn, builder: &mut ColumnBuilder) -> Result<()> {
+        let text = match (value, column.ty.element()) {
+            (None, _) if column.not_null => return Err(explained(exact::unexpected_null())),
+            (None, _) => {
+                builder.append_null();
+                return Ok(());
+            }
+            (Some(list), Some(element)) if list.starts_with('[') => {
+                let item = |item: &RawValue| match item.get() {
+                    "null" => Ok("NULL".into()),
+                    item => {
+                        Ok(format!("\"{}\"", self.text_of(item, element)?.replace('\\', "\\\\").replace('"', "\\\"")))
+                    }
+                };
+                let items = serde_json::from_str::<Vec<&RawValue>>(list)?.into_iter().map(item);
+                format!("{{{}}}", items.collect::<Result<Vec<String>>>()?.join(",")).into()
+            }
+            (Some(value), _) => self.text_of(value, column.ty)?,
+        };
+        builder.append_text(text.as_bytes()).map_err(explained)
+    }
+
+    /// A value as SQL reads it for this type. It fails if the type would change it.
+    fn text_of<'a>(&self, value: &'a str, ty: Type) -> Result<Cow<'a, str>> {
+        let is_string = value.starts_with('"') && !matches!(ty, Type::Json | Type::Jsonb);
+        let mut text = if is_string { serde_json::from_str::<Text>(value)?.0 } else { value.into() };
+        if matches!(ty.unrounded(), Type::Date | Type::Timestamp | Type::TimestampTz)
+            && let Some(date) = Date::needing_order(text.as_bytes())
+        {
+            let order = self.date_order.context("the date is ambiguous. Say --date-order dmy or --date-order mdy")?;
+            text = String::from_utf8_lossy(date.respell(order, &mut Vec::new())).into_owned().into();
+        }
+        if self.conversion.checks(ty) {
+            self.conversion.check(text.as_bytes(), ty).map_err(explained)?;
+        }
+        Ok(text)
+    }
+}
+
+/// A string, which is copied only if it has escapes.
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// Those of an object, in order. Their values stay as they are written, so that no number passes through a float.
+fn members(line: &[u8]) -> Result<Vec<(Text<'_>, &RawValue)>> {
+    struct Members;
+
+    impl<'a> Visitor<'a> for Members {
+        type Value = Vec<(Text<'a>, &'a RawValue)>;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<Map: MapAccess<'a>>(self, mut map: Map) -> Result<Self::Value, Map::Error> {
+            std::iter::from_fn(|| map.next_entry().transpose()).collect()
+        }
+    }
+
+    // A member or an item of two bytes takes some tens.
+    memory::check_room(16 * line.len())?;
+    let mut reader = serde_json::Deserializer::from_slice(line);
+    let members = reader.deserialize_map(Members).and_then(|members| reader.end().map(|()| members));
+    members.map_err(|error| anyhow!("it is not one JSON object: {}", error.to_string().replace("line 1 ", "")))
+}
