@@ -17,7 +17,10 @@ pub fn open(
         [0x1f, 0x8b, ..] => buffered(flate2::bufread::MultiGzDecoder::new(bytes)),
         // A frame of data, or a skippable one, such as pzstd puts first.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            buffered(zstd::Decoder::with_buffer(bytes)?)
+            let mut decoder = zstd::Decoder::with_buffer(bytes)?;
+            // The file says how much memory its decoder takes. Every level up to 19 fits in the least of these.
+            decoder.window_log_max((expression::value_limit_bytes().ilog2() + 2).clamp(23, 27))?;
+            buffered(decoder)
         }
         _ => bytes,
     };
