@@ -1,8 +1,12 @@
 //! What is done once for a query, before any plan is weighed: rewriting it, and gathering its joins into graphs.
 
+pub mod alternatives;
 pub mod conditions;
 pub mod graph;
 pub mod late;
+pub mod nearest;
 pub mod normalize;
+pub mod repeats;
+pub mod stars;
 pub mod stored;
 pub mod tree;

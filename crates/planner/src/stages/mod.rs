@@ -86,18 +86,23 @@ impl Planner {
             stats.rows = (stats.rows as f64 * scale) as u64;
             stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
         }
-        let Query { shared, root, output, order, mut names } = query;
+        let Query { mut shared, root, output, order, mut names } = query;
         let validator = Validator::new(&context, &goal, shared.iter().chain([&root]).flat_map(tables));
         let mut lowering = Lowering {
             names: &mut names,
             stats: &context.stats,
             settings: context.settings,
             shared: Default::default(),
+            counted_shared: Default::default(),
             numbered: 0,
             may_try: context.settings.is_free() && context.settings.uses(Technique::Thresholds),
         };
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
-        let root = lowering.lower(normalize(root), &wanted);
+        let mut root = normalize(root);
+        lowering.drop_repeats(&mut root, &wanted, true);
+        lowering.share_stars(&mut root, &mut shared, &context);
+        lowering.split_alternatives(&mut root, context.memory_bytes as f64);
+        let root = lowering.lower(root, &wanted);
         let mut techniques = Techniques::default();
         let lower = |(index, mut logical)| {
             let readers = lowering.shared.remove(&index)?;
@@ -106,7 +111,10 @@ impl Planner {
                 techniques = techniques.with(Technique::SharedFilters);
                 logical = Logical::Filter { input: Box::new(logical), condition };
             }
-            Some(lowering.lower(normalize(logical), &readers.columns))
+            let mut logical = normalize(logical);
+            lowering.drop_repeats(&mut logical, &readers.columns, lowering.counted_shared.contains(&index));
+            lowering.split_alternatives(&mut logical, context.memory_bytes as f64);
+            Some(lowering.lower(logical, &readers.columns))
         };
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();
