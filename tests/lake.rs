@@ -291,7 +291,7 @@ async fn the_nodes_write_a_backup_and_restore_it() {
         GROUP BY 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18 ORDER BY id";
     let expected = admin.rows(summary).await;
     tool(&cluster, &["backup", "lake/saved"]).await.unwrap();
-    assert_eq!(names_in(&format!("{lake}/saved/0002-public.large")).len(), 1 + 3);
+    assert_eq!(names_in(&format!("{lake}/saved/0002-large")).len(), 1 + 3);
     for (way, copies) in [("--without-views", "0"), ("--through-client", "2")] {
         admin.run("DROP TABLE large, every").await;
         tool(&cluster, &["restore", "lake/saved", way]).await.unwrap();

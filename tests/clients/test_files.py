@@ -135,7 +135,7 @@ def test_duckdbs_parquet_is_loaded_or_refused(cluster, tmp_path):
     duckdb.sql(f"COPY (SELECT i, uuid() AS u, (i / 8)::decimal(9,3) AS n FROM range(5) t(i)) TO '{tmp_path}/a.parquet'")
     shardline(cluster, "load", "ducks", tmp_path / "a.parquet", "--create")
     assert rows(cluster, "SELECT * FROM ducks ORDER BY i") == duckdb.sql(f"FROM '{tmp_path}/a.parquet'").fetchall()
-    for value in ["INTERVAL 1 MONTH", "[1]"]:
+    for value in ["INTERVAL 1 MONTH", "[INTERVAL 1 MONTH]"]:
         duckdb.sql(f"COPY (SELECT {value} AS odd) TO '{tmp_path}/b.parquet'")
         assert "column odd" in shardline(cluster, "load", "odd", tmp_path / "b.parquet", "--create", fails=True)
 

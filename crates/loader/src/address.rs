@@ -86,7 +86,7 @@ impl Address {
         let connected = config.connect(MakeRustlsConnect::new(tls)).await;
         let (client, connection) = connected.map_err(refusal).with_context(unreached)?;
         tokio::spawn(connection);
-        let has_blocks = client.prepare("COPY (SELECT 1) TO STDOUT (FORMAT columns)").await.is_ok();
+        let has_blocks = client.prepare("COPY shardline.users TO STDOUT (FORMAT columns)").await.is_ok();
         Ok(Connection { client, has_blocks })
     }
 

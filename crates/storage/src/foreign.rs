@@ -113,9 +113,7 @@ fn passing(condition: &Condition, arrays: &[ArrayRef], rows: usize) -> Result<Bo
     let batch = &batch(&condition.schema, arrays, rows)?;
     Ok(match &condition.check {
         Check::Expr(compiled) => compiled.select(batch)?.values().clone(),
-        Check::RuntimeFilter(filter, _) => {
-            mask_of(batch.num_rows(), filter(batch.columns()).into_iter().map(|row| row as usize))
-        }
+        Check::RuntimeFilter(filter, _) => filter(batch.columns()),
     })
 }
 
