@@ -9,7 +9,9 @@ use catalog_state::{Member, MemberState, Step, state::Command};
 use futures::{StreamExt, future::join_all, stream};
 use health::{Evidence, Verdict};
 use model::{Error, Incarnation, NodeId, Result, Version};
-use openraft::{ChangeMembers, EmptyNode, EntryPayload, Membership, Precondition, ServerState, async_runtime::WatchReceiver};
+use openraft::{
+    ChangeMembers, EmptyNode, EntryPayload, Membership, Precondition, ServerState, async_runtime::WatchReceiver,
+};
 use timeouts::DEAF_AFTER;
 use tokio::time::{Instant, sleep, timeout};
 use transport::Channel;
