@@ -65,12 +65,16 @@ pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item 
         let batch = rest.take()?;
         let rows = most_rows.min(batch.num_rows());
         rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
-        let (piece, mut types) = (batch.slice(0, rows), types.iter());
-        Some(Ok(model::form::map_columns(&piece, |array| match types.next() {
-            Some(&ty) if is_sent_as_text(ty) => as_text(array, ty),
-            Some(Type::Array(element)) => lists::for_client(array, element.ty()),
+        let convert = |(array, &ty): (&ArrayRef, &Type)| match ty {
+            _ if is_sent_as_text(ty) => as_text(array, ty),
+            Type::Array(element) => lists::for_client(array, element.ty()),
             _ => array.clone(),
-        })))
+        };
+        let arrays: Vec<_> = batch.slice(0, rows).columns().iter().zip(&*types).map(convert).collect();
+        let fields = batch.schema_ref().fields().iter().zip(&arrays);
+        let fields: Fields =
+            fields.map(|(field, array)| Field::new(field.name(), array.data_type().clone(), true)).collect();
+        Some(model::form::batch(&Arc::new(Schema::new(fields)), arrays, rows))
     })
 }
 

@@ -122,7 +122,8 @@ pub struct Gathering {
 }
 
 impl Gathering {
-    pub const NAMES: [&str; 8] = ["array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "bit_and", "bit_or", "bit_xor"];
+    pub const NAMES: [&str; 8] =
+        ["array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "bit_and", "bit_or", "bit_xor"];
 
     /// Also gives a row's array. With `is_of_rows`, the value is a `json` that stands for a row.
     pub fn new(name: &str, args: &[Expr], is_of_rows: bool, environment: &Environment) -> Result<(Self, Expr)> {
