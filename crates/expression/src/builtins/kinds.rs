@@ -224,6 +224,7 @@ pushes! {
     };
     Bool: Option<bool> => |out, value| out.builder.append_option(value);
     Int: Option<i32> => |out, value| out.builder.append_option(value);
+    Big: Option<i64> => |out, value| out.builder.append_option(value);
     Numeric: &[u8] => |out, value| out.builder.append_value(value);
     Json: Option<Written<'_>> => |out, value| {
         out.builder.append_option(value.map(|node| node.0));
