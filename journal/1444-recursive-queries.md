@@ -14,3 +14,14 @@ The rounds' results are merged eight at a time, so a plan reads a few dozen at m
 
 What it costs: each round scans and hashes its tables again, and under `UNION` reads all earlier rows. PostgreSQL computes rows as they are fetched, so that
 a `LIMIT` ends an endless recursion. Here that fails with 54001 after 10,000 rounds.
+
+| three nodes on a busy machine, one run each | rounds | s |
+|---|---|---|
+| counting to 1,000 | 1,000 | 0.5 |
+| the same under `UNION` | 1,000 | 3.3 |
+| a chain through a table, one row at a time | 2,000 | 6.9 |
+| counting to 9,999 | 9,999 | 23 |
+| a binary tree of 16.8 million rows, on nodes of 64 MiB | 24 | 1.8 |
+
+So it suits wide and shallow recursions. An attempt keeps every stage's state until it ends, about 7 KB each, and late rounds are slower than early ones.
+On nodes of 64 MiB the endless recursion got 53200 before the limit, and the node stayed at 55 MiB.
