@@ -9,6 +9,7 @@ use catalog::{Class, Ticket};
 use executor::Finished;
 use health::Monitor;
 use model::{Error, NodeId, Result, SqlState};
+use planner::Technique;
 use timeouts::{Deadline, LEAST_TIME_FOR_COMMIT, STARVED_GIVES_UP_AFTER};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -50,6 +51,9 @@ impl Run {
                         (retries.conditions(), clocks.attempt.outside_queue(), Deadline::current());
                     deadline.set_left(retries.failover.after_move(&conditions, ran_for, deadline.left()));
                     clocks.attempt.restart();
+                }
+                Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
+                    self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;

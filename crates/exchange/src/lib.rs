@@ -22,7 +22,7 @@ mod sent;
 mod tests;
 
 pub use attempt::Attempt;
-pub use codec::{decode, encode, estimate_bytes};
+pub use codec::{decode, encode, encode_in_any_order, estimate_bytes};
 pub use message::Payload;
 pub use node::Exchanges;
 pub use rule::Copies;

@@ -104,7 +104,7 @@ impl Attempt {
         let run = LocalRun::new(self.participant.clone(), &orders, self.input.take_if(reads_input));
         // The plan may be large, and is not kept while it runs.
         let (id, exchanges) = (orders.run, exchange_ids(&orders.stage));
-        let profile = |usage: &Usage| usage.profile(id, &exchanges, others.len() + 1, started.elapsed());
+        let profile = |usage: &Usage| usage.profile(id, &exchanges, others.len() + run.called_nodes() + 1, started.elapsed());
 
         self.participant.progress.clear();
         let mut branch = Branch::start(run.clone(), orders, packed, &others).await?;
@@ -223,6 +223,10 @@ impl Attempt {
 
 /// For each operator: its id, if it is an exchange.
 fn exchange_ids(stage: &Stage) -> Vec<Option<ExchangeId>> {
-    let id = |plan: &Plan| if let Operator::Exchange(exchange) = &plan.operator { Some(exchange.id) } else { None };
+    let id = |plan: &Plan| match &plan.operator {
+        Operator::Exchange(exchange) => Some(exchange.id),
+        Operator::Fetch(fetch) => Some(fetch.id),
+        _ => None,
+    };
     stage.operators().into_iter().map(id).collect()
 }

@@ -250,7 +250,7 @@ fn hear(child: NodeId, mut receiver: Receiver) -> BoxStream<'static, Result<Up>>
 }
 
 /// Another replica may have a sound disk, or one with room, or file descriptors to spare.
-fn own_up(me: NodeId, error: Error) -> Error {
+pub fn own_up(me: NodeId, error: Error) -> Error {
     match error.state {
         SqlState::IO_ERROR | SqlState::DATA_CORRUPTED | SqlState::DISK_FULL if error.culprit.is_none() => {
             error.with_context(format!("on the disk of node {me}")).blaming(me)
@@ -262,7 +262,7 @@ fn own_up(me: NodeId, error: Error) -> Error {
     }
 }
 
-fn blame(child: NodeId, error: Error) -> Error {
+pub fn blame(child: NodeId, error: Error) -> Error {
     if error.culprit.is_some() { error } else { error.blaming(child) }
 }
 

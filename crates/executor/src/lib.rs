@@ -6,6 +6,7 @@ mod answer;
 mod attempt;
 mod branch;
 mod child;
+mod fetch;
 mod fragments;
 mod hold;
 mod local_replicas;
@@ -85,7 +86,9 @@ impl Executor {
         });
         let served = node.clone();
         node.transport.serve(Service::Query, move |_, channel| child::serve(served.clone(), channel));
-        Self(node)
+        let (served, _on_these_threads) = (node.clone(), node.workers.short.enter());
+        node.transport.serve(Service::Fetch, move |_, channel| fetch::serve(served.clone(), channel));
+        Self(node.clone())
     }
 
     /// The attempts that this node takes part in, whoever coordinates them.

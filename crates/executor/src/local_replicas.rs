@@ -67,7 +67,7 @@ impl Pipelines<'_> {
                 };
                 stream::iter(lacking.clone()).map(address)
             };
-            parts.push(self.on_shards(input, shards)?.map_ok(for_each_receiver).try_flatten());
+            parts.push(self.on_shards(input, shards, &[])?.map_ok(for_each_receiver).try_flatten());
         }
         Ok(self.share(stream::iter(parts).flatten().boxed()))
     }
@@ -81,7 +81,7 @@ impl Pipelines<'_> {
         self.coverage.add_scan(&here);
         let (addressed, columns) = addressed(exchange, input);
         let sent = participant.exchanges.receive(&addressed, &columns).map(|batch| without_last_columns(&batch?, 1));
-        let read = self.on_shards(input, here)?;
+        let read = self.on_shards(input, here, &[])?;
         Ok(self.share(stream::select(read, sent).boxed()))
     }
 }

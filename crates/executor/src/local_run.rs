@@ -1,8 +1,8 @@
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{collections::{BTreeSet, HashMap}, sync::Arc, time::Instant};
 
 use memory::{CpuMeter, Spooled};
 use model::{
-    Batches, ExchangeId, HeldId,
+    Batches, ExchangeId, HeldId, NodeId,
     plan::{Nodes, Sink},
 };
 use parking_lot::Mutex;
@@ -32,6 +32,8 @@ pub struct LocalRun {
     made: Vec<HeldId>,
     superseded: Vec<HeldId>,
     spilled_before: u64,
+    /// What the inputs of fetches have used, and on which other nodes.
+    fetched: Mutex<(Usage, BTreeSet<NodeId>)>,
 }
 
 impl LocalRun {
@@ -50,6 +52,7 @@ impl LocalRun {
             made: made.collect(),
             superseded: superseded.map(|&(id, _)| id).collect(),
             spilled_before: participant.account.spilled_bytes(),
+            fetched: Mutex::default(),
             participant,
         })
     }
@@ -71,18 +74,31 @@ impl LocalRun {
         self.free_superseded();
     }
 
-    /// So far, on this node.
+    pub fn add_fetched(&self, node: NodeId, usage: Usage) {
+        let (mut fetched, is_other) = (self.fetched.lock(), node != self.participant.me());
+        // This node's account has counted what was spilled here.
+        fetched.0.merge(Usage { spilled_bytes: if is_other { usage.spilled_bytes } else { 0 }, ..usage });
+        fetched.1.extend(is_other.then_some(node));
+    }
+
+    pub fn called_nodes(&self) -> usize {
+        self.fetched.lock().1.len()
+    }
+
+    /// So far, on this node and for its fetches.
     pub fn usage(&self) -> Usage {
         let Participant { exchanges, account, terms, .. } = &*self.participant;
         let received = self.exchanges.iter().map(|&id| (id, exchanges.received_bytes(id)));
         let explained = self.meters.iter().filter(|_| terms.explain);
-        Usage {
+        let mut usage = self.fetched.lock().0.clone();
+        usage.merge(Usage {
             totals: self.meters.iter().map(|meter| meter.totals()).collect(),
             extremes: explained.map(|meter| meter.extremes(self.participant.me())).collect(),
             sink_cpu_ticks: meter::ticks(&self.sink_cpu),
             exchange_bytes: received.filter(|&(_, bytes)| bytes > 0).collect(),
             control_bytes: 0,
             spilled_bytes: account.spilled_bytes() - self.spilled_before,
-        }
+        });
+        usage
     }
 }

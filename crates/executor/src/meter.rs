@@ -60,7 +60,7 @@ impl Meter {
 }
 
 /// What some nodes have used in a run, whether it finished or was stopped.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// One for each of `Stage::operators`.
     #[serde(serialize_with = "pack", deserialize_with = "unpack")]
@@ -102,6 +102,15 @@ impl Usage {
         other.exchange_bytes.into_iter().for_each(|(id, bytes)| *self.exchange_bytes.entry(id).or_default() += bytes);
         self.control_bytes += other.control_bytes;
         self.spilled_bytes += other.spilled_bytes;
+    }
+
+    /// The same for a stage in which this many operators come before those that were counted.
+    pub fn after(mut self, operators: usize) -> Self {
+        self.totals.splice(0..0, vec![Totals::default(); operators]);
+        if !self.extremes.is_empty() {
+            self.extremes.splice(0..0, vec![Extremes::default(); operators]);
+        }
+        self
     }
 
     /// `exchanges` has an entry for each operator, with its id if it is an exchange.

@@ -11,7 +11,6 @@ use exchange::Payload;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{
     Batches, Column, Error, Expr, HeldId, Result, SplitId, Value,
-    logical::JoinKind,
     plan::{Operator, Plan, Scan, Side},
 };
 use operators::ProbeFilter;
@@ -19,6 +18,7 @@ use parking_lot::Mutex;
 
 use crate::{
     answer::{Arriving, Layout},
+    fetch,
     local_run::LocalRun,
     message::Orders,
     meter::Meter,
@@ -30,24 +30,31 @@ use crate::{
 
 /// Turns fragments into streams. Nothing runs until a stream is polled.
 pub struct Pipelines<'a> {
-    run: &'a LocalRun,
+    run: &'a Arc<LocalRun>,
     pub participant: &'a Arc<Participant>,
     orders: &'a Orders,
     context: operators::Context,
     pub coverage: Coverage,
-    /// While `on_shards` runs: what its scan reads instead of this node's own shards.
+    /// While `on_shards` runs: what its scans read instead of this node's own shards.
     instead: Option<Vec<SplitId>>,
     /// By the operator's address.
     meters: HashMap<*const Plan, &'a Arc<Meter>>,
 }
 
 impl<'a> Pipelines<'a> {
-    pub fn new(run: &'a LocalRun, orders: &'a Orders) -> Self {
+    pub fn new(run: &'a Arc<LocalRun>, orders: &'a Orders) -> Self {
         let meters = orders.stage.operators().into_iter().map(std::ptr::from_ref).zip(&run.meters).collect();
+        let fetches = orders.stage.operators().iter().any(|plan| matches!(plan.operator, Operator::Fetch(_)));
         let participant = &run.participant;
         let context =
             operators::Context { account: participant.account.clone(), workers: participant.node.workers_per_operator };
-        Self { run, participant, orders, context, coverage: Coverage::default(), instead: None, meters }
+        Self { run, participant, orders, context, coverage: Coverage::default(), instead: None, meters }.on_one_worker(fetches)
+    }
+
+    /// For so few rows that sharing them among workers would cost more than it saves.
+    pub fn on_one_worker(mut self, is_enough: bool) -> Self {
+        self.context.workers = if is_enough { 1 } else { self.context.workers };
+        self
     }
 
     /// `plan` must be in the orders, and not a copy.
@@ -88,10 +95,12 @@ impl<'a> Pipelines<'a> {
         Ok(Arriving { payloads, layout: Layout { schema: schema(plan), positions: (0..plan.columns.len()).collect() } })
     }
 
-    /// The rows of a plan with one scan, which reads these shards. The caller answers for their coverage.
-    pub fn on_shards(&mut self, plan: &Plan, shards: Vec<SplitId>) -> Result<Batches> {
+    /// The rows of a plan whose scans read only these shards. The caller answers for their coverage.
+    pub fn on_shards(&mut self, plan: &Plan, shards: Vec<SplitId>, filters: &[ProbeFilter]) -> Result<Batches> {
         self.instead = Some(shards);
-        Ok(operators::merge(self.streams(plan, &[])?))
+        let streams = self.streams(plan, filters);
+        self.instead = None;
+        Ok(operators::merge(streams?))
     }
 
     /// `filters` come from joins above, which have no use for rows that fail them.
@@ -107,6 +116,10 @@ impl<'a> Pipelines<'a> {
                 self.with_own_replicas(exchange, &plan.inputs[0])?
             }
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
+            Operator::Fetch(it) => {
+                let own = self.orders.stage.operators().into_iter().take_while(|&other| !std::ptr::eq(other, plan)).count();
+                vec![fetch::open(self.run.clone(), it, &plan.inputs[0], own + 1, filters)]
+            }
             Operator::Input => {
                 vec![self.run.input.lock().take().ok_or_else(|| Error::internal("the client's rows are not here"))?]
             }
@@ -120,18 +133,15 @@ impl<'a> Pipelines<'a> {
                 padding::join(self.participant, plan, copied, inputs, &self.context)?
             }
             Operator::Join(join) => {
-                // Only a probe side waits for the build sides above it, so only there are their filters ready in time.
-                // They stop at a join that keeps unmatched build rows: without a probe row, it would keep more.
-                let passes = join.kind == JoinKind::Inner || (join.build == Side::Right && join.kind != JoinKind::Full);
-                let filter = ProbeFilter::default();
-                let for_probe = [if passes { filters } else { &[] }, std::slice::from_ref(&filter)].concat();
-                let (left, right) =
-                    if join.build == Side::Left { (&[][..], &*for_probe) } else { (&*for_probe, &[][..]) };
-                let inputs = vec![self.streams(&plan.inputs[0], left)?, self.streams(&plan.inputs[1], right)?];
+                let probe = usize::from(join.build == Side::Left);
+                let filter = ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe]));
+                let mut below = [0, 1].map(|input| passed(plan, input, filters));
+                below[probe].push(filter.clone());
+                let inputs = vec![self.streams(&plan.inputs[0], &below[0])?, self.streams(&plan.inputs[1], &below[1])?];
                 operators::run_join(plan, inputs, &self.context, filter)?
             }
-            operator => {
-                let filters = if matches!(operator, Operator::Filter(_) | Operator::Map(_)) { filters } else { &[] };
+            _ => {
+                let filters = &passed(plan, 0, filters);
                 let inputs = plan.inputs.iter().map(|input| self.streams(input, filters)).collect::<Result<_>>()?;
                 operators::run(plan, inputs, &self.context)?
             }
@@ -169,7 +179,9 @@ impl<'a> Pipelines<'a> {
 
     /// The scan starts when the first of its streams is polled, by when the joins above know their build sides' keys.
     fn scan(&mut self, scan: &Scan, delivered: &[Column], filters: &[ProbeFilter]) -> Vec<Batches> {
-        let splits = self.instead.take().unwrap_or_else(|| {
+        let is_read = |split: &SplitId| scan.splits.as_ref().is_none_or(|only| only.contains(split));
+        let instead = self.instead.as_ref().map(|splits| splits.iter().copied().filter(is_read).collect());
+        let splits = instead.unwrap_or_else(|| {
             let own = scan.splits_of(&[self.participant.me()], &self.participant.assignment);
             self.coverage.add_scan(&own);
             own
@@ -198,6 +210,14 @@ impl<'a> Pipelines<'a> {
     pub fn share(&self, batches: Batches) -> Vec<Batches> {
         operators::spread(vec![batches], self.context.workers)
     }
+}
+
+/// The filters that also hold for the input at this position. A join polls its probe side only once it has built its table,
+/// so its filter is ready in time for all that is below that side.
+fn passed(plan: &Plan, input: usize, filters: &[ProbeFilter]) -> Vec<ProbeFilter> {
+    let Some(below) = plan.inputs.get(input) else { return Vec::new() };
+    let source = |key| plan.operator.source_of_key(input, key).filter(|source| below.columns.contains(source));
+    filters.iter().filter_map(|filter| filter.below(source)).collect()
 }
 
 pub fn with_column(batch: &RecordBatch, column: ArrayRef) -> Result<RecordBatch> {

@@ -6,10 +6,13 @@ use model::{
     Batches, Column, Expr, Result, ShardId, SplitId,
     plan::{Scan, Source},
 };
-use operators::ProbeFilter;
+use operators::{Keys, ProbeFilter};
 use shards::ScanRequest;
 
 use crate::participant::Participant;
+
+/// With more keys than this, a join on this node does as well with its runtime filter, and they are not worth sorting.
+const MOST_LOCAL_KEYS: usize = 4096;
 
 /// The rows of exactly these splits that pass the scan's filter, in at most one stream for each worker.
 ///
@@ -51,7 +54,19 @@ fn request(
 ) -> Result<ScanRequest> {
     let are_ours = |columns: &[Column]| columns.iter().all(|column| delivered.contains(column));
     let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(|it| are_ours(&it.columns()));
-    let runtime_filters =
-        filters.iter().rev().filter_map(ProbeFilter::runtime_filter).filter(|(key, _)| are_ours(key)).collect();
-    ScanRequest::new(read, &Expr::all([filter].into_iter().chain(conditions)), delivered, runtime_filters)
+    let runtime_filter = |filter: &ProbeFilter| filter.runtime_filter().filter(|(key, _)| are_ours(key));
+    let runtime_filters = filters.iter().rev().filter_map(runtime_filter).collect();
+    let mut request =
+        ScanRequest::new(read, &Expr::all([filter].into_iter().chain(conditions)), delivered, runtime_filters)?;
+    for filter in filters {
+        for Keys { column: key, values, .. } in filter.keys().into_iter().filter(|keys| are_ours(&[keys.column])) {
+            let must_drop = runtime_filter(filter).is_none();
+            if let Some(&(position, _)) = read.iter().find(|(_, column)| *column == key)
+                && (values.len() <= MOST_LOCAL_KEYS || filter.runtime_filter().is_none())
+            {
+                request.among(position, &values, must_drop);
+            }
+        }
+    }
+    Ok(request)
 }

@@ -185,6 +185,7 @@ impl Campaign {
             ("auto", "on", "1"),
             ("broadcast", any(), "1"),
             ("shuffle", any(), "1"),
+            ("lookup", "on", "1"),
             ("auto", "on", wrong()),
             ("auto", "off", wrong()),
         ];

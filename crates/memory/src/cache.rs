@@ -50,6 +50,15 @@ impl<K: Eq + Hash, V: Clone> Cache<K, V> {
         state.reservation.resize(state.young_bytes + state.old_bytes);
         Ok(value)
     }
+
+    /// Says whether it had anything.
+    pub(crate) fn clear(&self) -> bool {
+        let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let had_any = state.reservation.bytes() > 0;
+        (state.young, state.old, state.young_bytes, state.old_bytes) = Default::default();
+        state.reservation.resize(0);
+        had_any
+    }
 }
 
 #[cfg(test)]

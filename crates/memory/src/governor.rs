@@ -12,7 +12,7 @@ use std::{
 use model::Result;
 use parking_lot::Mutex;
 
-use crate::{Backstop, SpillFile, Spooled, Watch, file_calls::await_lock, spill_file::Disk, watch};
+use crate::{Backstop, SpillFile, Spooled, Watch, file_calls::await_lock, hot_cache::Spare, spill_file::Disk, watch};
 
 /// An account that was refused counts as wanting a full share for this long. One that still needs memory asks again
 /// far sooner, with its next batch.
@@ -31,6 +31,8 @@ pub struct Governor {
     pub(crate) resting_bytes: AtomicUsize,
     /// Held while they are written out, which may take as long as the disk hangs.
     pub(crate) evicting: Mutex<()>,
+    /// Caches that are emptied when memory is short.
+    spare: Mutex<Vec<Weak<dyn Spare>>>,
     backstop: Mutex<Option<Backstop>>,
     withheld_bytes: AtomicUsize,
     admits: AtomicBool,
@@ -58,6 +60,7 @@ impl Governor {
             resting: Mutex::default(),
             resting_bytes: AtomicUsize::new(0),
             evicting: Mutex::default(),
+            spare: Mutex::default(),
             backstop: Mutex::default(),
             withheld_bytes: AtomicUsize::new(0),
             admits: AtomicBool::new(true),
@@ -104,7 +107,27 @@ impl Governor {
     /// Lets the backstop act. It is cheap enough to call for every batch.
     pub fn check(&self) {
         self.look();
+        if self.used_bytes() > self.open_bytes() || !self.admits.load(Relaxed) {
+            self.take_back_spare();
+        }
         self.make_room();
+    }
+
+    pub(crate) fn add_spare(&self, cache: Weak<dyn Spare>) {
+        let mut spare = self.spare.lock();
+        spare.retain(|cache| cache.strong_count() > 0);
+        spare.push(cache);
+    }
+
+    /// Says whether that has freed anything.
+    fn take_back_spare(&self) -> bool {
+        let caches: Vec<_> = self.spare.lock().iter().filter_map(Weak::upgrade).collect();
+        caches.iter().filter(|cache| cache.give_back()).count() > 0
+    }
+
+    /// Whether half of the pool would still be free. While it is, nobody is short.
+    pub(crate) fn is_ample(&self, more_bytes: usize) -> bool {
+        self.used_bytes().saturating_add(more_bytes) <= self.open_bytes() / 2
     }
 
     /// Writes out nothing, so it may be called under a spool's lock.
@@ -314,6 +337,8 @@ impl Reservation {
             demand.peak_bytes.fetch_max(demand.used_bytes.fetch_add(bytes, Relaxed) + bytes, Relaxed);
             self.bytes += bytes;
             governor.make_room();
+        } else if bytes <= demand.limit_bytes.saturating_sub(self.account.used_bytes()) && governor.take_back_spare() {
+            return self.try_grow(bytes);
         } else {
             self.account.claim_share();
         }

@@ -12,6 +12,7 @@ mod descriptors;
 mod disk_space;
 mod file_calls;
 mod governor;
+mod hot_cache;
 mod in_place;
 mod loan;
 mod long_steps;
@@ -23,6 +24,7 @@ mod watch;
 
 pub use backstop::Backstop;
 pub use cache::Cache;
+pub use hot_cache::HotCache;
 pub use ceiling::{allocating, freed, transferred};
 pub use cpu::{CpuMeter, thread_cpu_time};
 pub use descriptors::{FileDescriptor, HeldDescriptor};

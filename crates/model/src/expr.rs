@@ -161,6 +161,15 @@ impl Expr {
         }
     }
 
+    /// The column whose key hash it has in every row, if there is one.
+    pub fn hashes_as(&self) -> Option<Column> {
+        match self {
+            Self::Column(column) => Some(*column),
+            Self::Call { function: Function::Cast, args, ty } if args[0].ty().widens_to(*ty) => args[0].hashes_as(),
+            _ => None,
+        }
+    }
+
     pub fn ty(&self) -> Type {
         match self {
             Self::Column(Column { ty, .. }) | Self::Literal(_, ty) | Self::Call { ty, .. } => *ty,

@@ -119,6 +119,8 @@ pub enum Operator {
     Input,
     /// Delivers exactly the columns of its input.
     Exchange(Exchange),
+    /// Delivers exactly the columns of its input, which has no exchange. Only on the coordinator.
+    Fetch(Fetch),
     /// Keeps the order of its input.
     Filter(Expr),
     /// Keeps the order of its input. With no expressions it only chooses columns.
@@ -142,6 +144,28 @@ pub enum Operator {
     },
     /// Every input has the delivered columns' types, in order.
     Union,
+}
+
+impl Operator {
+    /// If only rows with certain key hashes in the column `key` are wanted of it: the column in which only the same are
+    /// wanted of its input at this position, provided that the input has that column.
+    pub fn source_of_key(&self, input: usize, key: Column) -> Option<Column> {
+        match self {
+            Self::Filter(_) => Some(key),
+            Self::Map(exprs) => exprs.iter().find(|it| it.0 == key).map_or(Some(key), |it| it.1.hashes_as()),
+            Self::Aggregate(it) => it.keys.contains(&key).then_some(key),
+            Self::Window(it) => it.partition.contains(&key).then_some(key),
+            Self::Join(it) => it.passes_keys_to(input).then_some(key),
+            _ => None,
+        }
+    }
+}
+
+impl Join {
+    /// Whether dropping rows of this input only drops the results that have them. Elsewhere it would leave others unmatched.
+    pub fn passes_keys_to(&self, input: usize) -> bool {
+        if input == 0 { self.kind != JoinKind::Full } else { self.kind == JoinKind::Inner }
+    }
 }
 
 /// The rows in this node's splits of a source.
@@ -199,6 +223,22 @@ pub struct Exchange {
     pub senders: Nodes,
     /// The nodes of the fragment that reads it.
     pub receivers: Nodes,
+}
+
+/// Runs its input on replicas of some shards, and brings the rows here. If a join above has few keys, it reads only
+/// their shards, and tells the scans there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// Its bytes are counted under this.
+    pub id: ExchangeId,
+    /// If given, no other shard gives a row. They are in order.
+    pub splits: Option<Vec<SplitId>>,
+    /// For each part of the key that tells a row's shard: the columns that hash as it, unless they are NULL.
+    pub key: Vec<Vec<Column>>,
+    /// With more rows than take this much memory, it fails with `TOO_MUCH_TO_FETCH`.
+    pub most_bytes: u32,
+    /// There is so little to do that one worker on each of as few nodes as possible does it best.
+    pub is_light: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -279,10 +319,10 @@ impl Plan {
         self.inputs.iter().for_each(|input| input.walk(visit));
     }
 
-    /// As `walk`, but it does not go below exchanges.
+    /// As `walk`, but it does not go below exchanges and fetches.
     pub fn walk_fragment<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
         visit(self);
-        if !matches!(self.operator, Operator::Exchange(_)) {
+        if !matches!(self.operator, Operator::Exchange(_) | Operator::Fetch(_)) {
             self.inputs.iter().for_each(|input| input.walk_fragment(visit));
         }
     }

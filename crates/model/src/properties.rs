@@ -22,6 +22,8 @@ pub struct Properties {
     pub hidden: BTreeSet<usize>,
     /// What a view's text calls the views that have been renamed since, by their positions among its sources.
     pub written_names: BTreeMap<usize, FullName>,
+    /// The columns that loads and compaction sort rows by. No reader relies on it.
+    pub cluster_by: Vec<usize>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -34,6 +36,7 @@ enum Property {
     Index(String, IndexHint),
     Hidden(usize),
     WrittenName(usize, FullName),
+    ClusterBy(Vec<usize>),
 }
 
 /// An expression that is stored as text, as a view is, and bound anew by each statement that needs it.
@@ -101,7 +104,10 @@ impl Properties {
 
     pub fn since(&self) -> ClusterVersion {
         // Every field is named, so that a new one cannot be added without its version.
-        let Self { comments: _, defaults: _, sequences: _, checks: _, indexes: _, hidden: _, written_names: _ } = self;
+        let Self { comments: _, defaults: _, sequences: _, checks: _, indexes: _, hidden: _, written_names: _, cluster_by } = self;
+        if !cluster_by.is_empty() {
+            return ClusterVersion::V3;
+        }
         if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
     }
 
@@ -159,6 +165,7 @@ impl From<Vec<Property>> for Properties {
                 Property::Index(name, index) => drop(all.indexes.insert(name, index)),
                 Property::Hidden(column) => drop(all.hidden.insert(column)),
                 Property::WrittenName(source, name) => drop(all.written_names.insert(source, name)),
+                Property::ClusterBy(columns) => all.cluster_by = columns,
             }
         }
         all
@@ -166,7 +173,7 @@ impl From<Vec<Property>> for Properties {
 }
 
 impl From<Properties> for Vec<Property> {
-    fn from(Properties { comments, defaults, sequences, checks, indexes, hidden, written_names }: Properties) -> Self {
+    fn from(Properties { comments, defaults, sequences, checks, indexes, hidden, written_names, cluster_by }: Properties) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
         stored.extend(defaults.into_iter().map(|(column, value)| Property::Default(column, value)));
         stored.extend(sequences.into_iter().map(|(column, sequence)| Property::Sequence(column, sequence)));
@@ -174,6 +181,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(indexes.into_iter().map(|(name, index)| Property::Index(name, index)));
         stored.extend(hidden.into_iter().map(Property::Hidden));
         stored.extend(written_names.into_iter().map(|(source, name)| Property::WrittenName(source, name)));
+        stored.extend((!cluster_by.is_empty()).then_some(Property::ClusterBy(cluster_by)));
         stored
     }
 }

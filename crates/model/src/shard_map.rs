@@ -53,6 +53,14 @@ impl Assignment {
         Ok(Self { starts: map.shards.iter().map(|shard| shard.start).collect(), shards, owners, replicas })
     }
 
+    /// The same shards, each on an imagined node that has its number. A plan that is right there is right on any replicas.
+    pub fn with_a_node_for_each_shard(&self) -> Self {
+        let shards: Vec<_> = self.shards.iter().map(|&(shard, _)| (shard, NodeId(shard.0))).collect();
+        let mut owners: Vec<_> = shards.iter().map(|&(_, owner)| owner).collect();
+        owners.sort_unstable();
+        Self { starts: self.starts.clone(), replicas: shards.len(), shards, owners }
+    }
+
     /// The position in `shards()` of the shard that holds this key hash.
     #[inline]
     pub fn position_of(&self, hash: u64) -> usize {

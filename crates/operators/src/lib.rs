@@ -34,7 +34,7 @@ use model::{
 
 use crate::limits::Limits;
 pub use crate::{
-    join::{ProbeFilter, RuntimeFilter},
+    join::{Keys, ProbeFilter, RuntimeFilter},
     workers::{merge, spread},
 };
 

@@ -108,4 +108,6 @@ pub enum JoinStrategy {
     Auto,
     Broadcast,
     Shuffle,
+    /// Tries a point plan whatever the estimates say, and is otherwise as `Auto`.
+    Lookup,
 }

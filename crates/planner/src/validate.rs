@@ -13,7 +13,7 @@ use itertools::Itertools;
 use model::{
     Assignment, Column, Distribution, Error, Expr, HeldId, NodeId, Result, Table, TableId,
     logical::JoinKind,
-    plan::{Exceptions, Exchange, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
+    plan::{Exceptions, Exchange, Fetch, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
 };
 
 use crate::{
@@ -138,6 +138,7 @@ impl Validator {
         check_columns(plan)?;
         let keeps = match plan.operator {
             Operator::Exchange(ref exchange) => return self.exchange(plan, exchange, nodes, wanted),
+            Operator::Fetch(ref fetch) => return self.fetch(plan, fetch, nodes, wanted),
             Operator::Limit { offset, count } => count.map(|count| count.saturating_add(offset)),
             Operator::Sort { count, .. } => count,
             _ => None,
@@ -206,7 +207,7 @@ impl Validator {
             Operator::Sort { count, .. } | Operator::Limit { offset: 0, count } => {
                 !replicated && wanted.is_some_and(|wanted| count.is_none_or(|count| count >= wanted))
             }
-            Operator::Limit { .. } | Operator::Exchange(_) => false,
+            Operator::Limit { .. } | Operator::Exchange(_) | Operator::Fetch(_) => false,
         };
         is_right.then_some(rows)
     }
@@ -243,6 +244,26 @@ impl Validator {
             }
             _ => false,
         }
+    }
+
+    /// Its input must be right with each shard on a node of its own, since any replicas may run it.
+    fn fetch(&self, plan: &Plan, fetch: &Fetch, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
+        let input = &plan.inputs[0];
+        require(nodes == [self.coordinator] && input.columns == plan.columns, "a fetch is out of place")?;
+        let mut needs_its_node = false;
+        input.walk(&mut |it| {
+            use Operator::*;
+            needs_its_node |= matches!(it.operator, Exchange(_) | Fetch(_) | Held { .. } | Input | Stamp(_));
+        });
+        require(!needs_its_node, "a fetch has an input that not every replica can run")?;
+        let (assignment, goal) = (Arc::new(self.assignment.with_a_node_for_each_shard()), self.goal.clone());
+        let by_shard = Self { assignment, goal, tables: self.tables.clone(), held: HashMap::new(), ..*self };
+        let listed = fetch.splits.as_ref().map(|splits| splits.iter().map(|split| NodeId(split.0)).collect_vec());
+        let rows = by_shard.fragment(input, listed.as_deref().unwrap_or(by_shard.assignment.owners()), wanted)?;
+        let tells = |(ours, part): (&Vec<Column>, &Part)| ours.iter().all(|&it| part.iter().any(|own| own.0 == it));
+        let is_routed_right = fetch.key.len() == rows.key.len() && fetch.key.iter().zip(&rows.key).all(tells);
+        require(fetch.key.is_empty() || is_routed_right, "a fetch would look for keys in the wrong shards")?;
+        Ok(Rows::on([self.coordinator], &[]))
     }
 
     fn exchange(&self, plan: &Plan, exchange: &Exchange, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
@@ -381,7 +402,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
         }
         &Operator::Exchange(Exchange { route: Route::ToNode(stamp), .. }) => (vec![stamp], and(vec![])),
         &Operator::Stamp(stamp) => (vec![], and(vec![stamp])),
-        Operator::Exchange(_) | Operator::Limit { .. } => (vec![], and(vec![])),
+        Operator::Exchange(_) | Operator::Fetch(_) | Operator::Limit { .. } => (vec![], and(vec![])),
         Operator::Filter(condition) => (condition.columns(), and(vec![])),
         Operator::Map(exprs) => {
             (exprs.iter().flat_map(|it| Expr::columns(&it.1)).collect(), and(exprs.iter().map(|it| it.0).collect()))

@@ -37,13 +37,14 @@ const SETTINGS: &[Setting] = &[
     Setting {
         name: "shardline.join_strategy",
         default: "auto",
-        expected: "auto, broadcast or shuffle",
+        expected: "auto, broadcast, shuffle or lookup",
         apply: |settings, value| {
             let value = value.to_lowercase();
             settings.planner.join_strategy = match value.as_str() {
                 "auto" => JoinStrategy::Auto,
                 "broadcast" => JoinStrategy::Broadcast,
                 "shuffle" => JoinStrategy::Shuffle,
+                "lookup" => JoinStrategy::Lookup,
                 _ => return None,
             };
             Some(value)

@@ -132,7 +132,12 @@ impl Shards {
         if table.distribution == Distribution::Replicated {
             shards = vec![snapshot.home_shard(table.id).id];
         }
-
+        let request = request.looking_up(table.key());
+        if let Some(hashes) = request.distribution_hashes() {
+            let mut homes: Vec<_> = hashes.iter().map(|&hash| snapshot.shard_at(hash).id).collect();
+            homes.dedup();
+            shards.retain(|shard| homes.contains(shard));
+        }
         self.scan_in_windows(snapshot.clone(), table, shards, request, workers, account).await
     }
 

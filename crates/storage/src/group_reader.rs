@@ -171,7 +171,7 @@ impl<'a> GroupReader<'a> {
     }
 }
 
-fn mask_of(rows: usize, set: impl Iterator<Item = u32>) -> BooleanBuffer {
+pub(crate) fn mask_of(rows: usize, set: impl Iterator<Item = u32>) -> BooleanBuffer {
     let mut mask = BooleanBufferBuilder::new(rows);
     mask.append_n(rows, false);
     set.for_each(|row| mask.set_bit(row as usize, true));
@@ -179,7 +179,7 @@ fn mask_of(rows: usize, set: impl Iterator<Item = u32>) -> BooleanBuffer {
 }
 
 /// Where the group stores the column at this position in the table, or the part of the id that comes after them.
-fn chunk<'a>(file: &SegmentFile, group: &'a Group, position: usize) -> Option<&'a Chunk> {
+pub(crate) fn chunk<'a>(file: &SegmentFile, group: &'a Group, position: usize) -> Option<&'a Chunk> {
     let (own, ids) = group.chunks.split_at(file.own_columns(group.chunks.len()));
     position.checked_sub(file.table_columns).map_or(own.get(position), |part| ids.get(part))
 }

@@ -11,6 +11,8 @@ mod deletions;
 mod disk;
 mod group_reader;
 mod index;
+mod key_index;
+mod keys;
 mod offsets;
 mod packing;
 mod page;

@@ -1,5 +1,6 @@
 use std::borrow::Cow;
 
+use arrow::array::{Array, ArrayRef};
 use model::{Column, Comparison, Expr, Function, Physical, Type, Value, long_numeric};
 
 use crate::index::Bounds;
@@ -41,6 +42,19 @@ impl Test {
     /// `position_of` has no answer for a column that is not stored.
     pub fn new(condition: &Expr, position_of: &impl Fn(Column) -> Option<usize>) -> Self {
         Self::parse(condition, position_of).unwrap_or(Self::Constant(Holds::Perhaps))
+    }
+
+    /// For a column of type `ty` whose values must be among these. It never says that all rows pass.
+    pub fn among(position: usize, ty: Type, values: &ArrayRef) -> Self {
+        let (ours, theirs) = (ty.arrow(), values.data_type());
+        if !(ours == *theirs || ours.is_integer() && theirs.is_integer()) || ty.physical() == Physical::KeyedBytes {
+            return Self::Constant(Holds::Perhaps);
+        }
+        let rows = (0..values.len()).filter(|&row| values.is_valid(row));
+        let mut values: Vec<_> = rows.map(|row| Value::from_array(values, row)).collect();
+        values.sort_unstable();
+        let operand = Operand { position, factor: 1, to_numeric: false, long_from_scale: None };
+        Self::All(vec![Self::In(operand, values), Self::Constant(Holds::Perhaps)])
     }
 
     fn parse(condition: &Expr, position_of: &impl Fn(Column) -> Option<usize>) -> Option<Self> {

@@ -5,10 +5,11 @@ use std::sync::{
 
 use arrow::{array::ArrayRef, datatypes::SchemaRef};
 use expression::Compiled;
-use model::{Column, Error, Expr, Result, Type, schema_of};
+use model::{Column, Error, Expr, Result, Type, hash::key_hashes, schema_of};
 
 use crate::{
     index::Bounds,
+    keys::{self, Keys},
     prune::{Holds, Test},
 };
 
@@ -27,6 +28,12 @@ pub struct ScanRequest {
     pub(crate) conditions: Vec<Condition>,
     pub(crate) delivered: Vec<usize>,
     pub(crate) schema: SchemaRef,
+    /// The shortest list comes first.
+    pub(crate) keys: Vec<Keys>,
+    /// Whether it may use and fill the caches of indexes and pages. Upkeep reads each file once, and must find its damage.
+    pub(crate) may_look_up: bool,
+    /// The position of the table's distribution key, if that is one column.
+    distribution_key: Option<usize>,
 }
 
 /// Given the keys of some rows, it lists in order those that may be of use. A scan is free to deliver others too.
@@ -49,7 +56,11 @@ pub(crate) enum Check {
 
 /// For how many more rows a runtime filter is skipped.
 #[derive(Default)]
-pub(crate) struct Backoff(AtomicUsize);
+pub(crate) struct Backoff {
+    left_rows: AtomicUsize,
+    /// The rows that pass will cross the network, so it is never skipped.
+    is_never: bool,
+}
 
 impl ScanRequest {
     /// `read` has the stored position of each column that is delivered or that the filter reads.
@@ -75,8 +86,9 @@ impl ScanRequest {
                 reads_strings: columns.iter().any(|c| c.ty.physical().varies_in_length()),
             })
         };
-        let mut conditions = Vec::new();
+        let (mut conditions, mut keys) = (Vec::new(), Vec::new());
         for expr in filter.clone().conjuncts() {
+            keys.extend(keys::listed(&expr).and_then(|(column, values)| Some(Keys::new(find(column)?, &values))));
             let test = Test::new(&expr, &|column| find(column).map(|at| read[at].0));
             let (columns, guarded) = (expr.columns(), expression::can_fail(&expr) || expression::is_volatile(&expr));
             conditions.push(condition(Check::Expr(Compiled::new(&expr, &columns)?), test, &columns, guarded)?);
@@ -94,9 +106,61 @@ impl ScanRequest {
         Ok(Self {
             columns: read.iter().map(|&(position, column)| (position, column.ty)).collect(),
             conditions,
+            keys,
+            may_look_up: false,
+            distribution_key: None,
             delivered: indexes(delivered)?,
             schema: schema_of(delivered.iter().map(|column| column.ty)),
         })
+    }
+
+    /// Says that only rows whose value in the column at this position hashes as one of `values` are of use. Unless it
+    /// `must_drop` the others, it is free to deliver them.
+    pub fn among(&mut self, position: usize, values: &ArrayRef, must_drop: bool) {
+        let Some(column) = self.columns.iter().position(|&(listed, _)| listed == position) else { return };
+        let (keys, ty) = (Keys::new(column, values), self.columns[column].1);
+        if must_drop {
+            let wanted = hashbrown::HashSet::<u64>::from_iter(keys.hashes.iter().copied());
+            let is_wanted = move |key: &[ArrayRef]| {
+                let hashes = (0..).zip(key_hashes(key, key[0].len()));
+                hashes.filter(|(_, hash)| wanted.contains(hash)).map(|(row, _)| row).collect()
+            };
+            let reads_strings = ty.physical().varies_in_length();
+            let after = self.conditions.partition_point(|it| !it.guarded && it.reads_strings <= reads_strings);
+            let condition = Condition {
+                check: Check::RuntimeFilter(Arc::new(is_wanted), Backoff { is_never: true, ..Backoff::default() }),
+                test: Test::among(position, ty, values),
+                inputs: vec![column],
+                schema: schema_of([ty]),
+                guarded: false,
+                reads_strings,
+            };
+            self.conditions.insert(after, condition);
+        }
+        self.keys.push(keys);
+    }
+
+    /// Makes it a statement's scan of a table with this distribution key.
+    pub fn looking_up(mut self, distribution_key: &[usize]) -> Self {
+        self.keys.sort_by_key(|keys| (keys.column, keys.hashes.len()));
+        self.keys.dedup_by_key(|keys| keys.column);
+        self.keys.sort_by_key(|keys| keys.hashes.len());
+        let distribution_key = if let &[only] = distribution_key { Some(only) } else { None };
+        Self { may_look_up: true, distribution_key, ..self }
+    }
+
+    /// The key hashes that the rows it wants are distributed by, in order, if it knows them.
+    pub fn distribution_hashes(&self) -> Option<&[u64]> {
+        self.keys.iter().find(|keys| self.distributes(keys)).map(|keys| &keys.hashes[..])
+    }
+
+    /// The hashes of those keys that can be in a segment with these lowest and highest key hashes.
+    pub(crate) fn hashes_in<'a>(&self, keys: &'a Keys, hashes: (u64, u64)) -> &'a [u64] {
+        if self.distributes(keys) { keys.within(hashes) } else { &keys.hashes }
+    }
+
+    fn distributes(&self, keys: &Keys) -> bool {
+        self.distribution_key == Some(self.columns[keys.column].0)
     }
 
     /// Whether rows within these bounds could pass the filter.
@@ -108,10 +172,11 @@ impl ScanRequest {
 impl Backoff {
     /// Whether these rows pass unseen.
     pub fn lasts(&self, rows: usize) -> bool {
-        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(rows)).is_ok()
+        self.left_rows.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(rows)).is_ok()
     }
 
     pub fn judge(&self, seen_rows: usize, kept_rows: usize) {
-        self.0.store(if kept_rows * USEFUL_ONE_IN > seen_rows { seen_rows * BACKOFF_TIMES } else { 0 }, Relaxed);
+        let is_useless = !self.is_never && kept_rows * USEFUL_ONE_IN > seen_rows;
+        self.left_rows.store(if is_useless { seen_rows * BACKOFF_TIMES } else { 0 }, Relaxed);
     }
 }

@@ -1,3 +1,6 @@
+mod find;
+mod pick;
+
 use std::{
     path::PathBuf,
     sync::{
@@ -7,23 +10,25 @@ use std::{
 };
 
 use arrow::{
-    array::{BooleanBufferBuilder, RecordBatch},
+    array::{ArrayRef, BooleanBufferBuilder, RecordBatch},
     buffer::BooleanBuffer,
     compute::concat_batches,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture};
-use memory::{Account, Cache};
+use memory::{Account, Cache, HotCache};
 use model::{
     BATCH_BYTES, BATCH_ROWS, Batches, Column, ColumnId, Expr, Result, RowIds, SegmentKind, SqlState, Type,
     hash::key_hashes,
 };
 
+use self::{find::Found, pick::Picked};
 use crate::{
     Fingerprint, ScanRequest,
     chunk_reader::PageSource,
     group_reader::GroupReader,
     index::{Bounds, Extent, Group, Index, Summary},
+    key_index::KeyIndex,
     open_file,
 };
 
@@ -36,12 +41,20 @@ const LEAST_GROUP_COST_ROWS: usize = 1024;
 /// Workers take turns at row groups that need more than this part of the pool. Only very wide tables have such groups.
 const LARGE_GROUP_ONE_IN: usize = 4;
 
+/// The parts of the pool that indexes of keys and decoded pages may take, while no statement wants them.
+const KEY_INDEXES_ONE_IN: usize = 8;
+const PAGES_ONE_IN: usize = 4;
+
 /// Reads segments, and remembers their indexes from one scan to the next.
 #[derive(Clone)]
 pub struct Scanner {
     indexes: Arc<Cache<Fingerprint, Arc<Index>>>,
     /// Which rows of a segment are live.
     live: Arc<Cache<Files, Arc<BooleanBuffer>>>,
+    /// By the column's position.
+    key_indexes: Arc<HotCache<(Fingerprint, usize), Arc<KeyIndex>>>,
+    /// Decoded, by their offsets in the file.
+    pages: Arc<HotCache<(Fingerprint, u64), ArrayRef>>,
 }
 
 /// Tells a segment and the deletion vectors that bear on it. Two segments may have equal files, but never equal ids.
@@ -122,13 +135,21 @@ struct Source {
     index: Extent,
     /// Workers that read the segment at the same time work out its live rows once.
     live: tokio::sync::Mutex<Weak<BooleanBuffer>>,
+    /// All workers must agree on whether it is scanned, or its rows are looked up. The one with its first group takes them.
+    found: tokio::sync::OnceCell<Option<parking_lot::Mutex<Option<Found>>>>,
     /// The numbers that its row groups have among those of all sources.
     groups: std::ops::Range<usize>,
 }
 
 impl Scanner {
     pub fn new(cache_bytes: usize, account: &Account) -> Self {
-        Self { indexes: Arc::new(Cache::new(cache_bytes, account)), live: Arc::new(Cache::new(cache_bytes, account)) }
+        let pool_bytes = account.governor().pool_bytes();
+        Self {
+            indexes: Arc::new(Cache::new(cache_bytes, account)),
+            live: Arc::new(Cache::new(cache_bytes, account)),
+            key_indexes: HotCache::new(pool_bytes / KEY_INDEXES_ONE_IN, account),
+            pages: HotCache::new(pool_bytes / PAGES_ONE_IN, account),
+        }
     }
 
     /// The rows of `files` that no deletion vector among them names and that pass the scan's filter, in at least one
@@ -197,8 +218,8 @@ impl Scanner {
             let summary = Summary::decode(&file.summary, &file.path)?;
             let summarized = &summary.columns[..file.own_columns(summary.columns.len())];
             if request.may_match(|column| summarized.get(column).unwrap_or(&Bounds::UNKNOWN)) {
-                let (index, live) = (summary.index, Default::default());
-                sources.push(Source { position, file, index, live, groups: groups..groups + summary.groups });
+                let (index, (live, found)) = (summary.index, Default::default());
+                sources.push(Source { position, file, index, live, found, groups: groups..groups + summary.groups });
                 groups += summary.groups;
             }
         }
@@ -222,6 +243,20 @@ impl Work {
         let group = self.groups.next.fetch_add(1, Relaxed);
         let source = self.sources.get(self.sources.partition_point(|source| source.groups.end <= group))?;
         Some((source, group - source.groups.start))
+    }
+
+    /// Says whether the source's rows are looked up instead of scanned. With its first group, it adds them to `picked`.
+    async fn pick<'a>(&self, source: &'a Source, group: usize, picked: &mut Picked<'a>, account: &Account) -> Result<bool> {
+        let find = async || Result::<_>::Ok(self.find(source, account).await?.map(|found| Some(found).into()));
+        let Some(found) = source.found.get_or_try_init(find).await? else { return Ok(false) };
+        self.groups.set_taken(source.groups.end);
+        let found = found.lock().take_if(|found| group == 0 && !found.rows.is_empty());
+        if let Some(Found { index, rows }) = found {
+            let wanted = self.wanted(source, account).await?;
+            let is_wanted = |row: &u32| wanted.as_ref().is_none_or(|bits| bits.value(*row as usize));
+            picked.add(source, &index, rows.into_iter().filter(is_wanted));
+        }
+        Ok(true)
     }
 
     fn open(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {
@@ -316,7 +351,28 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
         let mut output = Coalescer::default();
         let mut current: Option<(usize, (PageSource, Arc<Index>))> = None;
         let (mut wanted, mut unyielded_rows) = (None, 0);
-        while let Some((source, group)) = work.take_group() {
+        let mut picked = Picked::default();
+        loop {
+            let next = work.take_group();
+            let mut is_picked = false;
+            if let Some((source, group)) = next {
+                is_picked = work.pick(source, group, &mut picked, &account).await?;
+            }
+            if !is_picked || picked.rows() >= BATCH_ROWS / 4 {
+                while picked.rows() > 0 {
+                    reservation.resize(Picked::MEMORY_BYTES + output.bytes);
+                    let batch = picked.take(&work).await?.map(|batch| output.push(batch)).transpose()?.flatten();
+                    reservation.resize(output.bytes);
+                    if let Some(batch) = batch {
+                        yield batch;
+                    }
+                }
+            }
+            let Some((source, group)) = next else { break };
+            if is_picked {
+                tokio::task::consume_budget().await;
+                continue;
+            }
             let opened = match current.take().filter(|(position, _)| *position == source.position) {
                 Some((_, opened)) => opened,
                 None => {

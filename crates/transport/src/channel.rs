@@ -77,6 +77,12 @@ impl Sender {
         self.send_as(Kind::LastMessage, message).await
     }
 
+    /// Ends once nobody will read what is sent.
+    pub async fn closed(&mut self) {
+        // No window is ever that wide.
+        let _ = poll_fn(|context| self.end.poll_window(context, usize::MAX)).await;
+    }
+
     async fn send_as(&mut self, kind: Kind, message: Bytes) -> Result<()> {
         self.flush(Kind::Message).await?;
         self.unsent = Some(message);

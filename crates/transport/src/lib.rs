@@ -73,10 +73,12 @@ pub enum Service {
     Tickets,
     /// The transport's own: it carries connections between two other nodes whose link is lost.
     Relay,
+    /// The calls by which a selective query fetches its rows.
+    Fetch,
 }
 
 impl Service {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Raft,
         Self::Catalog,
         Self::Join,
@@ -86,6 +88,7 @@ impl Service {
         Self::History,
         Self::Tickets,
         Self::Relay,
+        Self::Fetch,
     ];
 
     fn is_urgent(self) -> bool {

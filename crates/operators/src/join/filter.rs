@@ -5,8 +5,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use arrow::array::{ArrayRef, RecordBatch};
-use model::{Column, Comparison, Expr, Function, Type, Value};
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    compute::concat,
+};
+use model::{Column, Comparison, Expr, Function, Type, Value, form::flatten};
 
 use super::{codes::KeyRanges, shape::Shape, table::Table};
 use crate::batch::canonical_arrays;
@@ -17,27 +20,75 @@ const MOST_LISTED_KEYS: usize = 64;
 /// Of the lists of all keys together. Each worker's scan makes several copies of them, which nobody reserves.
 const MOST_LISTED_BYTES: usize = 64 << 10;
 
+/// A build side of up to this many rows hands its keys over, for a scan to look them up. They may take this much together.
+const MOST_LOOKED_UP_KEYS: usize = 32 << 10;
+const MOST_LOOKED_UP_BYTES: usize = 512 << 10;
+
 /// Conditions that every probe row of any use meets. A scan below may prune and filter by them, or ignore them.
 #[derive(Clone, Default)]
 pub struct ProbeFilter {
     conditions: Arc<OnceLock<Vec<Expr>>>,
     runtime_filter: Arc<OnceLock<(Vec<Column>, RuntimeFilter)>>,
+    keys: Arc<OnceLock<Vec<Keys>>>,
+    /// For each key column that can still be told here: a column that hashes as it does. None at the join itself.
+    stand_ins: Option<Vec<(Column, Column)>>,
+}
+
+/// Values that a column must hash as. They may be of a wider type than the column.
+#[derive(Clone)]
+pub struct Keys {
+    pub column: Column,
+    pub ty: Type,
+    pub values: ArrayRef,
 }
 
 /// From the key columns of some probe rows to the positions of those that may have a match, in order.
 pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
 
 impl ProbeFilter {
+    /// For a join whose probe side has these key columns.
+    pub fn on(key: impl IntoIterator<Item = Column>) -> Self {
+        Self { stand_ins: Some(key.into_iter().map(|column| (column, column)).collect()), ..Self::default() }
+    }
+
+    /// That of a join on another node, which has sent its `keys`.
+    pub fn of_keys(keys: Keys) -> Self {
+        let filter = Self::on([keys.column]);
+        Self { keys: Arc::new(vec![keys].into()), ..filter }
+    }
+
+    /// The same filter below an operator. `source` gives the column of its input that hashes as one that it delivers.
+    pub fn below(&self, source: impl Fn(Column) -> Option<Column>) -> Option<Self> {
+        let stand_ins = self.stand_ins.iter().flatten().filter_map(|&(key, above)| Some((key, source(above)?)));
+        let stand_ins = Some(Vec::from_iter(stand_ins)).filter(|stand_ins| !stand_ins.is_empty())?;
+        Some(Self { stand_ins: Some(stand_ins), ..self.clone() })
+    }
+
+    /// Some columns, each with its value in every row of the build side. A probe row is of use only if it hashes as one of
+    /// those rows does in all of them. There are none in the cases that have no conditions, nor if the build side is large.
+    pub fn keys(&self) -> Vec<Keys> {
+        let keys = self.keys.get().into_iter().flatten();
+        keys.filter_map(|keys| Some(Keys { column: self.stand_in(keys.column)?, ..keys.clone() })).collect()
+    }
+
+    fn stand_in(&self, key: Column) -> Option<Column> {
+        self.stand_ins.as_ref().map_or(Some(key), |all| all.iter().find(|it| it.0 == key).map(|it| it.1))
+    }
+
+    fn has_all(&self, columns: &[Column]) -> bool {
+        columns.iter().all(|&column| self.stand_in(column) == Some(column))
+    }
+
     /// Each reads one column of the probe side. There are none until the build side has been read, and none for a join
     /// that delivers probe rows without a match.
     pub fn conditions(&self) -> Vec<Expr> {
-        self.conditions.get().cloned().unwrap_or_default()
+        self.conditions.get().into_iter().flatten().filter(|it| self.has_all(&it.columns())).cloned().collect()
     }
 
     /// The probe side's key columns, and a cheap test that few rows without a match pass. There is none in the cases
     /// that have no conditions, nor if the build side has spilled.
     pub fn runtime_filter(&self) -> Option<(Vec<Column>, RuntimeFilter)> {
-        self.runtime_filter.get().cloned()
+        self.runtime_filter.get().filter(|(key, _)| self.has_all(key)).cloned()
     }
 
     /// `table` has all of the build side. The runtime filter does not keep it alive.
@@ -81,5 +132,22 @@ impl ProbeFilter {
             }
         }
         self.conditions.get_or_init(|| conditions);
+        self.keys.get_or_init(|| batches.map(|batches| keys_of(shape, batches)).unwrap_or_default());
     }
+}
+
+fn keys_of(shape: &Shape, batches: &[RecordBatch]) -> Vec<Keys> {
+    let is_small = batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= MOST_LOOKED_UP_KEYS;
+    let mut left_bytes = MOST_LOOKED_UP_BYTES;
+    let values = |key: usize| {
+        let mut arrays = Vec::new();
+        for batch in batches {
+            arrays.push(flatten(batch.column(shape.build.keys[key])));
+            left_bytes = left_bytes.checked_sub(arrays.last()?.to_data().get_slice_memory_size().ok()?)?;
+        }
+        let values = concat(&Vec::from_iter(arrays.iter().map(AsRef::as_ref))).ok()?;
+        let column = shape.probe.columns[shape.probe.keys[key]];
+        Some(Keys { column, ty: column.ty, values })
+    };
+    (0..shape.nulls_match.len()).filter(|&key| is_small && !shape.nulls_match[key]).filter_map(values).collect()
 }

@@ -21,7 +21,7 @@ use std::sync::{
 
 use arrow::array::RecordBatch;
 use async_stream::try_stream;
-pub use filter::{ProbeFilter, RuntimeFilter};
+pub use filter::{Keys, ProbeFilter, RuntimeFilter};
 use futures::{FutureExt, StreamExt};
 use model::{
     Batches, Result, Type,

@@ -63,11 +63,7 @@ pub fn is_not_null(column: Column) -> Expr {
 
 /// The column whose key hash `expr` has in every row, if there is one.
 pub fn hashes_as(expr: &Expr) -> Option<Column> {
-    match expr {
-        Expr::Column(column) => Some(*column),
-        Expr::Call { function: Function::Cast, args, ty } if args[0].ty().widens_to(*ty) => hashes_as(&args[0]),
-        _ => None,
-    }
+    expr.hashes_as()
 }
 
 /// The two sides of `=` or of IS NOT DISTINCT FROM, and whether NULLs match.

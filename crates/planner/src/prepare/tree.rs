@@ -14,6 +14,7 @@ use crate::{
     costing::{estimate::Estimate, selectivity},
     prepare::{
         conditions::{is_movable, is_not_null, is_worth_substituting, substitute},
+        early_limit::limit_early,
         graph::Graph,
         late,
         normalize::push,
@@ -206,9 +207,12 @@ impl Lowering<'_> {
     }
 
     /// Gives `limit` its inputs.
-    fn limit(&mut self, input: Logical, mut limit: Limit, columns: &[Column]) -> Limit {
+    fn limit(&mut self, mut input: Logical, mut limit: Limit, columns: &[Column]) -> Limit {
         let (order, first) = (&limit.order, limit.count.map(|count| count.saturating_add(limit.offset)));
         let wanted = columns.iter().copied().chain(order.iter().map(|key| key.column)).collect_vec();
+        if first.is_some_and(|first| limit_early(&mut input, order, first)) {
+            return Limit { inputs: vec![self.lower(input, &wanted)], ..limit };
+        }
         // The copy that `late` makes reads nothing but its keys, and so is not copied in its turn.
         let is_wide = columns.iter().any(|column| order.iter().all(|key| key.column != *column));
         let ways = |this: &mut Self, input: Logical| {

@@ -33,6 +33,8 @@ pub struct Explainer<'a> {
     /// The shared results that have been shown.
     shown: Vec<Origin>,
     expected_bytes: f64,
+    /// Below a fetch, a plan's nodes stand for shards.
+    has_fetched: bool,
 }
 
 impl<'a> Explainer<'a> {
@@ -42,7 +44,7 @@ impl<'a> Explainer<'a> {
         node_name: &'a dyn Fn(NodeId) -> String,
         techniques: Techniques,
     ) -> Self {
-        Self { names, context, node_name, techniques, lines: vec![], shown: vec![], expected_bytes: 0.0 }
+        Self { names, context, node_name, techniques, lines: vec![], shown: vec![], expected_bytes: 0.0, has_fetched: false }
     }
 
     pub fn expected(mut self, plan: &Candidate) -> Vec<String> {
@@ -99,6 +101,10 @@ impl<'a> Explainer<'a> {
         if !self.techniques.is_empty() {
             self.lines.push(format!("Techniques: {}", self.techniques));
         }
+    }
+
+    pub fn most_nodes(&self) -> f64 {
+        self.context.assignment.owners().len().max(1) as f64
     }
 
     pub fn holders(&self, held: &Candidate) -> f64 {
@@ -173,6 +179,7 @@ impl<'a> Explainer<'a> {
             }
             Step::Exchange(.., wire_bytes) => {
                 below = plan.inputs[0].nodes();
+                self.has_fetched |= plan.is_fetch();
                 self.expected_bytes += wire_bytes;
                 figures += &format!(", {}", bytes(*wire_bytes));
             }
@@ -208,6 +215,10 @@ impl<'a> Explainer<'a> {
             Step::Source(operator, name) => self.source(operator, name),
             Step::Local(operator) => self.operator(operator),
             Step::Join(join, build, _) => self.join(plan, join, *build),
+            Step::Exchange(..) if plan.is_fetch() => match plan.inputs[0].nodes() {
+                1.0 => "Fetch from 1 shard".into(),
+                shards => format!("Fetch from up to {shards} shards"),
+            },
             Step::Exchange(route, exceptions, _) => {
                 let kind = match route {
                     Route::Gather => "Gather".into(),
@@ -295,6 +306,7 @@ impl<'a> Explainer<'a> {
             .iter()
             .filter_map(|it| if let Step::Exchange(route, ..) = &it.arrival()?.step { Some(route) } else { None });
         let strategy = match routes.collect_vec()[..] {
+            _ if plan.inputs[usize::from(build == Side::Left)].is_fetch() => "by key",
             [Route::Broadcast] => "broadcast",
             [Route::ToNode(_)] => "lookup",
             [Route::Gather, ..] => "gathered",
@@ -315,7 +327,7 @@ impl<'a> Explainer<'a> {
     fn partitioning(&self, partitioning: &Partitioning) -> String {
         let nodes = partitioning.nodes().len();
         let few =
-            if nodes == self.context.assignment.owners().len() { String::new() } else { format!(", {nodes} nodes") };
+            if self.has_fetched || nodes == self.context.assignment.owners().len() { String::new() } else { format!(", {nodes} nodes") };
         let part = |part| {
             let columns = partitioning.key.iter().filter(|it| it.part == part);
             columns

@@ -155,7 +155,7 @@ impl Part {
         Self {
             kind,
             title: explainer.title(plan, nodes),
-            nodes: nodes as u32,
+            nodes: nodes.min(explainer.most_nodes()) as u32,
             expected_rows: plan.rows() as u64,
             rows: None,
             cpu_micros: None,

@@ -95,7 +95,7 @@ impl Search<'_> {
 
     /// The ways to bring rows that agree in `keys` together.
     pub fn regroup(&self, input: &Arc<Candidate>, keys: &[Column]) -> Vec<Arc<Candidate>> {
-        if keys.is_empty() {
+        if keys.is_empty() || self.point.is_some() {
             return vec![self.collect(input)];
         }
         let places = self.destinations(&[(input, keys)]);

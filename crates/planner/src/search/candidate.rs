@@ -152,6 +152,11 @@ impl Candidate {
         matches!(self.step, Step::Exchange(..))
     }
 
+    /// Whether it is a gather of a point plan.
+    pub fn is_fetch(&self) -> bool {
+        self.technique == Some(Technique::PointLookups)
+    }
+
     /// For an input of a join: the exchange that brings its rows, which may have been merged since.
     pub fn arrival(&self) -> Option<&Self> {
         let mut plan = self;

@@ -28,6 +28,9 @@ pub struct Group {
 
 impl Search<'_> {
     pub fn joins(&self, graph: &Graph) -> Choices {
+        if self.point.is_some() {
+            return self.point_joins(graph, &self.units(graph));
+        }
         let mut groups: HashMap<Set, Group> = self.units(graph).into_iter().map(|group| (group.set, group)).collect();
         let mut sets = groups.keys().copied().sorted().collect_vec();
         let kept = self.knowledge.order.iter().filter(|it| it.graph == graph.id).unique();

@@ -19,6 +19,7 @@ use crate::{
 impl Search<'_> {
     /// The plans of `limit` over any one of `inputs`, and the rows that it has to choose from.
     pub fn limit_of(&self, inputs: &[LogicalNode], limit: &Limit, columns: &[Column]) -> (Choices, f64) {
+        let inputs = if self.point.is_some() { &inputs[..1] } else { inputs };
         let inputs = inputs.iter().map(|input| self.plan(input, &Learned::default())).collect_vec();
         let plain = inputs[0].iter().map(|input| self.limit(input, limit, columns));
         let late = inputs[1..].iter().flat_map(Choices::iter).map(|input| self.limit(input, limit, columns));

@@ -34,7 +34,7 @@ use crate::{
     },
     prepare::tree::{Kind, LogicalNode, Scan},
     stages::{held::Knowledge, learned::Learned},
-    technique::once::Twin,
+    technique::{once::Twin, point::Point},
 };
 
 /// The rows of a COPY are not known until they have come. They are priced as a load worth spreading.
@@ -48,6 +48,8 @@ pub struct Search<'a> {
     pub owners: Arc<[NodeId]>,
     pub knowledge: &'a Knowledge,
     pub spare: Spare,
+    /// Set while it looks for a point plan.
+    pub point: Option<Point>,
     pub twins: &'a [Twin],
     /// How often keys have been passed into a subquery on trial.
     pub passes: Cell<usize>,
@@ -149,7 +151,7 @@ impl Search<'_> {
         }
         // A replicated table is small, and every plan reads it alike.
         let cost = if plan.partitioning.is_replicated() { 0.0 } else { cost::scan(values, plan.nodes()) };
-        Candidate { cost, ..plan }
+        self.point_priced(Candidate { cost, ..plan })
     }
 
     /// The shards that can hold rows which pass `filter`, unless all can, and how a scan of them is partitioned.
@@ -234,7 +236,7 @@ impl Search<'_> {
         let everywhere = Place::Owners(self.owners.clone());
         let place = if inputs.iter().all(|input| input.partitioning.is_replicated()) {
             Place::Anywhere
-        } else if inputs.iter().any(|input| on_owners(input) && input.nodes() > 1.0) {
+        } else if self.point.is_none() && inputs.iter().any(|input| on_owners(input) && input.nodes() > 1.0) {
             for input in inputs.iter_mut().filter(|input| !on_owners(input)) {
                 *input = self.shuffle(input, &input.estimate.delivered(), &everywhere);
             }

@@ -44,6 +44,10 @@ impl Search<'_> {
         if input.partitioning.is_replicated() || input.partitioning.only_node() == Some(node) {
             return input.placed(single);
         }
+        if self.point.is_some() {
+            let fetched = exchange(input, Route::Gather, single, Traffic::default());
+            return Arc::new(self.point_priced(Arc::unwrap_or_clone(fetched)));
+        }
         let traffic = Traffic::gather(&input.estimate, input.nodes(), self.owners.len() as f64);
         exchange(input, Route::Gather, single, traffic)
     }

@@ -19,7 +19,7 @@ use self::{
     sample::Sample,
 };
 use crate::{
-    Context, Forecast, Goal, Outline, Technique, Techniques,
+    Context, Forecast, Goal, JoinStrategy, Outline, Technique, Techniques,
     costing::common::CommonValues,
     prepare::{
         conditions::any,
@@ -34,7 +34,7 @@ use crate::{
         Search, Spare,
         candidate::{Candidate, Choices, Origin, Step},
     },
-    technique::once::{self, Twin},
+    technique::{once::{self, Twin}, point::{self, Point}},
     validate::Validator,
 };
 
@@ -53,6 +53,8 @@ pub struct Planner {
     twins: Vec<Twin>,
     /// Those that were applied before the search.
     techniques: Techniques,
+    /// Whether a point plan is taken whatever its estimates.
+    insists_on_point: bool,
     goal: Goal,
     context: Context,
     knowledge: Knowledge,
@@ -81,6 +83,10 @@ impl Round {
 
 impl Planner {
     pub fn new(query: Query, goal: Goal, mut context: Context) -> Result<Self> {
+        let insists_on_point = context.settings.join_strategy == JoinStrategy::Lookup;
+        if insists_on_point {
+            context.settings.join_strategy = JoinStrategy::Auto;
+        }
         let scale = context.settings.size_scale;
         for stats in context.stats.values_mut().filter(|_| scale != 1.0).map(Arc::make_mut) {
             stats.rows = (stats.rows as f64 * scale) as u64;
@@ -131,6 +137,7 @@ impl Planner {
             spare: Spare { buckets, stamps },
             twins,
             techniques,
+            insists_on_point,
             goal,
             context,
             knowledge,
@@ -167,6 +174,9 @@ impl Planner {
 
     /// About how many rows one node will handle, by the plan of the stage last given out and of all that follows it.
     pub fn rows_per_node(&self) -> f64 {
+        if let Some(round) = self.rounds.last().filter(|round| round.plan.any(&Candidate::is_fetch)) {
+            return Point::new(&self.context).rows_per_node(&round.plan);
+        }
         let mut rows = 0.0;
         let mut add = |candidate: &Candidate| {
             rows += candidate.rows() / candidate.nodes();
@@ -233,22 +243,41 @@ impl Planner {
 
     /// The cheapest plan for all that has not been computed yet.
     fn search(&self) -> Arc<Candidate> {
-        let plan = self.search_in(&self.context);
+        if let Some(plan) = self.point_plan() {
+            return plan;
+        }
+        let plan = self.search_in(&self.context, None);
         if !once::shares_in_vain(&plan) {
             return plan;
         }
         let mut context = self.context.clone();
         context.settings.without = context.settings.without.with(Technique::BroadcastOnce);
-        self.search_in(&context)
+        self.search_in(&context, None)
     }
 
-    fn search_in(&self, context: &Context) -> Arc<Candidate> {
-        let owners = self.context.assignment.owners().into();
+    fn point_plan(&self) -> Option<Arc<Candidate>> {
+        let Context { settings, replicated_from, assignment, .. } = &self.context;
+        let is_allowed = settings.is_free() && settings.uses(Technique::PointLookups) && !settings.keeps_join_order;
+        let is_possible = matches!(self.goal, Goal::Answer)
+            && self.rounds.is_empty()
+            && self.shared.iter().all(Option::is_none)
+            && replicated_from.is_none()
+            && !assignment.shards().is_empty();
+        let is_likely = || self.root.scans().iter().any(|scan| scan.estimate.rows <= point::MOST_ROWS);
+        (is_allowed && is_possible && (self.insists_on_point || is_likely())).then_some(())?;
+        let point = Point::new(&self.context);
+        let plan = self.search_in(&Point::imagined(&self.context), Some(point));
+        (point::is_legal(&plan) && (self.insists_on_point || point.is_small(&plan, &self.context))).then_some(plan)
+    }
+
+    fn search_in(&self, context: &Context, point: Option<Point>) -> Arc<Candidate> {
+        let owners = context.assignment.owners().into();
         let mut search = Search {
             context,
             owners,
             knowledge: &self.knowledge,
             spare: self.spare,
+            point,
             twins: &self.twins,
             passes: 0.into(),
             shared: vec![],
@@ -270,6 +299,7 @@ impl Planner {
                 let all = self.context.assignment.owners().iter().copied().merge([self.context.coordinator]);
                 listed(&all.dedup().collect_vec(), &self.context.assignment)
             }
+            _ if candidate.any(&Candidate::is_fetch) => Nodes::Listed(vec![self.context.coordinator]),
             _ => self.nodes_of(candidate),
         };
         Job { plan: self.emit(candidate, &nodes), nodes, sink }
@@ -294,6 +324,11 @@ impl Planner {
         let operator = match &candidate.step {
             Step::Source(operator, _) | Step::Local(operator) => Operator::clone(operator),
             Step::Join(join, build, _) => Operator::Join(Join { build: *build, ..Join::clone(join) }),
+            Step::Exchange(..) if candidate.is_fetch() => {
+                self.exchanges += 1;
+                let (id, shards) = (ExchangeId(self.exchanges), self.context.assignment.shards().len());
+                Point::new(&self.context).operator(id, &candidate.inputs[0], shards)
+            }
             Step::Exchange(route, exceptions, _) => {
                 below = self.nodes_of(&candidate.inputs[0]);
                 self.exchanges += 1;

@@ -3,6 +3,7 @@
 pub mod local_replicas;
 pub mod lookup_join;
 pub mod once;
+pub mod point;
 pub mod reduce;
 pub mod shrink;
 pub mod skew;
@@ -29,9 +30,10 @@ pub enum Technique {
     Sampling,
     LocalReplicas,
     Thresholds,
+    PointLookups,
 }
 
-const NAMES: [(Technique, &str); 15] = [
+const NAMES: [(Technique, &str); 16] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -47,11 +49,12 @@ const NAMES: [(Technique, &str); 15] = [
     (Technique::Sampling, "sampling"),
     (Technique::LocalReplicas, "local_copies"),
     (Technique::Thresholds, "thresholds"),
+    (Technique::PointLookups, "point_lookups"),
 ];
 
 /// A set of techniques. As text, it is their names with commas between them, or `none`, or `all`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Techniques(u16);
+pub struct Techniques(u32);
 
 impl Techniques {
     pub fn has(self, technique: Technique) -> bool {

@@ -189,7 +189,7 @@ fn every_query_is_valid_under_every_strategy() {
         for (name, text) in queries() {
             let stage = warehouse.planner(&text).next_stage().unwrap().unwrap();
             let is_forbidden = |route: &Route| match strategy {
-                JoinStrategy::Auto => false,
+                JoinStrategy::Auto | JoinStrategy::Lookup => false,
                 JoinStrategy::Shuffle => *route == Route::Broadcast,
                 // Only query 21 has a full join, for which no broadcast is legal.
                 JoinStrategy::Broadcast => matches!(route, Route::ToShards(_)) && !name.starts_with("21"),

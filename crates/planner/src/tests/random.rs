@@ -64,6 +64,9 @@ fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) 
     context.settings.adaptive = rng.random_bool(0.7);
     let forced = *[JoinStrategy::Broadcast, JoinStrategy::Shuffle].choose(&mut rng).unwrap();
     context.settings.join_strategy = if rng.random_bool(0.25) { forced } else { JoinStrategy::Auto };
+    if seed % 4 == 1 && context.settings.is_free() {
+        context.settings.join_strategy = JoinStrategy::Lookup;
+    }
     // With its rivals away, even a technique that seldom wins gets its turn.
     if rng.random_bool(0.3) {
         context.settings.without = Technique::all().filter(|_| rng.random_bool(0.3)).collect();

@@ -89,6 +89,15 @@ impl Simulator {
                 // No order survives an exchange.
                 literal(parts.flat_map(|part| part.rows).rev().collect())
             }
+            Operator::Fetch(fetch) => {
+                let by_shard = Arc::new(self.assignment.with_a_node_for_each_shard());
+                let real = std::mem::replace(&mut self.assignment, by_shard.clone());
+                let is_read = |it: &&NodeId| fetch.splits.as_ref().is_none_or(|only| only.contains(&SplitId(it.0)));
+                let shards = by_shard.owners().iter().filter(is_read);
+                let rows = shards.flat_map(|&shard| self.plan(&plan.inputs[0], shard).rows).rev().collect();
+                self.assignment = real;
+                literal(rows)
+            }
             Operator::Stamp(stamp) => input(0).map(&[(*stamp, Expr::Literal(Value::Int(node.0.into()), stamp.ty))]),
             Operator::Filter(condition) => input(0).filter(condition),
             Operator::Map(exprs) => input(0).map(exprs),

@@ -1,0 +1,166 @@
+//! A fetch brings a few rows to the coordinator, by one call to each node that it needs.
+//!
+//! Unlike an exchange, it starts only when its rows are asked for. By then the join above it knows its keys, which choose
+//! the shards, and which the scans there look up. No other node hears of the query.
+
+mod route;
+mod serve;
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{RecordBatch, UInt32Array},
+    compute::take_record_batch,
+};
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
+use memory::Reservation;
+use model::{
+    AttemptId, Batches, Column, Error, NodeId, Result, RunId, SplitId, SqlState, Type,
+    plan::{Fetch, Job, Nodes, Plan, Sink, Stage},
+    schema_of,
+};
+use operators::{Keys, ProbeFilter};
+use serde::{Deserialize, Serialize};
+pub use serve::serve;
+use transport::Service;
+
+use crate::{
+    Terms, local_run::LocalRun, message::Orders, meter::Usage, participant::Participant, pipeline::Pipelines,
+};
+
+/// A node may answer with this many times its even share of the bytes, since keys are uneven.
+const UNEVENNESS: usize = 4;
+
+/// Keeps the calls of a query apart from its stages, whose state on a node lasts as long as their attempt.
+const ATTEMPT_OF_CALLS: u32 = u32::MAX;
+
+#[derive(Serialize, Deserialize)]
+struct Call {
+    /// Encoded once for all nodes. Their one job has the plan to run.
+    orders: Bytes,
+    limits: Limits,
+    splits: Vec<SplitId>,
+    /// Only rows with one of these values in each of these columns are of use.
+    keys: Vec<(Column, Type, Bytes)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Limits {
+    most_bytes: usize,
+    is_light: bool,
+}
+
+/// All rows of the call's splits. It is sent only once the plan has run to its end.
+#[derive(Serialize, Deserialize)]
+struct Reply {
+    frames: Vec<Bytes>,
+    usage: Usage,
+}
+
+/// What one node is to read.
+struct Part {
+    node: NodeId,
+    splits: Vec<SplitId>,
+    keys: Vec<Keys>,
+}
+
+struct Fetching {
+    run: Arc<LocalRun>,
+    fetch: Fetch,
+    orders: Orders,
+    /// The number of its input's top operator within the stage.
+    first_operator: usize,
+}
+
+/// The rows of `input` on the shards that the fetch and the `filters` leave, which need be ready only at the first poll.
+pub fn open(run: Arc<LocalRun>, fetch: &Fetch, input: &Plan, first_operator: usize, filters: &[ProbeFilter]) -> Batches {
+    let terms = &run.participant.terms;
+    let terms = Terms { id: AttemptId { number: ATTEMPT_OF_CALLS, ..terms.id }, ..terms.clone() };
+    let stage = Stage { jobs: vec![Job { plan: input.clone(), nodes: Nodes::Owners, sink: Sink::Answer }] };
+    let orders = Orders { terms, run: RunId::default(), stage, held: Vec::new() };
+    let (fetching, filters) = (Fetching { run, fetch: fetch.clone(), orders, first_operator }, filters.to_vec());
+    let parts = async move { fetching.all(&filters).await };
+    let held = |(batches, reservation): (Vec<RecordBatch>, Reservation)| {
+        stream::iter(batches).map(move |batch| {
+            let _held = &reservation;
+            Ok(batch)
+        })
+    };
+    parts.map_ok(move |parts| stream::iter(parts).flat_map(held)).try_flatten_stream().boxed()
+}
+
+impl Fetching {
+    async fn all(&self, filters: &[ProbeFilter]) -> Result<Vec<(Vec<RecordBatch>, Reservation)>> {
+        let participant = &self.run.participant;
+        let parts = route::parts(participant, &self.fetch, filters.iter().map(ProbeFilter::keys).collect())?;
+        let all_splits: usize = parts.iter().map(|part| part.splits.len()).sum();
+        let is_remote = |part: &Part| part.node != participant.me();
+        let orders = if parts.iter().any(is_remote) { model::encode(&self.orders) } else { Bytes::new() };
+        let read = async |part: Part| {
+            let (most_bytes, splits) = (self.fetch.most_bytes as usize, UNEVENNESS * part.splits.len());
+            let limits =
+                Limits { most_bytes: most_bytes * splits.min(all_splits) / all_splits, is_light: self.fetch.is_light };
+            let node = part.node;
+            let (rows, usage) = match is_remote(&part) {
+                true => self.call(part, orders.clone(), limits).await?,
+                false => read(participant, &self.orders, part.splits, part.keys, limits).await?,
+            };
+            self.run.add_fetched(node, usage.after(self.first_operator));
+            Ok(rows)
+        };
+        try_join_all(parts.into_iter().map(|part| read(part))).await
+    }
+
+    async fn call(&self, part: Part, orders: Bytes, limits: Limits) -> Result<((Vec<RecordBatch>, Reservation), Usage)> {
+        let (Part { node, splits, keys }, participant) = (part, &self.run.participant);
+        let keys = keys.into_iter().map(|keys| Ok((keys.column, keys.ty, encode_keys(keys)?)));
+        let call = model::encode(&Call { orders, limits, splits, keys: keys.collect::<Result<_>>()? });
+        let (sender, mut receiver) = participant.node.transport.open(node, Service::Fetch).split();
+        let sent_bytes = call.len() as u64;
+        let reply = sender.send_last(call).and_then(|()| receiver.recv()).await;
+        let reply = reply.map_err(|error| crate::branch::blame(node, error))?;
+        let reply = reply.ok_or_else(|| Error::unreachable(node, "it left the query"))?;
+        let Reply { frames, mut usage } = model::decode::<Result<Reply>>(&reply)??;
+        usage.control_bytes += sent_bytes;
+        usage.exchange_bytes.insert(self.fetch.id, reply.len() as u64);
+
+        let schema = schema_of(self.orders.stage.jobs[0].plan.columns.iter().map(|column| column.ty));
+        let batches = frames.iter().map(|frame| exchange::decode(frame, &schema)).collect::<Result<Vec<_>>>()?;
+        let mut reservation = participant.account.reservation();
+        reservation.resize(batches.iter().map(memory::batch_bytes).sum());
+        Ok(((batches, reservation), usage))
+    }
+}
+
+/// Runs the job of `orders` on these splits, which this node has replicas of.
+async fn read(
+    participant: &Arc<Participant>,
+    orders: &Orders,
+    splits: Vec<SplitId>,
+    keys: Vec<Keys>,
+    limits: Limits,
+) -> Result<((Vec<RecordBatch>, Reservation), Usage)> {
+    let job = orders.stage.jobs.first().ok_or_else(|| Error::internal("a fetch has no plan"))?;
+    let run = LocalRun::new(participant.clone(), orders, None);
+    let filters: Vec<_> = keys.into_iter().map(ProbeFilter::of_keys).collect();
+    let start = || Pipelines::new(&run, orders).on_one_worker(limits.is_light).on_shards(&job.plan, splits, &filters);
+    let mut rows = memory::interruptible(start)??;
+    let (mut batches, mut reservation, mut bytes) = (Vec::new(), participant.account.reservation(), 0);
+    while let Some(batch) = rows.try_next().await? {
+        bytes += memory::batch_bytes(&batch).max(batch.num_rows());
+        if bytes > limits.most_bytes || !reservation.try_grow(memory::held_bytes(&batch)) {
+            return Err(Error::new(SqlState::TOO_MUCH_TO_FETCH, "a fetch has found more rows than it may bring"));
+        }
+        batches.push(batch);
+    }
+    Ok(((batches, reservation), run.usage()))
+}
+
+/// Each value once, and in order, so that they travel as differences.
+fn encode_keys(Keys { ty, values, .. }: Keys) -> Result<Bytes> {
+    let (hashes, mut seen) = (model::hash::key_hashes(std::slice::from_ref(&values), values.len()), hashbrown::HashSet::new());
+    let firsts = UInt32Array::from_iter_values((0..).zip(hashes).filter(|&(_, hash)| seen.insert(hash)).map(|it| it.0));
+    let distinct = take_record_batch(&RecordBatch::try_new(schema_of([ty]), vec![values])?, &firsts)?;
+    exchange::encode_in_any_order(&distinct)
+}

@@ -1,0 +1,112 @@
+//! Finds the rows of a segment that have a scan's keys, without reading the others.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use memory::Account;
+use model::{Column, ColumnId, Expr, Result, hash::key_hashes};
+
+use super::{Source, Work};
+use crate::{
+    ScanRequest,
+    group_reader::chunk,
+    index::{Bounds, Group, Index},
+    key_index::KeyIndex,
+    keys::Keys,
+};
+
+/// All rows of so small a segment count as found. Opening its file would cost more than taking them from the cache.
+const SMALL_SEGMENT_ROWS: u64 = 1024;
+
+/// Looking a key up, or taking a row that was found, costs about as much as scanning this many rows.
+const LOOKUP_COST_ROWS: usize = 16;
+
+/// An index is built once scans for keys have passed over this many times the segment's rows.
+const INDEX_COST_SCANS: u64 = 4;
+
+/// Reading a row group at all costs about as much as this many of its rows.
+const GROUP_COST_ROWS: u64 = 8192;
+
+/// The rows of one segment that may pass a scan's filter, in order. Some may be deleted.
+pub(super) struct Found {
+    pub index: Arc<Index>,
+    pub rows: Vec<u32>,
+}
+
+impl Work {
+    /// None if the segment is better scanned.
+    pub(super) async fn find(&self, source: &Source, account: &Account) -> Result<Option<Found>> {
+        let (request, file) = (&*self.request, &source.file);
+        let is_small = file.rows <= SMALL_SEGMENT_ROWS;
+        if !request.may_look_up || !file.part_key.is_empty() || request.keys.is_empty() && !is_small {
+            return Ok(None);
+        }
+        // A segment that no scan has opened lately has nothing in the other caches either.
+        let Ok(index) = self.scanner.indexes.get_or_make(file.fingerprint, || Err(())) else { return Ok(None) };
+        let stored_columns = index.groups.first().map_or(0, |group| file.own_columns(group.chunks.len()));
+        if stored_columns > file.table_columns {
+            return Ok(None);
+        }
+        let is_open = |group: &Group| {
+            request.may_match(|position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds))
+        };
+        let Some(first) = index.groups.iter().position(is_open) else { return Ok(Some(Found { index, rows: vec![] })) };
+        let later = index.groups[first + 1..].iter().rposition(is_open).map_or(0, |at| at + 1);
+        let groups = &index.groups[first..=first + later];
+        let span = groups[0].first_row as u32..groups[later].first_row as u32 + groups[later].rows as u32;
+
+        let mut most_rows = if is_small { span.len() } else { span.len() / LOOKUP_COST_ROWS };
+        let mut best = None;
+        for keys in request.keys.iter().filter(|keys| request.columns[keys.column].0 < stored_columns) {
+            let hashes = request.hashes_in(keys, file.hashes);
+            if hashes.len() > most_rows / if is_small { LOOKUP_COST_ROWS } else { 1 } {
+                continue;
+            }
+            let scanned = || groups.iter().filter(|it| is_open(it)).map(|it| it.rows as u64 + GROUP_COST_ROWS).sum();
+            let Some(key_index) = self.key_index(source, keys, scanned, account).await? else { continue };
+            let mut rows = Vec::new();
+            let mut found = hashes.iter().map(|&hash| key_index.rows(hash, &span));
+            if found.all(|more| (rows.len() + more.len() <= most_rows).then(|| rows.extend(more)).is_some()) {
+                (most_rows, best) = (rows.len(), Some(rows));
+            }
+        }
+        let Some(mut rows) = best.or_else(|| is_small.then(|| span.collect())) else { return Ok(None) };
+        rows.sort_unstable();
+        rows.dedup();
+        Ok(Some(Found { index, rows }))
+    }
+
+    /// The index of the keys' column, if there is one or it is now worth building. Without it, `scanned` rows are read.
+    async fn key_index(
+        &self,
+        source: &Source,
+        keys: &Keys,
+        scanned: impl FnOnce() -> u64,
+        account: &Account,
+    ) -> Result<Option<Arc<KeyIndex>>> {
+        let ((position, ty), file) = (self.request.columns[keys.column], &source.file);
+        let (cache, name) = (&self.scanner.key_indexes, (file.fingerprint, position));
+        if let Some(index) = cache.get(name) {
+            return Ok(Some(index));
+        }
+        let (bytes, mut reservation) = (KeyIndex::bytes_for(file.rows as usize), account.reservation());
+        let price = INDEX_COST_SCANS * (file.rows + GROUP_COST_ROWS);
+        if !cache.is_due(name, scanned(), price, bytes) || !reservation.try_grow(2 * bytes) {
+            return Ok(None);
+        }
+        let (column, repair, listed_at) = (Column { id: ColumnId(0), ty }, self.repair.clone(), source.position);
+        let request = ScanRequest::new(&[(position, column)], &Expr::TRUE, &[column], Vec::new())?;
+        let repair = Arc::new(move |_| repair(listed_at));
+        let mut values = self.scanner.scan(vec![file.clone()], request, 1, account, repair)?.0.remove(0);
+        let mut hashes = Vec::with_capacity(file.rows as usize);
+        while let Some(batch) = values.try_next().await? {
+            hashes.extend(key_hashes(batch.columns(), batch.num_rows()).into_iter().map(|hash| hash as u32));
+        }
+        if hashes.len() as u64 != file.rows {
+            return Err(model::Error::internal("an index would lack some of its segment's rows"));
+        }
+        let index = Arc::new(KeyIndex::new(&hashes));
+        cache.put(name, index.clone(), bytes);
+        Ok(Some(index))
+    }
+}

@@ -1,0 +1,264 @@
+//! Makes batches of single rows from many row groups and segments.
+//!
+//! A scan pays microseconds for each column of each row group, however few rows it wants there. So the rows that `find`
+//! gives are collected first. Then each condition runs once on all of them, and each column is read only for the rows that
+//! are left, from pages that stay decoded for as long as they are in demand.
+
+use std::{ops::Range, sync::Arc};
+
+use arrow::{
+    array::{Array, ArrayRef, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array},
+    compute::{concat, interleave},
+    datatypes::SchemaRef,
+};
+use expression::take;
+use itertools::Itertools;
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, form::flatten};
+
+use super::{Source, Work};
+use crate::{
+    chunk_reader::{ChunkReader, PageSource, Selection},
+    group_reader::{chunk, mask_of},
+    index::{Chunk, Index, Page},
+    request::Check,
+};
+
+/// A page is kept decoded from its second use on. Decoding all of it costs about twice as much as a few of its rows.
+const PAGE_COST_READS: u64 = 2;
+
+/// Rows that wait to become a batch, in the order of the scan.
+#[derive(Default)]
+pub(super) struct Picked<'a> {
+    groups: Vec<(&'a Source, Arc<Index>, usize)>,
+    rows: Vec<Row>,
+    /// How often the size of a batch has been halved, because its values were wide.
+    halvings: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Row {
+    /// Its position in `Picked::groups`.
+    group: u32,
+    within: u32,
+}
+
+enum Setback {
+    TooWide,
+    /// With the position of the segment that could not be read, if that was the cause.
+    Failed(Error, Option<usize>),
+}
+
+impl<E: Into<Error>> From<E> for Setback {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into(), None)
+    }
+}
+
+impl<'a> Picked<'a> {
+    /// What making a batch takes at most: pages, their picked values, and those put together.
+    pub const MEMORY_BYTES: usize = 3 * BATCH_BYTES;
+
+    /// `rows` are in order.
+    pub fn add(&mut self, source: &'a Source, index: &Arc<Index>, rows: impl Iterator<Item = u32>) {
+        let mut current = 0..0;
+        for row in rows {
+            if !current.contains(&row) {
+                let at = index.groups.partition_point(|group| group.first_row <= row.into()) - 1;
+                let first = index.groups[at].first_row as u32;
+                current = first..first + index.groups[at].rows as u32;
+                self.groups.push((source, index.clone(), at));
+            }
+            self.rows.push(Row { group: self.groups.len() as u32 - 1, within: row - current.start });
+        }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Takes some of the first rows, and gives those of them that pass the filter.
+    pub async fn take(&mut self, work: &Work) -> Result<Option<RecordBatch>> {
+        let mut repaired = Vec::new();
+        loop {
+            let count = self.rows.len().min(BATCH_ROWS >> self.halvings);
+            let (rows, columns) = (self.rows[..count].to_vec(), vec![None; work.request.columns.len()]);
+            let read = Reader { work, groups: &self.groups, rows, columns, open: None }.read();
+            match read {
+                Ok(batch) => {
+                    self.rows.drain(..count);
+                    if self.rows.is_empty() {
+                        self.groups.clear();
+                    }
+                    return Ok(batch);
+                }
+                Err(Setback::TooWide) => self.halvings = (BATCH_ROWS / count).ilog2() + 1,
+                Err(Setback::Failed(error, Some(position)))
+                    if error.state == SqlState::DATA_CORRUPTED && !repaired.contains(&position) =>
+                {
+                    repaired.push(position);
+                    (work.repair)(position).await?;
+                }
+                Err(Setback::Failed(error, _)) => return Err(error),
+            }
+        }
+    }
+}
+
+/// Makes one batch.
+struct Reader<'a> {
+    work: &'a Work,
+    groups: &'a [(&'a Source, Arc<Index>, usize)],
+    /// Those that have passed the conditions so far.
+    rows: Vec<Row>,
+    /// Their values in each of the request's columns that has been read.
+    columns: Vec<Option<ArrayRef>>,
+    /// The file that was read last, with its position.
+    open: Option<(usize, PageSource)>,
+}
+
+impl Reader<'_> {
+    fn read(mut self) -> Result<Option<RecordBatch>, Setback> {
+        let request = &*self.work.request;
+        for condition in &request.conditions {
+            let batch = self.batch(&condition.inputs, &condition.schema)?;
+            let kept = match &condition.check {
+                Check::Expr(compiled) => compiled.select(&batch)?.values().set_indices_u32().collect(),
+                Check::RuntimeFilter(runtime_filter, _) => runtime_filter(batch.columns()),
+            };
+            if kept.is_empty() {
+                return Ok(None);
+            }
+            if kept.len() < self.rows.len() {
+                self.rows = kept.iter().map(|&at| self.rows[at as usize]).collect();
+                let kept = UInt32Array::from(kept);
+                for values in self.columns.iter_mut().flatten() {
+                    *values = take(values, &kept)?;
+                }
+            }
+        }
+        self.batch(&request.delivered, &request.schema).map(Some)
+    }
+
+    fn batch(&mut self, columns: &[usize], schema: &SchemaRef) -> Result<RecordBatch, Setback> {
+        let arrays = columns.iter().map(|&column| self.column(column)).try_collect()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(self.rows.len()));
+        Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
+    }
+
+    fn column(&mut self, column: usize) -> Result<ArrayRef, Setback> {
+        if let Some(values) = &self.columns[column] {
+            return Ok(values.clone());
+        }
+        let Self { work, groups, rows, columns, open } = self;
+        let (position, ty) = work.request.columns[column];
+        let used_bytes = columns.iter().flatten().map(|values| values.get_buffer_memory_size()).sum();
+        let left_bytes = if rows.len() == 1 { usize::MAX } else { BATCH_BYTES.saturating_sub(used_bytes) };
+        let mut values = Values { left_bytes, ..Values::default() };
+        for rows in rows.chunk_by(|one, next| one.group == next.group) {
+            let (source, index, group) = &groups[rows[0].group as usize];
+            let (file, group) = (&source.file, &index.groups[*group]);
+            let Some(chunk) = chunk(file, group, position) else {
+                let number = |row: &Row| (file.ids.first.number + group.first_row + u64::from(row.within)) as i64;
+                let unstored: ArrayRef = match position.checked_sub(file.table_columns) {
+                    None => new_null_array(&ty.arrow(), rows.len()),
+                    Some(0) => Arc::new(Int64Array::from_value(file.ids.first.write as i64, rows.len())),
+                    Some(_) => Arc::new(Int64Array::from_iter_values(rows.iter().map(number))),
+                };
+                values.add(unstored, 0..rows.len())?;
+                continue;
+            };
+            let (mut unread, mut end) = (rows, 0);
+            for page in &chunk.pages {
+                let (range, within);
+                (range, end) = (end..end + page.rows as usize, end + page.rows as usize);
+                (within, unread) = unread.split_at(unread.partition_point(|row| (row.within as usize) < end));
+                if !within.is_empty() {
+                    PageOf { work, source, chunk, page, ty, range }.pick(within, open, &mut values)?;
+                }
+            }
+        }
+        Ok(columns[column].insert(values.finish()?).clone())
+    }
+}
+
+struct PageOf<'a> {
+    work: &'a Work,
+    source: &'a Source,
+    chunk: &'a Chunk,
+    page: &'a Page,
+    ty: Type,
+    /// Its rows, within the row group.
+    range: Range<usize>,
+}
+
+impl PageOf<'_> {
+    fn pick(self, rows: &[Row], open: &mut Option<(usize, PageSource)>, values: &mut Values) -> Result<(), Setback> {
+        let Self { work, source, chunk, page, ty, range } = self;
+        let (cache, name) = (&work.scanner.pages, (source.file.fingerprint, page.body.offset));
+        let (start, bytes) = (range.start, page.memory_bytes as usize);
+        let places = || rows.iter().map(move |row| row.within as usize - start);
+        if let Some(all) = cache.get(name) {
+            return values.add_page(all, bytes, places());
+        }
+        memory::check()?;
+        let keeps = cache.is_due(name, 1, PAGE_COST_READS, bytes);
+        let mask = (!keeps).then(|| mask_of(range.len(), places().map(|place| place as u32)));
+        let read = || {
+            let file = open.take().filter(|(position, _)| *position == source.position);
+            let file = file.map_or_else(|| work.open(source).map(|(file, _)| (source.position, file)), Ok)?;
+            ChunkReader::new(ty, chunk, false).read(&Selection::new(range, mask), &mut open.insert(file).1)
+        };
+        let read = flatten(&read().map_err(|error| Setback::Failed(error, Some(source.position)))?);
+        if !keeps {
+            return values.add(read, 0..rows.len());
+        }
+        cache.put(name, read.clone(), read.get_array_memory_size());
+        values.add_page(read, bytes, places())
+    }
+}
+
+/// Some values of many arrays. They are copied out before the arrays that they keep alive come to much.
+#[derive(Default)]
+struct Values {
+    arrays: Vec<ArrayRef>,
+    arrays_bytes: usize,
+    places: Vec<(usize, usize)>,
+    copied: Vec<ArrayRef>,
+    left_bytes: usize,
+}
+
+impl Values {
+    fn add(&mut self, array: ArrayRef, places: impl Iterator<Item = usize>) -> Result<(), Setback> {
+        let bytes = array.get_buffer_memory_size();
+        self.add_page(array, bytes, places)
+    }
+
+    fn add_page(&mut self, array: ArrayRef, bytes: usize, places: impl Iterator<Item = usize>) -> Result<(), Setback> {
+        if self.arrays_bytes >= BATCH_BYTES {
+            self.copy()?;
+        }
+        self.places.extend(places.map(|place| (self.arrays.len(), place)));
+        self.arrays.push(array);
+        self.arrays_bytes += bytes;
+        Ok(())
+    }
+
+    fn copy(&mut self) -> Result<(), Setback> {
+        let copied = match &self.arrays[..] {
+            // The places in one array rise, so these are all of its values.
+            [only] if only.len() == self.places.len() => only.clone(),
+            arrays => interleave(&arrays.iter().map(AsRef::as_ref).collect_vec(), &self.places)?,
+        };
+        self.left_bytes = self.left_bytes.checked_sub(copied.get_buffer_memory_size()).ok_or(Setback::TooWide)?;
+        self.copied.push(copied);
+        self.arrays.clear();
+        self.places.clear();
+        self.arrays_bytes = 0;
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<ArrayRef, Setback> {
+        self.copy()?;
+        Ok(concat(&self.copied.iter().map(AsRef::as_ref).collect_vec())?)
+    }
+}
