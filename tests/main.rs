@@ -33,6 +33,7 @@ mod known_bug;
 mod known_oddities;
 mod large_catalog;
 mod launcher;
+mod lookups;
 mod memory;
 mod monitoring;
 mod moves;

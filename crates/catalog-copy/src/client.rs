@@ -67,7 +67,8 @@ impl Client {
         Deadline::current().wait_for(Box::pin(self.keep_asking(request))).await.ok_or_else(no_majority)?
     }
 
-    async fn keep_asking<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+    /// As `ask`, without a deadline.
+    pub async fn keep_asking<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let any_voter = request.needed_version().is_some();
         let answered = if any_voter { &self.source } else { &self.leader };
         // The later pieces of an update come from whoever gave the first. This node's own voter may never get that far.

@@ -23,6 +23,7 @@ mod mirror;
 pub mod node;
 pub mod page_sums;
 pub mod protocol;
+pub mod rounds;
 mod snapshot;
 mod store;
 #[cfg(test)]

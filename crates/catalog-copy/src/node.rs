@@ -27,7 +27,8 @@ use crate::{
     leases::Holdings,
     memo::Memos,
     mirror::Mirror,
-    protocol::{Answer, Request},
+    protocol::{Answer, Pinned, Request},
+    rounds::Rounds,
 };
 
 /// All that the catalog is on one node, but for its voter. Its tasks run on the transport's thread, so none waits behind a join.
@@ -50,6 +51,7 @@ pub struct CatalogNode {
     pub holdings: Mutex<Holdings>,
     /// Tickets that came with pins and are in use, or were just asked for.
     pub loans: AtomicUsize,
+    pub pins_of_statements: Rounds<Result<Pinned>>,
     /// Those whose statements get no thread on this node, and so can neither use a ticket nor give it back.
     pub held_up_users: tokio::sync::watch::Sender<std::collections::BTreeSet<String>>,
     pub closed: CancellationToken,
@@ -87,6 +89,7 @@ impl CatalogNode {
             directory,
             follower: Follower::new(Mirror::new(badge.node, dir, limits)),
             holdings: Mutex::default(),
+            pins_of_statements: Rounds::default(),
             loans: AtomicUsize::new(0),
             held_up_users: Default::default(),
             closed,

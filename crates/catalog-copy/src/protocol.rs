@@ -21,9 +21,9 @@ pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 /// Every request may be sent twice. At worst that wastes an id.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
-    /// To the leader, for `Pinned`. It is the one call that a short query makes. With the number of tickets that the
-    /// node still has on loan, it asks for another.
-    Pin { loans: Option<usize> },
+    /// To the leader, for `Pinned`. It is the one call that a short query makes. Statements that begin together
+    /// share it, and each wants a ticket on loan. The node still uses `loans_in_use` of its earlier ones.
+    Pin { statements: usize, loans_in_use: usize },
     /// To the leader, for the command's outcome.
     Propose(Command),
     /// To the leader.
@@ -76,11 +76,11 @@ pub enum Answer {
     OtherHistory,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Pinned {
     pub mark: HistoryMark,
     pub verdicts: BTreeMap<NodeId, Verdict>,
-    pub ticket_lent: bool,
+    pub tickets_lent: usize,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -255,7 +255,8 @@ impl Membership {
             .map_err(Error::internal)?;
         let (office, compared, vote_fence) = (Mutex::default(), Mutex::default(), network.vote_fence.clone());
         let (tickets, transfers, draw) = (self.tickets, self.transfers.clone(), rand::random());
-        let voter = Arc::new(Voter { raft, machine, vote_fence, office, limits, tickets, transfers, draw, compared });
+        let confirmations = Default::default();
+        let voter = Arc::new(Voter { raft, machine, vote_fence, office, confirmations, limits, tickets, transfers, draw, compared });
         self.voter.send_replace(Some(voter.clone()));
         if founds {
             voter.raft.initialize(BTreeSet::from([node.id])).await.map_err(Error::internal)?;

@@ -3,6 +3,7 @@ use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 use catalog_copy::{
     HistoryMark, TicketLimits,
     protocol::{Answer, Pinned, Request, Writes},
+    rounds::Rounds,
 };
 use catalog_state::{
     Limits,
@@ -12,7 +13,7 @@ use health::{Evidence, Judge};
 use model::{NodeId, Version};
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
     disk::{Disk, LOG},
@@ -35,6 +36,8 @@ pub struct Voter {
     pub(crate) machine: Machine,
     pub(crate) vote_fence: Arc<Mutex<VoteFence>>,
     pub(crate) office: Mutex<Office>,
+    /// Pins that arrive together share one check with a majority that this voter still leads.
+    pub(crate) confirmations: Rounds<bool>,
     pub(crate) limits: &'static Limits,
     /// They hold for the whole cluster while this voter leads it.
     pub(crate) tickets: TicketLimits,
@@ -193,16 +196,16 @@ impl Voter {
                 Answer::of(self.machine.read(move |state, rows| state.deletions_after(rows, after)).await.ok()?)
             }
             _ if !self.is_leader() => return None,
-            Request::Pin { loans } => {
-                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+            Request::Pin { statements, loans_in_use } => {
+                let raft = self.raft.clone();
+                let confirm = move |_| async move { raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok() };
+                self.confirmations.share(&Handle::current(), confirm).await.filter(|&(still_leads, _)| still_leads)?;
                 let mark = self.machine.applied().borrow().mark();
                 let mut office = self.office.lock();
-                let ticket_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
+                let tickets_lent = (0..statements).take_while(|lent| office.queue.lend(from, loans_in_use + lent)).count();
                 // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
-                if loans.is_some() {
-                    office.judge.count_statement();
-                }
-                Answer::done(&Pinned { mark, verdicts: office.judge.verdicts(), ticket_lent })
+                (0..statements).for_each(|_| office.judge.count_statement());
+                Answer::done(&Pinned { mark, verdicts: office.judge.verdicts(), tickets_lent })
             }
             Request::LatestIncarnation => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;

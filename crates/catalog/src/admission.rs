@@ -237,7 +237,7 @@ impl Host {
                 let join = Command::JoinWith { build, token, profile };
                 let node = NodeId(self.node.client.ask(Request::Propose(join)).await?);
                 // The welcome must tell of the cluster as this join has left it.
-                let pinned: Pinned = self.node.client.ask(Request::Pin { loans: None }).await?;
+                let pinned: Pinned = self.node.client.ask(Request::Pin { statements: 0, loans_in_use: 0 }).await?;
                 self.node.follower.reach(pinned.mark.version).await.map(|()| node)?
             }
             Knock::Who => self.node.id,

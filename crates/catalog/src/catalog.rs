@@ -1,8 +1,9 @@
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::{Arc, atomic::Ordering::Relaxed}, time::Duration};
 
 use catalog_copy::{
     HistoryMark, Needed, Snapshot,
     claim::Class,
+    client::no_majority,
     node::CatalogNode,
     protocol::{Pinned, Request, Writes},
 };
@@ -110,14 +111,21 @@ impl Catalog {
 
     /// One small round trip to the leader, which checks with a majority that it still leads, and writes nothing.
     pub async fn pin(&self) -> Result<Pin> {
-        self.pin_at(self.node.client.ask(Request::Pin { loans: None }).await?).await
+        self.pin_at(self.node.client.ask(Request::Pin { statements: 0, loans_in_use: 0 }).await?).await
     }
 
     /// The same round trip also brings an admission ticket for a short statement, unless those are scarce.
+    /// Statements that begin together share it.
     pub async fn pin_with_ticket(&self, user: &str) -> Result<(Pin, Option<Ticket>)> {
-        let (loan, others) = Loan::new(self.node.clone());
-        let pinned: Pinned = self.node.client.ask(Request::Pin { loans: Some(others) }).await?;
-        let ticket = pinned.ticket_lent.then(|| loan.into_ticket(user));
+        let (loan, node, threads) = (Loan::new(self.node.clone()), self.node.clone(), self.node.transport.io_runtime());
+        let call = move |statements| async move {
+            let loans_in_use = node.loans.load(Relaxed).saturating_sub(statements);
+            node.client.keep_asking(Request::Pin { statements, loans_in_use }).await
+        };
+        let shared = Deadline::current().wait_for(self.node.pins_of_statements.share(&threads, call)).await;
+        let (pinned, place) = shared.flatten().ok_or_else(no_majority)?;
+        let pinned = pinned?;
+        let ticket = (place < pinned.tickets_lent).then(|| loan.into_ticket(user));
         Ok((self.pin_at(pinned).await?, ticket))
     }
 

@@ -72,10 +72,9 @@ impl Ticket {
 type Waiter = oneshot::Sender<Result<()>>;
 
 impl Loan {
-    /// With the number of the node's other loans.
-    pub fn new(node: Arc<CatalogNode>) -> (Self, usize) {
-        let others = node.loans.fetch_add(1, Relaxed);
-        (Self(node), others)
+    pub fn new(node: Arc<CatalogNode>) -> Self {
+        node.loans.fetch_add(1, Relaxed);
+        Self(node)
     }
 
     pub fn into_ticket(self, user: &str) -> Ticket {

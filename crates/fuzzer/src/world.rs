@@ -67,17 +67,23 @@ impl World {
         Self { seed, prefix, tables, views, relations }
     }
 
-    /// The statements that make this world. Only Shardline is told how to distribute it.
+    /// The statements that make this world. Only Shardline is told how to distribute and sort it.
     pub fn statements(&self, distributed: bool) -> Vec<String> {
         let mut statements = vec![];
         for Table { name, columns, rows, key, commits, changes, analyzed } in &self.tables {
-            let distribution = match (distributed, key.is_empty()) {
+            let mut layout = match (distributed, key.is_empty()) {
                 (false, _) => String::new(),
                 (true, true) => " DISTRIBUTED REPLICATED".into(),
                 (true, false) => format!(" DISTRIBUTED BY ({})", key.join(", ")),
             };
+            // It takes no dice, so that a seed keeps its tables and queries.
+            let draw = mix(self.seed ^ statements.len() as u64) as usize;
+            if distributed && draw.is_multiple_of(2) {
+                let keys = columns.iter().cycle().skip(draw / 2 % columns.len()).take(1 + draw / 64 % 2);
+                layout += &format!(" CLUSTER BY ({})", keys.map(|(name, _)| name).unique().join(", "));
+            }
             let definitions = columns.iter().map(|(name, declared)| format!("{name} {declared}")).join(", ");
-            statements.push(format!("CREATE TABLE {name} ({definitions}){distribution}"));
+            statements.push(format!("CREATE TABLE {name} ({definitions}){layout}"));
             for commit in rows.chunks(rows.len().div_ceil(*commits).clamp(1, MAX_INSERT_ROWS)) {
                 let values = commit.iter().map(|row| format!("({})", row.join(", "))).join(", ");
                 statements.push(format!("INSERT INTO {name} VALUES {values}"));

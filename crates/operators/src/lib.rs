@@ -28,7 +28,7 @@ mod workers;
 
 use memory::Account;
 use model::{
-    Batches, Error, Result,
+    Batches, Column, Error, Result, SortKey,
     plan::{Operator, Plan},
 };
 
@@ -67,6 +67,11 @@ pub fn run_join(
 /// The same rows in the same order, in batches of the usual size.
 pub fn even_out(stream: Batches, context: &Context) -> Batches {
     batch::even_out(stream, &Limits::new(context))
+}
+
+/// The rows of a stream that has these columns, in this order.
+pub fn sorted(stream: Batches, columns: &[Column], order: &[SortKey], context: &Context) -> Result<Batches> {
+    sort::sorted(columns, order, None, vec![model::form::flatten_stream(stream)], &Limits::new(context))
 }
 
 fn run_within(

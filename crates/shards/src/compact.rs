@@ -1,4 +1,4 @@
-//! Merges small segments and drops deleted rows. Rows keep their ids and their order.
+//! Merges small segments and drops deleted rows. Rows keep their ids, and their order unless the table is clustered.
 //!
 //! Deletion vectors name rows by id, so a DELETE that commits meanwhile applies to the new segments as it did to the old,
 //! and neither has to know of the other. A TRUNCATE, a cut or another compaction makes this one's commit fail.
@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use crate::{
     Shards, Written, gate,
     load::Load,
+    order::in_order,
     piece::{request_for, stored_columns},
     place::FileId,
     repair::is_lost,
@@ -313,7 +314,8 @@ impl Shards {
         account: &Account,
     ) -> Result<Written> {
         let replaced = || job.segments.iter().chain(&job.vectors);
-        let (stored, mut live) = self.read_rows(self.placed(snapshot, replaced()), table, account).await?;
+        let (stored, live) = self.read_rows(self.placed(snapshot, replaced()), table, account).await?;
+        let mut live = in_order(&stored, live, account);
         let mut load = Load::new(self, snapshot, &stored, intent, account).with_full_segments();
         while let Some(batch) = live.try_next().await? {
             load.put(SegmentKind::Compacted, &batch).await?;

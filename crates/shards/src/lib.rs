@@ -24,6 +24,7 @@ mod gate;
 mod known_bug;
 mod load;
 mod node;
+mod order;
 mod pacing;
 mod piece;
 mod place;

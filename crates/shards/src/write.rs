@@ -10,7 +10,7 @@ use storage::NewFile;
 use timeouts::{STALL_LIMIT, STRAGGLER_WAIT};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Shards, gate, load::Load, pacing::Unconfirmed, place::FileId, stand_in::time_after_majority_failed};
+use crate::{Shards, gate, load::Load, order::in_order, pacing::Unconfirmed, place::FileId, stand_in::time_after_majority_failed};
 
 /// What a write has made durable. It travels up the query's tree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,15 +46,17 @@ impl Written {
 
 impl Shards {
     /// Turns rows into segments that are durable on every reachable replica of their shard, and on stand-ins for the others.
-    /// They count for nothing until `commit`. Rows of one shard keep their order. `input` is as `Sink::Write` says.
+    /// They count for nothing until `commit`. Rows of one shard keep their order, unless the table is clustered.
+    /// `input` is as `Sink::Write` says.
     pub async fn write(
         &self,
         snapshot: &Arc<Snapshot>,
         table: &Table,
         intent: IntentId,
-        mut input: Batches,
+        input: Batches,
         account: &Account,
     ) -> Result<Written> {
+        let mut input = in_order(table, input, account);
         let (mut load, _writing) = (Load::new(self, snapshot, table, intent, account), self.0.writing.clone());
         while let Some(batch) = input.try_next().await? {
             load.push(&batch).await?;

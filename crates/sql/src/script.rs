@@ -53,7 +53,12 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<Stri
     let indexes = properties.indexes.iter();
     later.extend(indexes.map(|(own, index)| index_definition(own, index, &table.full_name(), &table.columns, quote)));
     later.extend(comments("TABLE", &name, &table.columns, properties));
-    [create_table_of(&name, elements, &distribution_text(table))].into_iter().chain(later).collect()
+    let mut create = create_table_of(&name, elements, &distribution_text(table));
+    if !properties.cluster_by.is_empty() {
+        let mut keys = properties.cluster_by.iter().map(|&at| quote(&table.columns[at].name));
+        create += &format!(" CLUSTER BY ({})", keys.join(", "));
+    }
+    [create].into_iter().chain(later).collect()
 }
 
 fn identity_text(Sequence { generated, start, increment, min, max, .. }: &Sequence) -> String {

@@ -11,7 +11,7 @@ use model::{
 
 use super::{
     Binder,
-    create_table::{check_columns, distribute},
+    create_table::{check_columns, cluster, distribute},
     fail,
     formulas::{duplicate_constraint, rename_in_checks},
     relations::Named,
@@ -157,6 +157,10 @@ impl Binder<'_> {
                 }
             }
             Action::Distribute(distributed) => distribute(table, distributed)?,
+            Action::ClusterBy(names) => {
+                cluster(table, names)?;
+                altering.rewrites |= !names.is_empty();
+            }
         }
         Ok(())
     }

@@ -31,6 +31,7 @@ impl Binder<'_> {
         properties.comments.remove(&Some(at));
         properties.defaults.remove(&at);
         properties.sequences.remove(&at);
+        properties.cluster_by.retain(|&key| key != at);
         properties.checks.retain(|_, check| !check.columns.contains(&at));
         properties.indexes.retain(|_, index| index.keys.iter().all(|(key, _)| *key != at));
         if matches!(&table.distribution, Distribution::Hashed(key) if key.contains(&at)) {

@@ -1,6 +1,5 @@
 //! The definition of a new table, and the parts of it that ALTER TABLE shares.
 
-use itertools::Itertools;
 use model::{
     Distribution, Error, FullName, Generated, IndexHint, Result, Sequence, SqlState, Table, TableColumn, Type,
     logical::Query,
@@ -15,7 +14,7 @@ use crate::{
     OnCommit, Statement,
     limits::MAX_COLUMNS,
     lower::tree,
-    parse::{CheckDefinition, ColumnDefinition, Contents, Distributed, Element, Including, Name},
+    parse::{CheckDefinition, ColumnDefinition, Contents, Distributed, Element, Including, Layout, Name},
 };
 
 impl Binder<'_> {
@@ -24,12 +23,13 @@ impl Binder<'_> {
         name: FullName,
         if_not_exists: bool,
         contents: &Contents,
-        distributed: &Distributed,
+        layout: &Layout,
         on_commit: Option<OnCommit>,
     ) -> Result<Statement> {
         let mut table = Table::new(Default::default(), name, Vec::new(), Distribution::Hashed(vec![0]));
         let query = self.table_contents(&mut table, contents)?;
-        distribute(&mut table, distributed)?;
+        distribute(&mut table, &layout.distributed)?;
+        cluster(&mut table, &layout.cluster_by)?;
         check_columns(&table)?;
         let query = query.map(|query| self.finish_new_rows(&table, query)).transpose()?;
         Ok(Statement::CreateTable { table, if_not_exists, query, on_commit })
@@ -168,21 +168,28 @@ pub fn check_columns(table: &Table) -> Result<()> {
 }
 
 pub fn distribute(table: &mut Table, distributed: &Distributed) -> Result<()> {
-    let position = |name: &String| match table.position(name) {
-        Some(at) => Ok(at),
-        None => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" named in DISTRIBUTED BY does not exist")),
-    };
     table.distribution = match distributed {
         Distributed::Unsaid if table.distribution != Distribution::Hashed(Vec::new()) => return Ok(()),
         Distributed::Randomly if table.random_key().is_some() => return Ok(()),
         Distributed::Unsaid | Distributed::Randomly => add_random_key(table),
         Distributed::Replicated => Distribution::Replicated,
-        Distributed::By(names) => {
-            check_unique(names.iter())?;
-            Distribution::Hashed(names.iter().map(position).try_collect()?)
-        }
+        Distributed::By(names) => Distribution::Hashed(positions(table, names, "DISTRIBUTED BY")?),
     };
     Ok(())
+}
+
+pub fn cluster(table: &mut Table, names: &[String]) -> Result<()> {
+    table.properties.cluster_by = positions(table, names, "CLUSTER BY")?;
+    Ok(())
+}
+
+fn positions(table: &Table, names: &[String], clause: &str) -> Result<Vec<usize>> {
+    let position = |name: &String| match table.position(name) {
+        Some(at) => Ok(at),
+        None => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" named in {clause} does not exist")),
+    };
+    check_unique(names.iter())?;
+    names.iter().map(position).collect()
 }
 
 /// Splits and deletions find a row's shard by its key, so even a random distribution needs one.

@@ -40,9 +40,9 @@ impl Binder<'_> {
                 self.copy(self.table(table)?, columns.as_deref(), options.clone())
             }
             Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => self.statement(query),
-            Syntax::CreateTable { name, if_not_exists, contents, distributed, lifetime } => {
+            Syntax::CreateTable { name, if_not_exists, contents, layout, lifetime } => {
                 let name = self.new_table_name(name, *lifetime)?;
-                self.create_table(name, *if_not_exists, contents, distributed, lifetime.on_commit)
+                self.create_table(name, *if_not_exists, contents, layout, lifetime.on_commit)
             }
             Syntax::CreateView(definition) => self.create_view(definition),
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),

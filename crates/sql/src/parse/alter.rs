@@ -17,6 +17,7 @@ pub enum Action {
     AddCheck(CheckDefinition),
     DropConstraint { name: String, if_exists: bool },
     Distribute(Distributed),
+    ClusterBy(Vec<String>),
 }
 
 #[derive(Debug)]
@@ -77,6 +78,8 @@ impl Reader<'_> {
             Ok(Action::DropColumn { if_exists: self.eat("if exists"), name: self.word()?, cascade: cascade(self) })
         } else if self.eat_any(&["alter column", "alter"]).is_some() {
             Ok(Action::AlterColumn { name: self.word()?, change: self.column_change()? })
+        } else if let Some(columns) = self.cluster_by()? {
+            Ok(Action::ClusterBy(columns))
         } else if self.at_any(&["set"]) && *self.peek(1) == Token::SemiColon {
             self.advance();
             self.distributed().map(Action::Distribute)

@@ -185,7 +185,7 @@ pub enum Syntax {
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
     Declare { query: Box<Syntax>, cursor: Declaration },
-    CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed, lifetime: Lifetime },
+    CreateTable { name: Name, if_not_exists: bool, contents: Contents, layout: Layout, lifetime: Lifetime },
     CreateView(ViewDefinition),
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
     AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },
@@ -231,6 +231,12 @@ pub enum Cell {
 pub enum Contents {
     Columns(Vec<Element>),
     Query { names: Vec<String>, query: Box<ast::Query>, with_data: bool },
+}
+
+#[derive(Debug)]
+pub struct Layout {
+    pub distributed: Distributed,
+    pub cluster_by: Vec<String>,
 }
 
 #[derive(Debug)]

@@ -4,7 +4,7 @@ use model::{Error, Formula, Generated, Result, Sequence, SqlState, TableColumn, 
 use sqlparser::tokenizer::Token;
 
 use super::{
-    Contents, Distributed, Name, Syntax,
+    Contents, Distributed, Layout, Name, Syntax,
     reader::{Reader, switch},
     sql_type,
 };
@@ -85,9 +85,10 @@ impl Reader<'_> {
             }
         };
         self.table_clauses(&mut lifetime)?;
-        let distributed = self.distributed()?;
+        let (cluster_by, distributed) = (self.cluster_by()?, self.distributed()?);
+        let cluster_by = if cluster_by.is_some() { cluster_by } else { self.cluster_by()? }.unwrap_or_default();
         self.refuse(&["partition by"], "CREATE TABLE")?;
-        Ok(Syntax::CreateTable { name, if_not_exists, contents, distributed, lifetime })
+        Ok(Syntax::CreateTable { name, if_not_exists, contents, layout: Layout { distributed, cluster_by }, lifetime })
     }
 
     fn table_clauses(&mut self, lifetime: &mut Lifetime) -> Result<()> {
@@ -122,6 +123,14 @@ impl Reader<'_> {
             }
         };
         self.in_parentheses(parameter).map(drop)
+    }
+
+    /// `CLUSTER BY (a, b)`, or `CLUSTER BY NONE`, if that comes next.
+    pub fn cluster_by(&mut self) -> Result<Option<Vec<String>>> {
+        // The tokenizer puts a semicolon before CLUSTER.
+        let starts = |reader: &mut Self| Ok((reader.eat_token(Token::SemiColon) && reader.eat("cluster by")).then_some(()));
+        let columns = |reader: &mut Self| if reader.eat("none") { Ok(Vec::new()) } else { reader.in_parentheses(Self::word) };
+        self.attempt(starts)?.map(|()| columns(self)).transpose()
     }
 
     pub fn distributed(&mut self) -> Result<Distributed> {

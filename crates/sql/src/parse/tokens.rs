@@ -66,7 +66,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         let ends_frame = last.is_some_and(|last| is_any(last, &["row", "preceding", "following"]));
         let starts_subquery = tokens.iter().nth_back(1).is_some_and(|it| it.token == Token::LParen);
         let is = |word| is_any(&token.token, &[word]);
-        if is("distributed") && before(&["by", "replicated", "randomly"]) {
+        if is("distributed") && before(&["by", "replicated", "randomly"]) || is("cluster") && before(&["by"]) {
             // The query of a CREATE TABLE AS must end here, and not take the word for an alias.
             tokens.push(TokenWithSpan::new(Token::SemiColon, token.span));
         } else if is("table") && starts_query && raw.as_slice().first().is_some_and(is_table_name) {

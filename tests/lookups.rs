@@ -1,0 +1,107 @@
+//! Selective queries: point plans, the indexes that scans build for their keys, and CLUSTER BY.
+
+use crate::harness::{Client, Cluster};
+
+const SHOP: &str = "
+    CREATE TABLE orders AS SELECT i::bigint AS id, nullif(i % 5000, 7) AS customer, i % 300 AS store, (i % 97)::numeric(8,2) AS amount,
+        'note ' || i AS note FROM generate_series(1, 200000) i DISTRIBUTED BY (id);
+    CREATE TABLE lines AS SELECT i / 2 AS order_id, i % 2 AS line, 'p' || i % 900 AS product
+        FROM generate_series(2, 400001) i DISTRIBUTED BY (order_id);
+    CREATE TABLE customers AS SELECT i::bigint AS id, 'c' || i AS name FROM generate_series(1, 4990) i DISTRIBUTED BY (id);
+    CREATE TABLE prices AS SELECT 'p' || i / 2 AS product, i % 2 AS line, i AS cents
+        FROM generate_series(0, 1700) i DISTRIBUTED BY (product, line);
+    CREATE TABLE stores AS SELECT i AS id, 's' || i % 7 AS kind FROM generate_series(0, 299) i DISTRIBUTED REPLICATED;
+    ANALYZE orders; ANALYZE lines; ANALYZE customers; ANALYZE prices; ANALYZE stores";
+
+/// Each has `@` for a key.
+const SHAPES: [&str; 8] = [
+    "SELECT o.note, c.name, l.line, p.cents FROM orders o JOIN lines l ON l.order_id = o.id LEFT JOIN customers c ON c.id = o.customer
+     LEFT JOIN prices p ON p.product = l.product AND p.line = l.line WHERE o.id = @ ORDER BY 1, 2, 3, 4",
+    "SELECT o.id, o.note, l.product FROM orders o LEFT JOIN lines l ON l.order_id = o.id AND l.line = 0
+     WHERE o.customer = @ ORDER BY o.id DESC LIMIT 5 OFFSET 2",
+    "SELECT s.kind, count(*), sum(o.amount) FROM customers c JOIN orders o ON o.customer = c.id JOIN stores s ON s.id = o.store
+     WHERE c.name = 'c@' GROUP BY 1 ORDER BY 1",
+    "SELECT c.name, (SELECT max(o.id) FROM orders o WHERE o.customer = c.id) FROM customers c WHERE c.id IN (@, 7, 4000) ORDER BY 1",
+    "SELECT name FROM customers WHERE id IN (SELECT customer FROM orders WHERE id BETWEEN @ AND @ + 9) ORDER BY 1",
+    "SELECT id FROM orders o WHERE customer = @ AND NOT EXISTS (SELECT 1 FROM lines l WHERE l.order_id = o.id AND l.product < 'p5') ORDER BY 1",
+    "SELECT count(*), count(DISTINCT b.id) FROM orders a JOIN orders b ON b.customer = a.store WHERE a.customer = @",
+    "SELECT id, amount FROM orders WHERE note = 'note @' OR note = 'note 77' ORDER BY 1",
+];
+
+async fn shop(nodes: usize) -> (Cluster, Client) {
+    let cluster = Cluster::start(nodes).await;
+    let client = cluster.connect(1).await;
+    client.run(SHOP).await;
+    (cluster, client)
+}
+
+/// A plan with exchanges has no run-time keys, and the disguised literals give it no others.
+async fn compare(client: &Client, plain: &Client, keys: impl Iterator<Item = u32>) {
+    for key in keys {
+        for shape in SHAPES {
+            let disguised = shape.replace(" = @", " + 0 = @").replace("name = ", "name || '' = ").replace("note = ", "note || '' = ");
+            let [sql, disguised] = [shape, &disguised].map(|sql| sql.replace('@', &key.to_string()));
+            assert_eq!(client.rows(&sql).await, plain.rows(&disguised).await, "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn lookups_agree_with_scans_while_rows_change_and_a_node_is_lost() {
+    let (cluster, client) = shop(5).await;
+    let plain = cluster.connect(2).await;
+    plain.run("SET shardline.join_strategy = shuffle").await;
+    for shape in SHAPES {
+        let plan = client.rows(&format!("EXPLAIN ANALYZE {}", shape.replace('@', "12"))).await.join("\n");
+        assert!(plan.contains("point_lookups") && !plan.contains("Stage 2"), "{plan}");
+    }
+    compare(&client, &plain, 1..25).await;
+
+    let old = cluster.connect(3).await;
+    let before = old.rows("BEGIN; SELECT id, note FROM orders WHERE customer = 9 ORDER BY 1").await;
+    client.run("DELETE FROM orders WHERE id % 3 = 0; DELETE FROM lines WHERE order_id IN (4, 5, 5008)").await;
+    client.run("UPDATE orders SET customer = 10, note = 'moved' WHERE customer = 9").await;
+    compare(&client, &plain, 3..12).await;
+    assert_eq!(old.rows("SELECT id, note FROM orders WHERE customer = 9 ORDER BY 1").await, before);
+    old.run("COMMIT").await;
+
+    client.run("ALTER TABLE orders ADD COLUMN tag int; BEGIN; INSERT INTO orders VALUES (0, 11, 1, 1, 'own', 5)").await;
+    client.run("DELETE FROM orders WHERE customer = 11 AND id > 11").await;
+    assert_eq!(client.row("SELECT count(*) + 10 * count(tag) FROM orders WHERE customer = 11").await, "12");
+    client.run("COMMIT").await;
+
+    cluster.kill([4]).await;
+    compare(&client, &plain, 10..13).await;
+}
+
+#[tokio::test]
+async fn a_point_plan_that_meets_many_rows_gives_way_to_an_ordinary_one() {
+    let (_cluster, client) = shop(4).await;
+    let sql = "SELECT count(*), max(o.note || c.name) FROM orders o JOIN customers c ON c.id = o.customer WHERE o.store < 200";
+    let expected = client.row(sql).await;
+    client.run("SET shardline.estimate_scale = 0.0001").await;
+    assert!(client.rows(&format!("EXPLAIN {sql}")).await.join("\n").contains("point_lookups"));
+    assert!(!client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.join("\n").contains("Fetch"));
+    assert_eq!(client.row(sql).await, expected);
+}
+
+#[tokio::test]
+async fn loads_and_compaction_store_a_clustered_table_in_order() {
+    let cluster = Cluster::start_with(1, "--threads 1").await;
+    let client = cluster.connect(1).await;
+    // One worker reads a replicated table in the order in which it is stored.
+    let runs = async || {
+        let keys: Vec<u32> = client.rows("SELECT k FROM t").await.iter().map(|key| key.parse().unwrap()).collect();
+        (keys.len(), keys.chunk_by(|one, next| one <= next).count())
+    };
+    let insert = |rows| format!("INSERT INTO t SELECT i, i * 7919 % 1000 FROM generate_series(1, {rows}) i");
+    client.run(&format!("CREATE TABLE t (id int, k int) DISTRIBUTED REPLICATED; {}", insert(20_000))).await;
+    assert!(runs().await.1 > 1000);
+    client.run("ALTER TABLE t CLUSTER BY (k)").await;
+    assert_eq!(runs().await, (20_000, 1));
+    client.run("TRUNCATE t").await;
+    for _ in 0..4 {
+        client.run(&insert(3000)).await;
+    }
+    crate::harness::eventually("the segments are merged in order", async || runs().await == (12_000, 1)).await;
+}
