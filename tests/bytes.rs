@@ -119,10 +119,10 @@ async fn each_technique_saves_bytes_and_changes_no_answer() {
     let (_cluster, client) = freight().await;
     let mut idle = vec![];
     for (technique, sql) in QUERIES {
-        // A threshold would leave `late_columns` little to do. It has a test of its own.
-        let (answer, bytes) = ask(&client, &["without = thresholds"], sql).await;
+        // A threshold would leave `late_columns` little to do, and a point plan `passed_keys`. Each has its own test.
+        let (answer, bytes) = ask(&client, &["without = 'thresholds, point_lookups'"], sql).await;
         let plan = explain(&client, sql).await;
-        let without = ask(&client, &[&format!("without = 'thresholds, {technique}'")], sql).await;
+        let without = ask(&client, &[&format!("without = 'thresholds, point_lookups, {technique}'")], sql).await;
         let plain = ask(&client, &["without = 'all'"], sql).await;
         println!("{technique}: {bytes} bytes, {} without it, {} without any\n{plan}", without.1, plain.1);
         assert_eq!((&without.0, &plain.0), (&answer, &answer), "{sql}");

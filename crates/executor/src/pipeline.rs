@@ -37,6 +37,8 @@ pub struct Pipelines<'a> {
     pub coverage: Coverage,
     /// While `on_shards` runs: what its scans read instead of this node's own shards.
     instead: Option<Vec<SplitId>>,
+    /// Few rows are expected.
+    is_light: bool,
     /// By the operator's address.
     meters: HashMap<*const Plan, &'a Arc<Meter>>,
 }
@@ -48,11 +50,12 @@ impl<'a> Pipelines<'a> {
         let participant = &run.participant;
         let context =
             operators::Context { account: participant.account.clone(), workers: participant.node.workers_per_operator };
-        Self { run, participant, orders, context, coverage: Coverage::default(), instead: None, meters }.on_one_worker(fetches)
+        Self { run, participant, orders, context, coverage: Coverage::default(), instead: None, is_light: false, meters }.on_one_worker(fetches)
     }
 
     /// For so few rows that sharing them among workers would cost more than it saves.
     pub fn on_one_worker(mut self, is_enough: bool) -> Self {
+        self.is_light = is_enough;
         self.context.workers = if is_enough { 1 } else { self.context.workers };
         self
     }
@@ -134,7 +137,7 @@ impl<'a> Pipelines<'a> {
             }
             Operator::Join(join) => {
                 let probe = usize::from(join.build == Side::Left);
-                let filter = ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe]));
+                let filter = ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe])).preferring_keys(self.is_light);
                 let mut below = [0, 1].map(|input| passed(plan, input, filters));
                 below[probe].push(filter.clone());
                 let inputs = vec![self.streams(&plan.inputs[0], &below[0])?, self.streams(&plan.inputs[1], &below[1])?];

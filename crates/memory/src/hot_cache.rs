@@ -56,7 +56,9 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + 'static> HotCache<
     }
 
     pub fn put(&self, key: K, value: V, bytes: usize) {
-        let _ = self.values.get_or_make(key, || Ok::<_, ()>((value, bytes + size_of::<K>() + ENTRY_BYTES)));
+        if self.governor.is_ample(bytes) {
+            let _ = self.values.get_or_make(key, || Ok::<_, ()>((value, bytes + size_of::<K>() + ENTRY_BYTES)));
+        }
     }
 }
 

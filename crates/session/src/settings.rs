@@ -19,6 +19,8 @@ pub struct Settings {
     pub read_only: bool,
     /// See `Environment::decimals`.
     pub decimals: bool,
+    /// Whether later statements and the adviser may learn from this session.
+    pub reuse: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
@@ -61,6 +63,12 @@ const SETTINGS: &[Setting] = &[
         default: "on",
         expected: "on or off",
         apply: |settings, value| switch(&mut settings.planner.adaptive, value),
+    },
+    Setting {
+        name: "shardline.reuse",
+        default: "on",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut settings.reuse, value),
     },
     // Gives computed numerics a fixed scale, so that Arrow and Parquet get decimals and not text. No speed was
     // measured. Off because it makes a quotient of 1e14 or more, and most below 1e-8, error 22003, and PostgreSQL's

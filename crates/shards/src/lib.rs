@@ -22,6 +22,7 @@ mod gate;
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
+mod listings;
 mod load;
 mod node;
 mod order;

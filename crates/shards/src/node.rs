@@ -18,6 +18,7 @@ use tokio::{
 use transport::{Service, Transport};
 
 use crate::{
+    listings::Listings,
     pacing::Backlog,
     piece::{NO_HASHES, deletions_within, narrowed, request_for, stored_columns, widen},
     place::{FileId, fingerprint},
@@ -32,6 +33,10 @@ use crate::{
 /// The share of the pool that keeps segments' indexes, and the share that keeps which of their rows are deleted. At
 /// 250 bytes for a column of 8,192 rows, little goes a long way.
 const INDEX_CACHE_ONE_IN: usize = 16;
+
+/// The share that keeps the latest listings. They are out of date within seconds, so a large node needs no more than this.
+const LISTINGS_ONE_IN: usize = 64;
+const MOST_LISTINGS_BYTES: usize = 16 << 20;
 
 /// Long enough for a verdict, unless the peers' queues are long too.
 const MOVING_QUEUE_WAIT: Duration = timeouts::PROBE_STALLED_AFTER.saturating_mul(2);
@@ -68,6 +73,7 @@ pub(crate) struct StorageNode {
     pub has_reported_losses: AtomicBool,
     pub account: Account,
     pub scanner: Scanner,
+    pub listings: Listings,
     /// For the files that a commit must read or fetch.
     pub workers: Handle,
 }
@@ -91,6 +97,7 @@ impl Shards {
             fetching: Default::default(),
             in_doubt: Default::default(),
             scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
+            listings: Listings::new((governor.pool_bytes() / LISTINGS_ONE_IN).min(MOST_LISTINGS_BYTES), &account),
             throttle: Throttle::default(),
             cutting: Default::default(),
             verifying: Default::default(),

@@ -14,13 +14,13 @@ use tokio::sync::Mutex;
 use crate::Shards;
 
 /// With the bounds of their columns, they take 750 KB at most.
-const WINDOW_SEGMENTS: usize = if cfg!(test) { 8 } else { 256 };
+pub(crate) const WINDOW_SEGMENTS: usize = if cfg!(test) { 8 } else { 256 };
 
 /// A window that comes with a bit for each of its rows also ends at this many rows.
 const WINDOW_ROWS: u64 = 8 << 20;
 
 /// What a scan keeps for a listing beside its summary.
-const LISTING_BYTES: usize = 1024;
+pub(crate) const LISTING_BYTES: usize = 1024;
 
 #[derive(Default)]
 struct Window {
@@ -51,9 +51,16 @@ impl Shards {
         workers: usize,
         account: &Account,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
+        let request = Arc::new(request);
+        if let Some((files, repair)) = self.hot_files(&snapshot, &table, &shards).await? {
+            let mut reservation = account.reservation();
+            reservation.resize(files.iter().map(|file| LISTING_BYTES + file.summary.len()).sum());
+            let (streams, groups) = self.0.scanner.scan_live(None, files, request, workers, account, repair)?;
+            return Ok((holding(reservation, streams), groups));
+        }
         let progress = Arc::new(Groups::new(shards.len()));
         let mut windows = self.clone().windows(snapshot.clone(), table.clone(), shards, account.clone());
-        let (node, request, account) = (self.clone(), Arc::new(request), account.clone());
+        let (node, account) = (self.clone(), account.clone());
         let open = move |Window { listed, live, .. }| {
             let mut reservation = account.reservation();
             let listed_bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len());
@@ -61,8 +68,7 @@ impl Shards {
             let (files, repair) = node.files_of_rows(node.placed(&snapshot, &listed), &table);
             let (streams, groups) =
                 node.0.scanner.scan_live(live, files, request.clone(), workers, &account, repair)?;
-            let reservation = Arc::new(reservation);
-            Ok((Vec::from_iter(streams.into_iter().map(|rows| holding(reservation.clone(), rows))), groups))
+            Ok((holding(reservation, streams), groups))
         };
         let first = windows.try_next().await?.ok_or_else(|| Error::internal("a scan has no window"))?;
         if first.is_last {
@@ -158,11 +164,14 @@ fn bears_on(vector: &Segment, segments: &[Segment]) -> bool {
     segments.iter().any(|segment| vector.overlaps(segment))
 }
 
-fn holding(reservation: Arc<Reservation>, rows: Batches) -> Batches {
-    rows.inspect(move |_| {
-        let _held = &reservation;
-    })
-    .boxed()
+fn holding(reservation: Reservation, streams: Vec<Batches>) -> Vec<Batches> {
+    let hold = |(rows, reservation): (Batches, Arc<Reservation>)| {
+        rows.inspect(move |_| {
+            let _held = &reservation;
+        })
+        .boxed()
+    };
+    streams.into_iter().zip(std::iter::repeat(Arc::new(reservation))).map(hold).collect()
 }
 
 fn worker(shared: Arc<Mutex<Windows>>) -> Batches {

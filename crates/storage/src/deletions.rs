@@ -3,7 +3,7 @@
 //! On disk each of its rows is a deleted row's id, and that row's key hash, by which a split divides the vector. They are
 //! in no order, so a vector of any size is written as a stream. A scan turns them into a bit for each row of a segment.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use arrow::{
     array::{AsArray, BooleanBufferBuilder, RecordBatch},
@@ -11,12 +11,16 @@ use arrow::{
     datatypes::Int64Type,
 };
 use futures::{StreamExt, TryStreamExt};
+use hashbrown::HashMap;
 use memory::{Account, Reservation};
 use model::{Batches, Column, ColumnId, Comparison, Expr, Function, Result, RowId, RowIds, SegmentKind, Type, Value};
 
 use crate::{Repair, ScanRequest, Scanner, SegmentFile};
 
 const WORD_BITS: u64 = 64;
+
+/// A set with fewer words than one for so many rows of a segment is quicker to go through than those rows.
+const SPARSE_ONE_IN: u64 = 32;
 
 /// A set of ids is full at this many words, which take 3 MiB. They hold six million ids in a row, or as many as these far apart.
 const FULL_WORDS: usize = 100_000;
@@ -95,9 +99,14 @@ impl Scanner {
         repair: Repair,
     ) -> Result<BooleanBuffer> {
         let mut live = BooleanBufferBuilder::new(file.rows as usize);
-        if file.kind == SegmentKind::Loaded {
-            let RowIds { first, last } = file.ids;
+        let RowIds { first, last } = file.ids;
+        if file.kind == SegmentKind::Loaded && named.words.len() as u64 * SPARSE_ONE_IN > file.rows {
             named.mark((first.number..=last.number).map(|number| RowId { number, ..first }), &mut live);
+        } else if file.kind == SegmentKind::Loaded {
+            // This takes time for the deleted rows alone, and every new vector has it done again.
+            live.append_n(file.rows as usize, true);
+            let own = named.ids().filter(|id| (first..=last).contains(id));
+            own.for_each(|id| live.set_bit((id.number - first.number) as usize, false));
         } else {
             let positions = file.table_columns..file.table_columns + 2;
             let mut ids = self.integers(vec![segment.clone()], positions, Expr::TRUE, account, repair)?;
@@ -180,6 +189,14 @@ impl RowSet {
 
     pub fn contains(&self, id: RowId) -> bool {
         self.get(word_of(id)) & bit_of(id) != 0
+    }
+
+    fn ids(&self) -> impl Iterator<Item = RowId> {
+        self.words.iter().flat_map(|(&(write, word), &bits)| {
+            let rest = std::iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)));
+            let id = move |bits: u64| RowId { write, number: word * WORD_BITS + u64::from(bits.trailing_zeros()) };
+            rest.take_while(|&bits| bits != 0).map(id)
+        })
     }
 
     fn get(&self, word: Word) -> u64 {

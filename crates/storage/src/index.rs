@@ -118,6 +118,11 @@ pub fn without_bounds(summary: &Bytes) -> Bytes {
 }
 
 impl Index {
+    /// The position of the row group that has this row of the segment.
+    pub fn group_of(&self, row: u32) -> usize {
+        self.groups.partition_point(|group| group.first_row <= row.into()) - 1
+    }
+
     pub fn memory_bytes(&self) -> usize {
         // A string range has two short strings beside it.
         let chunk = |chunk: &Chunk| size_of::<Chunk>() + 32 + chunk.pages.len() * size_of::<Page>();

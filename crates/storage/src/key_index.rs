@@ -45,8 +45,19 @@ impl KeyIndex {
         6 * rows + size_of::<Self>()
     }
 
+    /// As `rows`, for all of these hashes, unless they have more than `most_rows`.
+    pub fn rows_of_all(&self, hashes: &[u64], within: &Range<u32>, most_rows: usize) -> Option<Vec<u32>> {
+        let mut rows = Vec::new();
+        for more in hashes.iter().map(|&hash| self.rows(hash, within)) {
+            (rows.len() + more.len() <= most_rows).then(|| rows.extend(more))?;
+        }
+        rows.sort_unstable();
+        rows.dedup();
+        Some(rows)
+    }
+
     /// In order, all rows of `within` that have the hash, and by rare chance others.
-    pub fn rows(&self, hash: u64, within: &Range<u32>) -> impl ExactSizeIterator<Item = u32> {
+    fn rows(&self, hash: u64, within: &Range<u32>) -> impl ExactSizeIterator<Item = u32> {
         let (bucket, tag) = (self.bucket(hash as u32), (hash as u32) << self.row_bits);
         let entries = &self.entries[self.starts[bucket] as usize..self.starts[bucket + 1] as usize];
         let [from, to] = [within.start, within.end].map(|row| entries.partition_point(|&entry| entry < tag | row));

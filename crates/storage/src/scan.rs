@@ -41,9 +41,10 @@ const LEAST_GROUP_COST_ROWS: usize = 1024;
 /// Workers take turns at row groups that need more than this part of the pool. Only very wide tables have such groups.
 const LARGE_GROUP_ONE_IN: usize = 4;
 
-/// The parts of the pool that indexes of keys and decoded pages may take, while no statement wants them.
+/// The parts of the pool that indexes of keys, decoded pages and decoded summaries may take, while no statement wants them.
 const KEY_INDEXES_ONE_IN: usize = 8;
 const PAGES_ONE_IN: usize = 4;
+const SUMMARIES_ONE_IN: usize = 64;
 
 /// Reads segments, and remembers their indexes from one scan to the next.
 #[derive(Clone)]
@@ -51,6 +52,7 @@ pub struct Scanner {
     indexes: Arc<Cache<Fingerprint, Arc<Index>>>,
     /// Which rows of a segment are live.
     live: Arc<Cache<Files, Arc<BooleanBuffer>>>,
+    summaries: Arc<HotCache<Fingerprint, Arc<Summary>>>,
     /// By the column's position.
     key_indexes: Arc<HotCache<(Fingerprint, usize), Arc<KeyIndex>>>,
     /// Decoded, by their offsets in the file.
@@ -147,6 +149,7 @@ impl Scanner {
         Self {
             indexes: Arc::new(Cache::new(cache_bytes, account)),
             live: Arc::new(Cache::new(cache_bytes, account)),
+            summaries: HotCache::new(pool_bytes / SUMMARIES_ONE_IN, account),
             key_indexes: HotCache::new(pool_bytes / KEY_INDEXES_ONE_IN, account),
             pages: HotCache::new(pool_bytes / PAGES_ONE_IN, account),
         }
@@ -208,6 +211,17 @@ impl Scanner {
         Ok(used)
     }
 
+    fn summary(&self, file: &SegmentFile, may_cache: bool) -> Result<Arc<Summary>> {
+        if may_cache && let Some(summary) = self.summaries.get(file.fingerprint) {
+            return Ok(summary);
+        }
+        let summary = Arc::new(Summary::decode(&file.summary, &file.path)?);
+        if may_cache {
+            self.summaries.put(file.fingerprint, summary.clone(), size_of_val(&summary.columns[..]) + file.summary.len());
+        }
+        Ok(summary)
+    }
+
     fn work(&self, files: Vec<SegmentFile>, request: Arc<ScanRequest>, repair: Repair) -> Result<Work> {
         let (mut sources, mut vectors, mut groups) = (Vec::new(), Vec::new(), 0);
         for (position, file) in files.into_iter().enumerate() {
@@ -215,7 +229,7 @@ impl Scanner {
                 vectors.push((position, file));
                 continue;
             }
-            let summary = Summary::decode(&file.summary, &file.path)?;
+            let summary = self.summary(&file, request.may_look_up)?;
             let summarized = &summary.columns[..file.own_columns(summary.columns.len())];
             if request.may_match(|column| summarized.get(column).unwrap_or(&Bounds::UNKNOWN)) {
                 let (index, (live, found)) = (summary.index, Default::default());

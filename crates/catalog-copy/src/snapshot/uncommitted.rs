@@ -139,6 +139,11 @@ impl Snapshot {
             && !self.uncommitted.get(&table).is_some_and(|changed| changed.is_cleared)
     }
 
+    /// Whether its transaction has added or removed any segment of the table.
+    pub fn has_changed_segments(&self, table: TableId) -> bool {
+        self.uncommitted.get(&table).is_some_and(|it| it.is_cleared || !it.added.is_empty() || !it.removed.is_empty())
+    }
+
     /// Turns a page of a manifest's committed segments, those that follow `after`, into one of those that this snapshot sees.
     /// Returns the id that the next page follows, if there may be one.
     pub fn amend(

@@ -58,8 +58,8 @@ fn hashes(fetch: &Fetch, keys: &[Keys]) -> Option<Vec<u64>> {
 
 /// Gives each of some shards to one of its `readers`, and uses few nodes: a call costs more than a shard.
 ///
-/// This node takes all that it can, and then always the node that can take most. The first of the others is drawn by the
-/// `seed`, and so are ties. So the replicas of a hot shard share its reads, and so do all nodes the queries of one coordinator.
+/// This node takes all that it can, and then always the node that can take most. Ties are drawn by the `seed`, so the
+/// replicas of a hot shard share its reads.
 fn cover(
     readers: impl Iterator<Item = (NodeId, usize)>,
     shards: usize,
@@ -70,9 +70,8 @@ fn cover(
     readers.for_each(|(node, shard)| offers.entry(node).or_default().push(shard));
     let (mut chosen, mut is_taken) = (Vec::new(), vec![false; shards]);
     loop {
-        let has_drawn = chosen.iter().any(|&(node, _)| node != me);
         let merit = |&(&node, offer): &(&NodeId, &Vec<usize>)| {
-            (node == me, if has_drawn { offer.len() } else { 0 }, remix(node.0.into(), seed))
+            (node == me, offer.len(), remix(node.0.into(), seed))
         };
         let best = offers.iter().max_by_key(merit).map(|(&node, _)| node);
         let Some((node, taken)) = best.and_then(|node| offers.remove_entry(&node)) else { return chosen };

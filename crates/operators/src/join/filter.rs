@@ -32,6 +32,7 @@ pub struct ProbeFilter {
     keys: Arc<OnceLock<Vec<Keys>>>,
     /// For each key column that can still be told here: a column that hashes as it does. None at the join itself.
     stand_ins: Option<Vec<(Column, Column)>>,
+    prefers_keys: bool,
 }
 
 /// Values that a column must hash as. They may be of a wider type than the column.
@@ -49,6 +50,12 @@ impl ProbeFilter {
     /// For a join whose probe side has these key columns.
     pub fn on(key: impl IntoIterator<Item = Column>) -> Self {
         Self { stand_ins: Some(key.into_iter().map(|column| (column, column)).collect()), ..Self::default() }
+    }
+
+    /// For a probe side with so few rows that compiling conditions would cost more than they save. It then gets none, if
+    /// it gets the keys.
+    pub fn preferring_keys(self, prefers_keys: bool) -> Self {
+        Self { prefers_keys, ..self }
     }
 
     /// That of a join on another node, which has sent its `keys`.
@@ -69,6 +76,11 @@ impl ProbeFilter {
     pub fn keys(&self) -> Vec<Keys> {
         let keys = self.keys.get().into_iter().flatten();
         keys.filter_map(|keys| Some(Keys { column: self.stand_in(keys.column)?, ..keys.clone() })).collect()
+    }
+
+    fn has_only_keys(&self) -> bool {
+        let are_few = |keys: &Keys| keys.values.len() <= MOST_LISTED_KEYS;
+        self.prefers_keys && self.keys.get().and_then(|keys| keys.first()).is_some_and(are_few)
     }
 
     fn stand_in(&self, key: Column) -> Option<Column> {
@@ -93,7 +105,7 @@ impl ProbeFilter {
 
     /// `table` has all of the build side. The runtime filter does not keep it alive.
     pub(super) fn publish_runtime_filter(&self, shape: &Shape, table: &Arc<Table>) {
-        if shape.probe.role.delivers_unmatched() || shape.probe.keys.is_empty() {
+        if shape.probe.role.delivers_unmatched() || shape.probe.keys.is_empty() || self.has_only_keys() {
             return;
         }
         let (columns, table) = (shape.probe.keys.iter().map(|&at| shape.probe.columns[at]), Arc::downgrade(table));
@@ -107,6 +119,10 @@ impl ProbeFilter {
     /// `batches` are all of the build side, if that is in memory.
     pub(super) fn publish(&self, shape: &Shape, ranges: &KeyRanges, batches: Option<&Vec<RecordBatch>>) {
         if shape.probe.role.delivers_unmatched() {
+            return;
+        }
+        self.keys.get_or_init(|| batches.map(|batches| keys_of(shape, batches)).unwrap_or_default());
+        if self.has_only_keys() {
             return;
         }
         let few =
@@ -132,7 +148,6 @@ impl ProbeFilter {
             }
         }
         self.conditions.get_or_init(|| conditions);
-        self.keys.get_or_init(|| batches.map(|batches| keys_of(shape, batches)).unwrap_or_default());
     }
 }
 

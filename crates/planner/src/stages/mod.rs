@@ -243,9 +243,14 @@ impl Planner {
 
     /// The cheapest plan for all that has not been computed yet.
     fn search(&self) -> Arc<Candidate> {
-        if let Some(plan) = self.point_plan() {
-            return plan;
+        match self.point_plan() {
+            Some(plan) if self.insists_on_point => plan,
+            Some(plan) => Point::new(&self.context).cheaper(plan, || self.ordinary_plan()),
+            None => self.ordinary_plan(),
         }
+    }
+
+    fn ordinary_plan(&self) -> Arc<Candidate> {
         let plan = self.search_in(&self.context, None);
         if !once::shares_in_vain(&plan) {
             return plan;

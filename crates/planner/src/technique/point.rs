@@ -56,10 +56,15 @@ const LIGHT: f64 = 40_000.0;
 /// More nodes than this are better reached through a stage's tree.
 const MOST_CALLS: f64 = 64.0;
 
-/// A point plan may move this much for each node of the cluster, within these limits. The stages and exchanges of another
-/// plan take about as much before they carry any row.
+/// The stages of another plan take about this much for each node of the cluster, before they carry any row.
+const UNRIVALLED_BYTES_PER_OWNER: f64 = 1e3;
+
+/// A point plan may move this much for each node, and this much in all, since it passes through one link and one worker.
 const BYTES_PER_OWNER: f64 = 8e3;
-const BYTES: (f64, f64) = (32e3, 256e3);
+const MOST_BYTES: f64 = 256e3;
+
+/// A smaller cluster has the allowances of one with this many nodes.
+const FEWEST_OWNERS: f64 = 4.0;
 
 /// A fetch gives up at this many times those bytes. It counts them in memory, where rows take about twice as much.
 const OVERRUN: f64 = 8.0;
@@ -97,17 +102,21 @@ impl Point {
     }
 
     pub fn is_small(self, plan: &Candidate, context: &Context) -> bool {
-        let (mut bytes, mut read_rows, mut stored_rows) = (0.0, 0.0, 0.0);
-        plan.walk(&mut |it| match &it.step {
-            Step::Exchange(.., wire_bytes) => bytes += wire_bytes,
-            Step::Source(operator, _) if let Operator::Scan(scan) = &**operator => {
+        let (bytes, mut read_rows, mut stored_rows) = (expected_bytes(plan), 0.0, 0.0);
+        plan.walk(&mut |it| {
+            if let Step::Source(operator, _) = &it.step && let Operator::Scan(scan) = &**operator {
                 read_rows += it.rows();
                 stored_rows += context.rows_in(&scan.source).unwrap_or(0.0);
             }
-            _ => {}
         });
         let is_selective = read_rows * SELECTIVE_ONE_IN <= stored_rows;
         is_selective && plan.cost.is_finite() && bytes <= self.bytes() && !plan.any(&|it| it.rows() > MOST_ROWS)
+    }
+
+    /// The `ordinary` plan is looked for only if it could move much less than this point plan.
+    pub fn cheaper(self, plan: Arc<Candidate>, ordinary: impl FnOnce() -> Arc<Candidate>) -> Arc<Candidate> {
+        let surplus_bytes = expected_bytes(&plan) - UNRIVALLED_BYTES_PER_OWNER * self.owners.max(FEWEST_OWNERS);
+        (surplus_bytes > 0.0).then(ordinary).filter(|rival| expected_bytes(rival) < surplus_bytes).unwrap_or(plan)
     }
 
     pub fn rows_per_node(self, plan: &Candidate) -> f64 {
@@ -130,7 +139,7 @@ impl Point {
     }
 
     fn bytes(self) -> f64 {
-        (BYTES_PER_OWNER * self.owners).clamp(BYTES.0, BYTES.1)
+        (BYTES_PER_OWNER * self.owners.max(FEWEST_OWNERS)).min(MOST_BYTES)
     }
 }
 
@@ -291,6 +300,12 @@ fn rows_from(plan: &Candidate, nodes: f64) -> f64 {
         Operator::Sort { count: Some(count), .. } | Operator::Limit { count: Some(count), .. } => *count as f64 * nodes,
         _ => f64::INFINITY,
     })
+}
+
+fn expected_bytes(plan: &Candidate) -> f64 {
+    let mut bytes = 0.0;
+    plan.walk(&mut |it| bytes += if let Step::Exchange(.., wire_bytes) = it.step { wire_bytes } else { 0.0 });
+    bytes
 }
 
 fn lists_keys(scan: &Scan) -> bool {

@@ -18,8 +18,9 @@ use crate::{
 /// All rows of so small a segment count as found. Opening its file would cost more than taking them from the cache.
 const SMALL_SEGMENT_ROWS: u64 = 1024;
 
-/// Looking a key up, or taking a row that was found, costs about as much as scanning this many rows.
-const LOOKUP_COST_ROWS: usize = 16;
+/// Looking a key up costs about as much as scanning this many rows, and taking a row that was found this many.
+const KEY_COST_ROWS: usize = 32;
+const FOUND_COST_ROWS: usize = 16;
 
 /// An index is built once scans for keys have passed over this many times the segment's rows.
 const INDEX_COST_SCANS: u64 = 4;
@@ -50,30 +51,35 @@ impl Work {
         let is_open = |group: &Group| {
             request.may_match(|position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds))
         };
+        let stored_keys = || request.keys.iter().filter(|keys| request.columns[keys.column].0 < stored_columns);
+
+        // A rare key has fewer rows than the segment has row groups, so only the bounds of its own are worth a look.
+        if let Some(keys) = stored_keys().next()
+            && let Some(key_index) = self.scanner.key_indexes.get((file.fingerprint, request.columns[keys.column].0))
+            && let hashes = request.hashes_in(keys, file.hashes)
+            && hashes.len() <= index.groups.len()
+            && let Some(mut rows) = key_index.rows_of_all(hashes, &(0..file.rows as u32), index.groups.len())
+        {
+            rows.retain(|&row| is_open(&index.groups[index.group_of(row)]));
+            return Ok(Some(Found { index, rows }));
+        }
+
         let Some(first) = index.groups.iter().position(is_open) else { return Ok(Some(Found { index, rows: vec![] })) };
         let later = index.groups[first + 1..].iter().rposition(is_open).map_or(0, |at| at + 1);
         let groups = &index.groups[first..=first + later];
         let span = groups[0].first_row as u32..groups[later].first_row as u32 + groups[later].rows as u32;
-
-        let mut most_rows = if is_small { span.len() } else { span.len() / LOOKUP_COST_ROWS };
-        let mut best = None;
-        for keys in request.keys.iter().filter(|keys| request.columns[keys.column].0 < stored_columns) {
+        let mut best = is_small.then(|| Vec::from_iter(span.clone()));
+        for keys in stored_keys() {
             let hashes = request.hashes_in(keys, file.hashes);
-            if hashes.len() > most_rows / if is_small { LOOKUP_COST_ROWS } else { 1 } {
-                continue;
-            }
+            let most_rows = best.as_ref().map_or(span.len() / FOUND_COST_ROWS, Vec::len);
             let scanned = || groups.iter().filter(|it| is_open(it)).map(|it| it.rows as u64 + GROUP_COST_ROWS).sum();
-            let Some(key_index) = self.key_index(source, keys, scanned, account).await? else { continue };
-            let mut rows = Vec::new();
-            let mut found = hashes.iter().map(|&hash| key_index.rows(hash, &span));
-            if found.all(|more| (rows.len() + more.len() <= most_rows).then(|| rows.extend(more)).is_some()) {
-                (most_rows, best) = (rows.len(), Some(rows));
+            if hashes.len() * KEY_COST_ROWS <= most_rows * FOUND_COST_ROWS
+                && let Some(key_index) = self.key_index(source, keys, scanned, account).await?
+            {
+                best = key_index.rows_of_all(hashes, &span, most_rows).or(best);
             }
         }
-        let Some(mut rows) = best.or_else(|| is_small.then(|| span.collect())) else { return Ok(None) };
-        rows.sort_unstable();
-        rows.dedup();
-        Ok(Some(Found { index, rows }))
+        Ok(best.map(|rows| Found { index, rows }))
     }
 
     /// The index of the keys' column, if there is one or it is now worth building. Without it, `scanned` rows are read.

@@ -63,7 +63,7 @@ impl<'a> Picked<'a> {
         let mut current = 0..0;
         for row in rows {
             if !current.contains(&row) {
-                let at = index.groups.partition_point(|group| group.first_row <= row.into()) - 1;
+                let at = index.group_of(row);
                 let first = index.groups[at].first_row as u32;
                 current = first..first + index.groups[at].rows as u32;
                 self.groups.push((source, index.clone(), at));

@@ -1,0 +1,107 @@
+//! The files of the shards that were read lately, ready for the next scan.
+//!
+//! Reading a shard's listing from the catalog and naming its files costs more than looking a key up in them.
+
+use std::{sync::{Arc, Weak}, time::Duration};
+
+use catalog::{Segment, Snapshot};
+use futures::{StreamExt, TryStreamExt};
+use memory::HotCache;
+use model::{Result, ShardId, ShardMap, Table, TableId, Version};
+use storage::{Repair, SegmentFile};
+use tokio::time::Instant;
+
+use crate::{
+    Shards,
+    place::FileId,
+    windows::{LISTING_BYTES, WINDOW_SEGMENTS},
+};
+
+/// Which segments count is exact. But their holders, from which a bad file is fetched, change without a new version. So
+/// a listing is used only for as long as a scan might have taken anyway.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+
+/// A scan with more segments than this takes them a window at a time.
+const MOST_SEGMENTS: usize = 4 * WINDOW_SEGMENTS;
+
+pub(crate) struct Listings {
+    cache: Arc<HotCache<Name, Arc<Listing>>>,
+    started: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Name {
+    table: TableId,
+    columns: usize,
+    segments_version: Version,
+    /// The address of the shard map, which the listing keeps from being used again.
+    map: usize,
+    period: u64,
+    shard: ShardId,
+}
+
+struct Listing {
+    files: Vec<SegmentFile>,
+    placed: Vec<(FileId, Segment)>,
+    _map: Weak<ShardMap>,
+}
+
+impl Listings {
+    pub fn new(limit_bytes: usize, account: &memory::Account) -> Self {
+        Self { cache: HotCache::new(limit_bytes, account), started: Instant::now() }
+    }
+}
+
+impl Shards {
+    /// The files of these shards, as a window has them. None unless they are few and committed.
+    pub(crate) async fn hot_files(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        shards: &[ShardId],
+    ) -> Result<Option<(Vec<SegmentFile>, Repair)>> {
+        if snapshot.has_changed_segments(table.id) {
+            return Ok(None);
+        }
+        let (Listings { cache, started }, map) = (&self.0.listings, snapshot.shard_map());
+        let of_table = Name {
+            table: table.id,
+            columns: table.columns.len(),
+            segments_version: snapshot.segments_version(table.id),
+            map: Arc::as_ptr(map).addr(),
+            period: started.elapsed().as_secs() / FRESH_FOR.as_secs(),
+            shard: ShardId::default(),
+        };
+        let (mut listings, mut segments) = (Vec::with_capacity(shards.len()), 0);
+        for name in shards.iter().map(|&shard| Name { shard, ..of_table }) {
+            let listing = match cache.get(name) {
+                Some(listing) => listing,
+                None => {
+                    let listed = self.0.catalog.listed(snapshot, table, name.shard).take(WINDOW_SEGMENTS + 1);
+                    let mut listed: Vec<_> = listed.try_collect().await?;
+                    if listed.len() > WINDOW_SEGMENTS {
+                        return Ok(None);
+                    }
+                    listed.sort_by_key(|segment| segment.ids.first);
+                    let bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len()).sum();
+                    let placed = self.placed(snapshot, &listed);
+                    let listing = Listing { files: self.files_of_rows(placed.clone(), table).0, placed, _map: Arc::downgrade(map) };
+                    let listing = Arc::new(listing);
+                    cache.put(name, listing.clone(), bytes);
+                    listing
+                }
+            };
+            segments += listing.files.len();
+            listings.push(listing);
+            if segments > MOST_SEGMENTS {
+                return Ok(None);
+            }
+        }
+        let (files, node) = (listings.iter().flat_map(|listing| listing.files.iter().cloned()).collect(), self.clone());
+        let repair = move |position: usize| {
+            let placed = listings.iter().flat_map(|listing| &listing.placed).skip(position).take(1);
+            node.files(placed.cloned().collect(), 0).1(0)
+        };
+        Ok(Some((files, Arc::new(repair))))
+    }
+}
