@@ -55,7 +55,9 @@ impl Simulator {
                 let rows = inputs.iter().flat_map(|(input, own)| of(input).project(own).rows).collect();
                 Rows { columns: columns.clone(), rows }
             }
-            Logical::Series(_) | Logical::Input { .. } => unimplemented!(),
+            Logical::Scan { .. } | Logical::Series(_) | Logical::Input { .. } | Logical::Unnest { .. } => {
+                unimplemented!()
+            }
         }
     }
 
@@ -65,7 +67,7 @@ impl Simulator {
         let mut input = |at: usize| self.plan(&plan.inputs[at], node);
         let rows = match &plan.operator {
             Operator::Scan(scan) => {
-                let Source::Table(table) = &scan.source;
+                let Source::Table(table) = &scan.source else { unimplemented!() };
                 let (table, rows) = &self.tables[table];
                 let is_read = |(shard, owner)| {
                     owner == node && scan.splits.as_ref().is_none_or(|it| it.contains(&SplitId::from(shard)))
@@ -130,7 +132,7 @@ impl Simulator {
             Operator::Sort { order, count } => input(0).sort(order).limit(0, *count),
             Operator::Limit { offset, count } => input(0).limit(*offset, *count),
             Operator::Union => literal((0..plan.inputs.len()).flat_map(|at| input(at).rows).collect()),
-            Operator::Series(_) | Operator::Input => unimplemented!(),
+            Operator::Series(_) | Operator::Input | Operator::Unnest(_) => unimplemented!(),
         };
         rows.project(&plan.columns)
     }
