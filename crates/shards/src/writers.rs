@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use crate::{
     Shards, Written, gate,
     load::Load,
+    order::in_order,
     piece::{Part, divide, starts},
 };
 
@@ -44,11 +45,12 @@ impl Shards {
         let mut input = input.fuse();
         let first: Vec<_> = (&mut input).take(2).try_collect().await?;
         let is_large_load = first.len() > 1 && first[0].num_columns() == table.columns.len();
-        let mut input = stream::iter(first).map(Ok).chain(input).boxed();
+        let input = stream::iter(first).map(Ok).chain(input).boxed();
         if !is_large_load {
             return self.write(snapshot, table, intent, input, account).await;
         }
 
+        let mut input = in_order(table, input, account);
         let (starts, _writing, mut queued) = (starts(snapshot), self.0.writing.clone(), account.reservation());
         queued.resize(QUEUED_BATCHES * model::BATCH_BYTES);
         let (mut tasks, mut queues, mut task_of) = (Tasks::default(), Vec::new(), HashMap::new());
