@@ -180,7 +180,7 @@ impl Operator {
 impl Join {
     /// Whether dropping rows of this input only drops the results that have them. Elsewhere it would leave others unmatched.
     pub fn passes_keys_to(&self, input: usize) -> bool {
-        if input == 0 { self.kind != JoinKind::Full } else { self.kind == JoinKind::Inner }
+        if input == 0 { self.kind != JoinKind::Full } else { self.kind == JoinKind::Inner && self.nearest.is_none() }
     }
 }
 

@@ -270,9 +270,9 @@ impl Pair<'_> {
         let (mut joined, theirs) = (Choices::default(), self.group(other).choices.best());
         let in_place = narrowed(theirs);
         let fetched = if theirs.partitioning.is_replicated() { in_place.clone() } else { narrowed(&here(theirs)) };
-        let nearest = self.group(ours).choices.iter().map(here).collect::<Choices>();
+        let gathered = self.group(ours).choices.iter().map(here).collect::<Choices>();
         let elsewhere = self.group(ours).choices.iter().filter(|it| it.partitioning.only_node() != Some(COORDINATOR));
-        for (plan, theirs) in elsewhere.map(|plan| (plan, &in_place)).chain([(nearest.best(), &fetched)]) {
+        for (plan, theirs) in elsewhere.map(|plan| (plan, &in_place)).chain([(gathered.best(), &fetched)]) {
             let mut offered = Choices::default();
             self.offer(&mut offered, ours, plan, theirs);
             offered.iter().for_each(|plan| joined.add(self.building_on(ours, plan)));
@@ -284,7 +284,13 @@ impl Pair<'_> {
     fn building_on(&self, side: Side, plan: &Candidate) -> Arc<Candidate> {
         let mut plan = plan.clone();
         match &mut plan.step {
-            Step::Join(join, build, _) if !join.keys.is_empty() => *build = side,
+            Step::Join(join, build, _) if !join.keys.is_empty() => {
+                *build = side;
+                // Only a join that builds on the right can stop at the nearest matches, and none has to.
+                if side == Side::Left && join.nearest.is_some() {
+                    Arc::make_mut(join).nearest = None;
+                }
+            }
             Step::Join(..) => {}
             _ => plan.inputs[0] = self.building_on(side, &plan.inputs[0]),
         }
