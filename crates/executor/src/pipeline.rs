@@ -108,6 +108,10 @@ impl<'a> Pipelines<'a> {
 
     /// `filters` come from joins above, which have no use for rows that fail them.
     fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+        Ok(self.streams_in_any_form(plan, filters)?.into_iter().map(model::form::flatten_stream).collect())
+    }
+
+    fn streams_in_any_form(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         memory::check()?;
         let streams = match &plan.operator {
             Operator::Scan(scan) if expression::can_swell(&scan.filter) => {
@@ -140,13 +144,13 @@ impl<'a> Pipelines<'a> {
                 let filter = ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe])).preferring_keys(self.is_light);
                 let mut below = [0, 1].map(|input| passed(plan, input, filters));
                 below[probe].push(filter.clone());
-                let inputs = vec![self.streams(&plan.inputs[0], &below[0])?, self.streams(&plan.inputs[1], &below[1])?];
-                operators::run_join(plan, inputs, &self.context, filter)?
+                let inputs = vec![self.streams_in_any_form(&plan.inputs[0], &below[0])?, self.streams_in_any_form(&plan.inputs[1], &below[1])?];
+                operators::run_in_any_form(plan, inputs, &self.context, filter)?
             }
             _ => {
                 let filters = &passed(plan, 0, filters);
-                let inputs = plan.inputs.iter().map(|input| self.streams(input, filters)).collect::<Result<_>>()?;
-                operators::run(plan, inputs, &self.context)?
+                let inputs = plan.inputs.iter().map(|input| self.streams_in_any_form(input, filters)).collect::<Result<_>>()?;
+                operators::run_in_any_form(plan, inputs, &self.context, ProbeFilter::default())?
             }
         };
         // A deep plan allocates as this recursion returns, and again as the first poll descends through it.

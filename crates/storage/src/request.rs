@@ -3,7 +3,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use arrow::{array::ArrayRef, datatypes::SchemaRef};
+use arrow::{array::ArrayRef, buffer::BooleanBuffer, datatypes::SchemaRef};
 use expression::Compiled;
 use model::{Column, Error, Expr, Result, Type, hash::key_hashes, schema_of};
 
@@ -34,10 +34,11 @@ pub struct ScanRequest {
     pub(crate) may_look_up: bool,
     /// The position of the table's distribution key, if that is one column.
     distribution_key: Option<usize>,
+    pub(crate) takes_any_form: bool,
 }
 
-/// Given the keys of some rows, it lists in order those that may be of use. A scan is free to deliver others too.
-pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
+/// Given the keys of some rows, which may have any form, it marks those that may be of use. A scan is free to deliver others too.
+pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> BooleanBuffer + Send + Sync>;
 
 pub(crate) struct Condition {
     pub check: Check,
@@ -111,7 +112,13 @@ impl ScanRequest {
             distribution_key: None,
             delivered: indexes(delivered)?,
             schema: schema_of(delivered.iter().map(|column| column.ty)),
+            takes_any_form: false,
         })
+    }
+
+    /// Lets the scan deliver dictionaries and narrow decimals as they are stored.
+    pub fn in_any_form(self) -> Self {
+        Self { takes_any_form: true, ..self }
     }
 
     /// Says that only rows whose value in the column at this position hashes as one of `values` are of use. Unless it
@@ -122,8 +129,8 @@ impl ScanRequest {
         if must_drop {
             let wanted = hashbrown::HashSet::<u64>::from_iter(keys.hashes.iter().copied());
             let is_wanted = move |key: &[ArrayRef]| {
-                let hashes = (0..).zip(key_hashes(key, key[0].len()));
-                hashes.filter(|(_, hash)| wanted.contains(hash)).map(|(row, _)| row).collect()
+                let hashes = key_hashes(key, key[0].len());
+                BooleanBuffer::collect_bool(hashes.len(), |row| wanted.contains(&hashes[row]))
             };
             let reads_strings = ty.physical().varies_in_length();
             let after = self.conditions.partition_point(|it| !it.guarded && it.reads_strings <= reads_strings);

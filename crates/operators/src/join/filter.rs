@@ -7,6 +7,7 @@ use std::{
 
 use arrow::{
     array::{ArrayRef, RecordBatch},
+    buffer::BooleanBuffer,
     compute::concat,
 };
 use model::{Column, Comparison, Expr, Function, Type, Value, form::flatten};
@@ -43,8 +44,8 @@ pub struct Keys {
     pub values: ArrayRef,
 }
 
-/// From the key columns of some probe rows to the positions of those that may have a match, in order.
-pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
+/// From the key columns of some probe rows to a bit for each, which is set if it may have a match.
+pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> BooleanBuffer + Send + Sync>;
 
 impl ProbeFilter {
     /// For a join whose probe side has these key columns.
@@ -111,7 +112,7 @@ impl ProbeFilter {
         let (columns, table) = (shape.probe.keys.iter().map(|&at| shape.probe.columns[at]), Arc::downgrade(table));
         let runtime_filter = move |keys: &[ArrayRef]| match table.upgrade() {
             Some(table) => table.possible_matches(&canonical_arrays(keys)),
-            None => (0..keys[0].len() as u32).collect(),
+            None => BooleanBuffer::new_set(keys[0].len()),
         };
         self.runtime_filter.get_or_init(|| (columns.collect(), Arc::new(runtime_filter)));
     }

@@ -72,6 +72,9 @@ const OVERRUN: f64 = 8.0;
 /// No step of a point plan is expected to deliver more rows than this.
 pub const MOST_ROWS: f64 = 20_000.0;
 
+/// Up to this many rows may look at all of their matches, though they want only the nearest.
+const MOST_ROWS_WITHOUT_NEAREST: f64 = 100.0;
+
 /// Its scans must deliver less than one in this many of their tables' rows.
 const SELECTIVE_ONE_IN: f64 = 16.0;
 
@@ -263,7 +266,7 @@ impl Pair<'_> {
         let columns = strict.map(|(_, column)| column).filter(|_| may_reduce(self.join.kind, other)).collect_vec();
         let keys = self.group(ours).choices.best().estimate.groups(&self.key_columns(ours));
         let share = if other == Side::Left { self.matching.left } else { self.matching.right };
-        let wanted = Some(Wanted { columns, keys, share }).filter(|wanted| !wanted.columns.is_empty());
+        let wanted = Some(Wanted { columns, keys, share }).filter(|it| !it.columns.is_empty() && self.may_build_on(ours));
         let narrowed = |plan: &Arc<Candidate>| Arc::new(search.narrowed(Candidate::clone(plan), wanted.as_ref()));
         let here = |plan: &Arc<Candidate>| search.gather(plan, COORDINATOR);
 
@@ -280,13 +283,18 @@ impl Pair<'_> {
         joined
     }
 
+    /// Only a join that builds on the right can stop at the nearest matches. For a few left rows it need not.
+    fn may_build_on(&self, side: Side) -> bool {
+        let stops_early = self.join.nearest.is_some() && self.group(Side::Left).rows > MOST_ROWS_WITHOUT_NEAREST;
+        !self.join.keys.is_empty() && (side == Side::Right || !stops_early)
+    }
+
     /// `plan` is a join, perhaps below a filter.
     fn building_on(&self, side: Side, plan: &Candidate) -> Arc<Candidate> {
         let mut plan = plan.clone();
         match &mut plan.step {
-            Step::Join(join, build, _) if !join.keys.is_empty() => {
+            Step::Join(join, build, _) if self.may_build_on(side) => {
                 *build = side;
-                // Only a join that builds on the right can stop at the nearest matches, and none has to.
                 if side == Side::Left && join.nearest.is_some() {
                     Arc::make_mut(join).nearest = None;
                 }

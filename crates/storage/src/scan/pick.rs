@@ -122,9 +122,10 @@ impl Reader<'_> {
         for condition in &request.conditions {
             let batch = self.batch(&condition.inputs, &condition.schema)?;
             let kept = match &condition.check {
-                Check::Expr(compiled) => compiled.select(&batch)?.values().set_indices_u32().collect(),
+                Check::Expr(compiled) => compiled.select(&batch)?.values().clone(),
                 Check::RuntimeFilter(runtime_filter, _) => runtime_filter(batch.columns()),
             };
+            let kept = Vec::from_iter(kept.set_indices_u32());
             if kept.is_empty() {
                 return Ok(None);
             }
