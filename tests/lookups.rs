@@ -39,7 +39,10 @@ async fn shop(nodes: usize) -> (Cluster, Client) {
 async fn compare(client: &Client, plain: &Client, keys: impl Iterator<Item = u32>) {
     for key in keys {
         for shape in SHAPES {
-            let disguised = shape.replace(" = @", " + 0 = @").replace("name = ", "name || '' = ").replace("note = ", "note || '' = ");
+            let disguised = shape
+                .replace(" = @", " + 0 = @")
+                .replace("name = ", "name || '' = ")
+                .replace("note = ", "note || '' = ");
             let [sql, disguised] = [shape, &disguised].map(|sql| sql.replace('@', &key.to_string()));
             assert_eq!(client.rows(&sql).await, plain.rows(&disguised).await, "{sql}");
         }

@@ -85,7 +85,11 @@ mod tests {
             let call = move |callers| async move {
                 let seen = version.load(Relaxed);
                 has_begun.cancel();
-                if is_held_up { may_end.cancelled().await } else { sleep(Duration::ZERO).await }
+                if is_held_up {
+                    may_end.cancelled().await
+                } else {
+                    sleep(Duration::ZERO).await
+                }
                 (seen, callers)
             };
             rounds.share(&Handle::current(), call).await.unwrap()

@@ -256,7 +256,18 @@ impl Membership {
         let (office, compared, vote_fence) = (Mutex::default(), Mutex::default(), network.vote_fence.clone());
         let (tickets, transfers, draw) = (self.tickets, self.transfers.clone(), rand::random());
         let confirmations = Default::default();
-        let voter = Arc::new(Voter { raft, machine, vote_fence, office, confirmations, limits, tickets, transfers, draw, compared });
+        let voter = Arc::new(Voter {
+            raft,
+            machine,
+            vote_fence,
+            office,
+            confirmations,
+            limits,
+            tickets,
+            transfers,
+            draw,
+            compared,
+        });
         self.voter.send_replace(Some(voter.clone()));
         if founds {
             voter.raft.initialize(BTreeSet::from([node.id])).await.map_err(Error::internal)?;

@@ -202,7 +202,8 @@ impl Voter {
                 self.confirmations.share(&Handle::current(), confirm).await.filter(|&(still_leads, _)| still_leads)?;
                 let mark = self.machine.applied().borrow().mark();
                 let mut office = self.office.lock();
-                let tickets_lent = (0..statements).take_while(|lent| office.queue.lend(from, loans_in_use + lent)).count();
+                let tickets_lent =
+                    (0..statements).take_while(|lent| office.queue.lend(from, loans_in_use + lent)).count();
                 // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
                 (0..statements).for_each(|_| office.judge.count_statement());
                 Answer::done(&Pinned { mark, verdicts: office.judge.verdicts(), tickets_lent })

@@ -1,4 +1,8 @@
-use std::{convert::Infallible, sync::{Arc, atomic::Ordering::Relaxed}, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use catalog_copy::{
     HistoryMark, Needed, Snapshot,

@@ -105,7 +105,8 @@ impl Attempt {
         let run = LocalRun::new(self.participant.clone(), &orders, self.input.take_if(reads_input));
         // The plan may be large, and is not kept while it runs.
         let (id, exchanges) = (orders.run, exchange_ids(&orders.stage));
-        let profile = |usage: &Usage| usage.profile(id, &exchanges, others.len() + run.called_nodes() + 1, started.elapsed());
+        let profile =
+            |usage: &Usage| usage.profile(id, &exchanges, others.len() + run.called_nodes() + 1, started.elapsed());
 
         self.participant.progress.clear();
         let mut branch = Branch::start(run.clone(), orders, packed, &others).await?;

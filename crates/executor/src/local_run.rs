@@ -1,4 +1,8 @@
-use std::{collections::{BTreeSet, HashMap}, sync::Arc, time::Instant};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Instant,
+};
 
 use memory::{CpuMeter, Spooled};
 use model::{

@@ -50,7 +50,17 @@ impl<'a> Pipelines<'a> {
         let participant = &run.participant;
         let context =
             operators::Context { account: participant.account.clone(), workers: participant.node.workers_per_operator };
-        Self { run, participant, orders, context, coverage: Coverage::default(), instead: None, is_light: false, meters }.on_one_worker(fetches)
+        Self {
+            run,
+            participant,
+            orders,
+            context,
+            coverage: Coverage::default(),
+            instead: None,
+            is_light: false,
+            meters,
+        }
+        .on_one_worker(fetches)
     }
 
     /// For so few rows that sharing them among workers would cost more than it saves.
@@ -124,7 +134,8 @@ impl<'a> Pipelines<'a> {
             }
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
             Operator::Fetch(it) => {
-                let own = self.orders.stage.operators().into_iter().take_while(|&other| !std::ptr::eq(other, plan)).count();
+                let own =
+                    self.orders.stage.operators().into_iter().take_while(|&other| !std::ptr::eq(other, plan)).count();
                 vec![fetch::open(self.run.clone(), it, &plan.inputs[0], own + 1, filters)]
             }
             Operator::Input => {
@@ -141,15 +152,20 @@ impl<'a> Pipelines<'a> {
             }
             Operator::Join(join) => {
                 let probe = usize::from(join.build == Side::Left);
-                let filter = ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe])).preferring_keys(self.is_light);
+                let filter = ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe]))
+                    .preferring_keys(self.is_light);
                 let mut below = [0, 1].map(|input| passed(plan, input, filters));
                 below[probe].push(filter.clone());
-                let inputs = vec![self.streams_in_any_form(&plan.inputs[0], &below[0])?, self.streams_in_any_form(&plan.inputs[1], &below[1])?];
+                let inputs = vec![
+                    self.streams_in_any_form(&plan.inputs[0], &below[0])?,
+                    self.streams_in_any_form(&plan.inputs[1], &below[1])?,
+                ];
                 operators::run_in_any_form(plan, inputs, &self.context, filter)?
             }
             _ => {
                 let filters = &passed(plan, 0, filters);
-                let inputs = plan.inputs.iter().map(|input| self.streams_in_any_form(input, filters)).collect::<Result<_>>()?;
+                let inputs =
+                    plan.inputs.iter().map(|input| self.streams_in_any_form(input, filters)).collect::<Result<_>>()?;
                 operators::run_in_any_form(plan, inputs, &self.context, ProbeFilter::default())?
             }
         };

@@ -82,6 +82,7 @@ mod tests {
 
         let mut limited = governor.account_within(Some(1)).reservation();
         assert!(!limited.try_grow(2000) && cache.get(1) == Some("one"));
+        drop(limited);
 
         let mut statement = governor.account().reservation();
         assert!(statement.try_grow(1 << 20));

@@ -24,7 +24,6 @@ mod watch;
 
 pub use backstop::Backstop;
 pub use cache::Cache;
-pub use hot_cache::HotCache;
 pub use ceiling::{allocating, freed, transferred};
 pub use cpu::{CpuMeter, thread_cpu_time};
 pub use descriptors::{FileDescriptor, HeldDescriptor};
@@ -33,6 +32,7 @@ pub use file_calls::{
     FileCalls, file_call, oldest_sync, read_at_or_stop, set_disk_hangs, sync_call, use_helper_for_files,
 };
 pub use governor::{Account, Governor, Reservation};
+pub use hot_cache::HotCache;
 pub use in_place::check_in_place;
 pub use loan::Loan;
 pub use long_steps::trace_steps_over;

@@ -104,7 +104,16 @@ impl Properties {
 
     pub fn since(&self) -> ClusterVersion {
         // Every field is named, so that a new one cannot be added without its version.
-        let Self { comments: _, defaults: _, sequences: _, checks: _, indexes: _, hidden: _, written_names: _, cluster_by } = self;
+        let Self {
+            comments: _,
+            defaults: _,
+            sequences: _,
+            checks: _,
+            indexes: _,
+            hidden: _,
+            written_names: _,
+            cluster_by,
+        } = self;
         if !cluster_by.is_empty() {
             return ClusterVersion::V3;
         }
@@ -173,7 +182,9 @@ impl From<Vec<Property>> for Properties {
 }
 
 impl From<Properties> for Vec<Property> {
-    fn from(Properties { comments, defaults, sequences, checks, indexes, hidden, written_names, cluster_by }: Properties) -> Self {
+    fn from(
+        Properties { comments, defaults, sequences, checks, indexes, hidden, written_names, cluster_by }: Properties,
+    ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
         stored.extend(defaults.into_iter().map(|(column, value)| Property::Default(column, value)));
         stored.extend(sequences.into_iter().map(|(column, sequence)| Property::Sequence(column, sequence)));

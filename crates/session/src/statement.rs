@@ -107,7 +107,8 @@ impl Request {
         }
         let mut run = Run::new(scope.clone(), view, ticket, record.id());
         run.part = parsed.part();
-        let is_fingerprinted = !matches!(statement, Statement::AlterTable(_)) && run.part.is_none() && self.settings.reuse;
+        let is_fingerprinted =
+            !matches!(statement, Statement::AlterTable(_)) && run.part.is_none() && self.settings.reuse;
         let span = tracing::warn_span!("statement", query = %record.id());
         if let Statement::Copy { table, columns, options, query, draws } = statement {
             let drawer = transaction.work.counters.drawer(&scope.node, &table, draws);

@@ -2,7 +2,10 @@
 //!
 //! Reading a shard's listing from the catalog and naming its files costs more than looking a key up in them.
 
-use std::{sync::{Arc, Weak}, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use catalog::{Segment, Snapshot};
 use futures::{StreamExt, TryStreamExt};
@@ -85,7 +88,11 @@ impl Shards {
                     listed.sort_by_key(|segment| segment.ids.first);
                     let bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len()).sum();
                     let placed = self.placed(snapshot, &listed);
-                    let listing = Listing { files: self.files_of_rows(placed.clone(), table).0, placed, _map: Arc::downgrade(map) };
+                    let listing = Listing {
+                        files: self.files_of_rows(placed.clone(), table).0,
+                        placed,
+                        _map: Arc::downgrade(map),
+                    };
                     let listing = Arc::new(listing);
                     cache.put(name, listing.clone(), bytes);
                     listing

@@ -20,11 +20,13 @@ pub(crate) fn in_order(table: &Table, rows: Batches, account: &Account) -> Batch
     let columns: Vec<_> = types.zip(0..).map(|(ty, id)| Column { id: ColumnId(id), ty }).collect();
     // A compaction leaves out the last columns if they are all NULL.
     let keys = table.properties.cluster_by.iter().filter(|&&position| position < table.columns.len());
-    let order: Vec<_> = keys.map(|&at| SortKey { column: columns[at], descending: false, nulls_first: false }).collect();
+    let order: Vec<_> =
+        keys.map(|&at| SortKey { column: columns[at], descending: false, nulls_first: false }).collect();
     if order.is_empty() {
         return rows;
     }
-    let (unread, context) = (Arc::new(Mutex::new(rows.fuse())), operators::Context { account: account.clone(), workers: 1 });
+    let (unread, context) =
+        (Arc::new(Mutex::new(rows.fuse())), operators::Context { account: account.clone(), workers: 1 });
     Box::pin(try_stream! {
         loop {
             let Some(first) = unread.lock().await.try_next().await? else { break };

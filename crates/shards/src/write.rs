@@ -10,7 +10,9 @@ use storage::NewFile;
 use timeouts::{STALL_LIMIT, STRAGGLER_WAIT};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Shards, gate, load::Load, order::in_order, pacing::Unconfirmed, place::FileId, stand_in::time_after_majority_failed};
+use crate::{
+    Shards, gate, load::Load, order::in_order, pacing::Unconfirmed, place::FileId, stand_in::time_after_majority_failed,
+};
 
 /// What a write has made durable. It travels up the query's tree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -216,7 +216,11 @@ impl Scanner {
         }
         let summary = Arc::new(Summary::decode(&file.summary, &file.path)?);
         if may_cache {
-            self.summaries.put(file.fingerprint, summary.clone(), size_of_val(&summary.columns[..]) + file.summary.len());
+            self.summaries.put(
+                file.fingerprint,
+                summary.clone(),
+                size_of_val(&summary.columns[..]) + file.summary.len(),
+            );
         }
         Ok(summary)
     }
@@ -259,7 +263,13 @@ impl Work {
     }
 
     /// Says whether the source's rows are looked up instead of scanned. With its first group, it adds them to `picked`.
-    async fn pick<'a>(&self, source: &'a Source, group: usize, picked: &mut Picked<'a>, account: &Account) -> Result<bool> {
+    async fn pick<'a>(
+        &self,
+        source: &'a Source,
+        group: usize,
+        picked: &mut Picked<'a>,
+        account: &Account,
+    ) -> Result<bool> {
         let find = async || Result::<_>::Ok(self.find(source, account).await?.map(|found| Some(found).into()));
         let Some(found) = source.found.get_or_try_init(find).await? else { return Ok(false) };
         self.groups.set_taken(source.groups.end);

@@ -25,15 +25,10 @@ use serde::{Deserialize, Serialize};
 pub use serve::serve;
 use transport::Service;
 
-use crate::{
-    Terms, local_run::LocalRun, message::Orders, meter::Usage, participant::Participant, pipeline::Pipelines,
-};
+use crate::{Terms, local_run::LocalRun, message::Orders, meter::Usage, participant::Participant, pipeline::Pipelines};
 
 /// A node may answer with this many times its even share of the bytes, since keys are uneven.
 const UNEVENNESS: usize = 4;
-
-/// Keeps the calls of a query apart from its stages, whose state on a node lasts as long as their attempt.
-const ATTEMPT_OF_CALLS: u32 = u32::MAX;
 
 #[derive(Serialize, Deserialize)]
 struct Call {
@@ -74,9 +69,16 @@ struct Fetching {
 }
 
 /// The rows of `input` on the shards that the fetch and the `filters` leave, which need be ready only at the first poll.
-pub fn open(run: Arc<LocalRun>, fetch: &Fetch, input: &Plan, first_operator: usize, filters: &[ProbeFilter]) -> Batches {
+pub fn open(
+    run: Arc<LocalRun>,
+    fetch: &Fetch,
+    input: &Plan,
+    first_operator: usize,
+    filters: &[ProbeFilter],
+) -> Batches {
     let terms = &run.participant.terms;
-    let terms = Terms { id: AttemptId { number: ATTEMPT_OF_CALLS, ..terms.id }, ..terms.clone() };
+    // A node forgets a call at once, and must not take that for the end of the attempt.
+    let terms = Terms { id: AttemptId { number: !terms.id.number, ..terms.id }, ..terms.clone() };
     let stage = Stage { jobs: vec![Job { plan: input.clone(), nodes: Nodes::Owners, sink: Sink::Answer }] };
     let orders = Orders { terms, run: RunId::default(), stage, held: Vec::new() };
     let (fetching, filters) = (Fetching { run, fetch: fetch.clone(), orders, first_operator }, filters.to_vec());
@@ -112,7 +114,12 @@ impl Fetching {
         try_join_all(parts.into_iter().map(|part| read(part))).await
     }
 
-    async fn call(&self, part: Part, orders: Bytes, limits: Limits) -> Result<((Vec<RecordBatch>, Reservation), Usage)> {
+    async fn call(
+        &self,
+        part: Part,
+        orders: Bytes,
+        limits: Limits,
+    ) -> Result<((Vec<RecordBatch>, Reservation), Usage)> {
         let (Part { node, splits, keys }, participant) = (part, &self.run.participant);
         let keys = keys.into_iter().map(|keys| Ok((keys.column, keys.ty, encode_keys(keys)?)));
         let call = model::encode(&Call { orders, limits, splits, keys: keys.collect::<Result<_>>()? });
@@ -159,7 +166,8 @@ async fn read(
 
 /// Each value once, and in order, so that they travel as differences.
 fn encode_keys(Keys { ty, values, .. }: Keys) -> Result<Bytes> {
-    let (hashes, mut seen) = (model::hash::key_hashes(std::slice::from_ref(&values), values.len()), hashbrown::HashSet::new());
+    let (hashes, mut seen) =
+        (model::hash::key_hashes(std::slice::from_ref(&values), values.len()), hashbrown::HashSet::new());
     let firsts = UInt32Array::from_iter_values((0..).zip(hashes).filter(|&(_, hash)| seen.insert(hash)).map(|it| it.0));
     let distinct = take_record_batch(&RecordBatch::try_new(schema_of([ty]), vec![values])?, &firsts)?;
     exchange::encode_in_any_order(&distinct)

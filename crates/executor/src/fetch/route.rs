@@ -70,9 +70,7 @@ fn cover(
     readers.for_each(|(node, shard)| offers.entry(node).or_default().push(shard));
     let (mut chosen, mut is_taken) = (Vec::new(), vec![false; shards]);
     loop {
-        let merit = |&(&node, offer): &(&NodeId, &Vec<usize>)| {
-            (node == me, offer.len(), remix(node.0.into(), seed))
-        };
+        let merit = |&(&node, offer): &(&NodeId, &Vec<usize>)| (node == me, offer.len(), remix(node.0.into(), seed));
         let best = offers.iter().max_by_key(merit).map(|(&node, _)| node);
         let Some((node, taken)) = best.and_then(|node| offers.remove_entry(&node)) else { return chosen };
         taken.iter().for_each(|&shard| is_taken[shard] = true);

@@ -24,7 +24,9 @@ pub fn limit_early(input: &mut Logical, order: &[SortKey], count: u64) -> bool {
         Logical::Map { input, exprs } => {
             decides(input) && !exprs.iter().any(|(_, expr)| is_volatile(expr)) && limit_early(input, order, count)
         }
-        Logical::Join { kind: JoinKind::Left | JoinKind::Mark(_), left, on, .. } if decides(left) && !is_volatile(on) => {
+        Logical::Join { kind: JoinKind::Left | JoinKind::Mark(_), left, on, .. }
+            if decides(left) && !is_volatile(on) =>
+        {
             if !limit_early(left, order, count) {
                 let input = Box::new(std::mem::replace(&mut **left, Logical::Input { columns: vec![] }));
                 **left = Logical::Limit { input, order: order.to_vec(), offset: 0, count: Some(count) };

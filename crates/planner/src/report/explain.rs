@@ -44,7 +44,16 @@ impl<'a> Explainer<'a> {
         node_name: &'a dyn Fn(NodeId) -> String,
         techniques: Techniques,
     ) -> Self {
-        Self { names, context, node_name, techniques, lines: vec![], shown: vec![], expected_bytes: 0.0, has_fetched: false }
+        Self {
+            names,
+            context,
+            node_name,
+            techniques,
+            lines: vec![],
+            shown: vec![],
+            expected_bytes: 0.0,
+            has_fetched: false,
+        }
     }
 
     pub fn expected(mut self, plan: &Candidate) -> Vec<String> {
@@ -348,8 +357,11 @@ impl<'a> Explainer<'a> {
 
     fn partitioning(&self, partitioning: &Partitioning) -> String {
         let nodes = partitioning.nodes().len();
-        let few =
-            if self.has_fetched || nodes == self.context.assignment.owners().len() { String::new() } else { format!(", {nodes} nodes") };
+        let few = if self.has_fetched || nodes == self.context.assignment.owners().len() {
+            String::new()
+        } else {
+            format!(", {nodes} nodes")
+        };
         let part = |part| {
             let columns = partitioning.key.iter().filter(|it| it.part == part);
             columns

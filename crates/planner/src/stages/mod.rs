@@ -34,7 +34,10 @@ use crate::{
         Search, Spare,
         candidate::{Candidate, Choices, Origin, Step},
     },
-    technique::{once::{self, Twin}, point::{self, Point}},
+    technique::{
+        once::{self, Twin},
+        point::{self, Point},
+    },
     validate::Validator,
 };
 

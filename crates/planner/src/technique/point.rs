@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Column, Comparison, Expr, ExchangeId, NodeId, SplitId,
+    Column, Comparison, ExchangeId, Expr, NodeId, SplitId,
     logical::JoinKind,
     plan::{Fetch, Operator, Scan, Side, Source},
 };
@@ -107,7 +107,9 @@ impl Point {
     pub fn is_small(self, plan: &Candidate, context: &Context) -> bool {
         let (bytes, mut read_rows, mut stored_rows) = (expected_bytes(plan), 0.0, 0.0);
         plan.walk(&mut |it| {
-            if let Step::Source(operator, _) = &it.step && let Operator::Scan(scan) = &**operator {
+            if let Step::Source(operator, _) = &it.step
+                && let Operator::Scan(scan) = &**operator
+            {
                 read_rows += it.rows();
                 stored_rows += context.rows_in(&scan.source).unwrap_or(0.0);
             }
@@ -160,7 +162,8 @@ pub fn is_legal(plan: &Candidate) -> bool {
 impl Search<'_> {
     /// The best of the orders that start from a filtered relation, and then always take the cheapest next step.
     pub fn point_joins(&self, graph: &Graph, relations: &[Group]) -> Choices {
-        let may_start = |at: &usize| graph.relations[*at].attachment.as_ref().is_none_or(|it| it.kind == JoinKind::Semi);
+        let may_start =
+            |at: &usize| graph.relations[*at].attachment.as_ref().is_none_or(|it| it.kind == JoinKind::Semi);
         let is_filtered = |at: &usize| graph.relations[*at].node.scans().iter().all(|scan| !scan.filter.is_empty());
         let starts = (0..relations.len()).filter(may_start);
         let starts = starts.filter(|at| relations[*at].rows <= MOST_ROWS && is_filtered(at));
@@ -266,7 +269,8 @@ impl Pair<'_> {
         let columns = strict.map(|(_, column)| column).filter(|_| may_reduce(self.join.kind, other)).collect_vec();
         let keys = self.group(ours).choices.best().estimate.groups(&self.key_columns(ours));
         let share = if other == Side::Left { self.matching.left } else { self.matching.right };
-        let wanted = Some(Wanted { columns, keys, share }).filter(|it| !it.columns.is_empty() && self.may_build_on(ours));
+        let wanted =
+            Some(Wanted { columns, keys, share }).filter(|it| !it.columns.is_empty() && self.may_build_on(ours));
         let narrowed = |plan: &Arc<Candidate>| Arc::new(search.narrowed(Candidate::clone(plan), wanted.as_ref()));
         let here = |plan: &Arc<Candidate>| search.gather(plan, COORDINATOR);
 

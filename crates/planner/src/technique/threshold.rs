@@ -67,7 +67,9 @@ impl Search<'_> {
     /// The plans of a LIMIT: what its trial has found, or else a trial if that is worth its risk, or else the sure ones.
     pub fn limit_or_trial(&self, limit: &Limit, columns: &[Column]) -> Choices {
         let sure = || self.limit_of(&limit.inputs, limit, columns).0;
-        let (Some((id, inputs)), Some(rows)) = (&limit.trial, limit.count.filter(|_| self.point.is_none())) else { return sure() };
+        let (Some((id, inputs)), Some(rows)) = (&limit.trial, limit.count.filter(|_| self.point.is_none())) else {
+            return sure();
+        };
         let origin = Origin::Trial { id: *id, rows };
         if let Some(held) = self.knowledge.held(origin) {
             return [held.candidate.clone()].into_iter().collect();

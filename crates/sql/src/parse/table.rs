@@ -128,8 +128,10 @@ impl Reader<'_> {
     /// `CLUSTER BY (a, b)`, or `CLUSTER BY NONE`, if that comes next.
     pub fn cluster_by(&mut self) -> Result<Option<Vec<String>>> {
         // The tokenizer puts a semicolon before CLUSTER.
-        let starts = |reader: &mut Self| Ok((reader.eat_token(Token::SemiColon) && reader.eat("cluster by")).then_some(()));
-        let columns = |reader: &mut Self| if reader.eat("none") { Ok(Vec::new()) } else { reader.in_parentheses(Self::word) };
+        let starts =
+            |reader: &mut Self| Ok((reader.eat_token(Token::SemiColon) && reader.eat("cluster by")).then_some(()));
+        let columns =
+            |reader: &mut Self| if reader.eat("none") { Ok(Vec::new()) } else { reader.in_parentheses(Self::word) };
         self.attempt(starts)?.map(|()| columns(self)).transpose()
     }
 

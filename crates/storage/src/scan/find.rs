@@ -15,7 +15,7 @@ use crate::{
     keys::Keys,
 };
 
-/// All rows of so small a segment count as found. Opening its file would cost more than taking them from the cache.
+/// A scan with keys may take all rows of so small a segment. Opening its file would cost more than taking them from the cache.
 const SMALL_SEGMENT_ROWS: u64 = 1024;
 
 /// Looking a key up costs about as much as scanning this many rows, and taking a row that was found this many.
@@ -39,7 +39,7 @@ impl Work {
     pub(super) async fn find(&self, source: &Source, account: &Account) -> Result<Option<Found>> {
         let (request, file) = (&*self.request, &source.file);
         let is_small = file.rows <= SMALL_SEGMENT_ROWS;
-        if !request.may_look_up || !file.part_key.is_empty() || request.keys.is_empty() && !is_small {
+        if !request.may_look_up || !file.part_key.is_empty() || request.keys.is_empty() {
             return Ok(None);
         }
         // A segment that no scan has opened lately has nothing in the other caches either.
