@@ -111,7 +111,7 @@ impl Sides<'_> {
         }
         let Expr::Call { function, args, .. } = condition else { return always() };
         match (function, &args[..]) {
-            (Function::And, _) => args.iter().map(|arg| self.arms(arg)).fold(always(), both),
+            (Function::And | Function::Later, _) => args.iter().map(|arg| self.arms(arg)).fold(always(), both),
             (Function::Or, _) => self.either(args),
             (Function::Coalesce, [test, otherwise]) if *otherwise == Expr::FALSE => self.arms(test),
             // NOT IN and ALL ask whether a comparison is not false. It is NULL only if one of its sides is.

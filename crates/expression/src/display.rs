@@ -77,6 +77,7 @@ fn show(expr: &Expr, names: &Names) -> (String, Binding) {
         Function::Divide => infix("/", Binding::Product),
         Function::Modulo => infix("%", Binding::Product),
         Function::Negate => prefix("-"),
+        Function::Later => (format!("later({})", list(args)), Binding::Atom),
         Function::OnlyRow => (format!("only_row({})", list(&args[..1])), Binding::Atom),
         Function::Builtin(id) => {
             let builtin = builtins::get(id);

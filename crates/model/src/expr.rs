@@ -53,6 +53,9 @@ pub enum Function {
     OnlyRow,
     /// Any other function. The `expression` crate has them all.
     Builtin(FunctionId),
+    /// True, and its argument is not computed. That is a condition which will be applied later, because it can fail. A
+    /// join may search by it, and so leave out pairs that it would drop.
+    Later,
 }
 
 /// A hash of a function's name and the types of its parameters. So it means the same in every build that has the

@@ -107,6 +107,7 @@ impl CompiledNode {
                 return leaf(Step::Column(at.ok_or_else(|| Error::internal(format!("{column:?} is not an input")))?));
             }
             Expr::Literal(value, ty) => return leaf(Step::Literal(Value::to_array(*ty, [value]))),
+            Expr::Call { function: Function::Later, .. } => return Self::new(&Expr::TRUE, input),
             Expr::Call { function, args, ty } => (*function, args, *ty),
         };
         let (step, operands) = match function {
@@ -179,7 +180,7 @@ fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
             let message = "more than one row returned by a subquery used as an expression";
             Err(Error::new(SqlState::CARDINALITY_VIOLATION, message))
         }
-        Function::OnlyRow => Ok(args[0].clone()),
+        Function::OnlyRow | Function::Later => Ok(args[0].clone()),
         Function::Builtin(id) => (builtins::get(id).kernel)(call),
         Function::And | Function::Or | Function::In | Function::Case | Function::Coalesce => {
             Err(Error::internal(format!("{function:?} chooses which arguments to evaluate")))

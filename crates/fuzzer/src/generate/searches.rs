@@ -53,6 +53,10 @@ const JOINS: &[&str] = &[
     "SELECT count(*), count(a.i), count(b.i), sum(a.j * b.j) FROM a FULL JOIN b ON a.k = b.k AND {on}",
     "SELECT a.i, count(*) FROM a WHERE {not} EXISTS (SELECT FROM b WHERE {on}) GROUP BY 1",
     "SELECT b.j, EXISTS (SELECT FROM a WHERE {on}), count(*) FROM b GROUP BY 1, 2",
+    "SELECT count(DISTINCT i), count(DISTINCT x), sum(DISTINCT j), count(DISTINCT y), count(*), avg(i) FROM {side}",
+    "SELECT k, count(DISTINCT i), max(DISTINCT i), count(DISTINCT x) FILTER (WHERE j > 3), avg(DISTINCT j) FROM {side} GROUP BY k",
+    "SELECT a.k, b.k, a.i % 2, b.i % 2, a.j % 2, b.j % 2, a.j / 9, grouping(a.k, b.k, a.j % 2, a.j / 9), count(*), avg(b.j) \
+     FROM a JOIN b ON {on} GROUP BY ROLLUP (1, 2, 3, 4, 5, 6, 7)",
     "SELECT DISTINCT a.i, a.k FROM a JOIN b ON {on}",
     "SELECT c.i, count(*) FROM a c WHERE c.j {not} IN (SELECT b.j FROM a JOIN b ON {on}) GROUP BY 1",
 ];
@@ -74,6 +78,13 @@ const AS_OF: &[&str] = &[
     "SELECT a.j, l.v FROM a, LATERAL (SELECT b.{p} AS v FROM b WHERE {on} ORDER BY 1{dir} LIMIT {n} OFFSET {n} - 1) l",
     "SELECT a.j, (SELECT b.{p} FROM b WHERE {on} ORDER BY 1{dir} LIMIT 1) FROM a",
     "SELECT a.j, (SELECT {extreme}(b.i) FROM b WHERE {on}) FROM a",
+    "SELECT a.j, count(*), sum(c.j) FROM a {join} b c ON c.k = a.k AND c.i = (SELECT {extreme}(b.i) FROM b WHERE {on}) GROUP BY 1",
+    "SELECT a.j, count(*) FROM b c, a WHERE c.k = a.k AND a.j > 3 AND c.j = 1 AND \
+     (SELECT b.i FROM b WHERE b.k = c.k AND {on} ORDER BY 1{dir} LIMIT 1) = c.i GROUP BY 1",
+    "SELECT a.j, count(*), sum(b.j) FROM a {join} b ON b.k = a.k AND b.{p} {<} a.{p} \
+     WHERE NOT EXISTS (SELECT FROM b c WHERE c.k = {side}.k AND c.{p} {<} a.{p} AND b.{p} < c.{p}) GROUP BY 1",
+    "SELECT a.j, count(*), sum(b.j) FROM b {join} a ON a.{p} < b.{p} \
+     WHERE NOT EXISTS (SELECT FROM b c WHERE c.{p} > a.{p} AND c.{q} {<>} b.{q}) GROUP BY 1",
     "SELECT a.j, a.k, {extreme}(b.i) FROM a {join} b ON {on} GROUP BY 1, 2",
     "SELECT a.j, b.k, {extreme}(b.i), {extreme}(b.i) FROM b {join} a ON {on} GROUP BY 1, 2",
     "SELECT DISTINCT ON (a.i, a.k) a.i, a.k, b.j FROM a {join} b ON {on} ORDER BY a.i, a.k, b.{p}{dir}, b.j",

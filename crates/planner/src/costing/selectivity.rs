@@ -162,6 +162,7 @@ impl Rules<'_> {
             Expr::Call { function: Function::Or, args, .. } => {
                 1.0 - args.iter().map(|arg| 1.0 - self.all(std::slice::from_ref(arg))).product::<f64>()
             }
+            Expr::Call { function: Function::Later, .. } => 1.0,
             Expr::Call { function: Function::Not, args, .. } => 1.0 - self.all(args),
             Expr::Call { function: Function::Compare(Comparison::NotEqual), .. } => 0.9,
             Expr::Call { function: Function::IsNull, args, .. } => {

@@ -117,13 +117,18 @@ pub fn without_row_checks(condition: &Expr) -> Option<Expr> {
 /// for a second row must not be: it may fail only for the rows that ask.
 pub fn join_key<'a>(condition: &'a Expr, left: &[Column], right: &[Column]) -> Option<(&'a Expr, &'a Expr, bool)> {
     let (a, b, nulls_match) = equality(condition)?;
-    let mut checks_rows = false;
-    condition.walk(&mut |part| checks_rows |= matches!(part, Expr::Call { function: Function::OnlyRow, .. }));
-    if checks_rows || is_volatile(condition) || a.columns().is_empty() || b.columns().is_empty() {
+    if checks_rows(condition) || is_volatile(condition) || a.columns().is_empty() || b.columns().is_empty() {
         return None;
     }
     let (a, b) = [(a, b), (b, a)].into_iter().find(|(a, b)| reads_only(a, left) && reads_only(b, right))?;
     Some((a, b, nulls_match))
+}
+
+/// Whether it has a scalar subquery's check for a second row.
+pub fn checks_rows(condition: &Expr) -> bool {
+    let mut found = false;
+    condition.walk(&mut |part| found |= matches!(part, Expr::Call { function: Function::OnlyRow, .. }));
+    found
 }
 
 /// A comparison of something with literals.

@@ -123,17 +123,28 @@ impl Firsts {
     fn search(&self, input: &Logical, read: &[Column]) -> Option<Found> {
         match input {
             Logical::Map { input, exprs } if read.is_empty() => self.below(exprs)?.search(input, read),
-            Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, on } if !is_volatile(on) => {
-                let here = |searched: &Logical| self.nearest(&searched.columns(), on, read);
-                let read = [read, &on.columns()].concat();
-                let is_inner = *kind == JoinKind::Inner;
-                (here(right).map(|it| Found::Here(it, false)))
-                    .or_else(|| here(left).filter(|_| is_inner).map(|it| Found::Here(it, true)))
-                    .or_else(|| self.search(left, &read).map(|_| Found::Below(false)))
-                    .or_else(|| self.search(right, &read).filter(|_| is_inner).map(|_| Found::Below(true)))
+            Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, on } => {
+                self.search_join(*kind, [left, right], on, read)
+            }
+            // A condition that can fail is tested on the same pairs at the end of the join's own.
+            Logical::Filter { input, condition }
+                if let Logical::Join { kind: JoinKind::Inner, left, right, on } = &**input =>
+            {
+                self.search_join(JoinKind::Inner, [left, right], &Expr::all([on.clone(), condition.clone()]), read)
             }
             _ => None,
         }
+    }
+
+    fn search_join(&self, kind: JoinKind, [left, right]: [&Logical; 2], on: &Expr, read: &[Column]) -> Option<Found> {
+        (!is_volatile(on)).then_some(())?;
+        let here = |searched: &Logical| self.nearest(&searched.columns(), on, read);
+        let read = [read, &on.columns()].concat();
+        let is_inner = kind == JoinKind::Inner;
+        (here(right).map(|it| Found::Here(it, false)))
+            .or_else(|| here(left).filter(|_| is_inner).map(|it| Found::Here(it, true)))
+            .or_else(|| self.search(left, &read).map(|_| Found::Below(false)))
+            .or_else(|| self.search(right, &read).filter(|_| is_inner).map(|_| Found::Below(true)))
     }
 
     /// If nothing of the `searched` side decides a pair's partition, then all pairs of one row of the other side are in
@@ -196,6 +207,12 @@ impl Lowering<'_> {
                         this.lower_towards_join(left, wanted, firsts, &read)
                     }),
                 })
+            }
+            (Some(_), Logical::Filter { mut input, condition }) => {
+                if let Logical::Join { on, .. } = &mut *input {
+                    *on = Expr::all([on.clone(), condition]);
+                }
+                return self.lower_towards_join(*input, wanted, firsts, read);
             }
             (_, other) => return self.lower(other, wanted),
         };

@@ -1,14 +1,14 @@
 //! Rewrites that are right whatever the data: folding, moving conditions down, and weakening outer joins.
 
-use expression::{fold, is_volatile};
+use expression::{access_paths, fold, is_volatile};
 use model::{
     Column, Expr, Function, Type, Value,
     logical::{JoinKind, Logical},
 };
 
 use crate::prepare::conditions::{
-    implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls, restriction, split,
-    substitute, without_row_checks,
+    checks_rows, implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls,
+    restriction, split, substitute, without_row_checks,
 };
 
 pub fn normalize(node: Logical) -> Logical {
@@ -167,6 +167,11 @@ impl Join {
             on.append(&mut above);
             above = take(&mut on, |it| !is_movable(it) && join_key(it, &lefts, &rights).is_none());
         }
+        // A condition that can fail stays above the joins, but one of them may still search by it.
+        let waiting = above.iter().filter(|it| !is_movable(it) && !is_volatile(it) && !checks_rows(it));
+        let hints = waiting.filter(|it| guides_search(it, kind, &left, &right));
+        let hints: Vec<_> = hints.map(|it| Expr::call(Function::Later, [it.clone()], Type::Boolean)).collect();
+        if kind == JoinKind::Inner { &mut on } else { &mut above }.extend(hints);
 
         // A left row that fails a condition on the result is lost either way, unless the left side is padded too.
         let mut to_left = if kind == JoinKind::Full { vec![] } else { share(&mut above, &lefts) };
@@ -229,6 +234,18 @@ impl Join {
         }
         None
     }
+}
+
+/// Whether the join that first has all columns of `condition` could search by it.
+fn guides_search(condition: &Expr, kind: JoinKind, left: &Logical, right: &Logical) -> bool {
+    let Some(mut side) = [left, right].into_iter().find(|side| reads_only(condition, &side.columns())) else {
+        let rights = right.columns();
+        return kind == JoinKind::Inner && !access_paths(condition, &|column| rights.contains(&column)).is_empty();
+    };
+    while let Logical::Filter { input, .. } = side {
+        side = input;
+    }
+    matches!(side, Logical::Join { kind, left, right, .. } if guides_search(condition, *kind, left, right))
 }
 
 /// Takes the conditions that read only `columns`, and adds what the others imply for those columns.

@@ -3,7 +3,7 @@
 //! While an expression is bound, nobody knows yet whether it runs before or after its block's aggregation. So such
 //! a part is only a placeholder column, until `resolve` is told which rows it is evaluated for.
 
-use model::{Column, Expr, Function, Result, logical::Logical};
+use model::{Column, Comparison, Expr, Function, Result, logical::Logical};
 
 use super::{Binder, guards::Guarded};
 use crate::{
@@ -210,6 +210,7 @@ impl Binder<'_> {
                     (inner, Question::Any(test)) => self.builder.require(plan, inner, test, negated)?,
                     (_, Question::Value(_)) => unreachable!("a copy asks the same question"),
                 },
+                None if let Some(part) = self.as_join_key(&mut plan, &part)? => tree::filter(plan, [part]),
                 None => {
                     let part = self.resolve_condition(&mut plan, part)?;
                     tree::filter(plan, [part])
@@ -217,6 +218,22 @@ impl Binder<'_> {
             };
         }
         Ok(tree::filter(plan, correlated))
+    }
+
+    /// `condition` without its subquery, if that can be computed first and then be the key of a join in `plan`.
+    fn as_join_key(&mut self, plan: &mut Logical, condition: &Expr) -> Result<Option<Expr>> {
+        let Expr::Call { function: Function::Compare(Comparison::Equal), args, .. } = condition else {
+            return Ok(None);
+        };
+        let &[placeholder] = &self.placeholders(condition)[..] else { return Ok(None) };
+        let partner = args.iter().find(|arg| self.placeholders(arg).is_empty());
+        let (Work::Subquery(Subquery { plan: subquery, question: Question::Value(value) }), Some(partner)) =
+            (&self.deferred[&placeholder].work, partner)
+        else {
+            return Ok(None);
+        };
+        let value = self.builder.as_of_key(plan, subquery, *value, partner)?;
+        Ok(value.map(|value| condition.replace(&mut |part| (*part == placeholder.into()).then(|| value.clone()))))
     }
 
     /// Under AND and OR alone, a filter cannot tell NULL from false, which spares an IN the search for NULLs.

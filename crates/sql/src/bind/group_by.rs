@@ -214,7 +214,12 @@ impl Binder<'_> {
             let all_keys = set.iter().chain(&keys).copied().collect_vec();
             self.builder.add_floats_in_order(plan, &all_keys, &mut plain);
             self.builder.add_distinct_floats(plan, &all_keys, &mut distinct_calls);
-            *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls, &rankings);
+            let may_split = set.is_none() && rankings.is_empty();
+            let apart = may_split.then(|| self.builder.aggregate_apart(plan, &mut keys, &plain, &distinct_calls));
+            *plan = match apart.transpose()?.flatten() {
+                Some(apart) => apart,
+                None => self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls, &rankings),
+            };
         }
         let groupings = std::mem::take(&mut self.block().groupings).into_iter();
         let originals = exprs.iter().map(|key| self.original(key).clone()).collect_vec();

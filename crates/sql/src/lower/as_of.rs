@@ -15,13 +15,20 @@ use super::{Builder, Columns, tree};
 impl Builder {
     /// Joins the value of `subquery` to the table of `from` that it reads, if it is such a key. `from` is about to be
     /// filtered by the equality of that value with `partner`.
-    pub fn as_of_key(&mut self, from: &mut Logical, subquery: &Logical, value: Column, partner: &Expr) -> Result<Option<Expr>> {
+    pub fn as_of_key(
+        &mut self,
+        from: &mut Logical,
+        subquery: &Logical,
+        value: Column,
+        partner: &Expr,
+    ) -> Result<Option<Expr>> {
         let outer = tree::outer_columns(subquery);
         let read: Columns = outer.iter().copied().collect();
         let is_bound = |it: &Expr| {
             use Comparison::*;
             let Expr::Call { function, .. } = it else { return false };
-            matches!(function, Function::Compare(Less | LessOrEqual | Greater | GreaterOrEqual)) && tree::reads(it, &read)
+            matches!(function, Function::Compare(Less | LessOrEqual | Greater | GreaterOrEqual))
+                && tree::reads(it, &read)
         };
         let has_bound = tree::any_expr(subquery, &|expr| expr.clone().conjuncts().iter().any(is_bound));
         if !has_bound || !picks_one_row(subquery) || tree::any_expr(subquery, &|it| can_fail(it) || is_volatile(it)) {

@@ -3,6 +3,8 @@
 //! While a query is being built, an expression may read *outer* columns, which no operator below it produces.
 //! Joining a subquery to the rows that do produce them removes those references. Nothing here sees SQL's syntax.
 
+mod as_of;
+mod distinct;
 mod domain;
 mod grouping;
 mod nulls;

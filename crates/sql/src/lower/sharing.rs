@@ -63,12 +63,6 @@ impl Builder {
 
     /// As `share`, in place, except that a table is read again: that is cheaper than holding it.
     pub fn make_rereadable(&mut self, plan: &mut Logical) -> Result<()> {
-        fn is_cheap(plan: &Logical) -> bool {
-            match plan {
-                Logical::Filter { input, .. } | Logical::Map { input, .. } => is_cheap(input),
-                other => other.inputs().is_empty(),
-            }
-        }
         if !is_cheap(plan) || tree::is_volatile(plan) {
             let columns = plan.columns();
             *plan = self.share(tree::take(plan), columns, false)?;
@@ -114,6 +108,14 @@ impl Builder {
         }
         settle(&mut root, &mut places)?;
         Ok(Query { shared: kept, root, output, order, names })
+    }
+}
+
+/// Whether reading it again costs no more than holding it.
+pub fn is_cheap(plan: &Logical) -> bool {
+    match plan {
+        Logical::Filter { input, .. } | Logical::Map { input, .. } => is_cheap(input),
+        other => other.inputs().is_empty(),
     }
 }
 

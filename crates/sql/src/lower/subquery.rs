@@ -6,7 +6,7 @@ use model::{
 };
 
 use super::{
-    Builder, Columns, bigint, nulls,
+    Builder, Columns, as_of, bigint, nulls,
     pull::{self, Pulled},
     tree,
 };
@@ -39,6 +39,7 @@ impl Builder {
         if let Some(row) = self.attach_row(left, &plan)? {
             return Ok(tree::when(Expr::all(row.conditions.clone()), row.inline(&column.into())));
         }
+        let needs_check = !as_of::picks_one_row(&plan);
         let (plan, value) = match plan {
             Logical::Map { input, exprs } if !exprs.iter().any(|(_, expr)| expression::is_volatile(expr)) => {
                 (*input, Pulled { exprs, ..Pulled::plain(tree::unit()) }.inline(&column.into()))
@@ -59,7 +60,7 @@ impl Builder {
             Expr::Column(minimum) if inner.contains(&column) => minimum.into(),
             computed => tree::when(rows.clone().compare(Comparison::Equal, bigint(1)), computed),
         };
-        Ok(Expr::call(Function::OnlyRow, [value, rows], column.ty))
+        Ok(if needs_check { Expr::call(Function::OnlyRow, [value, rows], column.ty) } else { value })
     }
 
     /// The value of an ANY. With `null_is_false`, as in a WHERE, it may be false where it should be NULL.

@@ -4,13 +4,13 @@
 //! bucket has a Fenwick tree of maximums, which passes over any run of intervals that end too early in a few steps.
 
 use std::{
-    ops::{Range, RangeInclusive},
+    ops::Range,
     sync::atomic::{AtomicI64, Ordering::Relaxed},
 };
 
 use arrow::array::{Array, ArrayRef};
 use model::{
-    BATCH_ROWS, Result,
+    BATCH_ROWS, Comparison, Result,
     hash::{key_hashes, range_of, remix},
 };
 
@@ -22,6 +22,9 @@ use crate::join::index::in_batches;
 
 /// The rows of one node, and of one spilled partition, share parts of their key hashes. Under this seed they do not.
 const SEED: u64 = 0x5ea2_c4ed;
+
+/// About as many loads as a core can have under way.
+const SEARCHES_IN_STEP: usize = 16;
 
 pub struct PathIndex {
     /// Where each bucket's entries start, and where the last one's end.
@@ -44,11 +47,13 @@ pub struct Entry {
     pub tag: u32,
 }
 
-/// Both numbers only fall, and one that is too high costs only time. So workers lower them without a lock.
+/// Its numbers only fall, and one that is too high costs only time. So workers lower them without a lock.
 struct Node {
     own: AtomicI64,
     /// Of the `span` nodes that end with this one.
     greatest: AtomicI64,
+    /// Of all its bucket's nodes up to this one. It ends most searches right after their last match.
+    greatest_so_far: i64,
 }
 
 /// The entries of one bucket that a probe row has yet to look at, from the last to the first.
@@ -148,7 +153,9 @@ impl PathIndex {
             for ordinal in ordinals {
                 let at = self.tree.len() as u32;
                 bucket += self.starts[bucket + 1..].iter().take_while(|&&end| end <= at).count();
-                self.tree.push(Node { own: ordinal.into(), greatest: ordinal.into() });
+                let before = self.tree.last().filter(|_| at > self.starts[bucket]);
+                let greatest_so_far = before.map_or(ordinal, |it| it.greatest_so_far.max(ordinal));
+                self.tree.push(Node { own: ordinal.into(), greatest: ordinal.into(), greatest_so_far });
                 self.refresh(self.starts[bucket], at);
             }
         }
@@ -163,18 +170,47 @@ impl PathIndex {
         node.greatest.store(greatest, Relaxed);
     }
 
-    /// The entries of this hash's bucket whose ordinals are within `limits`.
+    /// All entries of this hash's bucket.
     #[inline]
-    pub fn find(&self, hash: u64, limits: RangeInclusive<i64>) -> Stretch {
+    pub fn bucket(&self, hash: u64) -> Stretch {
         let bucket = range_of(hash, self.starts.len() - 1);
-        let bucket_start = self.starts[bucket];
-        let mut entries = &self.entries[bucket_start as usize..self.starts[bucket + 1] as usize];
-        let (least, greatest) = limits.into_inner();
-        if greatest < i64::MAX {
-            entries = &entries[..entries.partition_point(|it| it.ordinal <= greatest)];
+        Stretch { bucket_start: self.starts[bucket], start: self.starts[bucket], end: self.starts[bucket + 1] }
+    }
+
+    /// False if the stretch is empty, or has only an entry of another key. It has no branch, as either is a coin toss.
+    #[inline]
+    pub fn may_hold(&self, stretch: &Stretch, tag: u32) -> bool {
+        let last = self.entries[stretch.end.saturating_sub(1) as usize];
+        (stretch.end > stretch.start + 1) | (stretch.end > stretch.start) & (last.tag == tag)
+    }
+
+    /// Leaves in each stretch the entries whose ordinals compare so with its limit.
+    ///
+    /// Several binary searches go in step, so that their loads wait for memory together (journal 1320).
+    pub fn narrow(&self, stretches: &mut [Stretch], comparison: Comparison, limits: &[i64]) {
+        let equal_is_before = matches!(comparison, Comparison::LessOrEqual | Comparison::Greater);
+        let is_before = |at: u32, limit: i64| {
+            let ordinal = self.entries[(at as usize).min(self.entries.len() - 1)].ordinal;
+            (ordinal < limit) | (ordinal == limit) & equal_is_before
+        };
+        for (stretches, limits) in stretches.chunks_mut(SEARCHES_IN_STEP).zip(limits.chunks(SEARCHES_IN_STEP)) {
+            // The first entry that is not before the limit is at `first`, or at most `length` after it.
+            let mut searches = [(0, 0); SEARCHES_IN_STEP];
+            searches.iter_mut().zip(&*stretches).for_each(|(search, it)| *search = (it.start, it.end - it.start));
+            while searches.iter().any(|&(_, length)| length > 0) {
+                for ((first, length), &limit) in searches.iter_mut().zip(limits) {
+                    let half = *length / 2;
+                    *first += std::hint::select_unpredictable(is_before(*first + half, limit), *length - half, 0);
+                    *length = half;
+                }
+            }
+            for (stretch, (first, _)) in stretches.iter_mut().zip(searches) {
+                match comparison {
+                    Comparison::Greater | Comparison::GreaterOrEqual => stretch.start = first,
+                    _ => stretch.end = first,
+                }
+            }
         }
-        let skipped = if least > i64::MIN { entries.partition_point(|it| it.ordinal < least) } else { 0 };
-        Stretch { bucket_start, start: bucket_start + skipped as u32, end: bucket_start + entries.len() as u32 }
     }
 
     /// Takes from `stretch` its last entry whose second value is at least `least`, and all after that.
@@ -188,6 +224,10 @@ impl PathIndex {
                 stretch.end = at;
                 return Some(self.entries[at as usize]);
             };
+            if node.greatest_so_far < least {
+                stretch.clear();
+                break;
+            }
             if node.greatest.load(Relaxed) < least {
                 stretch.end -= span(stretch.bucket_start, at);
                 continue;

@@ -1,19 +1,22 @@
 //! One batch of probe rows on its way through the indexes, a path at a time.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::collections::VecDeque;
 
 use arrow::{
-    array::{ArrayRef, BooleanArray, RecordBatch},
+    array::{ArrayRef, BooleanArray, RecordBatch, UInt32Array},
     buffer::BooleanBuffer,
 };
 use model::{Comparison, Result};
 
 use super::{
     index::{PathIndex, Stretch, hashes},
-    paths::{Axis, Path, Paths},
+    paths::{Path, Paths},
     scale::Scale,
 };
-use crate::join::{index::Pairs, table::Table};
+use crate::{
+    buckets::positions_where,
+    join::{index::Pairs, table::Table},
+};
 
 /// After passing over this many entries of other keys, one is proposed all the same. That bounds the work of a round.
 const MOST_STRANGERS: u32 = 64;
@@ -52,7 +55,7 @@ struct Cursor {
 
 impl<'a> Search<'a> {
     /// What it takes for each probe row, beside the row's values.
-    pub const BYTES_PER_ROW: usize = size_of::<Cursor>() + 2 * size_of::<RangeInclusive<i64>>() + 4 * size_of::<u64>();
+    pub const BYTES_PER_ROW: usize = size_of::<Cursor>() + size_of::<Stretch>() + 5 * size_of::<u64>();
 
     pub fn new(
         paths: &'a Paths,
@@ -121,41 +124,44 @@ impl<'a> Search<'a> {
             return Ok(());
         }
         let hashes = hashes(&path.probe.keys, &self.values, 0..passing.len());
-        let sorted = self.limits(path.sorted.as_ref().zip(index.scales[0].as_ref()), i64::MIN, passing.len())?;
-        // With no second value, the tree has zero for each row that is still wanted.
-        let second = self.limits(path.second.as_ref().zip(index.scales[1].as_ref()), 0, passing.len())?;
-        let needed = self.paths.nearest.map_or(u32::MAX, |it| it.count.try_into().unwrap_or(u32::MAX));
-        self.cursors.reserve_exact(self.rows.len());
-        for &row in &self.rows {
-            let at = row as usize;
-            if passing.value(at) && !(self.paths.one_match_will_do && matched[at]) {
-                let (stretch, least_second) = (index.find(hashes[at], sorted[at].clone()), *second[at].start());
-                if !stretch.is_empty() {
-                    let tag = hashes[at] as u32;
-                    self.cursors.push(Cursor { row, tag, stretch, least_second, needed, last_ordinal: 0 });
-                }
+        let is_asking =
+            |&row: &u32| passing.value(row as usize) && !(self.paths.one_match_will_do && matched[row as usize]);
+        let rows: Vec<_> = self.rows.iter().copied().filter(is_asking).collect();
+        let ordinals = |scale: &Scale, at: usize| -> Result<Vec<i64>> {
+            scale.ordinals(&expression::take(&self.values[at], &UInt32Array::from(rows.clone()))?)
+        };
+        let mut stretches: Vec<_> = rows.iter().map(|&row| index.bucket(hashes[row as usize])).collect();
+        if let (Some(axis), Some(scale)) = (&path.sorted, &index.scales[0]) {
+            for &(comparison, at) in &axis.limits {
+                index.narrow(&mut stretches, comparison, &ordinals(scale, at)?);
             }
         }
+        // With no second value, the tree has zero for each row that is still wanted.
+        let mut least = vec![if path.second.is_some() { i64::MIN } else { 0 }; rows.len()];
+        if let (Some(axis), Some(scale)) = (&path.second, &index.scales[1]) {
+            for &(comparison, at) in &axis.limits {
+                let gap = match comparison {
+                    Comparison::Greater => 1,
+                    Comparison::GreaterOrEqual => 0,
+                    _ => continue,
+                };
+                least
+                    .iter_mut()
+                    .zip(ordinals(scale, at)?)
+                    .for_each(|(it, limit)| *it = limit.saturating_add(gap).max(*it));
+            }
+        }
+        let needed = self.paths.nearest.map_or(u32::MAX, |it| it.count.try_into().unwrap_or(u32::MAX));
+        let tag = |row: u32| hashes[row as usize] as u32;
+        let hopeful = positions_where(stretches.iter().zip(&rows), |(stretch, &row)| index.may_hold(stretch, tag(row)));
+        let cursor = |at: u32| {
+            let (row, stretch, least_second) = (rows[at as usize], stretches[at as usize], least[at as usize]);
+            Cursor { row, tag: tag(row), stretch, least_second, needed, last_ordinal: 0 }
+        };
+        self.cursors = hopeful.into_iter().map(cursor).collect();
         self.current = Some((path, index));
         self.steps = if self.paths.one_match_will_do { 1 } else { needed.max(1) as usize };
         Ok(())
-    }
-
-    /// For each probe row, the ordinals that the axis allows. With no axis, they are all from `otherwise` on.
-    fn limits(&self, axis: Option<(&Axis, &Scale)>, otherwise: i64, rows: usize) -> Result<Vec<RangeInclusive<i64>>> {
-        let Some((axis, scale)) = axis else { return Ok(vec![otherwise..=i64::MAX; rows]) };
-        let mut all = vec![i64::MIN..=i64::MAX; rows];
-        for &(comparison, at) in &axis.limits {
-            let gap = i64::from(matches!(comparison, Comparison::Less | Comparison::Greater));
-            let is_lower = matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
-            for (limits, ordinal) in all.iter_mut().zip(scale.ordinals(&self.values[at])?) {
-                *limits = match is_lower {
-                    true => ordinal.saturating_add(gap).max(*limits.start())..=*limits.end(),
-                    false => *limits.start()..=ordinal.saturating_sub(gap).min(*limits.end()),
-                };
-            }
-        }
-        Ok(all)
     }
 
     fn advance(&mut self, path: &Path, index: &PathIndex, most: usize, pairs: &mut Pairs) {
