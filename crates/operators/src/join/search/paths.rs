@@ -12,7 +12,7 @@ use model::{Column, Comparison, Expr, Function, Result, Type, plan::Nearest};
 
 use super::index::bytes_per_row;
 use crate::{
-    batch::{is_copied, position, schema_for},
+    batch::{position, schema_for},
     cells::nulls_of,
     join::{
         index::in_batches,
@@ -153,10 +153,9 @@ impl Paths {
         let Ok(values) = self.build.evaluate(batch) else { return 0 };
         let of_path =
             |path: &Path| path.build.passing(&values, batch.num_rows()).count_set_bits() * bytes_per_row(path);
-        let is_new = |expr: &Expr| !matches!(expr, Expr::Column(_)) || is_copied(&expr.ty().arrow());
-        let new = self.build.exprs.iter().zip(&values).filter(|((expr, _), _)| is_new(expr));
+        let new = values.iter().filter(|array| !batch.columns().iter().any(|column| Arc::ptr_eq(column, array)));
         // Values are computed in pieces, which are then put together.
-        2 * new.map(|(_, array)| array.get_buffer_memory_size()).sum::<usize>()
+        2 * new.map(|array| array.get_buffer_memory_size()).sum::<usize>()
             + self.each.iter().map(of_path).sum::<usize>()
     }
 }
