@@ -22,6 +22,9 @@ const ROWS_PER_CHECK: u64 = 1 << 16;
 /// Up to this length, adding each frame of floats anew costs less than sorting the rows did (journal 1323).
 const MOST_ROWS_IN_ORDER: u64 = 128;
 
+/// Longer frames are added anew too, if that takes no more additions than this for all rows: about a seventh of a second.
+const MOST_ADDITIONS: u64 = 1 << 26;
+
 /// A frame's text may always be this long, and may never be longer than PostgreSQL's values.
 const TEXT_BYTES: Range<usize> = 4 << 20..1 << 30;
 
@@ -74,9 +77,10 @@ struct FloatSums<'a, A> {
 impl<A: Accumulator> Sliding for FloatSums<'_, A> {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
         let work = async move {
+            let most_rows = MOST_ROWS_IN_ORDER.max(MOST_ADDITIONS / self.in_order.singles.cursor.tape.rows().max(1));
             let (mut parts, mut places) = ([Vec::new(), Vec::new()], Vec::with_capacity(frames.len()));
             for frame in frames {
-                let part = usize::from(frame.end - frame.start > MOST_ROWS_IN_ORDER);
+                let part = usize::from(frame.end - frame.start > most_rows);
                 places.push((part, parts[part].len()));
                 parts[part].push(frame.clone());
             }
