@@ -82,13 +82,18 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
 
 /// The bytes that keeping `batch` keeps alive: all of every buffer that it points into, each counted once.
 pub fn held_bytes(batch: &RecordBatch) -> usize {
+    buffers_bytes(batch.columns()) + (batch.num_columns() + 1) * ARRAY_BYTES
+}
+
+/// As `held_bytes`, without what the arrays themselves take.
+pub fn buffers_bytes(arrays: &[ArrayRef]) -> usize {
     let mut buffers = Vec::new();
-    let entries = batch.columns().iter().filter_map(|array| Some(array.as_any_dictionary_opt()?.values()));
-    for data in batch.columns().iter().chain(entries).map(Array::to_data) {
+    let entries = arrays.iter().filter_map(|array| Some(array.as_any_dictionary_opt()?.values()));
+    for data in arrays.iter().chain(entries).map(Array::to_data) {
         let all = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));
         buffers.extend(all.map(|buffer| (buffer.data_ptr(), buffer.capacity().max(buffer.len()))));
     }
     buffers.sort_unstable();
     buffers.dedup_by_key(|(start, _)| *start);
-    buffers.iter().map(|(_, bytes)| bytes).sum::<usize>() + (batch.num_columns() + 1) * ARRAY_BYTES
+    buffers.iter().map(|(_, bytes)| bytes).sum()
 }

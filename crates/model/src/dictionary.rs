@@ -17,7 +17,7 @@ pub fn unite(pieces: &[ArrayRef], most_entries: usize, most_bytes: usize) -> Opt
     for piece in pieces {
         crate::interrupt::poll();
         let new_codes = match form::as_dictionary(piece) {
-            Some((_, old)) if old.is_empty() => return None,
+            Some((_, old)) if old.is_empty() || old.len() > most_entries.max(piece.len()) => return None,
             Some((old_codes, old)) => vectors::gather(&entries.codes_of(old.as_string_opt()?)?, old_codes.values()),
             None => entries.codes_of(piece.as_string_opt()?)?,
         };

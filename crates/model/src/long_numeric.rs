@@ -87,8 +87,10 @@ pub fn write_fixed(number: i128, scale: usize, out: &mut Vec<u8>) {
     }
     // The sixteen digits are the bytes of one integer, so that no step loops over them.
     let size = size * if scale % 2 == 1 { 10 } else { 1 };
-    let high = if size < HALF { 0 } else { size / HALF };
-    let digits = u128::from(eight_digits(high as u64)) << 64 | u128::from(eight_digits((size - high * HALF) as u64));
+    let digits = match size < HALF {
+        true => eight_digits(size as u64).into(),
+        false => u128::from(eight_digits((size / HALF) as u64)) << 64 | u128::from(eight_digits((size % HALF) as u64)),
+    };
     let whole = (16 - digits.leading_zeros() as usize / 8).saturating_sub(fraction);
     let dropped = fraction.min(digits.trailing_zeros() as usize / 8);
     let ends_in_zero = ((digits >> (8 * dropped)) as u8).is_multiple_of(10);
@@ -110,9 +112,14 @@ pub fn write_fixed(number: i128, scale: usize, out: &mut Vec<u8>) {
 /// The digits of a number below `100^8`, one in each byte.
 #[inline(always)]
 fn eight_digits(number: u64) -> u64 {
-    let two = |number: u32| (number / 100) << 8 | (number % 100);
-    let four = |number: u32| u64::from(two(number / 10_000) << 16 | two(number % 10_000));
-    four((number / 100_000_000) as u32) << 32 | four((number % 100_000_000) as u32)
+    // Both halves of a word are divided by 100 at once.
+    let four = |number: u64| {
+        let halves = (number / 10_000) << 32 | (number % 10_000);
+        let high = (halves * 10_486) >> 20 & 0x7f_0000_007f;
+        let digits = high << 8 | (halves - high * 100);
+        (digits >> 16 | digits) & 0xffff_ffff
+    };
+    if number < 100_000_000 { four(number) } else { four(number / 100_000_000) << 32 | four(number % 100_000_000) }
 }
 
 fn write_wide(number: i128, scale: usize, out: &mut Vec<u8>) {

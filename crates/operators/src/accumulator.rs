@@ -13,6 +13,7 @@ use model::{
 use crate::{
     cells::{CellStore, Cells, each_integer, is_integer, nulls_of},
     concatenation::Concatenation,
+    few_groups::FewGroups,
     long_numerics::{LongExtreme, LongSum},
 };
 
@@ -35,6 +36,11 @@ pub trait Accumulator: Clone + Default + Send + Sync + 'static {
 
     fn heap_bytes(&self) -> usize {
         0
+    }
+
+    /// As `add`, but a group at a time. False if it has no such way, and has done nothing.
+    fn add_to_few(_: &mut [Self], _: &FewGroups, _arg: &ArrayRef) -> bool {
+        false
     }
 
     /// Merges each row of `arg` into the accumulator of its group, and returns by how much their heap bytes grew.
@@ -119,6 +125,12 @@ impl<const OF_COUNTS: bool> Accumulator for Count<OF_COUNTS> {
         }
     }
 
+    fn add_to_few(accumulators: &mut [Self], few: &FewGroups, arg: &ArrayRef) -> bool {
+        let Some(counts) = (if OF_COUNTS { few.sums(arg) } else { Some(few.counts(arg)) }) else { return false };
+        accumulators.iter_mut().zip(counts).for_each(|(total, count)| total.merge(&Self(count)));
+        true
+    }
+
     fn merge(&mut self, later: &Self) {
         self.0 = if OF_COUNTS { self.0.saturating_add(later.0) } else { self.0 + later.0 };
     }
@@ -153,6 +165,14 @@ impl Accumulator for ExactSum {
             }
             _ => each_integer(arg, beside, |b, value| visit(b, one(value.into()))),
         }
+    }
+
+    fn add_to_few(accumulators: &mut [Self], few: &FewGroups, arg: &ArrayRef) -> bool {
+        let Some(sums) = few.sums(arg) else { return false };
+        for ((total, sum), count) in accumulators.iter_mut().zip(sums).zip(few.counts(arg)) {
+            total.merge(&Self { sum: sum.into(), carries: 0, any: count > 0 });
+        }
+        true
     }
 
     #[inline(always)]

@@ -75,7 +75,10 @@ pub fn is_sparse_dictionary(array: &ArrayRef) -> bool {
 
 /// `batch`, or a copy of it if it keeps much more memory alive than its rows need. For batches that are kept for long.
 pub fn compact(batch: RecordBatch) -> Result<RecordBatch> {
-    let overhead_bytes = (batch.num_columns() + 1) * 512;
+    // A copy would have the same entries.
+    let entries: Vec<_> =
+        batch.columns().iter().filter_map(|array| Some(form::as_dictionary(array)?.1.clone())).collect();
+    let overhead_bytes = (batch.num_columns() + 1) * 512 + memory::buffers_bytes(&entries);
     match memory::held_bytes(&batch) > memory::batch_bytes(&batch) / 4 * 5 + overhead_bytes {
         true => take_rows(&batch, (0..batch.num_rows() as u32).collect()),
         false => Ok(batch),
@@ -162,6 +165,11 @@ pub fn fitting_rows(
     let count = rows.len().min(limits.batch_rows);
     if count.saturating_mul(most_bytes) <= limits.batch_bytes {
         return count;
+    }
+    // Measuring each row costs more than a few more batches do.
+    let sure_rows = limits.batch_bytes / most_bytes;
+    if sure_rows > limits.batch_rows / 8 {
+        return count.div_ceil(count.div_ceil(sure_rows));
     }
     let mut bytes = 0;
     let full = rows.take(count).position(|row| {

@@ -1,5 +1,7 @@
 //! The hash table under both join and aggregation: from a 64-bit code to the number of its entry.
 
+use vectors::Clamped;
+
 /// So many are filled or linked in some tens of milliseconds.
 const ENTRIES_PER_POLL: usize = 1 << 21;
 
@@ -52,7 +54,7 @@ impl Spread {
     #[inline(always)]
     pub fn place(self, code: u64, places: usize) -> usize {
         match self {
-            Self::Scattered => model::hash::range_of(scatter(code), places),
+            Self::Scattered => (((scatter(code) >> 32) * places.min(u32::MAX as usize) as u64) >> 32) as usize,
             Self::InOrder { shift_bits } => ((code >> shift_bits) as usize).min(places - 1),
         }
     }
@@ -76,11 +78,11 @@ macro_rules! with_spread {
 
 pub(crate) use with_spread;
 
-/// Spreads any pattern of codes over the high bits.
+/// Spreads any pattern of codes over the high bits. Vectors have no product of 128 bits, so it uses none.
 #[inline(always)]
 pub fn scatter(code: u64) -> u64 {
-    let product = u128::from(code ^ 0x2d35_8dcc_aa6c_78a5) * 0x8bb8_4b93_962e_acc9;
-    (product as u64 ^ (product >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    let product = (code ^ code >> 31 ^ 0x2d35_8dcc_aa6c_78a5).wrapping_mul(0x8bb8_4b93_962e_acc9);
+    (product ^ product >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 /// The positions of the items that pass. It has no branch on `passes`, which is often a coin toss.
@@ -135,10 +137,14 @@ impl Buckets {
     /// so cache misses overlap.
     pub fn find(&self, codes: &[u64]) -> Vec<u32> {
         let (spread, heads, entries) = (self.spread, self.heads.as_slice(), self.entries.as_slice());
-        let mut found: Vec<_> = codes.iter().map(move |&code| heads[spread.place(code, heads.len())]).collect();
+        let (firsts, buckets) = (Clamped::new(heads), heads.len());
+        let mut found =
+            with_spread!(spread, |place| vectors::map(codes, move |code| firsts.at_wide(place(code, buckets) as u64)));
         let Some(last) = entries.len().checked_sub(1) else { return found };
         let is_other = move |at: u32, code: u64| (at != NONE) & ({ entries[last.min(at as usize)].code } != code);
-        let mut open = positions_where(found.iter().zip(codes), |(&at, &code)| is_other(at, code));
+        let all = Clamped::new(entries);
+        let others = vectors::bits_where(&found, codes, move |at, code| (at != NONE) & ({ all.at(at).code } != code));
+        let mut open = vectors::positions(&others);
         while !open.is_empty() {
             let (rows, found, mut count) = (open.as_mut_slice(), &mut found[..codes.len()], 0);
             for at in 0..rows.len() {
@@ -154,11 +160,30 @@ impl Buckets {
 
     /// Each code's entry, and the rows whose codes were new. Those get the next entries, in order.
     pub fn find_or_add(&mut self, codes: &[u64]) -> (Vec<u32>, Vec<u32>) {
+        // Rows often come in runs of one key, as the lines of an order do. Only the first of each is then looked up.
+        let Some((&first, later)) = codes.split_first() else { return Default::default() };
+        let changes = vectors::bits_where(later, &codes[..later.len()], |code, before| code != before);
+        if changes.iter().map(|word| word.count_ones() as usize).sum::<usize>() > codes.len() / 2 {
+            return self.find_or_add_each(codes);
+        }
+        let ends = vectors::positions(&changes);
+        let (of_runs, added) = self.find_or_add_each(&[&[first], &vectors::gather(later, &ends)[..]].concat());
+        let (mut found, mut run) = (Vec::with_capacity(codes.len()), 0);
+        found.push(of_runs[0]);
+        found.extend(later.iter().zip(codes).map(|(code, before)| {
+            run += usize::from(code != before);
+            of_runs[run]
+        }));
+        (found, added.into_iter().map(|run| run.checked_sub(1).map_or(0, |before| ends[before as usize] + 1)).collect())
+    }
+
+    fn find_or_add_each(&mut self, codes: &[u64]) -> (Vec<u32>, Vec<u32>) {
         let (mut found, first_new) = (self.find(codes), self.entries.len() as u32);
         if !has_none(&found) {
             return (found, Vec::new());
         }
-        let (mut rows, buckets) = (positions_where(found.iter(), |&at| at == NONE), self.heads.len());
+        let (mut rows, buckets) =
+            (vectors::positions(&vectors::bits_where(&found, &found, |at, _| at == NONE)), self.heads.len());
         rows.retain(|&row| {
             let (code, found) = (codes[row as usize], &mut found[row as usize]);
             let head = &mut self.heads[self.spread.place(code, buckets)];

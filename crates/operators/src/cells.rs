@@ -71,7 +71,7 @@ pub fn offset_bytes(array: &dyn Array) -> usize {
     if *array.data_type() == DataType::LargeBinary { size_of::<i64>() } else { size_of::<i32>() }
 }
 
-/// Exactly what the array takes once it is flat, without the marks of its NULLs. It is not scaled.
+/// The most that the array takes once it is flat, without the marks of its NULLs. It is not scaled.
 pub fn flat_bytes(array: &ArrayRef) -> usize {
     if let Some(width) = width_bytes(&form::flat_type(array.data_type())) {
         return array.len() * width;
@@ -79,9 +79,15 @@ pub fn flat_bytes(array: &ArrayRef) -> usize {
     let Some((codes, entries)) = form::as_dictionary(array) else {
         return form::varying_bytes(array) + array.len() * offset_bytes(array);
     };
-    let cells = Cells::new(entries);
-    codes.iter().flatten().map(|code| cells.get(code as usize).len()).sum::<usize>()
-        + array.len() * offset_bytes(entries)
+    let text_bytes = match Cells::new(entries) {
+        Cells::Varying { offsets, .. } if entries.len() <= codes.len() => {
+            let lengths: Vec<_> = offsets.lengths().map(|length| length as u32).chain([0]).collect();
+            let lengths = vectors::Clamped::new(&lengths);
+            vectors::fold(codes.values(), 0, move |sum, code| sum + lengths.at(code) as usize)
+        }
+        _ => array.len() * form::longest_even_bytes(entries),
+    };
+    text_bytes + array.len() * offset_bytes(entries)
 }
 
 /// Whether `each_integer` can read the type.

@@ -15,6 +15,7 @@ mod buckets;
 mod cells;
 mod comoments;
 mod concatenation;
+mod few_groups;
 mod join;
 mod limits;
 mod long_numerics;
@@ -92,10 +93,10 @@ fn run_within(
         (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, as_is(input), limits),
         (Operator::Limit { offset, count }, [input]) => Ok(vec![streaming::limit(plan, *offset, *count, take(input))?]),
         (Operator::Unnest(unnest), [input]) => unnest::run(plan, unnest, take(input), limits),
-        (Operator::Union, inputs) => Ok(streaming::union(inputs.iter_mut().map(take).collect())),
+        (Operator::Union, inputs) => Ok(streaming::union(inputs.iter_mut().map(as_is).collect())),
         (Operator::Join(join), [left, right]) => join::run(plan, join, [as_is(left), as_is(right)], limits, filter),
         (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, as_is(input), limits),
-        (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, take(input), limits)?]),
+        (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, as_is(input), limits)?]),
         (Operator::TopOfEach(top), [input]) => sort::firsts::run(plan, top, take(input), limits),
         (Operator::Window(window), [input]) => Ok(vec![window::run(plan, window, take(input), limits)?]),
         (other, inputs) => Err(Error::internal(format!("cannot run {other:?} on {} inputs", inputs.len()))),

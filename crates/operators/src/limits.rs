@@ -87,6 +87,10 @@ impl Budget {
         self.reservation.resize(bytes);
     }
 
+    pub fn account(&self) -> &Account {
+        self.reservation.account()
+    }
+
     pub fn bytes(&self) -> usize {
         self.reservation.bytes()
     }

@@ -17,8 +17,7 @@ use model::{Result, Type, form};
 
 use crate::{
     index::{Chunk, Encoding, Page},
-    offsets::unpack_offsets,
-    packing::unpack_keys,
+    packing::{unpack_keys, unpack_offsets},
     page::{Encoded, decode_dictionary, widen},
 };
 
@@ -54,8 +53,6 @@ pub(crate) struct PageSource {
     pub path: PathBuf,
     pub stored: Vec<u8>,
     pub uncompressed: Vec<u8>,
-    /// What the last page was decoded into. It is still in the processor's cache, and need not be cleared.
-    pub offsets: Vec<u32>,
 }
 
 impl<'a> ChunkReader<'a> {
@@ -97,13 +94,14 @@ impl<'a> ChunkReader<'a> {
             if picked.as_ref().is_some_and(|picked| picked.is_empty()) {
                 continue;
             }
-            let (ty, is_part) = (self.ty, picked.is_none() && wanted.len() < page.rows as usize);
-            let decoded = self.page(position, source)?;
-            is_slice = is_part && matches!(decoded, Decoded::Values(_));
+            let (ty, is_tested, is_whole) = (self.ty, self.is_tested, wanted.len() == page.rows as usize);
+            let (is_all, decoded) = (picked.is_none(), self.page(position, source)?);
+            is_slice = is_all && !is_whole && matches!(decoded, Decoded::Values(_));
             let mut rows = decoded.pick(ty, wanted.start - page_start..wanted.end - page_start, picked)?;
-            let is_spent = !self.is_tested && wanted.end == page_end;
-            if let Some((_, Decoded::Offsets { offsets, .. })) = self.decoded.take_if(|_| is_spent) {
-                source.offsets = offsets;
+            if !is_tested && wanted.end == page_end {
+                self.decoded = None;
+            } else if is_all && is_whole && matches!(decoded, Decoded::Offsets { .. }) {
+                self.decoded = Some((position, Decoded::Values(rows.clone())));
             }
             if as_values && page.encoding == Encoding::Keys {
                 rows = take(&self.dictionary(source)?, rows.as_primitive())?;
@@ -123,16 +121,15 @@ impl<'a> ChunkReader<'a> {
         if self.decoded.as_ref().is_none_or(|(decoded, _)| *decoded != position) {
             let page = &self.chunk.pages[position];
             let base = self.chunk.bounds.base().filter(|_| page.encoding == Encoding::Deltas);
-            let base = base.map(|base| (base, std::mem::take(&mut source.offsets)));
             let (bytes, nulls) = source.load(page)?;
             let encoded = Encoded { ty: self.ty, encoding: page.encoding, bytes, rows: page.rows as usize, nulls };
             let rows = match (page.encoding, self.chunk.dictionary, base) {
                 (Encoding::Keys, Some(dictionary), _) => {
-                    Decoded::Keys(encoded.spread(unpack_keys(bytes, encoded.values()), dictionary.rows).into())
+                    Decoded::Keys(encoded.spread_words(unpack_keys(bytes, encoded.values()), dictionary.rows).into())
                 }
-                (_, _, Some((base, mut offsets))) => {
-                    unpack_offsets(bytes, base, &mut offsets);
-                    Decoded::Offsets { base, offsets: encoded.spread(offsets, 0), nulls: encoded.nulls }
+                (_, _, Some(base)) if !encoded.has_32_bits() => {
+                    let offsets = encoded.spread_words(unpack_offsets(&mut &*bytes, base), 0);
+                    Decoded::Offsets { base, offsets, nulls: encoded.nulls }
                 }
                 _ => Decoded::Values(encoded.decode()?),
             };

@@ -12,7 +12,6 @@ mod disk;
 mod foreign;
 mod group_reader;
 mod index;
-mod offsets;
 mod packing;
 mod page;
 mod prune;

@@ -1,12 +1,7 @@
 //! Parquet's two ways to pack integers into few bits, in the one shape of each that decodes with no branches.
 
-use bitpacking::{BitPacker, BitPacker1x};
-
-/// Differences that share a least value and a width. It is the smallest block that Parquet allows.
-pub(crate) const BLOCK: usize = 128;
-
-/// The values that the bit packer takes at once.
-const RUN: usize = BitPacker1x::BLOCK_LEN;
+// A block's differences share a least value and a width. It is the smallest block that Parquet allows.
+use vectors::{BLOCK, pack};
 
 /// DELTA_BINARY_PACKED, with one miniblock a block. None if a difference does not fit in 32 bits.
 pub(crate) fn pack_deltas(values: &[i64]) -> Option<Vec<u8>> {
@@ -26,13 +21,13 @@ pub(crate) fn pack_deltas(values: &[i64]) -> Option<Vec<u8>> {
         put_varint(zigzag(least.into()), &mut out);
         let width = width_of(&above);
         out.push(width);
-        pack(&above, width, &mut out);
+        pack(&above, width.into(), &mut out);
     }
     Some(out)
 }
 
 /// Reads what `pack_deltas` made, a block at a time.
-pub(crate) struct Deltas<'a> {
+struct Deltas<'a> {
     pub count: usize,
     pub first: i64,
     rest: &'a [u8],
@@ -61,11 +56,14 @@ pub(crate) fn unpack_deltas<T>(input: &mut &[u8], mut convert: impl FnMut(i64) -
     let (count, mut value) = (deltas.count, deltas.first);
     let mut values = Vec::with_capacity(count);
     values.extend((count > 0).then(|| convert(value)));
-    let mut above = [0; BLOCK];
+    let mut sums = Vec::with_capacity(BLOCK + 1);
     while values.len() < count {
         let (least, width, packed) = deltas.next_block();
-        unpack_block(packed, width, &mut above);
-        values.extend(above[..BLOCK.min(count - values.len())].iter().map(|&above| {
+        sums.clear();
+        sums.push(0);
+        vectors::unpack_sums(packed, width.into(), 0, &mut sums);
+        values.extend(sums.windows(2).take(count - values.len()).map(|pair| {
+            let above = pair[1].wrapping_sub(pair[0]);
             value += least + i64::from(above);
             convert(value)
         }));
@@ -74,10 +72,21 @@ pub(crate) fn unpack_deltas<T>(input: &mut &[u8], mut convert: impl FnMut(i64) -
     values
 }
 
-pub(crate) fn unpack_block(mut packed: &[u8], width: u8, values: &mut [u32; BLOCK]) {
-    for run in values.chunks_exact_mut(RUN) {
-        packed = &packed[BitPacker1x::new().decompress(packed, run, width)..];
+/// Takes what `pack_deltas` made from the front of `input`, as how far each value lies above `base`.
+///
+/// The values of a page nearly always lie within 2^32 of the least. They are then summed in 32 bits, which may wrap on the
+/// way, and only those that a filter keeps are widened to their type.
+pub(crate) fn unpack_offsets(input: &mut &[u8], base: i64) -> Vec<u32> {
+    let mut deltas = Deltas::new(input);
+    let mut offsets = Vec::with_capacity(deltas.count + BLOCK);
+    offsets.push(deltas.first.wrapping_sub(base) as u32);
+    while offsets.len() < deltas.count {
+        let (least, width, packed) = deltas.next_block();
+        vectors::unpack_sums(packed, width.into(), least as u32, &mut offsets);
     }
+    offsets.truncate(deltas.count);
+    *input = deltas.rest;
+    offsets
 }
 
 /// RLE_DICTIONARY, as a single bit-packed run.
@@ -85,27 +94,15 @@ pub(crate) fn pack_keys(mut keys: Vec<u32>) -> Vec<u8> {
     let (width, eights) = (width_of(&keys).max(1), keys.len().div_ceil(8));
     let mut out = vec![width];
     put_varint((eights as u64) << 1 | 1, &mut out);
-    let end = out.len() + eights * usize::from(width);
-    keys.resize(keys.len().next_multiple_of(RUN), 0);
-    pack(&keys, width, &mut out);
-    out.truncate(end);
+    keys.resize(8 * eights, 0);
+    pack(&keys, width.into(), &mut out);
     out
 }
 
 pub(crate) fn unpack_keys(input: &[u8], count: usize) -> Vec<u32> {
     let (width, mut input) = (input[0], &input[1..]);
     take_varint(&mut input);
-    let mut keys = vec![0; count.next_multiple_of(RUN)];
-    let run_bytes = BitPacker1x::compressed_block_size(width);
-    for (run, packed) in keys.chunks_exact_mut(RUN).zip(input.chunks(run_bytes)) {
-        if packed.len() == run_bytes {
-            BitPacker1x::new().decompress(packed, run, width);
-        } else {
-            BitPacker1x::new().decompress(&[packed, &[0; 4 * RUN]].concat(), run, width);
-        }
-    }
-    keys.truncate(count);
-    keys
+    vectors::unpack(input, width.into(), count)
 }
 
 pub(crate) fn put_varint(mut word: u64, out: &mut Vec<u8>) {
@@ -130,14 +127,6 @@ fn take_varint(input: &mut &[u8]) -> u64 {
     }
 }
 
-fn pack(values: &[u32], width: u8, out: &mut Vec<u8>) {
-    let mut packed = [0; 4 * RUN];
-    for run in values.chunks_exact(RUN) {
-        let bytes = BitPacker1x::new().compress(run, &mut packed, width);
-        out.extend_from_slice(&packed[..bytes]);
-    }
-}
-
 fn width_of(values: &[u32]) -> u8 {
     (32 - values.iter().fold(0, |bits, value| bits | value).leading_zeros()) as u8
 }
@@ -148,4 +137,24 @@ fn zigzag(value: i64) -> u64 {
 
 fn unzigzag(word: u64) -> i64 {
     (word >> 1) as i64 ^ -((word & 1) as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use model::hash::remix;
+
+    use super::*;
+
+    #[test]
+    fn every_width_and_length_comes_back_as_values_and_as_offsets() {
+        for (bits, count) in (0..=31).flat_map(|bits| [0, 1, 2, 128, 129, 130, 1000].map(|count| (bits, count))) {
+            for base in [i64::MIN, -5, 1 << 40] {
+                let offsets: Vec<_> = (0..count).map(|at| (remix(at, bits) % (1 << bits)) as u32).collect();
+                let values: Vec<_> = offsets.iter().map(|&it| base + i64::from(it)).collect();
+                let packed = pack_deltas(&values).unwrap();
+                assert_eq!(unpack_offsets(&mut &packed[..], base), offsets, "{count} of {bits} bits");
+                assert_eq!(unpack_deltas(&mut &packed[..], |value| value), values, "{count} of {bits} bits");
+            }
+        }
+    }
 }

@@ -6,7 +6,7 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::*,
-    buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
+    buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer},
     datatypes::*,
 };
 use model::{Physical, Result, Type, form::positions, long_numeric};
@@ -17,7 +17,7 @@ use parquet::{
 
 use crate::{
     index::Encoding,
-    packing::{pack_deltas, unpack_deltas},
+    packing::{pack_deltas, unpack_deltas, unpack_offsets},
 };
 
 /// A decimal of at most this many digits is stored as a 64-bit integer.
@@ -144,6 +144,8 @@ impl Encoded<'_> {
         let (int32, int64) = (|bytes| i64::from(i32::from_le_bytes(bytes)), i64::from_le_bytes);
         Ok(match self.ty.physical() {
             Physical::Int16 => self.integers::<Int16Type, 4>(int32, |v| v as i16),
+            Physical::Int32 if self.encoding == Encoding::Deltas => self.summed::<Int32Type>(),
+            Physical::Days if self.encoding == Encoding::Deltas => self.summed::<Date32Type>(),
             Physical::Int32 => self.integers::<Int32Type, 4>(int32, |v| v as i32),
             Physical::Days => self.integers::<Date32Type, 4>(int32, |v| v as i32),
             Physical::Int64 => self.integers::<Int64Type, 8>(int64, |v| v),
@@ -168,8 +170,8 @@ impl Encoded<'_> {
                 Arc::new(FixedSizeBinaryArray::try_new(16, values.into(), self.nulls)?)
             }
             Physical::Utf8 | Physical::Bytes | Physical::KeyedBytes => {
-                let lengths = unpack_deltas(&mut self.bytes, |length| length as usize);
-                let offsets = OffsetBuffer::from_lengths(self.spread(lengths, 0));
+                let lengths = unpack_offsets(&mut self.bytes, 0);
+                let offsets = offsets_of(&self.spread_words(lengths, 0));
                 string_array(self.ty, offsets, self.bytes.into(), self.nulls)?
             }
         })
@@ -181,11 +183,30 @@ impl Encoded<'_> {
     }
 
     /// Gives each value its row, and each NULL the `filler`.
-    pub fn spread<T: Copy>(&self, values: Vec<T>, filler: T) -> Vec<T> {
+    fn spread<T: Copy>(&self, values: Vec<T>, filler: T) -> Vec<T> {
         let Some(nulls) = &self.nulls else { return values };
         let mut rows = vec![filler; self.rows];
         positions(nulls.inner()).into_iter().zip(values).for_each(|(row, value)| rows[row as usize] = value);
         rows
+    }
+
+    /// As `spread`.
+    pub fn spread_words(&self, values: Vec<u32>, filler: u32) -> Vec<u32> {
+        let Some(nulls) = &self.nulls else { return values };
+        let mut rows = vectors::expand(&values, &nulls.inner().bit_chunks().iter_padded().collect::<Vec<_>>(), filler);
+        rows.truncate(self.rows);
+        rows
+    }
+
+    /// Such values are no wider than their offsets, so all of them are decoded at once.
+    pub fn has_32_bits(&self) -> bool {
+        matches!(self.ty.physical(), Physical::Int32 | Physical::Days)
+    }
+
+    fn summed<T: ArrowPrimitiveType<Native = i32>>(mut self) -> ArrayRef {
+        let values = unpack_offsets(&mut self.bytes, 0);
+        let values = ScalarBuffer::new(self.spread_words(values, 0).into(), 0, self.rows);
+        Arc::new(PrimitiveArray::<T>::new(values, self.nulls))
     }
 
     fn integers<T: ArrowPrimitiveType, const BYTES: usize>(
@@ -248,10 +269,31 @@ pub(crate) fn decode_dictionary(ty: Type, mut page: &[u8], with_null: bool) -> R
     string_array(ty, OffsetBuffer::from_lengths(lengths), bytes.into(), nulls)
 }
 
+fn offsets_of(lengths: &[u32]) -> OffsetBuffer<i32> {
+    let (mut offsets, mut end) = (Vec::with_capacity(lengths.len() + 1), 0_u64);
+    offsets.push(0);
+    offsets.extend(lengths.iter().map(|&length| {
+        end += u64::from(length);
+        end as i32
+    }));
+    assert!(i32::try_from(end).is_ok(), "a page holds less than 2 GiB");
+    // SAFETY: they start at zero and never fall.
+    #[expect(unsafe_code, reason = "checking that would take as long as making them")]
+    unsafe {
+        OffsetBuffer::new_unchecked(offsets.into())
+    }
+}
+
 fn string_array(ty: Type, offsets: OffsetBuffer<i32>, bytes: Buffer, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
     Ok(match ty.physical() {
         Physical::Bytes => Arc::new(BinaryArray::try_new(offsets, bytes, nulls)?),
         Physical::KeyedBytes => long_numeric::from_bytes(BinaryArray::try_new(offsets, bytes, nulls)?),
+        _ if vectors::fold(&bytes, 0_u8, |all, byte| all | byte).is_ascii() => {
+            let (offsets, bytes, nulls) = BinaryArray::try_new(offsets, bytes, nulls)?.into_parts();
+            // SAFETY: any part of ASCII is UTF-8.
+            #[expect(unsafe_code, reason = "Arrow would also look at the first byte of every string")]
+            Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) })
+        }
         _ => Arc::new(StringArray::try_new(offsets, bytes, nulls)?),
     })
 }

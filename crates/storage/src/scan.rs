@@ -225,7 +225,7 @@ impl Work {
 
     fn open(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {
         let (file, path) = (open_file(&source.file.path)?, source.file.path.clone());
-        let mut pages = PageSource { file, path, stored: Vec::new(), uncompressed: Vec::new(), offsets: Vec::new() };
+        let mut pages = PageSource { file, path, stored: Vec::new(), uncompressed: Vec::new() };
         let index = self.scanner.indexes.get_or_make(source.file.fingerprint, || {
             let index: Index = model::decode(source.index.read(&pages.file, &pages.path, &mut pages.stored)?)?;
             let bytes = index.memory_bytes();

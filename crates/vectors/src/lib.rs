@@ -4,10 +4,14 @@
 //! at run time, so one binary runs on any x86-64. This crate knows nothing of SQL or of Arrow.
 
 mod bits;
+mod expand;
 mod level;
+mod packing;
 
 pub use bits::{bits_where, positions};
+pub use expand::expand;
 pub use level::widest;
+pub use packing::{BLOCK, pack, unpack, unpack_sums, unpack_wide};
 
 /// `change` of each value.
 #[inline(always)]
@@ -104,20 +108,6 @@ impl<'a, T: Copy> Clamped<'a, T> {
         // SAFETY: the slice is not empty, and this is at most its last position.
         unsafe { *self.0.get_unchecked(position.min(self.0.len() as u64 - 1) as usize) }
     }
-}
-
-/// Asks for the cache line of `values[at]`, which need not exist, without waiting for it.
-#[inline(always)]
-pub fn prefetch<T>(values: &[T], at: usize) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 has this instruction, and it reads nothing.
-    #[expect(unsafe_code, reason = "it has no safe interface")]
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().wrapping_add(at).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = (values, at);
 }
 
 #[cfg(test)]

@@ -54,32 +54,8 @@ pub fn write_piece(piece: &[u8], out: &mut Vec<u8>) {
     out.extend_from_slice(piece);
 }
 
-/// The low `width` bits of each value, lowest first, padded to a whole byte.
-pub fn pack(values: &[u64], width: u32, out: &mut Vec<u8>) {
-    let (mut pending, mut pending_bits) = (0_u128, 0);
-    for value in values {
-        pending |= u128::from(value & mask(width)) << pending_bits;
-        pending_bits += width;
-        if pending_bits >= 64 {
-            out.extend_from_slice(&(pending as u64).to_le_bytes());
-            (pending, pending_bits) = (pending >> 64, pending_bits - 64);
-        }
-    }
-    out.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8) as usize]);
-}
-
 pub fn unpack(input: &mut Input, count: usize, width: u32) -> Result<Vec<u64>> {
-    let padded = [input.take((count * width as usize).div_ceil(8))?, &[0; 16]].concat();
-    let value = |at: usize| {
-        let bit = at * width as usize;
-        let word = u128::from_le_bytes(*padded[bit / 8..].first_chunk().expect("it is padded"));
-        (word >> (bit % 8)) as u64 & mask(width)
-    };
-    Ok((0..count).map(value).collect())
-}
-
-fn mask(width: u32) -> u64 {
-    ((1_u128 << width) - 1) as u64
+    Ok(vectors::unpack_wide(input.take((count * width as usize).div_ceil(8))?, width, count))
 }
 
 /// For each value, `value >> shift` zero bits and then a one.

@@ -8,7 +8,7 @@ use model::Result;
 use pco::{ChunkConfig, DeltaSpec, ModeSpec, data_types::Number, standalone};
 
 use super::{
-    bits::{Input, pack, pack_unary, unpack, unpack_unary, write_piece, write_signed, write_varint},
+    bits::{Input, pack_unary, unpack, unpack_unary, write_piece, write_signed, write_varint},
     garbled,
 };
 
@@ -34,10 +34,13 @@ const RANGE_VALUES: usize = 8;
 
 pub fn write(values: &[i64], out: &mut Vec<u8>) {
     let Some(&first) = values.first() else { return };
-    let mut best = Series::new(values.iter().copied());
+    let mut best = Series::new(values);
     let (mut flags, mut pco) = (0, None);
     if best.method != CONSTANT {
-        let mut differences = Series::new(values.iter().zip(&values[1..]).map(|(last, next)| next.wrapping_sub(*last)));
+        let mut differences = Series::new(
+            &vectors::zip_noting(&values[1..], &values[..values.len() - 1], |next, last| (next.wrapping_sub(last), 0))
+                .0,
+        );
         differences.bits += u64::from(significant_bits(first.unsigned_abs())) + 8;
         let (simple_bits, pco_bits) = (best.bits.min(differences.bits), [best.pco_bits(), differences.pco_bits()]);
         let mut differ = differences.bits < best.bits;
@@ -63,7 +66,7 @@ pub fn write(values: &[i64], out: &mut Vec<u8>) {
         write_piece(&pco, out);
     } else if method != CONSTANT {
         out.push(best.width as u8);
-        pack(&best.offsets, best.width, out);
+        vectors::pack(&best.offsets, best.width, out);
         if method == RICE {
             pack_unary(&best.offsets, best.width, out);
         }
@@ -92,8 +95,8 @@ pub fn read(input: &mut Input, count: usize) -> Result<Vec<i64>> {
         }
         _ => return Err(garbled("a series has an unknown method")),
     };
-    let values = offsets.into_iter().map(|offset| base.wrapping_add(offset.wrapping_mul(step) as i64));
-    let Some(mut sum) = first else { return Ok(values.collect()) };
+    let values = vectors::map(&offsets, move |offset: u64| base.wrapping_add(offset.wrapping_mul(step) as i64));
+    let Some(mut sum) = first else { return Ok(values) };
     let add = |difference| {
         sum = sum.wrapping_add(difference);
         sum
@@ -113,13 +116,13 @@ struct Series {
 }
 
 impl Series {
-    fn new(values: impl Iterator<Item = i64> + Clone) -> Self {
+    fn new(values: &[i64]) -> Self {
         let (base, max) =
-            values.clone().fold((i64::MAX, i64::MIN), |(min, max), value| (min.min(value), max.max(value)));
+            vectors::fold(values, (i64::MAX, i64::MIN), |(min, max), value| (min.min(value), max.max(value)));
         if base == max {
             return Self { base, step: 1, offsets: Vec::new(), method: CONSTANT, width: 0, bits: 0 };
         }
-        let mut offsets: Vec<_> = values.map(|value| value.abs_diff(base)).collect();
+        let mut offsets = vectors::map(values, move |value| value.wrapping_sub(base) as u64);
         let step = common_divisor(&offsets);
         if step > 1 {
             offsets.iter_mut().for_each(|offset| *offset /= step);
@@ -128,10 +131,12 @@ impl Series {
         let mut best = (count * u64::from(width), PACKED, width);
 
         // The best Rice width is next to that of the mean, and with it the unary parts come to a few bits a value.
-        let mean = offsets.iter().map(|&offset| u128::from(offset)).sum::<u128>() / u128::from(count);
+        let (high, low) =
+            vectors::fold(&offsets, (0_u64, 0_u64), |(high, low), it| (high + (it >> 32), low + (it & 0xffff_ffff)));
+        let mean = ((u128::from(high) << 32) + u128::from(low)) / u128::from(count);
         let mean_width = significant_bits(mean as u64);
         for low in (mean_width.saturating_sub(2)..mean_width.max(1)).filter(|low| low + 1 < width) {
-            let unary_bits: u64 = offsets.iter().map(|offset| offset >> low).sum();
+            let unary_bits = vectors::fold(&offsets, 0, move |bits, offset| bits + (offset >> low));
             best = best.min((count * u64::from(low + 1) + unary_bits + 4, RICE, low));
         }
         Self { base, step, offsets, bits: best.0, method: best.1, width: best.2 }

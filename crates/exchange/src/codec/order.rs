@@ -54,8 +54,8 @@ impl Numbers {
             let min = nulls.valid_indices().map(|row| values[row]).min()?;
             (!nulls.inner()).set_indices().for_each(|row| values[row] = min);
         }
-        let (min, max) = (*values.iter().min()?, *values.iter().max()?);
-        Some(Self { offsets: values.into_iter().map(|value| value.abs_diff(min)).collect(), range: max.abs_diff(min) })
+        let (min, max) = vectors::fold(&values, (i64::MAX, i64::MIN), |(min, max), it| (min.min(it), max.max(it)));
+        Some(Self { offsets: vectors::map(&values, move |it| it.wrapping_sub(min) as u64), range: max.abs_diff(min) })
     }
 
     /// About what a value takes when the rows are in this order: packed as it is, or as a difference.

@@ -41,6 +41,8 @@ pub fn apply(function: Function, call: &Call) -> Option<ArrayRef> {
         (Add | Subtract | Multiply | Divide | Modulo, _, Type::LongNumeric) => scaled::arithmetic(function, call),
         (Add | Subtract | Multiply, ..) => narrow::arithmetic(function, call),
         (Negate, Type::LongNumeric, _) => scaled::negate(first),
+        // Flat values compare as their bytes do, which is faster than reading them.
+        (Compare(_), ..) if call.args.iter().all(|arg| Form::of(arg) == Form::Flat) => None,
         (Compare(comparison), Type::LongNumeric, _) => scaled::compare(comparison, call),
         (Compare(comparison), ..) => {
             let [left, right] = narrow::operands(call)?.map(|side| Arc::new(side) as ArrayRef);

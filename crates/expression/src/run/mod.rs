@@ -27,7 +27,7 @@ pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 pub use long::as_numeric;
 use model::{
-    Column, Error, Expr, Function, Result, SqlState, Type, Value,
+    Column, Comparison, Error, Expr, Function, Result, SqlState, Type, Value,
     form::{Form, flatten},
 };
 pub use scaled::of as as_scaled;
@@ -227,6 +227,17 @@ fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
 impl<'a> Rows<'a> {
     fn of(batch: &'a RecordBatch, held_bytes: &'a Cell<usize>) -> Self {
         Self { columns: batch.columns(), picks: None, count: batch.num_rows(), held_bytes }
+    }
+}
+
+/// Compares two arrays of type `ty` and of any form. Either may be a constant that is not NULL.
+pub fn compare_in_any_form(comparison: Comparison, args: [ArrayRef; 2], ty: Type) -> Result<BooleanArray> {
+    let rows = args[0].len().max(args[1].len());
+    let call = Call { args: &args, types: &[ty; 2], ty: Type::Boolean, rows, regexes: &Default::default() };
+    let is_small = ty.is_numeric() && args.iter().all(|arg| !arg.is_empty());
+    match is_small.then(|| forms::apply(Function::Compare(comparison), &call)).flatten() {
+        Some(answers) => Ok(answers.as_boolean().clone()),
+        None => compare(comparison, &flatten(&args[0]), &flatten(&args[1])),
     }
 }
 

@@ -8,7 +8,7 @@ use arrow::{
     compute::concat,
     datatypes::*,
 };
-use model::{Result, Type, form};
+use model::{Physical, Result, Type, form};
 
 use super::{CompiledNode, Rows, Step, conditional::place, forms, take};
 use crate::{values_bytes, within_limit};
@@ -67,6 +67,9 @@ impl Pieces {
         if let [only] = &self.arrays[..] {
             return Ok(only.clone());
         }
+        if ty.physical() == Physical::Utf8 {
+            return self.gathered();
+        }
         self.arrays = forms::alike(std::mem::take(&mut self.arrays), ty);
         Ok(match self.arrays[0].data_type() {
             DataType::Int32 => self.overlaid::<Int32Type>(),
@@ -101,16 +104,23 @@ impl Pieces {
     }
 
     fn gathered(&self) -> Result<ArrayRef> {
-        let (mut sources, mut first) = (vec![0; self.rows], 0);
+        let (mut sources, mut parts, mut first) = (vec![0; self.rows], Vec::new(), 0);
         for (array, given) in self.arrays.iter().zip(&self.given) {
             let (step, is_whole) = (u32::from(array.len() > 1), array.len() == self.rows);
+            let coded = form::as_dictionary(array).filter(|(codes, entries)| entries.len() < codes.len());
             for (nth, &row) in (0..).zip(given) {
-                sources[row as usize] = first + step * if is_whole { row } else { nth };
+                let at = step * if is_whole { row } else { nth };
+                sources[row as usize] = first + coded.map_or(at, |(codes, _)| codes.values()[at as usize]);
             }
-            first += array.len() as u32;
+            parts.push(form::flatten(coded.map_or(array, |(_, entries)| entries)));
+            first += parts[parts.len() - 1].len() as u32;
         }
-        let all = concat(&self.arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
-        take(&all, &UInt32Array::new(sources.into(), self.nulls()))
+        let all = concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
+        let sources = UInt32Array::new(sources.into(), self.nulls());
+        match *all.data_type() == DataType::Utf8 && all.len() < self.rows && form::are_even(&all) {
+            true => Ok(form::dictionary(sources, all)),
+            false => take(&all, &sources),
+        }
     }
 
     fn nulls(&self) -> Option<NullBuffer> {

@@ -1,5 +1,6 @@
 //! `cases/*.txt` hold expressions with PostgreSQL's answers, which `record.py` wrote. `rows` tests whole batches.
 
+mod forms;
 mod reader;
 mod rows;
 

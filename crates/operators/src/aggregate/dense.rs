@@ -3,6 +3,8 @@
 //! The columns' codes are the digits of one number, the row's *slot*. The array only remembers which group the hash table
 //! gave to the first row in each slot. So it decides nothing about equality: two slots may have one group, and it can be
 //! forgotten at any time. That happens whenever a batch brings another dictionary, whose codes mean something else.
+//!
+//! If there are too many such numbers, those that occur get their slots from a hash table. That still saves reading texts.
 
 use std::sync::{Arc, Weak};
 
@@ -13,17 +15,18 @@ use arrow::{
 use model::form;
 
 use crate::{
-    buckets::NONE,
+    buckets::{Buckets, NONE},
     cells::{bounds_of, map_integers, nulls_of},
 };
 
 /// Beyond this the array misses the cache as often as the hash table does.
 const MOST_SLOTS: usize = 1 << 24;
 
-/// Each row earns this much credit. Clearing a slot costs one, and filling it costs `FILL_PRICE`. Without credit the array
+/// Each row earns this much credit. Clearing `SLOTS_PER_CREDIT` costs one, and filling a slot costs `FILL_PRICE`. Without credit the array
 /// is not used, so keys that it cannot help lose little to it.
 const CREDIT_PER_ROW: isize = 2;
-const FILL_PRICE: isize = 6;
+const SLOTS_PER_CREDIT: usize = 4;
+const FILL_PRICE: isize = 4;
 
 /// A range of integers is widened by this part at each end, so that later batches seldom fall outside it.
 const MARGIN_DIVISOR: u64 = 16;
@@ -33,6 +36,8 @@ pub struct DenseGroups {
     digits: Vec<Digit>,
     /// For each slot: its group, or `NONE`. Empty until there is credit and room for it.
     groups: Vec<u32>,
+    /// From a row's number to its slot, if they are not the same.
+    sparse: Option<Buckets>,
     credit: isize,
 }
 
@@ -56,7 +61,7 @@ enum Digit {
 
 impl DenseGroups {
     pub fn held_bytes(&self) -> usize {
-        size_of_val(&self.groups[..])
+        self.groups.capacity() * size_of::<u32>() + self.sparse.as_ref().map_or(0, Buckets::held_bytes)
     }
 
     /// Each row's slot, if the array is to be used for these key columns. `has_room` is asked before it allocates.
@@ -65,17 +70,23 @@ impl DenseGroups {
         if self.credit < 0 {
             return None;
         }
-        if self.digits.is_empty() || !self.digits.iter().enumerate().all(|(at, digit)| digit.suits(keys, at)) {
+        let are_new =
+            self.digits.is_empty() || !self.digits.iter().enumerate().all(|(at, digit)| digit.suits(keys, at));
+        if are_new {
             let digits = (0..keys.len()).map(|at| Digit::new(keys, at, self.digits.get(at))).collect::<Option<_>>();
-            (self.digits, self.groups) = (digits.unwrap_or_default(), Vec::new());
+            (self.digits, self.groups, self.sparse) = (digits.unwrap_or_default(), Vec::new(), None);
             self.digits.first()?;
         }
+        let slots = self.digits.iter().try_fold(1_usize, |slots, digit| slots.checked_mul(digit.base()))?;
+        if slots > MOST_SLOTS {
+            let has_texts = self.digits.iter().any(|digit| matches!(digit, Digit::Code { .. }));
+            return if has_texts && !are_new { self.sparse_slots_of(keys, has_room) } else { None };
+        }
         if self.groups.is_empty() {
-            let slots = self.digits.iter().try_fold(1_usize, |slots, digit| slots.checked_mul(digit.base()))?;
-            if slots > MOST_SLOTS.min(self.credit as usize) || !has_room(slots * size_of::<u32>()) {
+            if slots > self.credit as usize * SLOTS_PER_CREDIT || !has_room(slots * size_of::<u32>()) {
                 return None;
             }
-            (self.groups, self.credit) = (vec![NONE; slots], self.credit - slots as isize);
+            (self.groups, self.credit) = (vec![NONE; slots], self.credit - (slots / SLOTS_PER_CREDIT) as isize);
         }
         let mut digits =
             self.digits.iter().zip(keys).filter_map(|(digit, key)| Some((digit.of(key)?, digit.base() as u32)));
@@ -86,20 +97,45 @@ impl DenseGroups {
         Some(slots)
     }
 
+    fn sparse_slots_of(
+        &mut self,
+        keys: &[ArrayRef],
+        has_room: impl FnOnce(usize) -> bool,
+    ) -> Option<ScalarBuffer<u32>> {
+        let (rows, held_bytes) = (keys[0].len(), self.held_bytes());
+        let sparse = self.sparse.get_or_insert_with(Buckets::empty);
+        if self.groups.len() + rows > self.groups.capacity() {
+            let capacity = 2 * (self.groups.len() + rows);
+            if capacity > MOST_SLOTS || !has_room(held_bytes + capacity * (Buckets::ENTRY_BYTES + size_of::<u32>())) {
+                return None;
+            }
+            sparse.grow(capacity);
+            self.groups.reserve_exact(capacity - self.groups.len());
+        }
+        let mut numbers = vec![0; rows];
+        for (digit, key) in self.digits.iter().zip(keys) {
+            if let (Some(digits), base) = (digit.of(key), digit.base() as u64) {
+                vectors::update(&mut numbers, &digits, move |number, digit| number * base + u64::from(digit));
+            }
+        }
+        let (slots, added) = sparse.find_or_add(&numbers);
+        self.groups.resize(self.groups.len() + added.len(), NONE);
+        Some(slots.into())
+    }
+
     /// Each slot's group, or `NONE` if it has not been told.
     pub fn groups_of(&self, slots: &[u32]) -> Vec<u32> {
         vectors::gather(&self.groups, slots)
     }
 
-    /// The first row of each slot that has no group.
-    pub fn first_rows(&mut self, slots: &[u32]) -> Vec<u32> {
-        let mut rows = Vec::new();
-        for (row, &slot) in (0..).zip(slots) {
-            if self.groups[slot as usize] == NONE {
-                self.groups[slot as usize] = 0;
-                rows.push(row);
-            }
+    /// The first row of each slot that has no group. `groups` are what `groups_of` gave.
+    pub fn first_rows(&mut self, slots: &[u32], groups: &[u32]) -> Vec<u32> {
+        let (mut rows, mut count) = (vectors::positions(&vectors::bits_where(groups, groups, |it, _| it == NONE)), 0);
+        for at in 0..rows.len() {
+            rows[count] = rows[at];
+            count += usize::from(std::mem::take(&mut self.groups[slots[rows[at] as usize] as usize]) == NONE);
         }
+        rows.truncate(count);
         rows.iter().for_each(|&row| self.groups[slots[row as usize] as usize] = NONE);
         self.credit -= rows.len() as isize * FILL_PRICE;
         rows
@@ -131,7 +167,7 @@ impl Digit {
         }
         let margin = greatest.abs_diff(least) / MARGIN_DIVISOR;
         let (least, greatest) = (least.saturating_sub_unsigned(margin), greatest.saturating_add_unsigned(margin));
-        let span = Some(greatest.abs_diff(least) as usize).filter(|&span| span < MOST_SLOTS)?;
+        let span = Some(greatest.abs_diff(least) as usize).filter(|&span| span < i32::MAX as usize)?;
         Some(Self::Integer { least, values: span + 1 })
     }
 

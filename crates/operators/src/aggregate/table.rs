@@ -13,6 +13,7 @@ use crate::{
     accumulator::{self, ALLOCATION_BYTES, Accumulator, WithAccumulator},
     batch::{fitting_rows, new_batch},
     buckets::{Buckets, has_none},
+    few_groups::FewGroups,
     limits::{Budget, Limits},
 };
 
@@ -150,7 +151,8 @@ impl<'a> Table<'a> {
             |bytes| other_bytes + 2 * bytes <= self.budget.most_bytes() && self.budget.try_resize(other_bytes + bytes);
         let Some(slots) = self.dense.slots_of(&keys, has_room) else { return Ok(false) };
         let mut groups = self.dense.groups_of(&slots);
-        let new_rows = UInt32Array::from(if has_none(&groups) { self.dense.first_rows(&slots) } else { Vec::new() });
+        let new_rows =
+            UInt32Array::from(if has_none(&groups) { self.dense.first_rows(&slots, &groups) } else { Vec::new() });
         let new_keys = keys
             .iter()
             .filter(|_| !new_rows.is_empty())
@@ -177,9 +179,10 @@ impl<'a> Table<'a> {
     }
 
     fn accumulate(&mut self, batch: &RecordBatch, groups: &[u32], scratch_bytes: usize) -> Result<()> {
+        let few = FewGroups::new(groups, self.groups());
         for (call, accumulators) in self.spec.calls.iter().zip(&mut self.accumulators) {
             memory::check()?;
-            accumulators.add(self.keys.groups(), groups, &argument(call, batch));
+            accumulators.add(self.keys.groups(), groups, few.as_ref(), &argument(call, batch));
         }
         self.rows += batch.num_rows();
         let held_bytes = self.held_bytes();
@@ -244,7 +247,7 @@ pub fn states_of_single_rows(spec: &Spec, batch: &RecordBatch) -> Result<RecordB
     let results = spec.calls.iter().map(|call| {
         memory::check()?;
         let mut accumulators = new_accumulators(call);
-        accumulators.add(rows, &groups, &argument(call, batch));
+        accumulators.add(rows, &groups, None, &argument(call, batch));
         accumulators.finish(0..rows, call.ty)
     });
     let keys = spec.keys.iter().map(|&(at, _)| Ok(form::flatten(batch.column(at))));
@@ -263,7 +266,7 @@ trait Accumulators: Send + Sync {
     fn held_bytes(&self) -> usize;
     fn grow(&mut self, capacity: usize);
     fn resize(&mut self, group_count: usize);
-    fn add(&mut self, group_count: usize, groups: &[u32], arg: &ArrayRef);
+    fn add(&mut self, group_count: usize, groups: &[u32], few: Option<&FewGroups>, arg: &ArrayRef);
     fn finish(&self, groups: Range<usize>, ty: Type) -> Result<ArrayRef>;
 }
 
@@ -309,10 +312,13 @@ impl<A: Accumulator> Accumulators for AccumulatorList<A> {
         self.accumulators.resize_with(group_count, A::default);
     }
 
-    fn add(&mut self, group_count: usize, groups: &[u32], arg: &ArrayRef) {
+    fn add(&mut self, group_count: usize, groups: &[u32], few: Option<&FewGroups>, arg: &ArrayRef) {
         self.resize(group_count);
-        self.heap_bytes =
-            self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, &A::readable(arg)));
+        let arg = &A::readable(arg);
+        if few.is_some_and(|few| A::add_to_few(&mut self.accumulators, few, arg)) {
+            return;
+        }
+        self.heap_bytes = self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, arg));
     }
 
     fn finish(&self, groups: Range<usize>, ty: Type) -> Result<ArrayRef> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{BooleanArray, RecordBatch},
+    array::{AsArray, BooleanArray, RecordBatch},
     buffer::NullBuffer,
     compute::filter_record_batch,
 };
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::{
     ProbeFilter, Spilled, Task,
     codes::KeyRanges,
-    columns::admitted,
+    columns::{admitted, have_same_entries},
     index::index_bytes,
     search::Paths,
     shape::Shape,
@@ -63,7 +63,9 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
     };
     let hopeful = |stream: Batches| {
         let task = task.clone();
-        stream.map(move |batch| without_hopeless_rows(&task.shape, admitted(&task.shape, batch?))).boxed()
+        stream
+            .map(move |batch| without_hopeless_rows(&task.shape, admitted(&task.shape, batch?, &task.limits.account)))
+            .boxed()
     };
 
     let mut input = merge(streams.into_iter().map(hopeful).map(split).collect());
@@ -149,9 +151,14 @@ impl Resident {
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         if batch.num_rows() > 0 {
+            // Entries that the batch before it has too are counted already.
+            let earlier = self.batches.last().map(RecordBatch::columns).unwrap_or_default();
+            let counted =
+                batch.columns().iter().zip(earlier).filter(|(array, earlier)| have_same_entries(array, earlier));
+            let counted: Vec<_> = counted.map(|(array, _)| array.as_any_dictionary().values().clone()).collect();
             let batch = compact(batch)?;
             self.rows += batch.num_rows();
-            self.held_bytes += memory::held_bytes(&batch);
+            self.held_bytes += memory::held_bytes(&batch) - memory::buffers_bytes(&counted);
             self.copied_bytes += copied_bytes(&self.keys, &batch);
             self.search_bytes += self.paths.as_ref().map_or(0, |paths| paths.index_bytes(&batch));
             for (bytes, array) in self.column_bytes.iter_mut().zip(batch.columns()) {

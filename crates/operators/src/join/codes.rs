@@ -37,12 +37,17 @@ impl Coder {
         Self::Hashed { hasher: DefaultHashBuilder::default(), nulls_match: shape.nulls_match.clone() }
     }
 
+    /// What is subtracted from the key to give its code, if that is all. The usual key has no other digit that it could
+    /// run into, so it needs no test of its range.
+    pub fn only_offset(&self) -> Option<i64> {
+        let Self::Packed(digits) = self else { return None };
+        let &[Digit { least, inverse_step: 1, nulls_match: false, .. }] = &digits[..] else { return None };
+        Some(least)
+    }
+
     /// `keys` must be canonical. A key beyond the ranges of a packed coder has some code beyond those of all others.
     pub fn codes(&self, keys: &[ArrayRef], rows: usize) -> Vec<u64> {
-        if let (Self::Packed(digits), [key]) = (self, keys)
-            && let &[Digit { least, inverse_step: 1, nulls_match: false, .. }] = &digits[..]
-        {
-            // The usual key has no other digit that it could run into, so it needs no test of its range.
+        if let (Some(least), [key]) = (self.only_offset(), keys) {
             let mut codes = map_integers(key, move |value| value.wrapping_sub(least) as u64);
             forget_nulls(key, &mut codes);
             return codes;

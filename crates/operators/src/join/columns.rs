@@ -12,6 +12,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use expression::values_bytes;
+use memory::Account;
 use model::{
     Result, dictionary,
     form::{self, Form, flatten},
@@ -32,21 +33,34 @@ const COPIED_BYTES_PER_CHECK: usize = 64 << 20;
 const MOST_ENTRIES: usize = 2048;
 const MOST_ENTRIES_BYTES: usize = 48 << 10;
 
+const AMPLE_SHARE_DIVISOR: usize = 4;
+
 /// A batch of build rows, with only such forms as a table can use. Its keys are flat.
-pub fn admitted(shape: &Shape, batch: RecordBatch) -> RecordBatch {
+pub fn admitted(shape: &Shape, batch: RecordBatch, account: &Account) -> RecordBatch {
     let mut positions = 0..;
     form::map_columns(&batch, |array| {
         let is_key = positions.next().is_some_and(|at| shape.build.keys.contains(&at));
         let is_useful = match form::as_dictionary(array) {
-            Some((_, entries)) => *entries.data_type() == DataType::Utf8 && !is_sparse_dictionary(array),
+            Some((_, entries)) => {
+                *entries.data_type() == DataType::Utf8 && (!is_sparse_dictionary(array) || is_ample(account))
+            }
             None => Form::of(array) == Form::Narrow,
         };
         if is_useful && !is_key { array.clone() } else { flatten(array) }
     })
 }
 
+/// Whether a table may point into the table of an earlier join, and so keep all of that alive, to save copying its texts.
+pub fn is_ample(account: &Account) -> bool {
+    account.used_bytes() < account.share_bytes() / AMPLE_SHARE_DIVISOR
+}
+
+pub fn have_same_entries(left: &ArrayRef, right: &ArrayRef) -> bool {
+    form::as_dictionary(left).zip(form::as_dictionary(right)).is_some_and(|(left, right)| Arc::ptr_eq(left.1, right.1))
+}
+
 /// One batch of all rows. Each column's pieces are freed before the next column is copied.
-pub async fn put_together(shape: &Shape, batches: Vec<RecordBatch>) -> Result<RecordBatch> {
+pub async fn put_together(shape: &Shape, batches: Vec<RecordBatch>, account: &Account) -> Result<RecordBatch> {
     let rows = batches.iter().map(RecordBatch::num_rows).sum();
     let mut pieces = vec![Vec::new(); shape.build.columns.len()];
     for batch in batches {
@@ -56,6 +70,12 @@ pub async fn put_together(shape: &Shape, batches: Vec<RecordBatch>) -> Result<Re
     for (at, (pieces, column)) in pieces.into_iter().zip(&shape.build.columns).enumerate() {
         arrays.push(match pieces.is_empty() {
             true => new_empty_array(&column.ty.arrow()),
+            false if is_ample(account) && pieces.iter().all(|piece| have_same_entries(piece, &pieces[0])) => {
+                let parts = || pieces.iter().filter_map(|piece| form::as_dictionary(piece));
+                let codes: Vec<_> = parts().map(|(codes, _)| Arc::new(codes.clone()) as ArrayRef).collect();
+                let codes = concat_in_steps(&codes, COPIED_BYTES_PER_CHECK)?.as_primitive().clone();
+                form::dictionary(codes, pieces[0].as_any_dictionary().values().clone())
+            }
             false => whole_column(pieces, rows, shape.build.keys.contains(&at))?,
         });
         yield_if_due().await;

@@ -1,6 +1,6 @@
 //! From the code of a key to the first build row that has it.
 
-use std::ops::Range;
+use std::{convert::identity, ops::Range};
 
 use arrow::{array::ArrayRef, buffer::BooleanBuffer};
 use model::{BATCH_ROWS, Result, form::positions, interrupt::watched};
@@ -129,7 +129,9 @@ impl Index {
         let can_crowd = self.filter.spread != Spread::Scattered;
         for range in in_batches(rows).rev() {
             let codes = coder.codes(&sliced(keys, &range), range.len());
-            self.filter.add(&codes);
+            if !matches!(self.firsts, Firsts::Array(_)) {
+                self.filter.add(&codes);
+            }
             let most_passed = (rows - range.start) * MOST_MEAN_PASSED;
             let replaced = match &mut self.firsts {
                 Firsts::Unneeded => Vec::new(),
@@ -153,17 +155,21 @@ impl Index {
             }
             yield_if_due().await;
         }
+        if let Firsts::Array(firsts) = &self.firsts {
+            self.filter.words = vectors::bits_where(firsts, firsts, |first, _| first != NONE);
+        }
         Some((self, next))
     }
 
-    /// Which codes may be there.
-    pub fn possible_matches(&self, codes: &[u64]) -> BooleanBuffer {
+    /// Which keys may be there.
+    #[inline]
+    pub fn possible_matches<K: Copy>(&self, keys: &[K], code: impl Fn(K) -> u64) -> BooleanBuffer {
         let (words, bits) = (Clamped::new(&self.filter.words), self.filter.words.len() * 64);
         let is_set = move |bit: usize| words.at_wide(bit as u64 / 64) >> (bit % 64) & 1 == 1;
         let passed = with_spread!(self.filter.spread, |place| {
-            vectors::bits_where(codes, codes, move |code, _| is_set(place(code, bits)))
+            vectors::bits_where(keys, keys, move |key, _| is_set(place(code(key), bits)))
         });
-        BooleanBuffer::new(passed.into(), 0, codes.len())
+        BooleanBuffer::new(passed.into(), 0, keys.len())
     }
 
     /// Codes in order, each with its first row. If only keys matter, any row stands for it. With `uses_filter`, most
@@ -171,7 +177,7 @@ impl Index {
     pub fn find(&self, codes: Vec<u64>, uses_filter: bool) -> Pairs {
         let filtered = |codes: Vec<u64>| match uses_filter {
             true => {
-                let probe = positions(&self.possible_matches(&codes));
+                let probe = positions(&self.possible_matches(&codes, identity));
                 (vectors::gather(&codes, &probe), probe)
             }
             false => {
@@ -181,7 +187,7 @@ impl Index {
         };
         match &self.firsts {
             Firsts::Unneeded => {
-                let probe = positions(&self.possible_matches(&codes));
+                let probe = positions(&self.possible_matches(&codes, identity));
                 Pairs { build: vec![0; probe.len()], probe }
             }
             Firsts::Array(firsts) => {

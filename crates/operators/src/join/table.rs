@@ -9,8 +9,9 @@ use std::{
 };
 
 use arrow::{
-    array::{Array, ArrayRef, RecordBatch, UInt32Array},
+    array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array},
     buffer::BooleanBuffer,
+    datatypes::{Int32Type, Int64Type},
 };
 use model::{Error, Result, form};
 use parking_lot::Mutex;
@@ -65,7 +66,7 @@ impl Table {
         search_bytes: usize,
         mut budget: Budget,
     ) -> Result<Self> {
-        let batch = put_together(shape, batches).await?;
+        let batch = put_together(shape, batches, budget.account()).await?;
         let (rows, rows_bytes) = (batch.num_rows(), memory::held_bytes(&batch));
         let keys = canonical_columns(&batch, &shape.build.keys);
         let (coder, index, next) = match ranges.packed() {
@@ -128,7 +129,21 @@ impl Table {
 
     /// The rows of these canonical keys that may have a match.
     pub fn possible_matches(&self, keys: &[ArrayRef]) -> BooleanBuffer {
-        self.index.possible_matches(&self.coder.codes(keys, keys[0].len()))
+        let (key, index) = (&keys[0], &self.index);
+        let passed = match (
+            self.coder.only_offset(),
+            key.as_primitive_opt::<Int32Type>(),
+            key.as_primitive_opt::<Int64Type>(),
+        ) {
+            (Some(least), Some(key), _) => {
+                index.possible_matches(key.values(), move |it| (i64::from(it) - least) as u64)
+            }
+            (Some(least), _, Some(key)) => {
+                index.possible_matches(key.values(), move |it| it.wrapping_sub(least) as u64)
+            }
+            _ => return index.possible_matches(&self.coder.codes(keys, key.len()), std::convert::identity),
+        };
+        key.nulls().map_or(passed.clone(), |valid| &passed & valid.inner())
     }
 
     /// The row after `row` that has the same key, or `NONE`.

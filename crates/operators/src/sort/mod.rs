@@ -109,7 +109,7 @@ impl Sorter {
         while let Some(batch) = input.next().await {
             let batch = match &threshold {
                 Some(threshold) => threshold.rows_before(&self.order, &batch?)?,
-                None => batch?,
+                None => model::form::flatten_batch(batch?),
             };
             self.widest_bytes.fetch_max(Widths::new(batch.columns()).most_bytes, Relaxed);
             let mut fits = buffer.push(batch)?;

@@ -3,18 +3,19 @@
 use std::collections::HashSet;
 
 use arrow::{
-    array::{ArrayRef, BooleanArray, RecordBatch, Scalar},
+    array::{ArrayRef, BooleanArray, RecordBatch},
     buffer::BooleanBuffer,
-    compute::{SortOptions, filter_record_batch, kernels::cmp},
+    compute::{SortOptions, filter_record_batch},
     row::{OwnedRow, RowConverter, Rows, SortField},
 };
-use model::{Column, Result, SortKey};
+use model::{Column, Comparison, Result, SortKey, Type};
 
 use crate::batch::{canonical_columns, position, take_rows};
 
 pub struct Order {
     positions: Vec<usize>,
     first_options: SortOptions,
+    first_type: Type,
     converter: RowConverter,
 }
 
@@ -28,6 +29,7 @@ impl Order {
         Ok(Self {
             positions: keys.iter().map(|key| position(columns, key.column)).collect::<Result<_>>()?,
             first_options: Self::options(keys[0]),
+            first_type: keys[0].column.ty,
             converter: RowConverter::new(keys.iter().map(field).collect())?,
         })
     }
@@ -64,19 +66,22 @@ impl Threshold {
         Ok(Self { key: order.keys(&batch)?.row(0).owned(), first_column })
     }
 
+    /// `batch` may have any form, and the result is flat.
     pub fn rows_before(&self, order: &Order, batch: &RecordBatch) -> Result<RecordBatch> {
         // The first column alone rules out nearly all rows, and needs no keys.
         let mut batch = batch.clone();
         if self.first_column.is_valid(0) {
-            let (values, limit) =
-                (expression::canonical(batch.column(order.positions[0])), Scalar::new(&self.first_column));
-            let compare = if order.first_options.descending { cmp::gt_eq } else { cmp::lt_eq };
-            let (mut possible, nulls) = compare(&values, &limit)?.into_parts();
+            let sides = [batch.column(order.positions[0]).clone(), self.first_column.clone()];
+            let comparison =
+                if order.first_options.descending { Comparison::GreaterOrEqual } else { Comparison::LessOrEqual };
+            let (mut possible, nulls) =
+                expression::compare_in_any_form(comparison, sides, order.first_type)?.into_parts();
             if let Some(valid) = nulls.as_ref().map(|nulls| nulls.inner()) {
                 possible = if order.first_options.nulls_first { &possible | &!valid } else { &possible & valid };
             }
             batch = filter_record_batch(&batch, &BooleanArray::new(possible, None))?;
         }
+        let batch = model::form::flatten_batch(batch);
         let keys = order.keys(&batch)?;
         let before = BooleanBuffer::collect_bool(batch.num_rows(), |row| keys.row(row) < self.key.row());
         Ok(filter_record_batch(&batch, &BooleanArray::new(before, None))?)

@@ -2,6 +2,7 @@
 //! and several.
 
 mod aggregate;
+mod forms;
 mod join;
 mod memory_held;
 mod search;

@@ -153,7 +153,11 @@ impl Paths {
         let Ok(values) = self.build.evaluate(batch) else { return 0 };
         let of_path =
             |path: &Path| path.build.passing(&values, batch.num_rows()).count_set_bits() * bytes_per_row(path);
-        let is_new = |expr: &Expr| !matches!(expr, Expr::Column(_)) || is_copied(&expr.ty().arrow());
+        let is_new = |expr: &Expr| {
+            !matches!(expr, Expr::Column(_)) || is_copied(&expr.ty().arrow())
+            // The table may hold these in another form.
+            || matches!(expr.ty().physical(), model::Physical::Decimal(_) | model::Physical::Utf8)
+        };
         let new = self.build.exprs.iter().zip(&values).filter(|((expr, _), _)| is_new(expr));
         // Values are computed in pieces, which are then put together.
         2 * new.map(|(_, array)| array.get_buffer_memory_size()).sum::<usize>()
