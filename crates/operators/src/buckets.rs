@@ -110,6 +110,12 @@ impl Buckets {
         Self { spread, heads: repeated(NONE, buckets), entries: repeated(Entry { code: 0, link: 0 }, entries) }
     }
 
+    /// Each entry has the halves of its code, and its link.
+    pub fn linked(spread: Spread, heads: Vec<u32>, entries: Vec<[u32; 3]>) -> Self {
+        let entry = |[low, high, link]: [u32; 3]| Entry { code: u64::from(low) | u64::from(high) << 32, link };
+        Self { spread, heads, entries: entries.into_iter().map(entry).collect() }
+    }
+
     pub fn scattered_over(entries: usize) -> (Spread, usize) {
         (Spread::Scattered, entries * BUCKETS_PER_ENTRY + 1)
     }

@@ -89,6 +89,33 @@ pub fn spread(mut streams: Vec<Batches>, count: usize) -> Vec<Batches> {
     (0..count).map(worker).collect()
 }
 
+/// Calls `work` with each item, in up to `workers` tasks that die with the future. The results are in the items' order.
+pub async fn side_by_side<I: Send + 'static, T: Send + 'static>(
+    workers: usize,
+    items: Vec<I>,
+    work: impl Fn(I) -> Result<T, Error> + Send + Sync + 'static,
+) -> Result<Vec<T>, Error> {
+    let (workers, mut tasks) = (workers.min(items.len()), Tasks::default());
+    let shared = Arc::new((parking_lot::Mutex::new(items.into_iter().enumerate()), work));
+    for shared in std::iter::repeat_n(shared, workers) {
+        tasks.spawn(Caller, async move {
+            let (next, mut results) = (|| shared.0.lock().next(), Vec::new());
+            while let Some((at, item)) = next() {
+                memory::check()?;
+                results.push((at, shared.1(item)?));
+                yield_if_due().await;
+            }
+            Ok(results)
+        });
+    }
+    let mut results = Vec::new();
+    while let Some(ended) = tasks.join_next().await {
+        results.extend(ended.map_err(Error::internal)??);
+    }
+    results.sort_unstable_by_key(|&(at, _)| at);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
 /// Lets other tasks run if this thread has used up its time slice. Every loop over batches calls it.
 pub async fn yield_if_due() {
     thread_local!(static SLICE_STARTED: Cell<Instant> = Cell::new(Instant::now()));

@@ -75,11 +75,11 @@ fn an_entry_that_no_row_has_raises_no_error() {
     let codes: UInt32Array = [Some(0), Some(4), None, Some(5)].into_iter().cycle().take(100).collect();
     let batch = form::batch(&schema_of([Type::Text]), vec![form::dictionary(codes, entries)], 100).unwrap();
     for sql in [
-        "84 / t::int4",
-        "length(repeat('x', t::int4))",
+        "84 / t::int",
+        "length(repeat('x', t::int))",
         "coalesce(upper(t), 'none')",
         "CASE WHEN t IS NULL THEN 'null' WHEN t > '2' THEN t END",
-        "CASE WHEN t::int4 > 7 THEN t || 'x' ELSE t END",
+        "CASE WHEN t::int > 7 THEN t || 'x' ELSE t END",
         "t IN ('7', NULL) OR t ~~ '%0'",
     ] {
         let (expr, _) = compiled(sql, &[("t", Type::Text)]);

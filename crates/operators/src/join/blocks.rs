@@ -55,7 +55,7 @@ pub fn join(Task { shape, limits, sharers, .. }: Task, whole_build: Partition, p
                 probe = ProbeSide::sorted(sorted_probe, paths, &limits).await?;
                 continue;
             }
-            let table = block.into_table(&shape).await?;
+            let table = block.into_table(&shape, 1).await?;
 
             let (mut pieces, mut selective) = (probe.pieces(&table.batch), true);
             let (mut earlier_flags, mut flags_so_far) = (flags_before.iter(), Spool::new(&limits.account));

@@ -41,6 +41,9 @@ const LEAST_KEPT_DIVISOR: usize = 4;
 /// So few rows with NULL keys are not worth copying the others to be rid of. The index passes over them.
 const FEW_NULLS_ONE_IN: usize = 8;
 
+/// A table is made by several workers if each gets so many rows, which is about a millisecond's work.
+const BATCHES_WORTH_A_WORKER: usize = 16;
+
 #[derive(Clone)]
 pub struct Built {
     pub table: Arc<Table>,
@@ -98,7 +101,8 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
         let (probe, build_rows) = (Spiller::new(&task, &shape.probe, spiller.spilled()), spiller.partitions.rows());
         Arc::new(Spilled { build: spiller, probe, build_rows: build_rows + resident.rows, next_to_join: 0.into() })
     });
-    let table = Arc::new(resident.into_table(shape).await?);
+    let workers = (limits.workers / sharers).min(resident.rows / (BATCHES_WORTH_A_WORKER * limits.batch_rows));
+    let table = Arc::new(resident.into_table(shape, workers).await?);
     if spilled.is_none() {
         filter.publish_runtime_filter(shape, &table);
     }
@@ -195,8 +199,8 @@ impl Resident {
             + largest_column_bytes.max(self.copied_bytes + self.search_bytes + index_bytes(self.rows, &self.ranges))
     }
 
-    pub async fn into_table(mut self, shape: &Shape) -> Result<Table> {
+    pub async fn into_table(mut self, shape: &Shape, workers: usize) -> Result<Table> {
         self.budget.resize(self.peak_bytes());
-        Table::new(shape, self.batches, &self.ranges, self.search_bytes, self.budget).await
+        Table::new(shape, self.batches, &self.ranges, self.search_bytes, workers, self.budget).await
     }
 }

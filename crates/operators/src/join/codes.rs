@@ -14,6 +14,7 @@ use crate::{
     cells::{Cells, bounds_of, is_integer, map_integers, nulls_of},
 };
 
+#[derive(Clone)]
 pub enum Coder {
     /// Integer keys are the digits of one number, each counted from its least value. Equal codes are equal keys.
     Packed(Vec<Digit>),
@@ -21,6 +22,7 @@ pub enum Coder {
     Hashed { hasher: DefaultHashBuilder, nulls_match: Vec<bool> },
 }
 
+#[derive(Clone)]
 pub struct Digit {
     least: i64,
     /// Multiplying by this divides a multiple of the key's step by that step, and takes any other number out of range.

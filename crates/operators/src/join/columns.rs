@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, Capacities, MutableArrayData, RecordBatch, StringArray, make_array, new_empty_array,
+        Array, ArrayData, ArrayRef, AsArray, Capacities, MutableArrayData, NullBufferBuilder, RecordBatch, StringArray,
+        make_array, new_empty_array,
     },
-    buffer::Buffer,
+    buffer::{Buffer, ScalarBuffer},
     compute::concat,
     datatypes::DataType,
 };
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use expression::values_bytes;
 use memory::Account;
 use model::{
@@ -22,8 +23,9 @@ use model::{
 use super::shape::Shape;
 use crate::{
     batch::{is_sparse_dictionary, new_batch},
+    cells::Cells,
     limits::Budget,
-    workers::yield_if_due,
+    workers::{side_by_side, yield_if_due},
 };
 
 /// A column may take gigabytes. So much of it is copied in some tens of milliseconds.
@@ -60,7 +62,12 @@ pub fn have_same_entries(left: &ArrayRef, right: &ArrayRef) -> bool {
 }
 
 /// One batch of all rows. Each column's pieces are freed before the next column is copied.
-pub async fn put_together(shape: &Shape, batches: Vec<RecordBatch>, account: &Account) -> Result<RecordBatch> {
+pub async fn put_together(
+    shape: &Shape,
+    batches: Vec<RecordBatch>,
+    account: &Account,
+    workers: usize,
+) -> Result<RecordBatch> {
     let rows = batches.iter().map(RecordBatch::num_rows).sum();
     let mut pieces = vec![Vec::new(); shape.build.columns.len()];
     for batch in batches {
@@ -73,17 +80,17 @@ pub async fn put_together(shape: &Shape, batches: Vec<RecordBatch>, account: &Ac
             false if is_ample(account) && pieces.iter().all(|piece| have_same_entries(piece, &pieces[0])) => {
                 let parts = || pieces.iter().filter_map(|piece| form::as_dictionary(piece));
                 let codes: Vec<_> = parts().map(|(codes, _)| Arc::new(codes.clone()) as ArrayRef).collect();
-                let codes = concat_in_steps(&codes, COPIED_BYTES_PER_CHECK)?.as_primitive().clone();
+                let codes = concat_by(workers, codes).await?.as_primitive().clone();
                 form::dictionary(codes, pieces[0].as_any_dictionary().values().clone())
             }
-            false => whole_column(pieces, rows, shape.build.keys.contains(&at))?,
+            false => whole_column(pieces, rows, shape.build.keys.contains(&at), workers).await?,
         });
         yield_if_due().await;
     }
     new_batch(&shape.build.schema, arrays, rows)
 }
 
-fn whole_column(mut pieces: Vec<ArrayRef>, rows: usize, is_key: bool) -> Result<ArrayRef> {
+async fn whole_column(mut pieces: Vec<ArrayRef>, rows: usize, is_key: bool, workers: usize) -> Result<ArrayRef> {
     let unite = || Ok(dictionary::unite(&pieces, MOST_ENTRIES.min(rows / 2), MOST_ENTRIES_BYTES));
     if !is_key && let Some(united) = watched(memory::check, unite)? {
         return Ok(united);
@@ -94,7 +101,58 @@ fn whole_column(mut pieces: Vec<ArrayRef>, rows: usize, is_key: bool) -> Result<
             *piece = flatten(piece);
         }
     }
-    concat_in_steps(&pieces, COPIED_BYTES_PER_CHECK)
+    concat_by(workers, pieces).await
+}
+
+/// Several workers share the copying of numbers and texts, and above all its page faults.
+async fn concat_by(workers: usize, pieces: Vec<ArrayRef>) -> Result<ArrayRef> {
+    let (ty, rows) = (pieces[0].data_type().clone(), pieces.iter().map(|piece| piece.len()).sum());
+    if workers <= 1 || !(ty.is_primitive() || ty == DataType::Utf8) {
+        return concat_in_steps(&pieces, COPIED_BYTES_PER_CHECK);
+    }
+    let (mut nulls, mut values, mut end) = (NullBufferBuilder::new(rows), Vec::new(), 0);
+    let mut ends = vec![(ScalarBuffer::from(vec![0_i32]).into_inner(), 0)];
+    for piece in pieces {
+        match piece.nulls() {
+            Some(own) => nulls.append_buffer(own),
+            None => nulls.append_n_non_nulls(piece.len()),
+        }
+        match Cells::new(&piece) {
+            Cells::Varying { bytes, offsets } => {
+                let length = offsets[piece.len()] - offsets[0];
+                values.push((bytes.slice_with_length(offsets[0] as usize, length as usize), 0));
+                ends.push((offsets.inner().slice(1, piece.len()).into_inner(), end - offsets[0]));
+                end += length;
+            }
+            Cells::Fixed { bytes, .. } => values.push((bytes, 0)),
+            Cells::Bits(_) => unreachable!("a boolean is no primitive"),
+        }
+    }
+    let mut buffers = vec![copy_together(workers, values).await?];
+    if ty == DataType::Utf8 {
+        buffers.insert(0, copy_together(workers, ends).await?);
+    }
+    let all = ArrayData::builder(ty).len(rows).nulls(nulls.finish()).buffers(buffers).align_buffers(true);
+    // SAFETY: these are the rows of valid arrays, in order, and each offset has moved as far as its text.
+    #[expect(unsafe_code, reason = "one worker would check what all have copied")]
+    Ok(make_array(unsafe { all.build_unchecked() }))
+}
+
+/// All parts in one buffer. A part whose number is not zero has 32-bit offsets, to each of which that is added.
+async fn copy_together(workers: usize, parts: Vec<(Buffer, i32)>) -> Result<Buffer> {
+    let mut rest = BytesMut::zeroed(parts.iter().map(|(part, _)| part.len()).sum());
+    let places = parts.into_iter().map(|(part, shift)| (rest.split_to(part.len()), part, shift)).collect();
+    let copy = |(mut place, part, shift): (BytesMut, Buffer, i32)| {
+        place.copy_from_slice(&part);
+        for offset in if shift == 0 { &mut [] } else { place.as_chunks_mut().0 } {
+            *offset = (i32::from_ne_bytes(*offset) + shift).to_ne_bytes();
+        }
+        Ok(place)
+    };
+    // Neighbours are joined without a copy.
+    let mut all = BytesMut::new();
+    side_by_side(workers, places, copy).await?.into_iter().for_each(|place| all.unsplit(place));
+    Ok(all.freeze().into())
 }
 
 /// A column of flat texts as the entries of dictionaries whose codes are rows of the table, if it suits that.

@@ -6,7 +6,10 @@ use arrow::{array::ArrayRef, buffer::BooleanBuffer};
 use model::{BATCH_ROWS, Result, form::positions, interrupt::watched};
 use vectors::Clamped;
 
-use super::codes::{Coder, KeyRanges};
+use super::{
+    codes::{Coder, KeyRanges},
+    linking::{self, Layout, Linked},
+};
 use crate::{
     buckets::{Buckets, NO_CODE, NONE, Spread, has_none, repeated, with_spread},
     workers::yield_if_due,
@@ -51,6 +54,22 @@ enum Firsts {
     Buckets(Buckets),
 }
 
+/// The `Firsts` that are to be made, with their sizes.
+#[derive(Clone, Copy)]
+enum Kind {
+    Unneeded,
+    Array(usize),
+    Buckets((Spread, usize)),
+}
+
+/// The build rows' canonical keys, and how many workers may index them.
+#[derive(Clone, Copy)]
+pub struct Keys<'a> {
+    pub columns: &'a [ArrayRef],
+    pub rows: usize,
+    pub workers: usize,
+}
+
 /// Probe rows, each with a build row or `NONE`.
 #[derive(Clone, Default)]
 pub struct Pairs {
@@ -83,35 +102,78 @@ fn bits_will_do(rows: usize, codes: usize, ranges: &KeyRanges) -> bool {
 impl Index {
     /// For keys that `coder` packs into fewer than `codes`. With the chains: for each row the next one with the same
     /// key, or nothing if all keys differ.
-    pub async fn packed(
-        coder: &Coder,
-        codes: u64,
-        keys: &[ArrayRef],
-        rows: usize,
-        ranges: &KeyRanges,
-    ) -> Result<(Self, Vec<u32>)> {
-        let empty = || match codes as usize {
-            codes if bits_will_do(rows, codes, ranges) => (codes, Firsts::Unneeded),
-            codes if codes <= rows * SPARSEST_ARRAY => (codes, Firsts::Array(repeated(NONE, codes + 1))),
-            _ => {
-                let buckets = Buckets::unlinked(rows, Spread::in_order(codes, rows * MOST_BUCKETS_PER_ROW));
-                (rows * MOST_FILTER_BITS_PER_ROW, Firsts::Buckets(buckets))
-            }
+    pub async fn packed(coder: &Coder, codes: u64, keys: Keys<'_>, ranges: &KeyRanges) -> Result<(Self, Vec<u32>)> {
+        let rows = keys.rows;
+        let (filter_bits, kind) = match codes as usize {
+            codes if bits_will_do(rows, codes, ranges) => (codes, Kind::Unneeded),
+            codes if codes <= rows * SPARSEST_ARRAY => (codes, Kind::Array(codes + 1)),
+            _ => (rows * MOST_FILTER_BITS_PER_ROW, Kind::Buckets(Spread::in_order(codes, rows * MOST_BUCKETS_PER_ROW))),
         };
-        let (filter_bits, firsts) = watched(memory::check, || Ok(empty()))?;
-        let in_order = Self { filter: BloomFilter::new(Spread::in_order(codes, filter_bits)), firsts };
-        match in_order.filled(coder, keys, rows).await {
+        match Self::new(Spread::in_order(codes, filter_bits), kind, coder, keys).await? {
             Some(filled) => Ok(filled),
-            None => Self::scattered(coder, keys, rows).await,
+            None => Self::scattered(coder, keys).await,
         }
     }
 
     /// For any keys, with the chains.
-    pub async fn scattered(coder: &Coder, keys: &[ArrayRef], rows: usize) -> Result<(Self, Vec<u32>)> {
-        let filter = BloomFilter::new((Spread::Scattered, rows * MOST_FILTER_BITS_PER_ROW));
-        let buckets = watched(memory::check, || Ok(Buckets::unlinked(rows, Buckets::scattered_over(rows))))?;
-        let filled = Self { filter, firsts: Firsts::Buckets(buckets) }.filled(coder, keys, rows).await;
+    pub async fn scattered(coder: &Coder, keys: Keys<'_>) -> Result<(Self, Vec<u32>)> {
+        let filter = (Spread::Scattered, keys.rows * MOST_FILTER_BITS_PER_ROW);
+        let filled = Self::new(filter, Kind::Buckets(Buckets::scattered_over(keys.rows)), coder, keys).await?;
         Ok(filled.expect("only codes in order can crowd"))
+    }
+
+    /// None if codes in order are too crowded.
+    async fn new(
+        filter: (Spread, usize),
+        kind: Kind,
+        coder: &Coder,
+        keys: Keys<'_>,
+    ) -> Result<Option<(Self, Vec<u32>)>> {
+        let mut filled = if keys.workers > 1 {
+            Self::filled_by_all(filter, kind, coder, keys).await?
+        } else {
+            let empty = || match kind {
+                Kind::Unneeded => Firsts::Unneeded,
+                Kind::Array(places) => Firsts::Array(repeated(NONE, places)),
+                Kind::Buckets(buckets) => Firsts::Buckets(Buckets::unlinked(keys.rows, buckets)),
+            };
+            let firsts = watched(memory::check, || Ok(empty()))?;
+            Self { filter: BloomFilter::new(filter), firsts }.filled(coder, keys.columns, keys.rows).await
+        };
+        if let Some((Self { filter, firsts: Firsts::Array(firsts) }, _)) = &mut filled {
+            filter.words = vectors::bits_where(firsts, firsts, |first, _| first != NONE);
+        }
+        Ok(filled)
+    }
+
+    async fn filled_by_all(
+        (spread, bits): (Spread, usize),
+        kind: Kind,
+        coder: &Coder,
+        keys: Keys<'_>,
+    ) -> Result<Option<(Self, Vec<u32>)>> {
+        let can_crowd = spread != Spread::Scattered;
+        let layout = Layout {
+            rows: keys.rows,
+            lists: match kind {
+                Kind::Unneeded => None,
+                Kind::Array(places) => Some((Spread::InOrder { shift_bits: 0 }, places)),
+                Kind::Buckets(buckets) => Some(buckets),
+            },
+            has_entries: matches!(kind, Kind::Buckets(_)),
+            filter: (!matches!(kind, Kind::Array(_))).then_some((spread, bits / 64 + 1)),
+            most_codes_per_list: if can_crowd { MOST_PASSED + 1 } else { usize::MAX },
+        };
+        let (coder, columns) = (coder.clone(), keys.columns.to_vec());
+        let codes_of = move |rows: Range<usize>| coder.codes(&sliced(&columns, &rows), rows.len());
+        let Linked { heads, entries, words, next, passed } = linking::link(layout, keys.workers, codes_of).await?;
+        let firsts = match kind {
+            _ if can_crowd && passed > keys.rows * MOST_MEAN_PASSED => return Ok(None),
+            Kind::Unneeded => Firsts::Unneeded,
+            Kind::Array(_) => Firsts::Array(heads),
+            Kind::Buckets((spread, _)) => Firsts::Buckets(Buckets::linked(spread, heads, entries)),
+        };
+        Ok(Some((Self { filter: BloomFilter { spread, words }, firsts }, next)))
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -154,9 +216,6 @@ impl Index {
                 next[range].copy_from_slice(&replaced);
             }
             yield_if_due().await;
-        }
-        if let Firsts::Array(firsts) = &self.firsts {
-            self.filter.words = vectors::bits_where(firsts, firsts, |first, _| first != NONE);
         }
         Some((self, next))
     }
@@ -252,20 +311,56 @@ fn sliced(arrays: &[ArrayRef], range: &Range<usize>) -> Vec<ArrayRef> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::{collections::BTreeSet, sync::Arc};
 
     use arrow::array::Int64Array;
     use model::hash::remix;
 
     use super::*;
 
+    /// Whether one worker and several agree that the keys keep their order.
+    async fn keeps_order(keys: impl Iterator<Item = u64> + Clone) -> bool {
+        let alone = keeps_order_with(1, keys.clone()).await;
+        assert_eq!(keeps_order_with(4, keys).await, alone);
+        alone
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn several_workers_chain_every_row_once_under_its_key() {
+        let (rows, hot) = (300_000, |row: u64| if row.is_multiple_of(3) { 5 } else { remix(row, 1) % 100_000 });
+        for key_of in [|row| row, |row| row / 4, hot] {
+            // An array, buckets in order, and hashed buckets.
+            for change in [|key: u64| key, |key| key * 100, |key| key + (key % 2) * (1 << 50)] {
+                let keys: Int64Array =
+                    (0..rows).map(|row| (row % 11 > 0).then(|| change(key_of(row)) as i64)).collect();
+                let ranges = KeyRanges::from_zero(keys.iter().flatten().max().unwrap());
+                let ((coder, codes), columns) = (ranges.packed().unwrap(), &[Arc::new(keys.clone()) as _]);
+                let all = Keys { columns, rows: rows as usize, workers: 4 };
+                let (index, next) = Index::packed(&coder, codes, all, &ranges).await.unwrap();
+                let distinct = Vec::from_iter(BTreeSet::from_iter(keys.iter().flatten().map(|key| key as u64)));
+                let (found, mut chained) = (index.find(distinct.clone(), true), Vec::new());
+                for (at, first) in found.probe.into_iter().zip(found.build) {
+                    let chain = std::iter::successors(Some(first), |&row| {
+                        next.get(row as usize).copied().filter(|&it| it != NONE)
+                    });
+                    chained.extend(
+                        chain.inspect(|&row| assert_eq!(keys.value(row as usize) as u64, distinct[at as usize])),
+                    );
+                }
+                chained.sort_unstable();
+                assert!(chained.into_iter().eq((0..rows as u32).filter(|row| row % 11 > 0)));
+            }
+        }
+    }
+
     /// Also checks that every key is found, and none beside it.
-    async fn keeps_order(keys: impl Iterator<Item = u64>) -> bool {
+    async fn keeps_order_with(workers: usize, keys: impl Iterator<Item = u64>) -> bool {
         let keys: Vec<_> = keys.map(|key| key * 2).collect();
         let ranges = KeyRanges::from_zero(*keys.iter().max().unwrap() as i64);
         let array = Arc::new(Int64Array::from_iter_values(keys.iter().map(|&key| key as i64)));
         let (coder, codes) = ranges.packed().unwrap();
-        let (index, _) = Index::packed(&coder, codes, &[array], keys.len(), &ranges).await.unwrap();
+        let (index, _) =
+            Index::packed(&coder, codes, Keys { columns: &[array], rows: keys.len(), workers }, &ranges).await.unwrap();
         for uses_filter in [false, true] {
             let mut found = index.find(keys.iter().flat_map(|&key| [key, key + 1]).collect(), uses_filter);
             found.drop_unmatched();

@@ -10,6 +10,7 @@ mod codes;
 mod columns;
 mod filter;
 mod index;
+mod linking;
 mod probe;
 mod search;
 mod shape;

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use super::{
     codes::{Coder, KeyRanges, forget_unequal},
     columns::{as_entries, put_together},
-    index::{Index, Pairs, in_batches},
+    index::{Index, Keys, Pairs, in_batches},
     probe::{alone, most_alone},
     search::Indexes,
     shape::{Shape, Source},
@@ -64,17 +64,19 @@ impl Table {
         batches: Vec<RecordBatch>,
         ranges: &KeyRanges,
         search_bytes: usize,
+        workers: usize,
         mut budget: Budget,
     ) -> Result<Self> {
-        let batch = put_together(shape, batches, budget.account()).await?;
+        let batch = put_together(shape, batches, budget.account(), workers).await?;
         let (rows, rows_bytes) = (batch.num_rows(), memory::held_bytes(&batch));
         let keys = canonical_columns(&batch, &shape.build.keys);
+        let all = Keys { columns: &keys, rows, workers };
         let (coder, index, next) = match ranges.packed() {
             Some((coder, codes)) => {
-                let (index, next) = Index::packed(&coder, codes, &keys, rows, ranges).await?;
+                let (index, next) = Index::packed(&coder, codes, all, ranges).await?;
                 (coder, index, next)
             }
-            None => hash_without_collisions(shape, &keys, rows).await?,
+            None => hash_without_collisions(shape, all).await?,
         };
         let hashed_keys = if matches!(coder, Coder::Hashed { .. }) { keys } else { Vec::new() };
         let tracked_rows = if shape.build.role.tracks_matches() { rows } else { 0 };
@@ -190,14 +192,14 @@ pub fn copied_bytes(keys: &[usize], batch: &RecordBatch) -> usize {
 }
 
 /// Tries seeds until no two different keys share a hash. Then a probe need only compare the first row of a chain.
-async fn hash_without_collisions(shape: &Shape, keys: &[ArrayRef], rows: usize) -> Result<(Coder, Index, Vec<u32>)> {
+async fn hash_without_collisions(shape: &Shape, keys: Keys<'_>) -> Result<(Coder, Index, Vec<u32>)> {
     'seeds: for _ in 0..MOST_SEEDS {
         let coder = Coder::hashed(shape);
-        let (index, next) = Index::scattered(&coder, keys, rows).await?;
+        let (index, next) = Index::scattered(&coder, keys).await?;
         for range in in_batches(next.len()) {
             let mut equal =
                 Pairs { probe: range.clone().map(|row| row as u32).collect(), build: next[range.clone()].to_vec() };
-            forget_unequal(keys, keys, &mut equal);
+            forget_unequal(keys.columns, keys.columns, &mut equal);
             if equal.build != next[range] {
                 continue 'seeds;
             }
