@@ -8,8 +8,10 @@ use catalog_copy::{Snapshot, claim::Word, node::CatalogNode};
 use catalog_state::{Member, MemberState, Step, state::Command};
 use futures::{StreamExt, future::join_all, stream};
 use health::{Evidence, Verdict};
-use model::{Error, Incarnation, NodeId, Result};
-use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
+use model::{Error, Incarnation, NodeId, Result, Version};
+use openraft::{
+    ChangeMembers, EmptyNode, EntryPayload, Membership, Precondition, ServerState, async_runtime::WatchReceiver,
+};
 use timeouts::DEAF_AFTER;
 use tokio::time::{Instant, sleep, timeout};
 use transport::Channel;
@@ -31,6 +33,10 @@ const LEARNER_STUCK_AFTER: Duration = Duration::from_secs(20);
 
 /// Raising the GC watermark is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
+
+/// Commits wait while a voter collects. So one tick collects at most this many versions more than were made since the
+/// last, however many a long transaction has kept.
+const COLLECTED_VERSIONS: u64 = 256;
 
 /// After telling the nodes of a version, the leader rests this long for each, so that a stream of small commits or of
 /// joins reaches a large cluster in batches. A node that needs a version sooner asks for it.
@@ -77,21 +83,33 @@ impl Voter {
             never = self.announce_versions(node) => never,
             never = self.judge_nodes(node) => never,
             never = self.keep_voters(node) => never,
+            never = self.resign_when_slow(node) => never,
         }
     }
 
     /// Makes the voter that has the most of the log, of those that answer, are fit and stay, the leader.
     pub async fn hand_over(&self, node: &CatalogNode) {
-        let verdicts = self.office.lock().judge.verdicts();
-        let is_fit =
-            |voter: &NodeId| matches!(verdicts.get(voter), None | Some(Verdict::Straggler | Verdict::Starting));
-        let others = self.raft.voter_ids().filter(|voter| *voter != node.id && is_fit(voter));
+        let others = self.possible_heirs(node).into_iter();
         let ask = |voter| async move {
             timeouts::timeout_in_ticks(HEIR_TIMEOUT, node.compare_with(voter)).await?.then_some(voter)
         };
         let answering = join_all(others.map(ask)).await.into_iter().flatten();
         let matched = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-        let Some(heir) = answering.max_by_key(|voter| matched.get(voter).copied()) else { return };
+        if let Some(heir) = answering.max_by_key(|voter| matched.get(voter).copied()) {
+            self.hand_over_to(heir).await;
+        }
+    }
+
+    /// The other voters, but for those with a verdict that would matter in a leader.
+    pub(super) fn possible_heirs(&self, node: &CatalogNode) -> Vec<NodeId> {
+        let verdicts = self.office.lock().judge.verdicts();
+        let is_fit = |voter: &NodeId| {
+            matches!(verdicts.get(voter), None | Some(Verdict::Straggler | Verdict::Starting | Verdict::Behind))
+        };
+        self.raft.voter_ids().filter(|voter| *voter != node.id && is_fit(voter)).collect()
+    }
+
+    pub(super) async fn hand_over_to(&self, heir: NodeId) {
         let leads = |metrics: &openraft::RaftMetrics<crate::raft::Types>| metrics.current_leader == Some(heir);
         if self.raft.trigger().transfer_leader(heir).await.is_ok()
             && self.raft.wait(None).metrics(leads, "the heir leads").await.is_ok()
@@ -144,13 +162,13 @@ impl Voter {
         self.has_heard_no_majority_for(timeouts::MAJORITY_LOST_AFTER)
     }
 
-    fn has_heard_no_majority_for(&self, time: Duration) -> bool {
+    pub(super) fn has_heard_no_majority_for(&self, time: Duration) -> bool {
         let heard = self.raft.data_metrics().borrow_watched().last_quorum_acked;
         self.raft.voter_ids().count() > 1 && heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) > time)
     }
 
     async fn end_leases(&self) -> Infallible {
-        let mut ticks = 0;
+        let (mut ticks, mut at_last_tick) = (0, self.machine.applied().borrow().version);
         loop {
             let applied = self.machine.applied().borrow().clone();
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
@@ -160,9 +178,12 @@ impl Voter {
             } else if !lapsed.intents.is_empty() {
                 self.propose(Command::Abort(lapsed.intents)).await;
             } else if lapsed.gc_watermark > applied.gc_watermark && ticks >= COLLECT_EVERY_TICKS {
-                self.propose(Command::Collect(lapsed.gc_watermark)).await;
-                ticks = 0;
+                let step = COLLECTED_VERSIONS + applied.version.0.saturating_sub(at_last_tick.0);
+                let gc_watermark = lapsed.gc_watermark.min(Version(applied.gc_watermark.0 + step));
+                self.propose(Command::Collect(gc_watermark)).await;
+                ticks = if gc_watermark == lapsed.gc_watermark { 0 } else { ticks };
             }
+            at_last_tick = applied.version;
             self.office.lock().queue.tick();
             ticks += 1;
             sleep(TICK).await;
@@ -273,10 +294,22 @@ impl Voter {
             let has_goal = |node: &NodeId| matched.get(node).is_some_and(|matched| *matched >= goal);
             let ready: BTreeSet<_> = wanted.into_iter().filter(has_goal).collect();
             return match is_urgent && ready.len() > current.len() && current.is_subset(&ready) {
-                true => self.change(ChangeMembers::ReplaceAllVoters(ready)).await,
+                true => self.replace_voters(ready).await,
                 false => Err(Error::internal(error)),
             };
         }
+        self.replace_voters(wanted).await
+    }
+
+    /// Always through a joint configuration, so that a majority of the old voters knows of the new ones before those decide
+    /// alone. Raft would skip that for a change of one voter. But then a voter on an old disk could take its vote fence from
+    /// witnesses that have never heard of the change.
+    async fn replace_voters(&self, wanted: BTreeSet<NodeId>) -> Result<()> {
+        let stored = self.raft.server_metrics().borrow_watched().membership_config.clone();
+        let nodes = stored.membership().nodes().map(|(&node, _)| node);
+        let joint = Membership::new_with_defaults(vec![stored.voter_ids().collect(), wanted.clone()], nodes);
+        let is_unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+        self.raft.append_membership(joint, EntryPayload::Blank, [is_unchanged]).await.map_err(Error::internal)?;
         self.change(ChangeMembers::ReplaceAllVoters(wanted)).await
     }
 
@@ -327,7 +360,7 @@ impl Voter {
     }
 
     /// For upkeep, which is simply tried again on a later tick if it fails.
-    async fn propose(&self, command: Command) {
+    pub(super) async fn propose(&self, command: Command) {
         let write = async {
             command.check_allowed_in(self.machine.applied().borrow().cluster_version)?;
             self.raft.client_write(Proposal { draw: self.draw, command }).await.map_err(Error::internal)
