@@ -55,7 +55,9 @@ pub use limit::{
 pub use long::Long;
 pub use moments::{LongPowerSums, Moments, PowerSums};
 pub use places::Places;
-pub use run::{Compiled, as_numeric, as_scaled, canonical, compare_in_any_form, evaluate_constant, from_text, take, to_text};
+pub use run::{
+    Compiled, as_numeric, as_scaled, canonical, compare_in_any_form, evaluate_constant, from_text, take, to_text,
+};
 pub use typing::{
     Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, coalesce, common_type, common_type_of,
     compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function, json_object_of_row,

@@ -186,7 +186,12 @@ pub fn batch(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<R
     retyped(schema, arrays, rows, |old, new| flat_type(old) == flat_type(new))
 }
 
-fn retyped(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize, may_become: fn(&DataType, &DataType) -> bool) -> Result<RecordBatch> {
+fn retyped(
+    schema: &SchemaRef,
+    arrays: Vec<ArrayRef>,
+    rows: usize,
+    may_become: fn(&DataType, &DataType) -> bool,
+) -> Result<RecordBatch> {
     let changes = |(field, array): &(&Arc<Field>, &ArrayRef)| {
         field.data_type() != array.data_type() && may_become(field.data_type(), array.data_type())
     };
