@@ -14,7 +14,6 @@ mod group_reader;
 mod index;
 mod key_index;
 mod keys;
-mod offsets;
 mod packing;
 mod page;
 mod prune;

@@ -91,6 +91,15 @@ struct Wanted {
     keys: f64,
     /// Of the probe side's rows.
     share: f64,
+    /// A scan tests each part of the key by itself, so more rows pass than match.
+    is_composite: bool,
+}
+
+impl Wanted {
+    fn share_of(&self, scanned: &Estimate) -> f64 {
+        let of_part = |&column: &Column| (self.keys / scanned.of(column).distinct).min(1.0);
+        self.share.max(if self.is_composite { self.columns.iter().map(of_part).product() } else { 0.0 })
+    }
 }
 
 impl Point {
@@ -219,7 +228,7 @@ impl Search<'_> {
         };
         let own_cost = match &plan.step {
             Step::Source(operator, _) if let Operator::Scan(scan) = &**operator => {
-                share = wanted.map_or(1.0, |wanted| wanted.share);
+                share = wanted.map_or(1.0, |wanted| wanted.share_of(&plan.estimate));
                 let (shards, is_routed) = shards_of(&plan);
                 let probes = wanted.map_or(0.0, |wanted| wanted.keys * if is_routed { 1.0 } else { shards });
                 let stored = self.context.rows_in(&scan.source).unwrap_or(plan.rows());
@@ -270,7 +279,7 @@ impl Pair<'_> {
         let keys = self.group(ours).choices.best().estimate.groups(&self.key_columns(ours));
         let share = if other == Side::Left { self.matching.left } else { self.matching.right };
         let wanted =
-            Some(Wanted { columns, keys, share }).filter(|it| !it.columns.is_empty() && self.may_build_on(ours));
+            Some(Wanted { columns, keys, share, is_composite: self.join.keys.len() > 1 }).filter(|it| !it.columns.is_empty() && self.may_build_on(ours));
         let narrowed = |plan: &Arc<Candidate>| Arc::new(search.narrowed(Candidate::clone(plan), wanted.as_ref()));
         let here = |plan: &Arc<Candidate>| search.gather(plan, COORDINATOR);
 
