@@ -278,8 +278,8 @@ impl Pair<'_> {
         let columns = strict.map(|(_, column)| column).filter(|_| may_reduce(self.join.kind, other)).collect_vec();
         let keys = self.group(ours).choices.best().estimate.groups(&self.key_columns(ours));
         let share = if other == Side::Left { self.matching.left } else { self.matching.right };
-        let wanted =
-            Some(Wanted { columns, keys, share, is_composite: self.join.keys.len() > 1 }).filter(|it| !it.columns.is_empty() && self.may_build_on(ours));
+        let wanted = Some(Wanted { columns, keys, share, is_composite: self.join.keys.len() > 1 })
+            .filter(|it| !it.columns.is_empty() && self.may_build_on(ours));
         let narrowed = |plan: &Arc<Candidate>| Arc::new(search.narrowed(Candidate::clone(plan), wanted.as_ref()));
         let here = |plan: &Arc<Candidate>| search.gather(plan, COORDINATOR);
 
