@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
 use catalog_state::{
-    IntentId, SegmentId,
+    IntentId, SegmentId, Wanted,
     segment::ManifestId,
     state::{Command, Intents, feed::Position},
 };
@@ -62,6 +62,10 @@ pub enum Request {
     After(HistoryMark, Box<Request>),
     /// To the leader, which refuses it if the snapshot or the intent has been given up.
     CheckLeases { version: Version, intent: Option<IntentId> },
+    /// To any voter, for a `Page` of inlined commits.
+    Inlined(Wanted),
+    /// To any voter that has reached `through`, for a `Page` of the table's log.
+    Log { table: TableId, after: Version, through: Version },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,7 +98,8 @@ impl Request {
     /// For a read that any voter can answer, the version that it must have reached.
     pub fn needed_version(&self) -> Option<Version> {
         match *self {
-            Self::Pull { through, .. } | Self::Deletions { through, .. } => Some(through),
+            Self::Pull { through, .. } | Self::Deletions { through, .. } | Self::Log { through, .. } => Some(through),
+            Self::Inlined(wanted) => Some(wanted.seen_at),
             Self::Segments { version, .. }
             | Self::Statistics { version, .. }
             | Self::Progress(version)
@@ -149,6 +154,8 @@ impl Request {
             | Self::Statistics { .. }
             | Self::Progress(_)
             | Self::Replication { .. }
+            | Self::Inlined(_)
+            | Self::Log { .. }
             | Self::Deletions { .. } => Service::Catalog,
         }
     }

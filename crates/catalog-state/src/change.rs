@@ -4,7 +4,7 @@ use bytes::Bytes;
 use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
-use crate::{IntentId, Segment, SegmentId, UserChange};
+use crate::{Inlined, IntentId, Segment, SegmentId, Tally, UserChange};
 
 /// One part of a commit. The parts apply in order, and all of them or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +99,20 @@ pub enum Change {
     DropDependent {
         name: FullName,
         text: TextDigest,
+    },
+    /// Adds and deletes rows without files, once for each table. Its deletions are compared with those since `checked`,
+    /// as for `DeleteRows`. If the catalog has no room, the commit fails with `TOO_MUCH_INLINED`.
+    Inline {
+        inlined: Arc<Inlined>,
+        checked: Version,
+    },
+    /// The commit's segments take the place of the table's inlined commits after one version and through another, which
+    /// add up to `tally`. It fails with 40001 unless those are the oldest that are unflushed.
+    Flush {
+        table: TableId,
+        after: Version,
+        through: Version,
+        tally: Tally,
     },
 }
 

@@ -8,6 +8,7 @@
 //! Most of its tests are in `catalog-copy`, since they look at the state as a node that follows it would.
 
 pub mod change;
+pub mod inlined;
 mod limits;
 pub mod member;
 mod overlaps;
@@ -20,6 +21,7 @@ pub mod state;
 pub mod user;
 
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
+pub use inlined::{Deleted, Inlined, KeyHash, KeyRows, Page, Tally, Unflushed};
 pub use limits::Limits;
 pub use member::{Member, MemberState};
 pub use overlaps::Overlaps;
@@ -27,6 +29,8 @@ pub use quorum::wanted_copies;
 pub use records::Size;
 pub use segment::{IntentId, Segment, SegmentId};
 pub use state::{
+    inlined::Wanted,
+    log::{LogEntry, Logged},
     progress::{Progress, Task},
     removals::Deletions,
     replication::{Replication, Shortfall},

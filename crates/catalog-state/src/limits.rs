@@ -9,6 +9,10 @@ pub struct Limits {
     pub definitions: i64,
     /// Their names, columns and texts, encoded. The same goes for this.
     pub definition_bytes: i64,
+    /// One table's inlined commits that wait for their flush, which every scan of it reads. The same goes for this.
+    pub unflushed_bytes: u64,
+    /// Those of all tables, with the flushed ones that old snapshots still read. They are on the voters' disks. And for this.
+    pub inlined_bytes: u64,
     /// In one part of a large commit. Of a wide table they take 200 KB, which crosses a slow link to four voters within a
     /// heartbeat's time.
     pub part_segments: usize,
@@ -35,6 +39,8 @@ impl Limits {
     pub const REAL: &Self = &Self {
         definitions: 20_000,
         definition_bytes: 256 << 20,
+        unflushed_bytes: 16 << 20,
+        inlined_bytes: 1 << 30,
         part_segments: 256,
         page_segments: 128,
         piece_bytes: 256 << 10,
@@ -50,6 +56,8 @@ impl Limits {
     pub const SMALL: &Self = &Self {
         definitions: 400,
         definition_bytes: 4 << 20,
+        unflushed_bytes: 16 << 10,
+        inlined_bytes: 64 << 10,
         part_segments: 8,
         page_segments: 3,
         piece_bytes: 1 << 10,

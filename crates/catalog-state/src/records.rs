@@ -8,7 +8,7 @@ use itertools::Itertools;
 use model::{ClusterVersion, Lineage, NodeId, Replica, SegmentKind, Shard, ShardId, ShardMap, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Segment, User, member::Started};
+use crate::{Member, Segment, User, member::Started, segment::ManifestId};
 
 /// What every node keeps in memory of the catalog: the latest records of the nodes, shards and users. Those that only earlier
 /// versions see are on disk (`state/ended.rs`).
@@ -133,7 +133,7 @@ pub struct Size {
     pub deleted_rows: u64,
     pub segments: u64,
     pub bytes: u64,
-    /// The last version in which a client added or deleted rows. Compactions and splits do not count.
+    /// The last version in which a client added or deleted rows, but see `Unflushed`. Compactions and splits do not count.
     pub written: Version,
     /// The last version in which a client removed all rows at once.
     pub truncated: Version,
@@ -255,6 +255,16 @@ impl Records {
             (Key::Shard(id), _) => Some(*id),
             _ => None,
         }
+    }
+
+    /// The ranges of key hashes of those of these shards that the node has a replica of.
+    pub fn hashes_on(&self, node: NodeId, manifests: impl IntoIterator<Item = ManifestId>) -> Vec<(u64, u64)> {
+        let hashes = |manifest| {
+            let ManifestId::Shard(shard) = manifest else { return None };
+            let Record::Shard(placed) = self.latest(&Key::Shard(shard))? else { return None };
+            placed.all_replicas().any(|replica| replica.node == node).then_some((placed.shard.start, placed.last))
+        };
+        manifests.into_iter().filter_map(hashes).collect()
     }
 
     /// Whether `replicas_on` would name the shard.

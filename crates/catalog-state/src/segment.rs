@@ -4,6 +4,8 @@ use bytes::Bytes;
 use model::{Distribution, NodeId, Replica, RowIds, SegmentKind, ShardId, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Deleted;
+
 /// One immutable file of rows or of deletions, as a manifest lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
@@ -53,6 +55,11 @@ impl Segment {
     pub fn net_rows(&self) -> i64 {
         let rows = if self.accounts_for_file() { self.rows as i64 } else { 0 };
         if self.kind == SegmentKind::Deletions { -rows } else { rows }
+    }
+
+    /// Whether it could hold or name this row of its table.
+    pub fn may_have(&self, row: &Deleted) -> bool {
+        row.hash.is_within(self.hashes) && (self.ids.first..=self.ids.last).contains(&row.id)
     }
 
     /// Whether the two could hold or name a common row.

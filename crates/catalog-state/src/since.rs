@@ -10,6 +10,7 @@ use crate::{Change, Premise, Step, UserChange, state::Command};
 
 const V1: ClusterVersion = ClusterVersion::V1;
 const V2: ClusterVersion = ClusterVersion::V2;
+const V3: ClusterVersion = ClusterVersion::V3;
 
 impl Command {
     /// Refuses the command unless a cluster of this version may be sent it.
@@ -40,6 +41,7 @@ impl Command {
             // These raise the version, so they cannot wait for it. The builds that lack them speak another wire format.
             Self::JoinWith { .. } | Self::ReturnWith { .. } => V1,
             Self::Drain(_) | Self::Draw { .. } => V2,
+            Self::BeginWrites(_) => V3,
         }
     }
 }
@@ -73,6 +75,7 @@ impl Change {
             | Self::TemporarySchema(_)
             | Self::FollowRename(_)
             | Self::DropDependent { .. } => V2,
+            Self::Inline { .. } | Self::Flush { .. } => V3,
         }
     }
 }

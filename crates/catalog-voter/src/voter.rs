@@ -192,6 +192,14 @@ impl Voter {
                 self.reach(through).await?;
                 Answer::of(self.machine.read(move |state, rows| state.deletions_after(rows, after)).await.ok()?)
             }
+            Request::Inlined(wanted) => {
+                self.reach(wanted.seen_at).await?;
+                Answer::of(self.machine.read(move |state, rows| state.inlined(rows, wanted)).await.ok()?)
+            }
+            Request::Log { table, after, through } => {
+                self.reach(through).await?;
+                Answer::of(self.machine.read(move |state, rows| state.log(rows, table, after, through)).await.ok()?)
+            }
             _ if !self.is_leader() => return None,
             Request::Pin { loans } => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;

@@ -11,6 +11,7 @@ use catalog_state::{
     segment::ManifestId,
     state::{
         Command,
+        intents::leaves_intent_open,
         objects::{self, ObjectKey},
         parts,
         rows::Rows,
@@ -32,14 +33,16 @@ use crate::{
     Intent, Pin,
     config::Config,
     host::Host,
+    spare_intents::SpareIntents,
     ticket::{Loan, Ticket},
 };
 
 /// A node's handle on the catalog. A call that needs the voters fails when the caller's `Deadline` passes.
 #[derive(Clone)]
 pub struct Catalog {
-    node: Arc<CatalogNode>,
+    pub(crate) node: Arc<CatalogNode>,
     host: Arc<Host>,
+    spare_intents: Arc<SpareIntents>,
     _closes_with_the_last_handle: Arc<DropGuard>,
 }
 
@@ -63,7 +66,7 @@ impl Catalog {
         let node = host.node.clone();
         // Not on the catalog's own threads, which a disk that hangs must leave free for the feed.
         memory::spawn(TheNode, node.closed.clone().run_until_cancelled_owned(node.clone().keep_memos()));
-        Ok(Self { node, host, _closes_with_the_last_handle: Arc::new(guard) })
+        Ok(Self { node, host, spare_intents: Arc::default(), _closes_with_the_last_handle: Arc::new(guard) })
     }
 
     /// Waits until this process must end: a later one has taken its place, or it has met another history of the catalog,
@@ -248,6 +251,9 @@ impl Catalog {
 
     /// Call it before `pin`: the shard map of an empty cluster holds still only while an intent is open.
     pub async fn begin_write(&self) -> Result<Intent> {
+        if let Some(spare) = self.spare_intents.take() {
+            return Ok(spare);
+        }
         Ok(Intent::new(self.node.clone(), IntentId(self.propose(Command::BeginWrite).await?)))
     }
 
@@ -263,9 +269,9 @@ impl Catalog {
 
     /// All of the changes or none, and never twice: committing an intent again gives the first outcome.
     ///
-    /// After `STALE_HOLDERS` or `UNCHECKED_DELETIONS` the intent is still open and `latest` is up to date: commit again
-    /// or `give_up`. After `COMPLETION_UNKNOWN` the changes may or may not take effect. After any other error they never
-    /// will.
+    /// After `STALE_HOLDERS`, `UNCHECKED_DELETIONS` or `TOO_MUCH_INLINED` the intent is still open and `latest` is up to
+    /// date: commit again or `give_up`. After `COMPLETION_UNKNOWN` the changes may or may not take effect. After any other
+    /// error they never will.
     pub async fn commit(&self, intent: &Intent, changes: Vec<Change>) -> Result<Version> {
         self.commit_unless(intent, changes, std::future::pending()).await
     }
@@ -278,10 +284,14 @@ impl Catalog {
         changes: Vec<Change>,
         stop: impl Future<Output = Error>,
     ) -> Result<Version> {
+        let is_small = changes.iter().any(|change| matches!(change, Change::Inline { .. }));
         let commands = parts::commands(intent.id(), changes, self.node.limits);
         // Unlike a refusal by the catalog, this one leaves the intent for its holder to end.
         let cluster_version = self.node.follower.latest().cluster_version();
         commands.iter().try_for_each(|command| command.check_allowed_in(cluster_version))?;
+        if is_small {
+            self.spare_intents.replenish(&self.node);
+        }
         let commands = stream::iter(commands).map(Ok);
         let propose = |previous: Option<u64>, command| {
             // A large commit has many parts, and each that is accepted is progress.
@@ -291,7 +301,7 @@ impl Catalog {
         let outcome = commands.try_fold(None, propose).await.map(|last| Version(last.unwrap_or(0)));
         match &outcome {
             Err(error) if error.state == SqlState::NODE_UNAVAILABLE => return Err(unknown_outcome()),
-            Err(error) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&error.state) => {
+            Err(error) if leaves_intent_open(error) => {
                 tokio::select! {
                     biased;
                     pin = self.pin() => drop(pin.map_err(|_| unknown_outcome())?),

@@ -11,10 +11,12 @@
 
 mod admission;
 mod catalog;
+mod commits;
 mod config;
 mod holdings;
 mod host;
 mod request_limiter;
+mod spare_intents;
 mod startup;
 #[cfg(test)]
 mod tests;
@@ -24,9 +26,9 @@ pub use admission::{appoint, write_off};
 pub use catalog::{Catalog, unknown_outcome};
 pub use catalog_copy::{Class, HistoryMark, Needed, Snapshot, TicketLimits, owner_of};
 pub use catalog_state::{
-    Change, Deletions, FollowRename, IntentId, Member, MemberState, Overlaps, Premise, Progress, Replication, Segment,
-    SegmentId, Shortfall, Size, Step, Task, TextDigest, User, UserChange, Verifier, concurrent_update, no_such_user,
-    wanted_copies,
+    Change, Deleted, Deletions, FollowRename, Inlined, IntentId, KeyHash, KeyRows, LogEntry, Logged, Member,
+    MemberState, Overlaps, Page, Premise, Progress, Replication, Segment, SegmentId, Shortfall, Size, Step, Tally,
+    Task, TextDigest, Unflushed, User, UserChange, Verifier, Wanted, concurrent_update, no_such_user, wanted_copies,
 };
 pub use config::{Config, Start};
 pub use holdings::{Intent, Pin};

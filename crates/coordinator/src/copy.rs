@@ -90,7 +90,7 @@ impl CopyIn {
         self.ended.clone().cancelled_owned()
     }
 
-    /// The rows are durable, and count once they have been added to a transaction that commits.
+    /// The rows count once they have been added to a transaction that commits.
     pub async fn finish(mut self) -> Result<(Arc<Table>, Written)> {
         drop(self.rows);
         Ok((self.table, join(self.write.as_mut()).await?))
@@ -123,7 +123,9 @@ async fn write_in_rounds(
         let deadline = Deadline::current();
         let input = stream::iter([first]).chain(rest).inspect(move |_| deadline.advance()).map(Ok).boxed();
         written.merge(run.write(query.clone(), drawer.table.clone(), Some(drawer.clone().number(input))).await?);
-        reserve_for(&mut memory, &written.segments)?;
+        reserve_for(&mut memory, &written.segments, 0)?;
+        // What it keeps would otherwise grow with every round.
+        run.scope.may_inline &= written.kept.is_empty();
         worked += started.elapsed();
         run.ticket.give_way();
     }

@@ -22,6 +22,7 @@ mod retry;
 mod run;
 mod scope;
 mod sequences;
+mod small_writes;
 mod stages;
 mod statement;
 mod tables;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use catalog::{Change, Premise, Snapshot};
-use model::{ClusterVersion, SegmentKind, Table, TableId};
+use model::{ClusterVersion, Table, TableId};
 use shards::Written;
 
 /// `snapshot` is without the transaction's own changes.
@@ -61,11 +61,10 @@ pub fn of(
             }));
         }
     }
-    for (table, written) in writes.iter().filter(|(table, written)| !written.segments.is_empty() && is_old(table.id)) {
+    for (table, written) in writes.iter().filter(|(table, written)| !written.is_empty() && is_old(table.id)) {
         premises.insert(Premise::NotRenamed(table.id));
         // New rows may be copies of those that it read. A writer that read none can be taken to follow the TRUNCATE.
-        if written_after_read.contains(&table.id) || written.segments.iter().any(|it| it.kind == SegmentKind::Deletions)
-        {
+        if written_after_read.contains(&table.id) || written.deleted_rows() > 0 {
             premises.insert(Premise::NotTruncated(table.id));
         }
     }

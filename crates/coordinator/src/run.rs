@@ -81,12 +81,20 @@ impl Run {
         stream::try_unfold((self.scope.node.clone(), spooled.read()), next).boxed()
     }
 
-    /// Makes the rows durable. Nobody sees them before the transaction commits.
-    pub(crate) async fn write(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
+    /// Makes the rows durable, or keeps them if they are few. Nobody sees them before the transaction commits.
+    pub(crate) async fn write(
+        &mut self,
+        query: Query,
+        table: Arc<Table>,
+        mut input: Option<Batches>,
+    ) -> Result<Written> {
         // Until a cluster has rows, its shards are laid out over the active nodes, and the last of those may be lost.
         if self.view.snapshot.shard_map().shards.is_empty() {
             return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no node can take rows: all are lost or being drained")
                 .with_hint("Start a node that is lost, or add one."));
+        }
+        if let Some(written) = self.write_here(&query, &table, &mut input).await? {
+            return Ok(written);
         }
         self.fetch_statistics(&query).await;
         let work = match input {

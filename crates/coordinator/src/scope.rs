@@ -18,6 +18,8 @@ pub struct Scope {
     pub user: Arc<str>,
     pub settings: planner::Settings,
     pub memory_kib: Option<u32>,
+    /// Whether a small write may do without files.
+    pub may_inline: bool,
     pub canceller: Canceller,
     pub began: Instant,
     pub deadline: Option<Instant>,

@@ -93,6 +93,7 @@ impl Run {
             avoided: avoided.to_vec(),
             class,
             write: target.cloned().zip(self.view.intent),
+            inline_bytes: target.map_or(0, |_| self.inline_bytes()),
             explain: self.explain,
             memory_kib: self.scope.memory_kib,
             seconds_left: Deadline::current().left().max(2 * timeouts::VOTER_CATCH_UP).as_secs() as u8,

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use catalog::Change;
-use model::{Error, Result, Table, logical::Query, temporary::is_temporary};
+use futures::{StreamExt, stream};
+use model::{Batches, Error, Result, Table, logical::Query, temporary::is_temporary};
 use shards::Written;
 use sql::{Alteration, Numbering, OldRows, OnCommit};
 
@@ -70,10 +71,13 @@ pub async fn write(
 ) -> Result<Written> {
     let mut input = None;
     if let Some(Numbering { source, draws }) = numbering {
-        let (mut drawer, rows) =
-            (transaction.counters.drawer(&run.scope.node, table, draws), run.spool(*source).await?);
-        drawer.draw_ahead(run.read(rows.clone())).await?;
-        input = Some(Arc::new(drawer).number(run.read(rows)));
+        let [counted, numbered]: [Batches; 2] = match run.values_here(&source)? {
+            Some(rows) => [rows.clone(), rows].map(|rows| stream::iter(rows).map(Ok).boxed()),
+            None => run.spool(*source).await.map(|rows| [rows.clone(), rows].map(|rows| run.read(rows)))?,
+        };
+        let mut drawer = transaction.counters.drawer(&run.scope.node, table, draws);
+        drawer.draw_ahead(counted).await?;
+        input = Some(Arc::new(drawer).number(numbered));
     }
     run.write(query, table.clone(), input).await
 }

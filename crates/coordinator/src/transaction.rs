@@ -1,6 +1,10 @@
-use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+    time::SystemTime,
+};
 
-use catalog::{Change, Intent, IntentId, Pin, Segment, Snapshot, Ticket};
+use catalog::{Change, Inlined, Intent, IntentId, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
 use model::{Error, NodeId, Properties, Result, SegmentKind, SqlState, Table, TableColumn, TableId, interrupt};
 use scheduler::{ClientMemory, Held};
@@ -16,6 +20,9 @@ const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
 /// The share of the pool that the segments of all open transactions may take. Their statistics have what is left of it:
 /// with more, the node would stop admitting the very statements that end those transactions.
 const SEGMENTS_ONE_IN: usize = 2;
+
+/// What kept rows take for each byte that they count for, with the copy that a statement or the commit makes.
+const KEPT_COPIES: usize = 6;
 
 /// What a change takes beside its lists and texts.
 const CHANGE_BYTES: usize = 256;
@@ -45,6 +52,8 @@ pub struct Transaction {
     held: Vec<Held>,
     /// Rows for tables as they are after `changes`.
     writes: Vec<(Arc<Table>, Written)>,
+    /// What it had kept and has since written to files. A savepoint may still hold it.
+    spilled: Vec<Weak<Inlined>>,
     memory: Option<Reservation>,
     statistics_memory: Option<Reservation>,
     numbered_rows: u64,
@@ -71,7 +80,8 @@ pub struct Mark {
 
 impl Mark {
     pub fn memory_bytes(&self) -> usize {
-        let segments = self.writes.iter().map(|(_, written)| written.segments.len() * size_of::<Segment>());
+        let lists = |written: &Written| size_of_val(&written.segments[..]) + size_of_val(written.kept.pieces());
+        let segments = self.writes.iter().map(|(_, written)| lists(written));
         segments.chain(self.last.iter().map(change_bytes)).sum()
     }
 }
@@ -106,6 +116,7 @@ impl View {
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
+            Change::Inline { inlined, .. } => tables.contains(&inlined.table),
             Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
             Change::CommentOnSchema { .. } | Change::CreateCounter { .. } | Change::FollowRename(_) => false,
             _ => !tables.is_empty(),
@@ -147,7 +158,31 @@ impl Transaction {
             let (pin, ticket) = node.unless_unfit(node.catalog.pin_with_ticket(user)).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);
         }
+        if self.kept_bytes() > node.shards.inline_limit_bytes() {
+            Box::pin(self.spill(node, |_| true)).await?;
+        }
+        self.writes.iter_mut().for_each(|(_, written)| written.kept.coalesce());
         Ok((self.peek(node).await?, lent))
+    }
+
+    fn kept_bytes(&self) -> usize {
+        self.writes.iter().map(|(_, written)| written.kept.tally().bytes as usize).sum()
+    }
+
+    /// Writes files for the kept rows and deletions of the tables that are `chosen`. The rows keep their ids.
+    async fn spill(&mut self, node: &Coordinator, chosen: impl Fn(&(Arc<Table>, Written)) -> bool) -> Result<()> {
+        let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
+        for write in &mut self.writes {
+            if !write.1.kept.is_empty() && chosen(write) {
+                let (table, written) = write;
+                node.shards.suspect(pin.down());
+                let (snapshot, kept) = (pin.snapshot().clone(), written.kept.pieces().to_vec());
+                let files = node.shards.spill(snapshot, table.clone(), intent.id(), kept).await?;
+                self.spilled.extend(std::mem::take(&mut written.kept).pieces().iter().map(Arc::downgrade));
+                written.merge(files);
+            }
+        }
+        self.count_writes(node)
     }
 
     /// The snapshot that it keeps, from its first statement on.
@@ -162,6 +197,8 @@ impl Transaction {
             None => Arc::new(Deadline::current().within(node.catalog.pin()).await?),
         };
         let added = self.writes.iter().map(|(_, written)| Change::AddSegments(written.segments.clone()));
+        let (kept, checked) = (self.writes.iter().flat_map(|(_, it)| it.kept.pieces()), pin.snapshot().version());
+        let added = added.chain(kept.cloned().map(|inlined| Change::Inline { inlined, checked }));
         let changes = self.temporary.shown_in(pin.snapshot())?.into_iter().chain(self.changes.iter().cloned());
         let uncommitted: Vec<_> = changes.chain(self.counters.changes()).chain(added).collect();
         let snapshot = pin.snapshot().with_uncommitted(&uncommitted)?;
@@ -219,10 +256,19 @@ impl Transaction {
             Some((_, earlier)) => earlier.merge(written),
             None => self.writes.push((table, written)),
         }
+        self.count_writes(node).map(|()| rows)
+    }
+
+    fn count_writes(&mut self, node: &Coordinator) -> Result<()> {
+        self.spilled.retain(|piece| piece.strong_count() > 0);
+        self.spilled.sort_by_key(Weak::as_ptr);
+        self.spilled.dedup_by(|one, other| one.ptr_eq(other));
+        let in_savepoints: usize = self.spilled.iter().filter_map(Weak::upgrade).map(|it| it.memory_bytes()).sum();
+        let kept_bytes = KEPT_COPIES * self.kept_bytes() + in_savepoints;
         let memory = self.memory.get_or_insert_with(|| node.uncommitted.reservation());
-        reserve_for(memory, self.writes.iter().flat_map(|(_, written)| &written.segments))?;
+        reserve_for(memory, self.writes.iter().flat_map(|(_, written)| &written.segments), kept_bytes)?;
         self.count_statistics(&node.uncommitted_statistics, node.uncommitted.used_bytes());
-        Ok(rows)
+        Ok(())
     }
 
     /// Statistics decide no answer, so those that have no room are dropped. ANALYZE makes them again.
@@ -241,8 +287,12 @@ impl Transaction {
 
     /// It leaves out the statistics, which are large.
     pub fn mark(&self) -> Mark {
-        let bare =
-            |written: &Written| Written { rows: written.rows, segments: written.segments.clone(), statistics: None };
+        let bare = |written: &Written| Written {
+            rows: written.rows,
+            segments: written.segments.clone(),
+            statistics: None,
+            kept: written.kept.clone(),
+        };
         let writes = self.writes.iter().map(|(table, written)| (table.clone(), bare(written))).collect();
         let last = self.changes.last().filter(|it| matches!(it, Change::AlterTable(_) | Change::CreateView { .. }));
         Mark {
@@ -350,7 +400,20 @@ impl Transaction {
         unless_starved(scope, Deadline::default().within(publish)).await.map(drop)
     }
 
-    async fn commit_changes(self, scope: &Scope) -> Result<()> {
+    /// Spills what the commit's record could not take.
+    async fn fit_in_record(&mut self, scope: &Scope) -> Result<()> {
+        let (node, Some(snapshot)) = (&scope.node, self.pinned().cloned()) else { return Ok(()) };
+        let is_too_much = self.kept_bytes() > node.shards.inline_limit_bytes();
+        let is_chosen = |(table, written): &(Arc<Table>, Written)| {
+            is_too_much || !node.catalog.has_room_to_inline(&snapshot, table.id, written.kept.tally().bytes)
+        };
+        scope.guard(self.spill(node, is_chosen)).await
+    }
+
+    async fn commit_changes(mut self, scope: &Scope) -> Result<()> {
+        if self.kept_bytes() > 0 {
+            Box::pin(self.fit_in_record(scope)).await?;
+        }
         let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
         let (Scope { node, canceller, deadline, .. }, read) = (scope, &self.written_after_read);
         let version = node.catalog.latest().cluster_version();
@@ -375,8 +438,12 @@ async fn unless_starved<T>(scope: &Scope, commit: impl Future<Output = Result<T>
 }
 
 /// The coordinator keeps the description of every segment until the commit, and cannot spill them.
-pub fn reserve_for<'a>(memory: &mut Reservation, segments: impl IntoIterator<Item = &'a Segment>) -> Result<()> {
-    let bytes = segments.into_iter().map(|segment| SEGMENT_BYTES + segment.summary.len()).sum();
+pub fn reserve_for<'a>(
+    memory: &mut Reservation,
+    segments: impl IntoIterator<Item = &'a Segment>,
+    kept_bytes: usize,
+) -> Result<()> {
+    let bytes = segments.into_iter().map(|segment| SEGMENT_BYTES + segment.summary.len()).chain([kept_bytes]).sum();
     let of_others = memory.account().used_bytes() - memory.bytes();
     if of_others + bytes > memory.account().governor().pool_bytes() / SEGMENTS_ONE_IN {
         let error = Error::new(

@@ -67,7 +67,10 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
     Ok(match &job.sink {
         Sink::Answer => keep_answer(run, pipelines.answer(plan)?).boxed(),
         Sink::Hold(hold) => fill(Holder::new(run, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
-        Sink::Write => fill(Write(participant), pipelines.fragment(plan)?).boxed(),
+        Sink::Write => {
+            let inline_bytes = participant.terms.inline_bytes / job.nodes.resolve(&participant.assignment).len();
+            fill(Write { participant, inline_bytes }, pipelines.fragment(plan)?).boxed()
+        }
         Sink::Analyze => {
             let types = plan.columns.iter().map(|column| column.ty).collect();
             fill(Analyze { participant, types }, pipelines.fragment(plan)?).boxed()

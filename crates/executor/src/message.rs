@@ -52,6 +52,8 @@ pub struct Terms {
     pub class: Class,
     /// Where a `Sink::Write` puts its rows.
     pub write: Option<(Table, IntentId)>,
+    /// How much of those all nodes together may send back to the coordinator, instead of writing files.
+    pub inline_bytes: usize,
     /// Whether reports also name each operator's busiest node and the time of its last row.
     pub explain: bool,
     /// What the session allows it on each node, if that is less than its share.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use memory::{Caller, Tasks};
 use model::{Batches, Error, Result, Type};
 use statistics::Collector;
@@ -50,7 +50,11 @@ pub async fn fill(sink: impl Sink, streams: Vec<Batches>) -> Result<Report> {
 }
 
 /// Turns rows into segments of the attempt's target table.
-pub struct Write(pub Arc<Participant>);
+pub struct Write {
+    pub participant: Arc<Participant>,
+    /// If this node's rows are no more than this, they go to the coordinator in its report instead.
+    pub inline_bytes: usize,
+}
 
 impl Sink for Write {
     /// Any worker may get rows of any shard, so each further one would make a further segment in every shard.
@@ -59,10 +63,17 @@ impl Sink for Write {
     }
 
     async fn drain(&self, _: usize, rows: Batches) -> Result<Report> {
-        let Participant { node, terms, snapshot, account, .. } = &*self.0;
+        let Participant { node, terms, snapshot, account, .. } = &*self.participant;
         let (table, intent) = terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
         // A load over hundreds of nodes brings each a few rows at a time, and a write pays by the batch.
         let rows = operators::even_out(rows, &operators::Context { account: account.clone(), workers: 1 });
+        let rows = match shards::gather(rows, self.inline_bytes).await? {
+            Ok(few) => match shards::keep(table, *intent, &few, self.inline_bytes)? {
+                Some(written) => return Ok(Report { written, ..Report::default() }),
+                None => stream::iter(few).map(Ok).boxed(),
+            },
+            Err(many) => many,
+        };
         let written = node.shards.write(snapshot, table, *intent, rows, account).await?;
         Ok(Report { written, ..Report::default() })
     }

@@ -27,6 +27,20 @@ impl<K: Eq + Hash, V: Clone> Cache<K, V> {
         Self { limit_bytes, state: Mutex::new(State { young, old, young_bytes: 0, old_bytes: 0, reservation }) }
     }
 
+    pub fn get(&self, key: K) -> Option<V> {
+        self.get_or_make(key, || Err(())).ok()
+    }
+
+    /// Puts a value of this size in the place of the key's, if it has one.
+    pub fn replace(&self, key: K, value: V, bytes: usize) {
+        {
+            let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
+            state.young_bytes -= state.young.remove(&key).map_or(0, |(_, bytes)| bytes);
+            state.old_bytes -= state.old.remove(&key).map_or(0, |(_, bytes)| bytes);
+        }
+        let Ok(_) = self.get_or_make(key, || Ok::<_, std::convert::Infallible>((value, bytes)));
+    }
+
     /// On a miss, `make` gives the value and its size. It runs with no lock held.
     pub fn get_or_make<E>(&self, key: K, make: impl FnOnce() -> Result<(V, usize), E>) -> Result<V, E> {
         let lock = || self.state.lock().unwrap_or_else(PoisonError::into_inner);

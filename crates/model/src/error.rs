@@ -208,6 +208,8 @@ states! {
     STALE_HOLDERS = b"40S01",
     /// Others have deleted rows near the writer's. It compares their vectors with its own, and commits again.
     UNCHECKED_DELETIONS = b"40S02",
+    /// The catalog takes no more inlined rows for now. The writer puts them in files, and commits again.
+    TOO_MUCH_INLINED = b"40S03",
     /// The write may have happened.
     COMPLETION_UNKNOWN = b"40003",
     INSUFFICIENT_PRIVILEGE = b"42501",

@@ -359,6 +359,7 @@ impl Session {
             user: self.login.name().into(),
             settings: self.settings.planner,
             memory_kib: self.settings.query_memory_kib,
+            may_inline: !self.settings.always_writes_files,
             canceller: self.canceller.child(),
             tracker: Default::default(),
             began: Instant::now(),

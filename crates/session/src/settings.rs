@@ -19,6 +19,7 @@ pub struct Settings {
     pub read_only: bool,
     /// See `Environment::decimals`.
     pub decimals: bool,
+    pub always_writes_files: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
@@ -80,6 +81,12 @@ const SETTINGS: &[Setting] = &[
                 value.parse().ok().filter(|scale: &f64| scale.is_normal() && *scale > 0.0)?;
             Some(settings.planner.estimate_scale.to_string())
         },
+    },
+    Setting {
+        name: "shardline.inline",
+        default: "on",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut true, value).inspect(|it| settings.always_writes_files = it == "off"),
     },
     Setting {
         name: "shardline.query_memory",

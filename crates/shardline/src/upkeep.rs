@@ -24,6 +24,17 @@ pub struct Upkeep {
     /// How long running work may go on after SIGTERM [default: 15]
     #[arg(long, value_name = "SECONDS")]
     grace: Option<u32>,
+    /// A commit of up to this much writes no file. 0 always writes files [default: 256KiB]
+    #[arg(long, value_name = "SIZE", env = "SHARDLINE_INLINE_LIMIT", value_parser = inline_limit)]
+    inline_limit: Option<Size>,
+}
+
+/// An entry of Raft's log that is slow to arrive costs the leader its office.
+const MOST_INLINED: Size = Size(1 << 20);
+
+fn inline_limit(text: &str) -> Result<Size, String> {
+    let size = if text.trim_end_matches(char::is_alphabetic) == "0" { Size(0) } else { text.parse()? };
+    if size <= MOST_INLINED { Ok(size) } else { Err(format!("expected at most {MOST_INLINED}")) }
 }
 
 impl Upkeep {
@@ -34,6 +45,7 @@ impl Upkeep {
             scrub_every: self.scrub_every.or(other.scrub_every),
             spill: self.spill.or(other.spill),
             grace: self.grace.or(other.grace),
+            inline_limit: self.inline_limit.or(other.inline_limit),
         }
     }
 
@@ -44,6 +56,7 @@ impl Upkeep {
             self.scrub_every.map(|seconds| format!("--scrub-every={seconds}")),
             self.spill.map(|size| format!("--spill={size}")),
             self.grace.map(|seconds| format!("--grace={seconds}")),
+            self.inline_limit.map(|size| format!("--inline-limit={size}")),
         ];
         arguments.into_iter().flatten()
     }
@@ -59,6 +72,7 @@ impl Upkeep {
             lost_after: Duration::from_secs(self.lost_after.map_or(300, u64::from)),
             bytes_per_second: self.move_rate.map_or(64 << 20, |size| size.0 as u64),
             scrub_every: Duration::from_secs(self.scrub_every.map_or(86_400, u64::from)),
+            inline_bytes: self.inline_limit.map_or(256 << 10, |size| size.0),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::{
     time::Duration,
 };
 
-use catalog::{Change, Intent, Overlaps, Segment, Snapshot, concurrent_update};
+use catalog::{Change, Inlined, Intent, Overlaps, Segment, Snapshot, concurrent_update};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     future::join_all,
@@ -70,17 +70,24 @@ impl Shards {
         stop: impl Fn() -> Stop,
     ) -> Result<Version> {
         let (mut segments, mut loaded, mut tables) = (Vec::new(), Vec::new(), HashMap::new());
-        for (table, written) in writes {
+        let (latest, mut inlined) = (self.0.catalog.latest(), Vec::new());
+        for (table, mut written) in writes {
+            if let Some(mut whole) = std::mem::take(&mut written.kept).into_whole() {
+                let statistics = self.statistics_if_material(&latest, &table, &whole);
+                whole.is_in_statistics = statistics.is_some();
+                written.merge(Written { statistics, ..Written::default() });
+                inlined.push(Arc::new(whole));
+            }
             segments.extend(written.segments);
             loaded.extend(written.statistics.map(|statistics| (table.id, statistics)));
             tables.insert(table.id, table);
         }
         // A rewrite that loses a holder is given up, since the segments that it would replace still have theirs.
         let is_rewrite = other.iter().any(|change| matches!(change, Change::RemoveSegments { .. }));
+        let is_upkeep = is_rewrite || other.iter().any(|change| matches!(change, Change::Flush { .. }));
         let is_spoiled = |segments: &[Segment], latest: &Snapshot| {
             is_rewrite && segments.iter().any(|segment| has_restarted_holder(segment, read, latest))
         };
-        let latest = self.0.catalog.latest();
         if is_spoiled(&segments, &latest) {
             return Err(too_few_holders());
         }
@@ -117,9 +124,11 @@ impl Shards {
         let deadline = Deadline::current();
         let is_out_of_time = || deadline.left() <= ABORT_COMMIT_WITH;
         let version = loop {
-            let (vectors, rows): (Vec<_>, Vec<_>) =
-                segments.iter().cloned().partition(|segment| segment.kind == SegmentKind::Deletions);
+            // Upkeep only restates deletions, which were compared with all others when they were committed.
+            let is_new_deletion = |segment: &Segment| segment.kind == SegmentKind::Deletions && !is_upkeep;
+            let (vectors, rows): (Vec<_>, Vec<_>) = segments.iter().cloned().partition(is_new_deletion);
             let mut changes = other.clone();
+            changes.extend(inlined.iter().cloned().map(|inlined| Change::Inline { inlined, checked }));
             if !segments.is_empty() {
                 changes.extend([Change::KeepThreeHolders, Change::ConfirmedAt(confirmed)]);
             }
@@ -134,8 +143,8 @@ impl Shards {
                     match checks > DELETION_CHECKS || is_out_of_time() {
                         true => Err(concurrent_update().with_detail("Rows among its own kept changing.")),
                         false => {
-                            let this = self.clone();
-                            let check = async move { this.check_deletions(&vectors, checked).await };
+                            let (this, inlined) = (self.clone(), inlined.clone());
+                            let check = async move { this.check_deletions(&vectors, &inlined, checked).await };
                             let check =
                                 self.unless_lapsed(read, intent, self.unless_disk_hangs(COMPARISON_PATIENCE, check));
                             unless(stop(), check).await.map(|version| checked = version)
@@ -157,6 +166,18 @@ impl Shards {
                             unless(stop(), self.unless_lapsed(read, intent, followed)).await
                         }
                     }
+                }
+                Err(error) if error.state == SqlState::TOO_MUCH_INLINED => {
+                    let spill = async {
+                        for kept in std::mem::take(&mut inlined) {
+                            let (latest, table) = (self.0.catalog.latest(), &tables[&kept.table]);
+                            let written = self.spill(latest, table.clone(), intent.id(), vec![kept]).await?;
+                            segments.extend(written.segments);
+                            loaded.extend(written.statistics.map(|statistics| (table.id, statistics)));
+                        }
+                        Ok(())
+                    };
+                    unless(stop(), spill).await
                 }
                 Err(reason) if was_stopped => Err(reason),
                 outcome => break outcome?,
@@ -191,7 +212,7 @@ impl Shards {
 
     /// Nothing may drop a commit, so it must itself stop waiting for this node's disk. The work has a task of its own,
     /// since a call on a file holds its thread until it returns.
-    async fn unless_disk_hangs<T: Send + 'static>(
+    pub(crate) async fn unless_disk_hangs<T: Send + 'static>(
         &self,
         patience: Duration,
         work: impl Future<Output = Result<T>> + Send + 'static,
@@ -235,13 +256,19 @@ impl Shards {
     }
 
     /// Fails if another transaction has deleted one of our rows since `checked`. Gives the version up to which none has.
-    async fn check_deletions(&self, ours: &[Segment], mut checked: Version) -> Result<Version> {
+    async fn check_deletions(
+        &self,
+        ours: &[Segment],
+        inlined: &[Arc<Inlined>],
+        mut checked: Version,
+    ) -> Result<Version> {
         crate::gate::pass("check_deletions").await;
         // An account of its own, or reads that hang in some commits would use up the files that all may open.
         let (latest, account) = (self.0.catalog.latest(), self.0.account.governor().account());
+        self.check_inlined_deletions((ours, inlined), checked, &latest, &account).await?;
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         ours.iter().for_each(|vector| by_shard.entry((vector.table, vector.shard)).or_default().push(vector));
-        while checked < latest.version() {
+        while checked < latest.version() && !ours.is_empty() {
             let deletions = self.0.catalog.deletions(checked, latest.version()).await?;
             let overlaps = Overlaps::new(&deletions.vectors);
             for ours in by_shard.values().flat_map(|ours| ours.chunks(COMPARED_VECTORS)) {

@@ -5,6 +5,7 @@
 //! from another holder (`transfer`), and is never taken for empty.
 //!
 //! A DELETE writes deletion vectors in the same way, and `compact` later drops their rows and merges small segments.
+//! A write that is too small for files is `inlined` in its commit's record instead.
 //!
 //! The `rebalancer`, on the catalog's leader, says where replicas should be. On each node, `repair` fetches
 //! what its replicas lack, `cut` divides the segments of shards that are to be split, and `scrub` finds what the disk
@@ -18,6 +19,7 @@ mod compact;
 mod cut;
 mod damage;
 mod gate;
+mod inlined;
 #[cfg(test)]
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
@@ -43,6 +45,7 @@ mod upkeep;
 mod windows;
 mod write;
 
+pub use inlined::{Kept, gather, keep};
 pub use node::Shards;
 pub use storage::{Groups, ScanRequest, without_bounds};
 pub use upkeep::Policy;

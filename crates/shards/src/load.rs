@@ -81,22 +81,15 @@ impl<'a> Load<'a> {
 
     /// Takes new rows, or changes.
     pub async fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        let width = self.table.columns.len();
-        if batch.num_columns() == width {
-            return self.add(batch).await;
+        let (rows, vector) = split_changes(&self.table, batch)?;
+        if let Some(vector) = vector {
+            self.put(SegmentKind::Deletions, &vector).await?;
         }
-        let deleted = filter_record_batch(batch, &is_not_null(batch.column(width))?)?;
-        let hashes =
-            Int64Array::from_iter_values(row_hashes(&self.table, &deleted).into_iter().map(|hash| hash as i64));
-        let vector = vec![deleted.column(width).clone(), deleted.column(width + 1).clone(), Arc::new(hashes)];
-        self.put(SegmentKind::Deletions, &RecordBatch::try_new(schema_of([Type::BigInt; 3]), vector)?).await?;
-        let rows = batch.project(&Vec::from_iter(0..width))?;
-        self.add(&filter_record_batch(&rows, batch.column(width + 2).as_boolean())?).await
+        self.add(&rows).await
     }
 
     async fn add(&mut self, batch: &RecordBatch) -> Result<()> {
-        check_not_null(&self.table, batch)?;
-        expression::check_row_lengths(batch.columns())?;
+        check_rows(&self.table, batch)?;
         self.statistics.add(batch)?;
         self.put(SegmentKind::Loaded, batch).await
     }
@@ -190,8 +183,27 @@ impl<'a> Load<'a> {
         }
         self.wait_for_replicas(0).await?;
         let rows = self.statistics.rows();
-        Ok(Written { rows, segments: self.segments, statistics: (rows > 0).then_some(self.statistics) })
+        let statistics = (rows > 0).then_some(self.statistics);
+        Ok(Written { rows, segments: self.segments, statistics, ..Written::default() })
     }
+}
+
+/// The new rows of a batch as `Sink::Write` takes it. If it has changes, also its deletions, as a vector stores them.
+pub(crate) fn split_changes(table: &Table, batch: &RecordBatch) -> Result<(RecordBatch, Option<RecordBatch>)> {
+    let width = table.columns.len();
+    if batch.num_columns() == width {
+        return Ok((batch.clone(), None));
+    }
+    let deleted = filter_record_batch(batch, &is_not_null(batch.column(width))?)?;
+    let hashes = Int64Array::from_iter_values(row_hashes(table, &deleted).into_iter().map(|hash| hash as i64));
+    let vector = vec![deleted.column(width).clone(), deleted.column(width + 1).clone(), Arc::new(hashes)];
+    let rows = filter_record_batch(&batch.project(&Vec::from_iter(0..width))?, batch.column(width + 2).as_boolean())?;
+    Ok((rows, Some(RecordBatch::try_new(schema_of([Type::BigInt; 3]), vector)?)))
+}
+
+pub(crate) fn check_rows(table: &Table, batch: &RecordBatch) -> Result<()> {
+    check_not_null(table, batch)?;
+    expression::check_row_lengths(batch.columns())
 }
 
 fn check_not_null(table: &Table, batch: &RecordBatch) -> Result<()> {

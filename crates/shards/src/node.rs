@@ -18,6 +18,7 @@ use tokio::{
 use transport::{Service, Transport};
 
 use crate::{
+    inlined::Inlining,
     pacing::Backlog,
     piece::{NO_HASHES, deletions_within, narrowed, request_for, stored_columns, widen},
     place::{FileId, fingerprint},
@@ -49,6 +50,7 @@ pub(crate) struct StorageNode {
     pub transport: Transport,
     pub disk: Disk,
     pub statistics: Statistics,
+    pub inlining: Inlining,
     /// A fetch holds the lock that its segment falls on, so that the scans that miss one file fetch it once.
     pub fetching: [tokio::sync::Mutex<()>; FETCHES],
     /// The files that a scan could neither read nor fetch, until the catalog has heard of those that are bad.
@@ -84,6 +86,7 @@ impl Shards {
         let account = governor.account();
         let node = Arc::new(StorageNode {
             me: catalog.me(),
+            inlining: Inlining::new(&catalog, &account),
             catalog,
             transport,
             disk: Disk::open(dir)?,
@@ -133,7 +136,14 @@ impl Shards {
             shards = vec![snapshot.home_shard(table.id).id];
         }
 
-        self.scan_in_windows(snapshot.clone(), table, shards, request, workers, account).await
+        let (request, inlined) = self.scan_inlined(snapshot, &table, &shards, request, account).await?;
+        let (mut streams, groups) =
+            self.scan_in_windows(snapshot.clone(), table, shards, request, workers, account).await?;
+        if let Some(inlined) = inlined {
+            let last = futures::stream::iter(streams.pop()).flatten();
+            streams.push(last.chain(inlined).boxed());
+        }
+        Ok((streams, groups))
     }
 
     /// A statement does without these nodes, so its writes should not wait long for them either.

@@ -83,7 +83,22 @@ impl Shards {
     /// The row count is exact at the snapshot's version. The rest is as last published, and takes no network.
     pub fn table_stats(&self, snapshot: &Snapshot, table: TableId) -> Arc<TableStats> {
         let rows = snapshot.rows(table);
-        let published = snapshot.stats_version(table).and_then(|version| {
+        match self.published(snapshot, table) {
+            Some(stats) if stats.rows == rows => stats,
+            Some(stats) if stats.rows > 0 => Arc::new(scaled(&stats, rows)),
+            _ => Arc::new(TableStats { rows, ..TableStats::default() }),
+        }
+    }
+
+    /// Whether so many new rows are a material share, both of the table and of the rows that its statistics have seen.
+    pub(crate) fn changes_statistics(&self, latest: &Snapshot, table: TableId, rows: u64) -> bool {
+        let is_material_in = |all: u64| rows > 0 && rows * MATERIAL_ONE_IN >= all + rows;
+        let seen = || self.published(latest, table).map_or(0, |stats| stats.rows);
+        unless_late(|| is_material_in(latest.rows(table)) && is_material_in(seen())).unwrap_or(false)
+    }
+
+    fn published(&self, snapshot: &Snapshot, table: TableId) -> Option<Arc<TableStats>> {
+        snapshot.stats_version(table).and_then(|version| {
             let types = column_types(snapshot, table);
             let finish = |mut rows: Collector| {
                 rows.fit(&types);
@@ -100,12 +115,7 @@ impl Shards {
                 Ok::<_, ()>((Arc::new(stats), bytes))
             };
             self.0.statistics.decoded.get_or_make((table, version, types.clone()), decode).ok()
-        });
-        match published {
-            Some(stats) if stats.rows == rows => stats,
-            Some(stats) if stats.rows > 0 => Arc::new(scaled(&stats, rows)),
-            _ => Arc::new(TableStats { rows, ..TableStats::default() }),
-        }
+        })
     }
 
     /// Replaces the table's statistics, as ANALYZE does with those of all its rows.
@@ -119,10 +129,7 @@ impl Shards {
     pub(crate) async fn report_load(&self, table: TableId, version: Version, rows: Collector) {
         let Ok(permit) = self.0.statistics.reports.clone().try_acquire_owned() else { return };
         let (shards, latest) = (self.clone(), self.0.catalog.latest());
-        // The table's size may be on a disk that hangs.
-        let ends = Instant::now() + PUBLISH_WAIT;
-        let is_in_time = move || if Instant::now() < ends { Ok(()) } else { Err(Error::internal("it is too late")) };
-        let stored = interrupt::watched(is_in_time, || Ok(latest.rows(table)));
+        let stored = unless_late(|| latest.rows(table));
         let is_material = stored.is_ok_and(|stored| rows.rows() * MATERIAL_ONE_IN >= stored);
         let report = memory::spawn(TheNode, async move {
             let _permit = permit;
@@ -205,6 +212,13 @@ impl Shards {
         }
         self.publish_statistics(table, rows).await
     }
+}
+
+/// For a read of the catalog, which may be on a disk that hangs.
+fn unless_late<T>(read: impl FnOnce() -> T) -> Result<T> {
+    let ends = Instant::now() + PUBLISH_WAIT;
+    let is_in_time = move || if Instant::now() < ends { Ok(()) } else { Err(Error::internal("it is too late")) };
+    interrupt::watched(is_in_time, || Ok(read()))
 }
 
 fn column_types(snapshot: &Snapshot, table: TableId) -> Vec<Type> {

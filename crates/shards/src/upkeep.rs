@@ -33,6 +33,8 @@ pub struct Policy {
     pub bytes_per_second: u64,
     /// The rest between two readings of all its files.
     pub scrub_every: Duration,
+    /// A commit of up to this much writes no file.
+    pub inline_bytes: usize,
 }
 
 pub(crate) fn start(node: &Arc<StorageNode>) {
@@ -75,6 +77,9 @@ impl Shards {
     pub async fn start_keeping(&self, policy: Policy, background: &Handle) {
         self.check_names().await;
         self.0.has_reported_losses.store(true, Ordering::SeqCst);
+        self.0.inlining.limit_bytes.store(policy.inline_bytes, Ordering::Relaxed);
+        // Commits wait for a flush that falls behind, so it does not give way to queries as other upkeep does.
+        memory::spawn_on(&self.0.workers, TheNode, self.clone().flush_tables());
         memory::spawn(TheNode, self.clone().watch_replicas(policy));
         memory::spawn_on(background, TheNode, self.clone().work_on_replicas(policy));
     }

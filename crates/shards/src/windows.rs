@@ -47,13 +47,13 @@ impl Shards {
         snapshot: Arc<Snapshot>,
         table: Arc<Table>,
         shards: Vec<ShardId>,
-        request: ScanRequest,
+        request: Arc<ScanRequest>,
         workers: usize,
         account: &Account,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
         let progress = Arc::new(Groups::new(shards.len()));
         let mut windows = self.clone().windows(snapshot.clone(), table.clone(), shards, account.clone());
-        let (node, request, account) = (self.clone(), Arc::new(request), account.clone());
+        let (node, account) = (self.clone(), account.clone());
         let open = move |Window { listed, live, .. }| {
             let mut reservation = account.reservation();
             let listed_bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len());

@@ -10,19 +10,25 @@ use storage::NewFile;
 use timeouts::{STALL_LIMIT, STRAGGLER_WAIT};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Shards, gate, load::Load, pacing::Unconfirmed, place::FileId, stand_in::time_after_majority_failed};
+use crate::{Kept, Shards, gate, load::Load, pacing::Unconfirmed, place::FileId, stand_in::time_after_majority_failed};
 
-/// What a write has made durable. It travels up the query's tree.
+/// What a write has made durable, and what it has kept for its commit's record. It travels up the query's tree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Written {
     pub rows: u64,
     pub segments: Vec<Segment>,
     pub statistics: Option<Collector>,
+    pub kept: Kept,
 }
 
 impl Written {
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty() && self.kept.is_empty()
+    }
+
     pub fn deleted_rows(&self) -> u64 {
-        self.segments.iter().filter(|segment| segment.kind == SegmentKind::Deletions).map(|vector| vector.rows).sum()
+        let vectors = self.segments.iter().filter(|segment| segment.kind == SegmentKind::Deletions);
+        vectors.map(|vector| vector.rows).sum::<u64>() + self.kept.tally().deleted
     }
 
     /// Gives the new rows their ids, which follow those of the intent's `earlier` rows.
@@ -32,11 +38,13 @@ impl Written {
             segment.ids = RowIds { first: id(*earlier), last: id(*earlier + segment.rows - 1) };
             *earlier += segment.rows;
         }
+        self.kept.number_rows(earlier);
     }
 
     pub fn merge(&mut self, other: Self) {
         self.rows += other.rows;
         self.segments.extend(other.segments);
+        self.kept.merge(other.kept);
         match (&mut self.statistics, other.statistics) {
             (Some(ours), Some(theirs)) => ours.merge(theirs),
             (ours, theirs) => *ours = ours.take().or(theirs),

@@ -62,6 +62,15 @@ fn random_faults_with_a_clone() {
     Runner::new(0..16).expect_no_failure(|seed, root| run_with(seed, root, Chaos::strike_with_a_clone));
 }
 
+/// The lower limits make some statements write files, and some transactions spill, so both kinds of deletion meet.
+#[test]
+fn random_faults_with_inlined_commits() {
+    Runner::new(0..48).expect_no_failure(|seed, root| {
+        let inline_bytes = [256 << 10, 2000, 600, 256 << 10, 100][seed as usize % 5];
+        run_on(Cluster::found_inlining(seed, root, machines_for(seed), inline_bytes), Chaos::strike_after_a_burst)
+    });
+}
+
 #[test]
 fn a_seed_gives_the_same_run_every_time() {
     let runner = Runner::new(0..4);
@@ -85,7 +94,14 @@ fn run(seed: u64, root: &Path) {
 }
 
 fn run_with(seed: u64, root: &Path, strike: fn(&mut Chaos)) {
-    let mut cluster = Cluster::found(seed, root, [3, 3, 4, 5, 5, 6][seed as usize % 6]);
+    run_on(Cluster::found(seed, root, machines_for(seed)), strike);
+}
+
+fn machines_for(seed: u64) -> usize {
+    [3, 3, 4, 5, 5, 6][seed as usize % 6]
+}
+
+fn run_on(mut cluster: Cluster, strike: fn(&mut Chaos)) {
     let history = History::start(&mut cluster);
     let forgetful = *cluster.machines().choose(&mut cluster.random).unwrap();
     let forgetting = match cluster.random.random_bool(0.7) {
@@ -143,6 +159,18 @@ impl Chaos {
             let send = if writes { write } else { History::read };
             self.unanswered.push((machine, writes, send(&mut self.history, &mut self.cluster, machine)));
         }
+    }
+
+    /// Only a node that commits often opens intents ahead. And new machines bring moves and splits.
+    fn strike_after_a_burst(&mut self) {
+        for _ in 0..*[0, 0, 24].choose(&mut self.cluster.random).unwrap() {
+            self.load_for(Duration::from_millis(1));
+        }
+        if self.cluster.machines().len() < MAX_MACHINES && self.cluster.random.random_bool(0.1) {
+            let new = self.cluster.add_machine();
+            self.cluster.start(new);
+        }
+        self.strike();
     }
 
     fn strike_or_hang_a_disk(&mut self) {

@@ -39,10 +39,12 @@ impl<'a> GroupReader<'a> {
         }
         let mut open = Vec::new();
         for condition in &request.conditions {
-            match condition
-                .test
-                .holds(&|position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds))
-            {
+            let bounds = |position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds);
+            let holds = match &condition.check {
+                Check::Ids(filter) => filter.holds(file, group),
+                _ => condition.test.holds(&bounds),
+            };
+            match holds {
                 Holds::Never => return Ok(None),
                 Holds::Perhaps => open.push((condition, None)),
                 Holds::Always => {}
@@ -105,6 +107,10 @@ impl<'a> GroupReader<'a> {
         let all = Selection::new(selection.range.clone(), None);
         let on_all_rows = |passed: BooleanBuffer| selection.mask.as_ref().map_or(passed.clone(), |mask| mask & &passed);
 
+        if let (Check::Ids(filter), model::SegmentKind::Loaded) = (&condition.check, self.file.kind) {
+            let position = self.group.first_row + selection.range.start as u64;
+            return Ok(on_all_rows(filter.passes_run(self.file, position, all.rows)));
+        }
         if let (Check::Expr(compiled), &[input], false) = (&condition.check, &condition.inputs[..], condition.guarded)
             && let Some(chunk) = &mut self.chunks[input]
             && let Some(dictionary) = chunk.dictionary_of_all_rows(source)?
@@ -128,6 +134,10 @@ impl<'a> GroupReader<'a> {
             (Check::Expr(compiled), None) => Ok(on_all_rows(compiled.select(&batch)?.values().clone())),
             (Check::Expr(compiled), Some(picked)) => {
                 Ok(mask_of(all.rows, compiled.select(&batch)?.values().set_indices().map(|at| picked[at])))
+            }
+            (Check::Ids(filter), None) => Ok(on_all_rows(filter.passes(&batch))),
+            (Check::Ids(filter), Some(picked)) => {
+                Ok(mask_of(all.rows, filter.passes(&batch).set_indices().map(|at| picked[at])))
             }
             (Check::RuntimeFilter(runtime_filter, backoff), picked) => {
                 let passed = runtime_filter(batch.columns());

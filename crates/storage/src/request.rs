@@ -45,6 +45,7 @@ pub(crate) struct Condition {
 pub(crate) enum Check {
     Expr(Compiled),
     RuntimeFilter(RuntimeFilter, Backoff),
+    Ids(Arc<crate::IdFilter>),
 }
 
 /// For how many more rows a runtime filter is skipped.

@@ -1,4 +1,5 @@
 mod files;
+mod recent;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -50,6 +51,7 @@ pub struct Mirror {
     collected: Version,
     /// As the leader last gave them. The feed does not carry them.
     pub last_intents: Intents,
+    pub recent: recent::Recent,
 }
 
 /// An update that has not come whole. Its ended records, objects and listings are in the store already, where they
@@ -83,6 +85,7 @@ impl Mirror {
             unfollowed,
             collected,
             last_intents: Intents::default(),
+            recent: Default::default(),
         }
     }
 
@@ -156,6 +159,7 @@ impl Mirror {
             self.arriving = Some(Arriving { cursor: update.cursor, ..arriving });
             return;
         }
+        let since = self.version();
         if let Some(store) = arriving.new_store {
             (self.former_replicas, self.manifests, self.snapshots, self.unfollowed, self.collected) =
                 Default::default();
@@ -169,6 +173,8 @@ impl Mirror {
         self.records.version = update.version;
         let followed = mem::replace(&mut self.manifests, update.manifests.into_iter().map(|(id, _)| id).collect());
         self.unfollowed.extend(followed.into_iter().filter(|manifest| !self.manifests.contains(manifest)));
+        let ranges = self.records.hashes_on(self.me, self.manifests.iter().copied());
+        self.recent.extend((since, update.version), ranges, update.inlined);
         self.forget_below(arriving.gc_watermark);
     }
 
@@ -176,6 +182,7 @@ impl Mirror {
         self.records.gc_watermark = gc_watermark.max(self.records.gc_watermark);
         self.former_replicas.retain(|_, until| *until > self.records.gc_watermark);
         self.snapshots.retain(|snapshot| snapshot.version() >= gc_watermark);
+        self.recent.forget_through(gc_watermark);
     }
 
     /// Having heard nothing of a version never counts as "nothing has changed".

@@ -8,7 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use catalog_state::{
-    IntentId, Member, Segment, SegmentId, User,
+    Inlined, IntentId, Member, Segment, SegmentId, Unflushed, User,
+    inlined::home_hash,
     member::Started,
     quorum,
     records::{Entry, Key, Layout, Record, Records, Size},
@@ -21,7 +22,7 @@ use catalog_state::{
 };
 use model::{
     ClusterVersion, CounterId, FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version,
-    View, hash::remix, temporary::is_temporary,
+    View, temporary::is_temporary,
 };
 
 use crate::store::{Reader, Store, or_stop};
@@ -49,13 +50,14 @@ pub struct Snapshot {
     uncommitted: BTreeMap<TableId, Uncommitted>,
 }
 
-/// What an open transaction has done to one table's segments.
+/// What an open transaction has done to one table's rows.
 #[derive(Clone, Default)]
 pub struct Uncommitted {
     /// None of the committed segments count any more.
     is_cleared: bool,
     removed: BTreeSet<SegmentId>,
     added: BTreeMap<ManifestId, Vec<Segment>>,
+    inlined: Vec<Arc<Inlined>>,
 }
 
 /// The part that grows with the cluster and seldom changes, which successive snapshots share.
@@ -231,17 +233,42 @@ impl Snapshot {
         self.users.0.iter()
     }
 
-    /// Exact, like `bytes`: both are sums over the table's segments.
+    /// Exact, like `bytes`: both are sums over the table's segments and its inlined commits.
     pub fn rows(&self, table: TableId) -> u64 {
         let size = self.size(table);
         (size.stored_rows as i64 - size.deleted_rows as i64 + size.correction_rows).max(0) as u64
     }
 
+    /// With the table's inlined commits, which count for no segments.
     pub fn size(&self, table: TableId) -> Size {
+        let (size, unflushed) = (self.size_of_segments(table), self.unflushed(table).unwrap_or_default());
+        let tally = self.own_inlined(table).iter().fold(unflushed.tally, |sum, own| sum + own.tally());
+        Size {
+            stored_rows: size.stored_rows + tally.rows,
+            deleted_rows: size.deleted_rows + tally.deleted,
+            bytes: size.bytes + tally.bytes,
+            written: size.written.max(unflushed.written),
+            ..size
+        }
+    }
+
+    fn size_of_segments(&self, table: TableId) -> Size {
         self.read(|objects| objects.size(table)).unwrap_or_default()
     }
 
-    /// The size of the table's segments, each counted once.
+    /// The committed rows and deletions of the table that are in no segment.
+    pub fn unflushed(&self, table: TableId) -> Option<Unflushed> {
+        self.read(|objects| objects.unflushed(table))
+    }
+
+    pub fn all_unflushed(&self) -> impl Iterator<Item = (TableId, Unflushed)> {
+        self.all(Kind::Unflushed).filter_map(|found| match found {
+            (ObjectKey::Unflushed(table), Object::Unflushed(unflushed)) => Some((table, unflushed)),
+            _ => None,
+        })
+    }
+
+    /// The size of the table's segments and inlined rows, each counted once.
     pub fn bytes(&self, table: TableId) -> u64 {
         self.size(table).bytes
     }
@@ -319,9 +346,16 @@ impl Snapshot {
         &shards[shards.partition_point(|shard| shard.start <= hash) - 1]
     }
 
+    /// The lowest and the highest key hash of the shard.
+    pub fn hashes_of(&self, shard: &Shard) -> (u64, u64) {
+        let shards = &self.shard_map().shards;
+        let next = shards.get(shards.partition_point(|other| other.start <= shard.start));
+        (shard.start, next.map_or(u64::MAX, |next| next.start - 1))
+    }
+
     /// Stands for the key hash of all of a replicated table's rows.
     pub fn home_hash(table: TableId) -> u64 {
-        remix(table.0.into(), 0)
+        home_hash(table)
     }
 
     /// The shard that keeps a replicated table's segments.

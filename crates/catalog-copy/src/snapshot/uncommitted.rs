@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use catalog_state::{
-    Change, Segment, SegmentId,
+    Change, Inlined, Segment, SegmentId,
     change::{name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
     segment::ManifestId,
     state::{
@@ -10,7 +10,7 @@ use catalog_state::{
     },
 };
 use itertools::Itertools;
-use model::{FullName, Result, Table, TableId};
+use model::{FullName, Result, SegmentKind, Table, TableId};
 
 use super::{Snapshot, Uncommitted};
 
@@ -92,7 +92,7 @@ impl Snapshot {
             Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {
                 for segments in segments.chunk_by(|one, next| one.table == next.table) {
                     let table = self.table_by_id(segments[0].table).ok_or_else(table_dropped)?;
-                    let mut size = self.size(table.id);
+                    let mut size = self.size_of_segments(table.id);
                     let added = &mut self.uncommitted.entry(table.id).or_default().added;
                     for segment in segments {
                         size.count(segment, 1);
@@ -105,7 +105,10 @@ impl Snapshot {
                 self.table_by_id(*table).ok_or_else(table_dropped)?;
                 self.uncommitted.entry(*table).or_default().removed.extend(ids);
             }
-            Change::SetStatistics { .. } | Change::PublishStage => {}
+            Change::Inline { inlined, .. } => {
+                self.uncommitted.entry(inlined.table).or_default().inlined.push(inlined.clone())
+            }
+            Change::SetStatistics { .. } | Change::PublishStage | Change::Flush { .. } => {}
             Change::User(change) => {
                 let user = change.outcome(&self.users)?;
                 Arc::make_mut(&mut self.users).replace(change.name(), user);
@@ -128,9 +131,21 @@ impl Snapshot {
     fn clear(&mut self, id: TableId) -> Result<Arc<Table>> {
         let table = self.table_by_id(id).ok_or_else(table_dropped)?;
         self.overlay.remove(ObjectKey::Size(id));
+        self.overlay.remove(ObjectKey::Unflushed(id));
         self.overlay.remove(ObjectKey::Statistics(id));
         self.uncommitted.insert(id, Uncommitted { is_cleared: true, ..Uncommitted::default() });
         Ok(table)
+    }
+
+    /// What its transaction has written to the table without files.
+    pub fn own_inlined(&self, table: TableId) -> &[Arc<Inlined>] {
+        self.uncommitted.get(&table).map_or(&[], |changed| &changed.inlined)
+    }
+
+    /// Whether its transaction has written deletion vectors for the table.
+    pub fn has_own_vectors(&self, table: TableId) -> bool {
+        let added = self.uncommitted.get(&table).into_iter().flat_map(|changed| changed.added.values());
+        added.flatten().any(|segment| segment.kind == SegmentKind::Deletions)
     }
 
     /// False if it is plain without looking at a manifest that no committed segment of the table counts.

@@ -4,20 +4,24 @@ use std::{
     sync::Arc,
 };
 
-use model::{Error, FullName, Replica, Result, ShardId, SqlState, Table, TableId, Version};
+use model::{
+    ClusterVersion, Error, FullName, Replica, Result, SegmentKind, ShardId, SqlState, Table, TableId, Version,
+};
 
 use super::{
     Changes, Fault, counters, definitions,
     draft::Draft,
     feed::too_old,
+    inlined,
+    log::{self, Logged},
     manifests::{self, Edit},
-    objects::{self, NEWEST, Object, ObjectKey, Objects},
+    objects::{self, NEWEST, Object, ObjectKey, Objects, Overlay},
     premises, removals,
     rows::Rows,
     stages,
 };
 use crate::{
-    Change, IntentId, Overlaps, Segment, SegmentId, TextDigest,
+    Change, Inlined, IntentId, Limits, Overlaps, Segment, SegmentId, TextDigest,
     change::{concurrent_update, conflict, dropped_meanwhile, table_dropped},
     quorum,
     records::{Records, Size},
@@ -27,6 +31,7 @@ use crate::{
 /// A commit being checked.
 pub(super) struct Commit<'a> {
     base: &'a Records,
+    limits: &'static Limits,
     intent: IntentId,
     /// The one that it is a piece of.
     pub stage: Option<IntentId>,
@@ -38,7 +43,7 @@ pub(super) struct Commit<'a> {
     cleared: BTreeSet<TableId>,
     /// The draft does not show these if it has made others of their names.
     pub dropped_views: BTreeSet<FullName>,
-    /// A compaction or a cut, which leaves the rows as they are.
+    /// A compaction, a cut or a flush, which leaves the rows as they are.
     is_upkeep: bool,
     /// Then the rows of what it adds need not equal those that are listed for what it removes.
     replaces_part: bool,
@@ -55,13 +60,16 @@ pub(super) struct Commit<'a> {
     /// `removals`, and where it is itself.
     uncompared: Vec<(usize, usize)>,
     checked: Version,
+    /// This is the pass that writes, which need not compare anything again.
+    has_passed: bool,
 }
 
 impl<'base> Commit<'base> {
-    pub fn new(base: &'base Records, intent: IntentId) -> Self {
+    pub fn new(base: &'base Records, limits: &'static Limits, intent: IntentId) -> Self {
         let (draft, named, cleared, dropped_views) = Default::default();
         Self {
             base,
+            limits,
             intent,
             stage: None,
             owner: None,
@@ -78,12 +86,14 @@ impl<'base> Commit<'base> {
             starts: BTreeMap::new(),
             uncompared: Vec::new(),
             checked: Version(0),
+            has_passed: false,
         }
     }
 
     /// For the pass that writes, which knows from its first change on what the check has found the commit to be.
     pub fn start_over(self) -> Self {
-        Self { is_upkeep: self.is_upkeep, replaces_part: self.replaces_part, ..Self::new(self.base, self.intent) }
+        let Self { base, limits, intent, is_upkeep, replaces_part, .. } = self;
+        Self { is_upkeep, replaces_part, has_passed: true, ..Self::new(base, limits, intent) }
     }
 
     /// Hands the edits of manifests to `write`, and keeps the rest in the draft.
@@ -95,11 +105,13 @@ impl<'base> Commit<'base> {
     ) -> Result<(), Fault> {
         for index in 0..=changes.earlier_parts {
             for change in changes.part(rows, self.intent, index)? {
-                self.is_upkeep |= matches!(change, Change::RemoveSegments { .. });
+                self.is_upkeep |= matches!(change, Change::RemoveSegments { .. } | Change::Flush { .. });
                 self.add(rows, change)?;
             }
             self.draft.edits.drain(..).try_for_each(|edit| write(rows, edit))?;
         }
+        let version = self.version();
+        inlined::note_vectors(rows, &mut self.draft, version)?;
         counters::drop_unused(rows, &mut self.draft.objects)?;
         stages::mark(rows, &mut self.draft, self.stage)
     }
@@ -135,8 +147,7 @@ impl<'base> Commit<'base> {
                 self.draft.objects.alter_table(&old, table);
             }
             Change::ReplaceTable { old, new, read } => {
-                let committed = objects::entry(rows, &ObjectKey::Size(old), NEWEST)?;
-                if matches!(committed, Some((.., Some(Object::Size(size)))) if size.written > read) {
+                if Overlay::default().over(rows, NEWEST).written(old)? > read {
                     let message = format!("table \"{}\" was written to while it was redistributed", new.full_name());
                     return Err(conflict(&message).into());
                 }
@@ -144,7 +155,7 @@ impl<'base> Commit<'base> {
                 definitions::create_table(rows, &mut self.draft.objects, new)?;
             }
             Change::DropTable(table) => self.drop_table(rows, table)?,
-            Change::Truncate(table) => self.clear(&*self.table(rows, table)?),
+            Change::Truncate(table) => self.clear(rows, &*self.table(rows, table)?)?,
             Change::CreateView { view, replace } => {
                 definitions::claim_name(&self.objects(rows), &view.name, replace)?;
                 self.draft.objects.put(ObjectKey::View(view.name.clone()), Object::View(view));
@@ -186,6 +197,10 @@ impl<'base> Commit<'base> {
                 self.has_removed = true;
                 ids.into_iter().try_for_each(|id| self.remove_segment(rows, table, shard, id))?
             }
+            Change::Inline { inlined, checked } => self.inline(rows, inlined, checked)?,
+            Change::Flush { table, after, through, tally } => {
+                inlined::flush(rows, &mut self.draft, table, (after, through), tally)?
+            }
             Change::SetStatistics { table, statistics } => {
                 if self.objects(rows).table(table)?.is_some() {
                     self.draft.objects.put(ObjectKey::Statistics(table), Object::Statistics(statistics));
@@ -206,7 +221,7 @@ impl<'base> Commit<'base> {
 
     pub fn drop_table(&mut self, rows: &Rows, id: TableId) -> Result<(), Fault> {
         let table = self.table(rows, id)?;
-        self.clear(&table);
+        self.clear(rows, &table)?;
         self.draft.objects.drop_table(&table);
         Ok(())
     }
@@ -231,7 +246,7 @@ impl<'base> Commit<'base> {
         Ok(ManifestId::of(self.last_table.insert(table), shard))
     }
 
-    fn clear(&mut self, table: &Table) {
+    fn clear(&mut self, rows: &Rows, table: &Table) -> Result<(), Fault> {
         let mut manifests: Vec<_> =
             self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
         manifests.dedup();
@@ -240,6 +255,36 @@ impl<'base> Commit<'base> {
         self.draft.objects.put(ObjectKey::Size(id), Object::Size(emptied));
         self.draft.objects.remove(ObjectKey::Statistics(id));
         self.cleared.insert(id);
+        inlined::clear(rows, &mut self.draft, id)
+    }
+
+    fn inline(&mut self, rows: &Rows, inlined: Arc<Inlined>, checked: Version) -> Result<(), Fault> {
+        let (table, version) = (self.table(rows, inlined.table)?.id, self.version());
+        if inlined.write != self.intent.0 || inlined.is_empty() {
+            return Err(Error::internal(format!("write {} may not inline these rows", self.intent)).into());
+        }
+        if !inlined.deleted.is_empty() && checked < self.base.gc_watermark {
+            return Err(too_old(checked).into());
+        }
+        if !inlined.deleted.is_empty() && self.must_compare(table) {
+            log::compare_deleted(rows, table, &inlined.deleted, checked)?;
+        }
+        self.log(table, |logged| {
+            logged.write = logged.write.or((!inlined.rows.is_empty()).then_some(inlined.write));
+            logged.deleted.extend(&inlined.deleted);
+        });
+        inlined::add(rows, &mut self.draft, version, inlined, self.limits)
+    }
+
+    /// In a table that the writer has emptied, it can have deleted only its own rows.
+    fn must_compare(&self, table: TableId) -> bool {
+        !self.has_passed && !self.is_upkeep && !self.cleared.contains(&table)
+    }
+
+    fn log(&mut self, table: TableId, note: impl FnOnce(&mut Logged)) {
+        if !self.is_upkeep && self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V3) {
+            note(self.draft.logged.entry(table).or_default());
+        }
     }
 
     fn add_segment(&mut self, rows: &Rows, mut segment: Segment) -> Result<(), Fault> {
@@ -247,6 +292,9 @@ impl<'base> Commit<'base> {
         let manifest = self.manifest(rows, segment.table, segment.shard)?;
         self.check_segment(manifest, &mut segment)?;
         self.count(rows, &segment, 1)?;
+        if segment.kind != SegmentKind::Deletions {
+            self.log(segment.table, |logged| logged.write = Some(segment.id.intent.0));
+        }
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())
     }
@@ -317,6 +365,12 @@ impl<'base> Commit<'base> {
             return Err(too_old(checked).into());
         }
         vectors.iter().try_for_each(|vector| self.add_segment(rows, vector.clone()))?;
+        for vectors in vectors.chunk_by(|one, next| one.table == next.table) {
+            self.log(vectors[0].table, |logged| logged.has_vectors = true);
+            if self.must_compare(vectors[0].table) {
+                log::compare_vectors(rows, vectors, checked)?;
+            }
+        }
         let change = self.draft.removals.len();
         // In a table that the writer has emptied, it can have deleted only its own rows.
         let shared = (change..).zip(&vectors).filter(|(_, ours)| !self.cleared.contains(&ours.table));
@@ -349,7 +403,7 @@ impl<'base> Commit<'base> {
                 return Err(concurrent_update().into());
             }
         }
-        Err(Error::new(SqlState::UNCHECKED_DELETIONS, "others have changed rows nearby").into())
+        Err(log::unchecked().into())
     }
 
     fn remove_segment(&mut self, rows: &Rows, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {

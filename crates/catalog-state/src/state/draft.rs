@@ -1,8 +1,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use model::{ClusterVersion, Lineage, NodeId, ShardId};
+use model::{ClusterVersion, Lineage, NodeId, ShardId, TableId};
 
-use super::{manifests::Edit, objects::Overlay};
+use super::{inlined, log::Logged, manifests::Edit, objects::Overlay};
 use crate::{
     Member, Segment, User,
     member::Started,
@@ -16,6 +16,8 @@ pub struct Draft {
     pub objects: Overlay,
     pub edits: Vec<Edit>,
     pub removals: Vec<Segment>,
+    pub inlined: inlined::Edits,
+    pub logged: BTreeMap<TableId, Logged>,
 }
 
 impl Draft {

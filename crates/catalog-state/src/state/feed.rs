@@ -10,13 +10,14 @@ use model::{Error, NodeId, Result, SqlState, TableId, Version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    State, ended,
+    State, ended, inlined,
     manifests::{self, Touch},
     objects::{self, Object, ObjectEntry, ObjectKey},
     rows::{ReadRows, Space},
 };
 use crate::{
-    Limits, Segment, SegmentId,
+    Inlined, KeyHash, Limits, Segment, SegmentId,
+    inlined::home_hash,
     records::{Ended, Entry, Key, Record, Records},
     segment::{Listing, ManifestId},
 };
@@ -45,6 +46,9 @@ pub struct Update {
     pub objects: Vec<ObjectEntry>,
     /// Every manifest that the node should follow, with listings that it lacks.
     pub manifests: Vec<(ManifestId, Vec<Listing>)>,
+    /// What the inlined commits since the position did to replicated tables, and within `Records::hashes_on` the node.
+    /// None if they are left out, as from an update that is too large for one piece.
+    pub inlined: Option<Vec<(Version, Inlined)>>,
     /// None in the last piece.
     pub cursor: Option<Cursor>,
 }
@@ -144,7 +148,38 @@ impl State {
             }
             (piece.cursor.source, piece.cursor.row) = (piece.cursor.source + 1, Vec::new());
         }
-        Ok(piece.update)
+        let mut update = piece.update;
+        if !update.afresh && position.cursor.is_none() {
+            update.inlined = self.inlined_for(rows, node, position.version, &update, piece_bytes)?;
+        }
+        Ok(update)
+    }
+
+    fn inlined_for(
+        &self,
+        rows: &impl ReadRows,
+        node: NodeId,
+        since: Version,
+        update: &Update,
+        piece_bytes: usize,
+    ) -> io::Result<Option<Vec<(Version, Inlined)>>> {
+        let table = |(key, ..): &ObjectEntry| if let ObjectKey::Unflushed(table) = key { Some(*table) } else { None };
+        let ranges = self.records.hashes_on(node, update.manifests.iter().map(|(manifest, _)| *manifest));
+        let (mut commits, mut bytes) = (Vec::new(), 0);
+        for table in BTreeSet::from_iter(update.objects.iter().filter_map(table)) {
+            let home = KeyHash::new(home_hash(table));
+            for commit in inlined::between(rows, table, since, update.version)? {
+                let (version, whole) = commit?;
+                let part = whole.part(|hash| hash == home || ranges.iter().any(|&range| hash.is_within(range)));
+                let Some(part) = part else { continue };
+                if bytes > piece_bytes {
+                    return Ok(None);
+                }
+                bytes += part.tally().bytes as usize;
+                commits.push((version, part));
+            }
+        }
+        Ok(Some(commits))
     }
 
     fn followed(

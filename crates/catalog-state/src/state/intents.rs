@@ -22,6 +22,11 @@ pub(super) const DROPPED_AT_ONCE: usize = 64;
 /// A writer that lost the answer to its commit asks again within seconds, long before this many more writes have begun.
 pub const REMEMBERED_OUTCOMES: u64 = 1 << 16;
 
+/// Whether a commit was refused only for now. Its writer can do what the refusal asks for, and commit again.
+pub fn leaves_intent_open(refusal: &Error) -> bool {
+    [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS, SqlState::TOO_MUCH_INLINED].contains(&refusal.state)
+}
+
 impl State {
     pub(super) fn begin_write(&mut self, rows: &mut Rows) -> io::Result<IntentId> {
         self.settle(rows)?;
@@ -41,7 +46,7 @@ impl State {
                 || Err(Error::new(SqlState::COMPLETION_UNKNOWN, "the outcome of this write is no longer known"));
             return Ok(rows.read::<Outcome>(&Space::Outcome.key([intent.0]))?.unwrap_or_else(forgotten)?);
         }
-        let mut check = Commit::new(&self.records, intent);
+        let mut check = Commit::new(&self.records, self.limits, intent);
         let added = check.add_all(rows, changes, |_, _| Ok(()));
         // The deletions came before any change that was refused, so their refusal goes first.
         let checked = check.compare_deletions(rows).and(added).and_then(|()| {
@@ -63,9 +68,7 @@ impl State {
                 self.publish(rows, draft)?;
                 Ok(self.records.version.0)
             }
-            Err(stale) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&stale.state) => {
-                return Err(stale.into());
-            }
+            Err(refusal) if leaves_intent_open(&refusal) => return Err(refusal.into()),
             // The intent ends, or a delayed duplicate of this commit could succeed after its writer reported the failure.
             Err(refusal) => Err(refusal),
         };
@@ -97,7 +100,7 @@ impl State {
         let mut marks = unchanged.over(rows, NEWEST).marks_of(stage).collect::<io::Result<Vec<_>>>()?;
         marks.push(ObjectKey::Stage(stage));
         for marks in marks.chunks(DROPPED_AT_ONCE) {
-            let mut commit = Commit::new(&self.records, stage);
+            let mut commit = Commit::new(&self.records, self.limits, stage);
             for mark in marks {
                 match mark {
                     ObjectKey::Staged(schema, None) => commit.draft.objects.remove(ObjectKey::Schema(schema.clone())),

@@ -10,8 +10,10 @@ mod draft;
 pub mod ended;
 mod fault;
 pub mod feed;
+pub mod inlined;
 pub mod intents;
 pub mod inventory;
+pub mod log;
 pub mod manifests;
 mod members;
 pub mod objects;
@@ -127,6 +129,8 @@ pub enum Command {
         counter: CounterId,
         count: u32,
     },
+    /// Opens so many intents with consecutive ids, and answers with the last.
+    BeginWrites(u32),
 }
 
 /// All of one commit's changes.
@@ -185,6 +189,10 @@ impl State {
             }
             Command::Draw { counter, count } => return self.draw(rows, counter, count),
             Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
+            Command::BeginWrites(count) => {
+                (0..count).try_for_each(|_| self.begin_write(rows).map(drop))?;
+                return Ok(self.ledger.intents.last.0);
+            }
             Command::Commit { intent, changes } => return self.commit(rows, intent, &changes),
             Command::KeepPart(part) => self.keep_part(rows, part)?,
             Command::Return { node, token, incarnation, profile } => {
@@ -225,6 +233,8 @@ impl State {
         self.raise_cluster_version(&mut draft);
         let version = self.next_version();
         removals::record(rows, version, &draft.removals)?;
+        log::record(rows, version, &draft.logged)?;
+        self.counting_inlined(rows, |rows| inlined::record(rows, version, &draft.inlined))?;
         for (key, object) in draft.objects.changes() {
             objects::write(rows, (key.clone(), version, object.clone()))?;
         }
@@ -255,7 +265,18 @@ impl State {
             Ok(())
         })?;
         removals::forget_below(rows, self.records.gc_watermark)?;
+        let gc_watermark = self.records.gc_watermark;
+        log::forget_below(rows, gc_watermark)?;
+        self.counting_inlined(rows, |rows| inlined::forget_below(rows, gc_watermark))?;
         self.end_drains(rows)
+    }
+
+    /// All inlined rows together count as one listing, so that a cluster which has only those is not taken for empty.
+    fn counting_inlined(&mut self, rows: &mut Rows, edit: impl FnOnce(&mut Rows) -> io::Result<()>) -> io::Result<()> {
+        self.ledger.listings -= inlined::stored_bytes(rows)?.min(1);
+        edit(rows)?;
+        self.ledger.listings += inlined::stored_bytes(rows)?.min(1);
+        Ok(())
     }
 }
 

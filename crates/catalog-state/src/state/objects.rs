@@ -13,7 +13,7 @@ use model::{CounterId, FullName, PUBLIC, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space, successor};
-use crate::{IntentId, Size};
+use crate::{IntentId, Size, Unflushed};
 
 /// Reading at this version gives the newest entry of each key.
 pub const NEWEST: Version = Version(u64::MAX);
@@ -36,6 +36,7 @@ pub enum ObjectKey {
     Stage(IntentId),
     SchemaComment(String),
     Counter(CounterId),
+    Unflushed(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +52,7 @@ pub enum Object {
     Stage(IntentId),
     Comment(String),
     Count(u64),
+    Unflushed(Unflushed),
 }
 
 /// From this version on, the key has this object, or none.
@@ -71,6 +73,7 @@ pub enum Kind {
     Stage = 8,
     SchemaComment = 9,
     Counter = 10,
+    Unflushed = 16,
 }
 
 impl ObjectKey {
@@ -85,6 +88,7 @@ impl ObjectKey {
         match self {
             Self::Table(id) => with_id(Kind::Table, id),
             Self::Size(id) => with_id(Kind::Size, id),
+            Self::Unflushed(id) => with_id(Kind::Unflushed, id),
             Self::Statistics(id) => with_id(Kind::Statistics, id),
             Self::View(name) => with_names(Kind::View, &[&name.schema, &name.name]),
             Self::Schema(name) => with_names(Kind::Schema, &[name]),
@@ -257,6 +261,15 @@ impl<R: ReadRows> Objects<'_, R> {
 
     pub fn size(&self, id: TableId) -> io::Result<Option<Size>> {
         Ok(if let Some(Object::Size(size)) = self.get(&ObjectKey::Size(id))? { Some(size) } else { None })
+    }
+
+    pub fn unflushed(&self, id: TableId) -> io::Result<Option<Unflushed>> {
+        Ok(if let Some(Object::Unflushed(it)) = self.get(&ObjectKey::Unflushed(id))? { Some(it) } else { None })
+    }
+
+    /// The last version in which a client added or deleted rows of the table, with files or without.
+    pub fn written(&self, id: TableId) -> io::Result<Version> {
+        Ok(self.size(id)?.unwrap_or_default().written.max(self.unflushed(id)?.unwrap_or_default().written))
     }
 
     pub fn has_schema(&self, name: &str) -> io::Result<bool> {

@@ -11,8 +11,16 @@ use crate::{Premise, change::conflict};
 
 /// A table that is gone passes: whichever change needs it fails, and says why.
 pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<(), Fault> {
+    let table = |id| {
+        let name = objects::last_known(rows, id)?.map_or_else(|| id.to_string(), |it| it.full_name().to_string());
+        Ok::<_, Fault>(format!("table \"{name}\""))
+    };
     let key = match premise {
-        Premise::NotWritten(id) | Premise::NotTruncated(id) => ObjectKey::Size(*id),
+        Premise::NotWritten(id) if Overlay::default().over(rows, NEWEST).written(*id)? > since => {
+            return Err(conflict(&format!("{} was written to by another statement", table(*id)?)).into());
+        }
+        Premise::NotWritten(_) => return Ok(()),
+        Premise::NotTruncated(id) => ObjectKey::Size(*id),
         Premise::NotRenamed(id) => ObjectKey::Table(*id),
         Premise::SameView(name) => ObjectKey::View(name.clone()),
         Premise::SameSchema(name) => ObjectKey::Schema(name.clone()),
@@ -22,14 +30,7 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
     let Some((.., now)) = objects::entry(rows, &key, NEWEST)?.filter(|(_, made, _)| *made > since) else {
         return Ok(());
     };
-    let table = |id| {
-        let name = objects::last_known(rows, id)?.map_or_else(|| id.to_string(), |it| it.full_name().to_string());
-        Ok::<_, Fault>(format!("table \"{name}\""))
-    };
     let broken = match (premise, now) {
-        (Premise::NotWritten(id), Some(Object::Size(size))) if size.written > since => {
-            format!("{} was written to", table(*id)?)
-        }
         (Premise::NotTruncated(id), Some(Object::Size(size))) if size.truncated > since => {
             format!("{} was truncated", table(*id)?)
         }

@@ -30,6 +30,10 @@ pub fn record(rows: &mut Rows, version: Version, removals: &[Segment]) -> io::Re
     if removals.is_empty() { Ok(()) } else { rows.write(&Space::Removal.key([version.0]), &(version, removals)) }
 }
 
+pub fn at(rows: &impl ReadRows, version: Version) -> io::Result<Vec<Segment>> {
+    Ok(rows.read::<(Version, _)>(&Space::Removal.key([version.0]))?.unwrap_or_default().1)
+}
+
 pub fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
     rows.erase_between(&Space::Removal.key([]), &Space::Removal.key([gc_watermark.0 + 1]))
 }

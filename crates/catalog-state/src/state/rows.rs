@@ -58,6 +58,13 @@ pub enum Space {
     Drain = 24,
     /// Its first version, with the bits inverted.
     Epoch = 32,
+    /// Table, version: an inlined commit. Only voters have this and the next three.
+    Inlined = 40,
+    /// Version, index: this version flushed or removed some inlined commits.
+    Retired = 41,
+    InlinedBytes = 42,
+    /// Table, version.
+    Log = 43,
 }
 
 impl Space {

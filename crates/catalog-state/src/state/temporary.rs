@@ -50,11 +50,11 @@ impl State {
             rows.erase(&Space::Outcome.key([owner.0]))?;
         }
         // The schema goes first, so that a snapshot which has it has all of its tables.
-        let mut draft = Commit::new(&self.records, owner).draft;
+        let mut draft = Commit::new(&self.records, self.limits, owner).draft;
         draft.objects.remove(ObjectKey::Schema(schema.clone()));
         self.publish_drops(rows, draft)?;
         for tables in unchanged.over(rows, NEWEST).tables_in(&schema)?.chunks(DROPPED_AT_ONCE) {
-            let mut commit = Commit::new(&self.records, owner);
+            let mut commit = Commit::new(&self.records, self.limits, owner);
             Fault::sort(tables.iter().try_for_each(|&id| commit.drop_table(rows, id)))?.map_err(io::Error::other)?;
             self.publish_drops(rows, commit.draft)?;
         }

@@ -79,6 +79,7 @@ impl Cluster {
             avoided: Vec::new(),
             class: Class::Heavy,
             write,
+            inline_bytes: 0,
             explain: false,
             memory_kib: None,
             seconds_left: 30,

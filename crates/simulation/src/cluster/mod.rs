@@ -33,8 +33,12 @@ const TICK: Duration = Duration::from_millis(10);
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Nodes are given up on early, so that replicas are often on the move.
-const POLICY: Policy =
-    Policy { lost_after: Duration::from_secs(20), bytes_per_second: 1 << 20, scrub_every: Duration::from_secs(60) };
+const POLICY: Policy = Policy {
+    lost_after: Duration::from_secs(20),
+    bytes_per_second: 1 << 20,
+    scrub_every: Duration::from_secs(60),
+    inline_bytes: 0,
+};
 
 /// A supervisor starts a process again this long after it has ended by itself.
 const RESTART_AFTER: Duration = Duration::from_secs(2);
@@ -59,6 +63,7 @@ pub struct Cluster {
     machines: Vec<Machine>,
     root: PathBuf,
     dirs: usize,
+    inline_bytes: usize,
     pub has_clones: bool,
 }
 
@@ -88,8 +93,13 @@ struct SimulatedNode {
 }
 
 impl Cluster {
-    /// A new cluster, with all nodes up.
+    /// A new cluster, with all nodes up. Every write makes files, since it takes those to meet most faults.
     pub fn found(seed: u64, root: &Path, machines: usize) -> Self {
+        Self::found_inlining(seed, root, machines, 0)
+    }
+
+    /// The same, but commits of up to this many bytes write no file.
+    pub fn found_inlining(seed: u64, root: &Path, machines: usize, inline_bytes: usize) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let network = Arc::new(Mutex::new(Network::new(StdRng::from_rng(&mut random))));
         let longest_disk_wait = Duration::from_millis(2);
@@ -103,6 +113,7 @@ impl Cluster {
             machines: Vec::new(),
             root: root.into(),
             dirs: 0,
+            inline_bytes,
             has_clones: false,
         };
         for _ in 0..machines {
@@ -187,7 +198,7 @@ impl Cluster {
             workers: process.runtime.block_on(async { server::Workers::current() }),
             probed: server::ProbedThreads { pools: Vec::new(), idle: process.runtime.handle().clone() },
             threads: 1,
-            policy: POLICY,
+            policy: Policy { inline_bytes: self.inline_bytes, ..POLICY },
             tls: None,
             secret: None,
         };

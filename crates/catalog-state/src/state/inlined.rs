@@ -1,0 +1,185 @@
+//! Inlined commits among a voter's rows, from their commit until no snapshot reads them.
+//!
+//! A table's `Unflushed` says which of them a version sees. A flush, a truncation or a drop *retires* the oldest, and they
+//! are erased once the GC watermark has passed that step, as files are.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use model::{Error, Result, SqlState, TableId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Fault, State,
+    draft::Draft,
+    feed::too_old,
+    objects::{NEWEST, Object, ObjectKey},
+    rows::{ReadRows, Rows, Space},
+};
+use crate::{
+    Limits,
+    change::conflict,
+    inlined::{Inlined, Page, Tally, Unflushed},
+};
+
+/// A page ends once this many pieces of the feed have been looked through, however little of that was wanted.
+const READ_PIECES: usize = 8;
+
+/// What one version does to them.
+#[derive(Default)]
+pub struct Edits {
+    added: BTreeMap<TableId, Arc<Inlined>>,
+    retired: Vec<Retired>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Retired {
+    table: TableId,
+    through: Version,
+    bytes: u64,
+}
+
+/// Adds them to the draft of `version`.
+pub(super) fn add(
+    rows: &Rows,
+    draft: &mut Draft,
+    version: Version,
+    inlined: Arc<Inlined>,
+    limits: &Limits,
+) -> Result<(), Fault> {
+    let (table, tally) = (inlined.table, inlined.tally());
+    let earlier = draft.objects.over(rows, NEWEST).unflushed(table)?;
+    let earlier = earlier.unwrap_or(Unflushed { after: Version(version.0 - 1), ..Unflushed::default() });
+    let unflushed = Unflushed { written: version, tally: earlier.tally + tally, ..earlier };
+    if unflushed.tally.bytes > limits.unflushed_bytes || stored_bytes(rows)? + tally.bytes > limits.inlined_bytes {
+        return Err(Error::new(SqlState::TOO_MUCH_INLINED, "the catalog has no room for more inlined rows").into());
+    }
+    if draft.inlined.added.insert(table, inlined).is_some() {
+        return Err(Error::internal("a commit inlines rows of one table twice").into());
+    }
+    draft.objects.put(ObjectKey::Unflushed(table), Object::Unflushed(unflushed));
+    Ok(())
+}
+
+/// For `Change::Flush`.
+pub(super) fn flush(
+    rows: &Rows,
+    draft: &mut Draft,
+    table: TableId,
+    (after, through): (Version, Version),
+    tally: Tally,
+) -> Result<(), Fault> {
+    let objects = draft.objects.over(rows, NEWEST);
+    let Some(unflushed) = objects.unflushed(table)?.filter(|now| now.after == after) else {
+        return Err(conflict("the inlined rows were flushed or removed meanwhile").into());
+    };
+    let is_whole = through == unflushed.written;
+    let adds_up = |left: &Tally| after < through && through <= unflushed.written && is_whole == (left.bytes == 0);
+    let left = (unflushed.tally - tally).filter(adds_up).ok_or_else(|| Error::internal("a flush does not add up"))?;
+    // Premises must go on seeing the last write.
+    let mut size = objects.size(table)?.unwrap_or_default();
+    size.written = size.written.max(unflushed.written);
+    draft.objects.put(ObjectKey::Size(table), Object::Size(size));
+    let key = ObjectKey::Unflushed(table);
+    match is_whole {
+        true => draft.objects.remove(key),
+        false => draft.objects.put(key, Object::Unflushed(Unflushed { after: through, tally: left, ..unflushed })),
+    }
+    draft.inlined.retired.push(Retired { table, through, bytes: tally.bytes });
+    Ok(())
+}
+
+/// For a table that is emptied or dropped.
+pub(super) fn clear(rows: &Rows, draft: &mut Draft, table: TableId) -> Result<(), Fault> {
+    if draft.inlined.added.contains_key(&table) {
+        return Err(Error::internal("a commit empties a table after it has inlined rows").into());
+    }
+    if let Some(Unflushed { written, tally, .. }) = draft.objects.over(rows, NEWEST).unflushed(table)? {
+        draft.objects.remove(ObjectKey::Unflushed(table));
+        draft.inlined.retired.push(Retired { table, through: written, bytes: tally.bytes });
+    }
+    Ok(())
+}
+
+/// Scans apply deletion vectors to inlined rows only once they have been told of some by this.
+pub(super) fn note_vectors(rows: &Rows, draft: &mut Draft, version: Version) -> io::Result<()> {
+    for (&table, _) in draft.logged.iter().filter(|(_, logged)| logged.has_vectors) {
+        if let Some(unflushed) = draft.objects.over(rows, NEWEST).unflushed(table)? {
+            let unflushed = Unflushed { vectors: version, ..unflushed };
+            draft.objects.put(ObjectKey::Unflushed(table), Object::Unflushed(unflushed));
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn record(rows: &mut Rows, version: Version, edits: &Edits) -> io::Result<()> {
+    for (index, retired) in (0..).zip(&edits.retired) {
+        rows.write(&Space::Retired.key([version.0, index]), retired)?;
+    }
+    for (&table, inlined) in &edits.added {
+        rows.write(&key(table, version), &(version, inlined))?;
+    }
+    let bytes: u64 = edits.added.values().map(|inlined| inlined.tally().bytes).sum();
+    if bytes == 0 { Ok(()) } else { rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? + bytes)) }
+}
+
+pub(super) fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
+    let (start, end) = (Space::Retired.key([]), Space::Retired.key([gc_watermark.0 + 1]));
+    rows.visit_mut(&start, &end, |rows, Retired { table, through, bytes }| {
+        rows.erase_between(&key(table, Version(0)), &key(table, Version(through.0 + 1)))?;
+        rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? - bytes))
+    })?;
+    rows.erase_between(&start, &end)
+}
+
+/// Of all tables, retired or not.
+pub fn stored_bytes(rows: &impl ReadRows) -> io::Result<u64> {
+    Ok(rows.read(&Space::InlinedBytes.key([]))?.unwrap_or(0))
+}
+
+pub(super) fn between(
+    rows: &impl ReadRows,
+    table: TableId,
+    after: Version,
+    through: Version,
+) -> io::Result<impl Iterator<Item = io::Result<(Version, Inlined)>>> {
+    let [start, end] = [after, through].map(|version| key(table, Version(version.0 + 1)));
+    Ok(rows.scan_between(&start, &end)?.map(|row| Ok(row?.1)))
+}
+
+fn key(table: TableId, version: Version) -> Vec<u8> {
+    Space::Inlined.key([table.0.into(), version.0])
+}
+
+/// Asks for a page of the inlined commits that the version `seen_at` reads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    pub seen_at: Version,
+    pub table: TableId,
+    /// Both ends are included.
+    pub hashes: (u64, u64),
+    pub after: Version,
+    pub through: Version,
+}
+
+impl State {
+    /// For a node that has not kept them from the feed. The state must have reached `seen_at`.
+    pub fn inlined(&self, rows: &impl ReadRows, wanted: Wanted) -> io::Result<Result<Page<Inlined>>> {
+        let Wanted { seen_at, table, hashes, after, through } = wanted;
+        if seen_at < self.records.gc_watermark {
+            return Ok(Err(too_old(seen_at)));
+        }
+        let (mut commits, mut read_bytes, mut bytes) = (Vec::new(), 0, 0);
+        for commit in between(rows, table, after, through)? {
+            let (version, whole) = commit?;
+            read_bytes += whole.memory_bytes();
+            if let Some(part) = whole.part(|hash| hash.is_within(hashes)) {
+                bytes += part.memory_bytes();
+                commits.push((version, part));
+            }
+            if bytes.max(read_bytes / READ_PIECES) >= self.limits.piece_bytes {
+                return Ok(Ok(Page { commits, through: version }));
+            }
+        }
+        Ok(Ok(Page { commits, through }))
+    }
+}

@@ -1,0 +1,40 @@
+//! Reading what was committed to a table, a page at a time: its inlined rows, and its log.
+
+use catalog_copy::{Snapshot, protocol::Request};
+use catalog_state::{Inlined, LogEntry, Page, Wanted};
+use model::{Result, TableId, Version};
+
+use crate::Catalog;
+
+impl Catalog {
+    /// The first page of them. `wanted.after` must be before `wanted.through`. It costs a call only if the hashes are not
+    /// those of one of this node's replicas, or if the node has not kept the commits.
+    pub async fn inlined(&self, mut wanted: Wanted) -> Result<Page<Inlined>> {
+        self.node.reach(wanted.seen_at).await?;
+        {
+            let recent = &self.node.follower.mirror.lock().recent;
+            match recent.complete_after(wanted.table, wanted.hashes) {
+                Some(known) if known <= wanted.after => return Ok(recent.page(wanted, self.node.limits.piece_bytes)),
+                Some(known) => wanted.through = known.min(wanted.through),
+                None => {}
+            }
+        }
+        self.node.client.ask(Request::Inlined(wanted)).await
+    }
+
+    /// Lets this node keep so much of the inlined commits that the feed brings it.
+    pub fn keep_inlined(&self, bytes: usize) {
+        self.node.follower.mirror.lock().recent.limit_bytes = bytes;
+    }
+
+    /// False if a commit that inlines so much more would have been refused at this snapshot.
+    pub fn has_room_to_inline(&self, snapshot: &Snapshot, table: TableId, bytes: u64) -> bool {
+        snapshot.unflushed(table).map_or(0, |it| it.tally.bytes) + bytes <= self.node.limits.unflushed_bytes
+    }
+
+    /// The first page of the table's commits after one version and through another. The files of their vectors stay for
+    /// as long as `after` is pinned.
+    pub async fn log(&self, table: TableId, after: Version, through: Version) -> Result<Page<LogEntry>> {
+        self.node.client.ask(Request::Log { table, after, through }).await
+    }
+}

@@ -1,0 +1,210 @@
+//! Puts inlined rows and deletions in segments. Rows keep their ids, so a DELETE that commits meanwhile need not know.
+//!
+//! One node flushes a table for all of its shards, so what is flushed is a single version for each table. Two nodes may
+//! try at once: the catalog takes the first.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    convert::Infallible,
+    iter::repeat,
+    sync::Arc,
+    time::Duration,
+};
+
+use arrow::{
+    array::{ArrayRef, BooleanArray, Int64Array, RecordBatch},
+    compute::filter_record_batch,
+};
+use catalog::{Change, Inlined, IntentId, Snapshot, Tally, Unflushed, Wanted};
+use memory::Account;
+use model::{BATCH_ROWS, Error, Result, SegmentKind, Table, TableId, Type, Version, schema_of};
+use statistics::Collector;
+use storage::row_ids;
+use tokio::time::{Instant, sleep};
+
+use super::decoded::decode;
+use crate::{Shards, Written, gate, load::Load};
+
+/// A flush leaves up to two files in every shard, so it waits until a table has this much or this share of the pool. More
+/// would slow every scan of the table.
+const FLUSH_BYTES: usize = 6 << 20;
+const FLUSH_POOL_ONE_IN: usize = 128;
+
+/// Or until its oldest inlined commit is this old. Nodes keep what the feed brings for longer than that.
+const FLUSH_AFTER: Duration = Duration::from_secs(20);
+
+/// The replicas of a table's home shard flush it. Each waits this long for each one before it that is not known to be down.
+const NEXT_REPLICA_AFTER: Duration = Duration::from_secs(10);
+
+/// The rest between two looks at the unflushed tables, and what each of those tables adds to it.
+const REST: Duration = Duration::from_millis(250);
+const REST_PER_TABLE: Duration = Duration::from_millis(1);
+
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// What this node has seen of a table's unflushed commits after one version.
+#[derive(Clone, Copy)]
+struct Waiting {
+    since: Instant,
+    due_since: Option<Instant>,
+    failed_at: Option<Instant>,
+}
+
+impl Shards {
+    pub(crate) async fn flush_tables(self) -> Infallible {
+        let (mut changes, mut known) = (self.0.catalog.changes(), HashMap::new());
+        loop {
+            changes.mark_unchanged();
+            let (latest, earlier, mut tables) = (self.0.catalog.latest(), std::mem::take(&mut known), 0);
+            for (table, unflushed) in latest.all_unflushed() {
+                if latest.home_shard(table).replicas.iter().any(|replica| replica.node == self.0.me) {
+                    let new = Waiting { since: Instant::now(), due_since: None, failed_at: None };
+                    let key = (table, unflushed.after);
+                    let waiting = known.entry(key).or_insert(earlier.get(&key).copied().unwrap_or(new));
+                    if let Err(error) = self.flush_if_due(&latest, table, unflushed, waiting).await {
+                        tracing::debug!(%error, %table, "a flush is put off");
+                        waiting.failed_at = Some(Instant::now());
+                    }
+                }
+                tables += 1;
+                tokio::task::consume_budget().await;
+            }
+            drop(latest);
+            sleep(REST + REST_PER_TABLE * tables).await;
+            if known.is_empty() {
+                let _ = changes.changed().await;
+            }
+        }
+    }
+
+    async fn flush_if_due(
+        &self,
+        latest: &Snapshot,
+        table: TableId,
+        unflushed: Unflushed,
+        waiting: &mut Waiting,
+    ) -> Result<()> {
+        let is_due = unflushed.tally.bytes >= self.flush_bytes()
+            || waiting.since.elapsed() >= FLUSH_AFTER
+            || unflushed.vectors > unflushed.after;
+        if !is_due || waiting.failed_at.is_some_and(|at| at.elapsed() < RETRY_AFTER) {
+            return Ok(());
+        }
+        let waited = waiting.due_since.get_or_insert_with(Instant::now).elapsed();
+        let nodes = latest.home_shard(table).replicas.iter().map(|replica| replica.node);
+        let mut before = Vec::from_iter(nodes.take_while(|&node| node != self.0.me));
+        if waited < NEXT_REPLICA_AFTER * before.len() as u32 && waited >= 4 * REST {
+            let pin = self.0.catalog.pin().await?;
+            before.retain(|node| !pin.down().contains(node) && latest.member(*node).is_some_and(|it| !it.is_full));
+        }
+        match waited < NEXT_REPLICA_AFTER * before.len() as u32 {
+            true => Ok(()),
+            false => self.charged(async |account| Box::pin(self.flush(table, &account)).await).await,
+        }
+    }
+
+    fn flush_bytes(&self) -> u64 {
+        FLUSH_BYTES.min(self.0.account.governor().pool_bytes() / FLUSH_POOL_ONE_IN) as u64
+    }
+
+    /// Flushes the table's inlined commits, or the oldest of them if they are many.
+    pub(crate) async fn flush(&self, table: TableId, account: &Account) -> Result<()> {
+        let catalog = &self.0.catalog;
+        let pin = catalog.pin().await?;
+        let (snapshot, seen_at) = (pin.snapshot(), pin.snapshot().version());
+        let Some((definition, unflushed)) = snapshot.table_by_id(table).zip(snapshot.unflushed(table)) else {
+            return Ok(());
+        };
+        let (after, mut through, mut tally) = (unflushed.after, unflushed.after, Tally::default());
+        let (mut commits, mut reservation) = (Vec::new(), account.reservation());
+        while through < unflushed.written && tally.bytes < 3 * self.flush_bytes() {
+            let wanted = Wanted { seen_at, table, hashes: (0, u64::MAX), after: through, through: unflushed.written };
+            let page = catalog.inlined(wanted).await?;
+            for (_, inlined) in page.commits {
+                reservation.resize(reservation.bytes() + 2 * inlined.memory_bytes());
+                tally = tally + inlined.tally();
+                commits.push(Arc::new(inlined));
+            }
+            through = page.through;
+        }
+        let intent = catalog.begin_write().await?;
+        let written = self.write_out(snapshot, &definition, intent.id(), &commits, account).await?;
+        drop((commits, reservation));
+        gate::pass("flushed").await;
+        let flush = Change::Flush { table, after, through, tally };
+        self.commit(&intent, seen_at, vec![(definition, written)], vec![flush]).await.map(drop)
+    }
+
+    /// Writes files for what a transaction has kept, once that is too much for its commit's record.
+    pub async fn spill(
+        &self,
+        snapshot: Arc<Snapshot>,
+        table: Arc<Table>,
+        intent: IntentId,
+        kept: Vec<Arc<Inlined>>,
+    ) -> Result<Written> {
+        let (this, account) = (self.clone(), self.0.account.governor().account());
+        let write = async move { this.write_out(&snapshot, &table, intent, &kept, &account).await };
+        self.unless_disk_hangs(timeouts::UNWELL_GIVES_UP_AFTER, Box::pin(write)).await
+    }
+
+    /// A row that is both added and deleted among these is left out, and so is its deletion.
+    async fn write_out(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        intent: IntentId,
+        commits: &[Arc<Inlined>],
+        account: &Account,
+    ) -> Result<Written> {
+        let mut deleted = BTreeMap::from_iter(commits.iter().flat_map(|it| &it.deleted).map(|row| (row.id, row.hash)));
+        let mut load = Load::new(self, snapshot, table, intent, account);
+        let mut statistics = Collector::new(table.columns.iter().map(|column| column.ty), rand::random());
+        let alike: Vec<_> = commits.chunk_by(|one, next| one.is_in_statistics == next.is_in_statistics).collect();
+        for commits in alike {
+            for rows in decode(table, repeat(Version::default()).zip(Vec::from_iter(commits.iter().map(Arc::as_ref)))) {
+                let rows = rows?.batch;
+                let is_live = row_ids(&rows, table.columns.len()).map(|id| Some(deleted.remove(&id).is_none()));
+                let live = filter_record_batch(&rows, &BooleanArray::from_iter(is_live))?;
+                if !commits[0].is_in_statistics {
+                    statistics.add(&without_ids(&live)?)?;
+                }
+                load.put(SegmentKind::Compacted, &live).await?;
+                tokio::task::yield_now().await;
+            }
+        }
+        let deleted = Vec::from_iter(deleted.into_iter().map(|(id, hash)| [id.write, id.number, hash.get()]));
+        for rows in deleted.chunks(BATCH_ROWS) {
+            let column =
+                |at: usize| Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row[at] as i64))) as ArrayRef;
+            let vector = RecordBatch::try_new(schema_of([Type::BigInt; 3]), [0, 1, 2].map(column).into())?;
+            load.put(SegmentKind::Deletions, &vector).await?;
+        }
+        let written = load.finish().await?;
+        let tally = commits.iter().fold(Tally::default(), |sum, inlined| sum + inlined.tally());
+        if written.segments.iter().map(|it| it.net_rows()).sum::<i64>() != tally.rows as i64 - tally.deleted as i64 {
+            tracing::error!(table = table.name, "a flush would change the number of rows");
+            return Err(Error::internal("a flush does not add up"));
+        }
+        Ok(Written { statistics: (statistics.rows() > 0).then_some(statistics), ..written })
+    }
+
+    /// The rows of a commit wait for the flush to be added to the statistics, unless they are much of their table.
+    pub(crate) fn statistics_if_material(
+        &self,
+        latest: &Snapshot,
+        table: &Table,
+        inlined: &Inlined,
+    ) -> Option<Collector> {
+        if !self.changes_statistics(latest, table.id, inlined.tally().rows) {
+            return None;
+        }
+        let mut statistics = Collector::new(table.columns.iter().map(|column| column.ty), rand::random());
+        let mut batches = decode(table, [(Version::default(), inlined)]);
+        batches.try_for_each(|rows| statistics.add(&without_ids(&rows?.batch)?)).ok().map(|()| statistics)
+    }
+}
+
+fn without_ids(rows: &RecordBatch) -> Result<RecordBatch> {
+    Ok(rows.project(&Vec::from_iter(0..rows.num_columns() - 2))?)
+}

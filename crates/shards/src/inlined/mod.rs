@@ -1,0 +1,44 @@
+//! Writes that are too small for files. Their rows and deletions are *inlined* in the commit's record.
+//!
+//! Until the commit they are `kept` by the coordinator. From then on scans `read` them beside the segments, until a `flush`
+//! puts many commits' worth in segments of their own. `conflicts` compares their deletions with those in vectors.
+
+mod conflicts;
+mod decoded;
+mod flush;
+mod kept;
+mod read;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use catalog::Catalog;
+use memory::Account;
+
+pub use kept::{Kept, gather, keep};
+
+use crate::Shards;
+
+/// The share of the pool, and the most, that keeps the inlined commits which the feed has brought.
+const RECENT_ONE_IN: usize = 64;
+const RECENT_BYTES: usize = 48 << 20;
+
+pub(crate) struct Inlining {
+    /// As `Policy::inline_bytes`.
+    pub limit_bytes: AtomicUsize,
+    decoded: decoded::DecodedCache,
+}
+
+impl Inlining {
+    pub fn new(catalog: &Catalog, account: &Account) -> Self {
+        let pool_bytes = account.governor().pool_bytes();
+        catalog.keep_inlined(RECENT_BYTES.min(pool_bytes / RECENT_ONE_IN));
+        Self { limit_bytes: AtomicUsize::new(0), decoded: decoded::DecodedCache::new(pool_bytes, account) }
+    }
+}
+
+impl Shards {
+    /// The most that a commit which this node coordinates may inline.
+    pub fn inline_limit_bytes(&self) -> usize {
+        self.0.inlining.limit_bytes.load(Relaxed)
+    }
+}

@@ -1,0 +1,147 @@
+//! A condition on the ids of rows. It is exact, unlike a runtime filter.
+//!
+//! Inlined deletions change with every commit, so a bit for each row of each segment, as vectors get, would be out of date
+//! before it was used again. A scan instead tests the rows that its cheap conditions have left.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::{
+    array::{AsArray, BooleanBufferBuilder, RecordBatch},
+    buffer::BooleanBuffer,
+    datatypes::Int64Type,
+};
+use model::{RowId, RowIds, SegmentKind, Type, Value, form::flatten, schema_of};
+use statistics::Range;
+
+use crate::{
+    ScanRequest, SegmentFile,
+    index::Group,
+    prune::{Holds, Test},
+    request::{Check, Condition},
+};
+
+/// The sieve has this many bits for each id, so that few rows need a search.
+const SIEVE_BITS_PER_ID: usize = 64;
+
+pub struct IdFilter {
+    /// In order, and without overlaps.
+    ranges: Vec<RowIds>,
+    /// Whether it passes the rows within them, or all others.
+    passes_named: bool,
+    /// A Bloom filter of one hash. It is made for the first batch that is worth it, if each range is one id.
+    sieve: OnceLock<Option<Vec<u64>>>,
+}
+
+impl IdFilter {
+    pub fn without(ids: impl IntoIterator<Item = RowId>) -> Self {
+        Self { passes_named: false, ..Self::only(ids.into_iter().map(|id| RowIds { first: id, last: id }).collect()) }
+    }
+
+    /// The ranges must not overlap.
+    pub fn only(mut ranges: Vec<RowIds>) -> Self {
+        // They come in a few sorted runs, which this sort only merges.
+        ranges.sort_by_key(|range| range.first);
+        Self { ranges, passes_named: true, sieve: OnceLock::new() }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.ranges.len() * (size_of::<RowIds>() + SIEVE_BITS_PER_ID / 4)
+    }
+
+    /// `ids` has the two halves of each row's id.
+    pub(crate) fn passes(&self, ids: &RecordBatch) -> BooleanBuffer {
+        let halves = [0, 1].map(|half| flatten(ids.column(half)));
+        let [writes, numbers] = halves.each_ref().map(|half| &half.as_primitive::<Int64Type>().values()[..]);
+        let is_worth_a_sieve = 8 * writes.len() > self.ranges.len();
+        let sieve = if is_worth_a_sieve { Some(self.sieve.get_or_init(|| self.sieve())) } else { self.sieve.get() };
+        let sieve = sieve.and_then(Option::as_deref).unwrap_or(&[u64::MAX]);
+        BooleanBuffer::collect_bool(writes.len(), |row| {
+            let id = RowId { write: writes[row] as u64, number: numbers[row] as u64 };
+            let (word, bit) = place_in_sieve(id, sieve.len());
+            (sieve[word] & bit != 0 && !self.within(RowIds { first: id, last: id }).is_empty()) == self.passes_named
+        })
+    }
+
+    /// For so many rows of a loaded segment, from the one at `position` on.
+    pub(crate) fn passes_run(&self, file: &SegmentFile, position: u64, rows: usize) -> BooleanBuffer {
+        let first = RowId { number: file.ids.first.number + position, ..file.ids.first };
+        let last = RowId { number: first.number + rows as u64 - 1, ..first };
+        let mut passed = BooleanBufferBuilder::new(rows);
+        passed.append_n(rows, !self.passes_named);
+        for range in self.within(RowIds { first, last }) {
+            for number in range.first.max(first).number..=range.last.min(last).number {
+                passed.set_bit((number - first.number) as usize, self.passes_named);
+            }
+        }
+        passed.finish()
+    }
+
+    pub(crate) fn holds(&self, file: &SegmentFile, group: &Group) -> Holds {
+        let is_named = !self.within(ids_of(file, group).unwrap_or(file.ids)).is_empty();
+        match (is_named, self.passes_named) {
+            (true, _) => Holds::Perhaps,
+            (false, true) => Holds::Never,
+            (false, false) => Holds::Always,
+        }
+    }
+
+    /// The ranges that overlap these ids.
+    fn within(&self, ids: RowIds) -> &[RowIds] {
+        let later = &self.ranges[self.ranges.partition_point(|range| range.last < ids.first)..];
+        &later[..later.partition_point(|range| range.first <= ids.last)]
+    }
+
+    fn sieve(&self) -> Option<Vec<u64>> {
+        let mut words = vec![0; (self.ranges.len() * SIEVE_BITS_PER_ID / 64).next_power_of_two()];
+        for range in &self.ranges {
+            let (word, bit) = place_in_sieve(Some(range.first).filter(|&id| id == range.last)?, words.len());
+            words[word] |= bit;
+        }
+        Some(words)
+    }
+}
+
+impl ScanRequest {
+    /// Adds a condition. It comes before any that can fail, since a row that it drops must not raise an error.
+    pub fn with_ids(mut self, table_columns: usize, filter: Arc<IdFilter>) -> Self {
+        let mut index_of = |position| {
+            self.columns.iter().position(|&(listed, _)| listed == position).unwrap_or_else(|| {
+                self.columns.push((position, Type::BigInt));
+                self.columns.len() - 1
+            })
+        };
+        let condition = Condition {
+            check: Check::Ids(filter),
+            test: Test::Constant(Holds::Perhaps),
+            inputs: vec![index_of(table_columns), index_of(table_columns + 1)],
+            schema: schema_of([Type::BigInt; 2]),
+            guarded: false,
+            reads_strings: false,
+        };
+        self.conditions.insert(self.conditions.partition_point(|other| !other.guarded), condition);
+        self
+    }
+}
+
+/// Bounds for the ids in a row group.
+fn ids_of(file: &SegmentFile, group: &Group) -> Option<RowIds> {
+    if file.kind == SegmentKind::Loaded {
+        let id = |position| RowId { number: file.ids.first.number + position, ..file.ids.first };
+        return Some(RowIds { first: id(group.first_row), last: id(group.first_row + group.rows as u64 - 1) });
+    }
+    let [writes, numbers] = group.chunks.last_chunk()?.each_ref().map(|chunk| match chunk.bounds.range {
+        Some(Range { min: Value::Int(min), max: Value::Int(max) }) => Some((min as u64, max as u64)),
+        _ => None,
+    });
+    let (writes, numbers) = writes.zip(numbers)?;
+    Some(RowIds {
+        first: RowId { write: writes.0, number: numbers.0 },
+        last: RowId { write: writes.1, number: numbers.1 },
+    })
+}
+
+/// `words` is a power of two.
+fn place_in_sieve(id: RowId, words: usize) -> (usize, u64) {
+    let hash = (id.number ^ id.write << 24).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((hash >> 34) as usize & (words - 1), 1 << (hash >> 58))
+}

@@ -1,0 +1,163 @@
+//! The form in which inlined rows are stored. It goes row by row, since there are too few for columns to pay, and since
+//! the catalog divides them among the shards without decoding them.
+//!
+//! A row is a bit for each column, set unless it is NULL, and then its other values. One of a fixed width is a signed
+//! integer of variable length, whatever its bytes mean. Any other is its length, as such an integer, and its bytes.
+
+use arrow::{
+    array::{Array, ArrayData, ArrayRef, NullBufferBuilder, make_array},
+    buffer::{BooleanBuffer, Buffer, MutableBuffer},
+    datatypes::DataType,
+    util::bit_util::{get_bit, set_bit},
+};
+use model::{Error, Physical, Result, SqlState, Type, form::flatten};
+
+pub struct RowEncoder(Vec<(Layout, ArrayData)>);
+
+/// Collects rows as the arrays of a table's columns.
+pub struct RowDecoder {
+    columns: Vec<ColumnDecoder>,
+    rows: usize,
+}
+
+struct ColumnDecoder {
+    ty: DataType,
+    layout: Layout,
+    nulls: NullBufferBuilder,
+    /// A boolean takes a byte here.
+    values: MutableBuffer,
+    offsets: Vec<i64>,
+}
+
+#[derive(Clone, Copy)]
+enum Layout {
+    Bit,
+    /// So many bytes.
+    Fixed(usize),
+    ShortOffsets,
+    LongOffsets,
+}
+
+impl Layout {
+    fn of(physical: Physical) -> Self {
+        match physical {
+            Physical::Boolean => Self::Bit,
+            Physical::Int16 => Self::Fixed(2),
+            Physical::Int32 | Physical::Days | Physical::Float32 => Self::Fixed(4),
+            Physical::Int64 | Physical::Timestamp { .. } | Physical::Float64 => Self::Fixed(8),
+            Physical::Decimal(_) | Physical::Interval | Physical::Bytes16 => Self::Fixed(16),
+            Physical::Utf8 | Physical::Bytes => Self::ShortOffsets,
+            Physical::KeyedBytes => Self::LongOffsets,
+        }
+    }
+}
+
+impl RowEncoder {
+    pub fn new(columns: &[ArrayRef]) -> Self {
+        let column = |array: ArrayRef| (Layout::of(Physical::of(array.data_type())), array.to_data());
+        Self(columns.iter().map(flatten).map(column).collect())
+    }
+
+    pub fn encode(&self, row: usize, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.resize(start + self.0.len().div_ceil(8), 0);
+        for (position, (layout, data)) in self.0.iter().enumerate().filter(|(_, (_, data))| data.is_valid(row)) {
+            set_bit(&mut out[start..], position);
+            let (buffers, at) = (data.buffers(), data.offset() + row);
+            let mut put_bytes = |first: usize, end: usize| {
+                put_integer((end - first) as i128, out);
+                out.extend_from_slice(&buffers[1][first..end]);
+            };
+            match *layout {
+                Layout::Bit => put_integer(get_bit(&buffers[0], at).into(), out),
+                Layout::Fixed(width) => {
+                    let mut bytes = [0; 16];
+                    bytes[16 - width..].copy_from_slice(&buffers[0][at * width..][..width]);
+                    put_integer(i128::from_le_bytes(bytes) >> (8 * (16 - width)), out);
+                }
+                Layout::ShortOffsets => put_bytes(data.buffer::<i32>(0)[row] as _, data.buffer::<i32>(0)[row + 1] as _),
+                Layout::LongOffsets => put_bytes(data.buffer::<i64>(0)[row] as _, data.buffer::<i64>(0)[row + 1] as _),
+            }
+        }
+    }
+}
+
+impl RowDecoder {
+    pub fn new(types: impl IntoIterator<Item = Type>) -> Self {
+        let column = |ty: Type| ColumnDecoder {
+            ty: ty.arrow(),
+            layout: Layout::of(ty.physical()),
+            nulls: NullBufferBuilder::new(0),
+            values: MutableBuffer::new(0),
+            offsets: vec![0],
+        };
+        Self { columns: types.into_iter().map(column).collect(), rows: 0 }
+    }
+
+    /// `encoded` must be exactly so many rows of the first `columns` columns. The other columns are NULL.
+    pub fn push(&mut self, mut encoded: &[u8], rows: usize, columns: usize) -> Result<()> {
+        let mut push_row = || {
+            let valid = encoded.split_off(..columns.div_ceil(8))?;
+            self.columns.iter_mut().enumerate().try_for_each(|(position, column)| {
+                let is_valid = position < columns && get_bit(valid, position);
+                column.nulls.append(is_valid);
+                if is_valid { column.push(&mut encoded) } else { column.push(&mut &[0][..]) }
+            })
+        };
+        if (0..rows).try_for_each(|_| push_row()).is_none() || !encoded.is_empty() || columns > self.columns.len() {
+            return Err(Error::new(SqlState::DATA_CORRUPTED, "inlined rows do not fit the columns of their table"));
+        }
+        self.rows += rows;
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Vec<ArrayRef>> {
+        let array = |ColumnDecoder { ty, layout, mut nulls, values, offsets }| {
+            let buffers = match layout {
+                Layout::Bit => vec![BooleanBuffer::collect_bool(self.rows, |row| values[row] != 0).into_inner()],
+                Layout::Fixed(_) => vec![values.into()],
+                Layout::ShortOffsets => vec![offsets.into_iter().map(|offset| offset as i32).collect(), values.into()],
+                Layout::LongOffsets => vec![Buffer::from_vec(offsets), values.into()],
+            };
+            Ok(make_array(ArrayData::builder(ty).len(self.rows).nulls(nulls.finish()).buffers(buffers).build()?))
+        };
+        self.columns.into_iter().map(array).collect()
+    }
+}
+
+impl ColumnDecoder {
+    fn push(&mut self, encoded: &mut &[u8]) -> Option<()> {
+        let integer = take_integer(encoded)?;
+        match self.layout {
+            Layout::Bit => self.values.push(integer as u8),
+            Layout::Fixed(width) => self.values.extend_from_slice(&integer.to_le_bytes()[..width]),
+            Layout::ShortOffsets | Layout::LongOffsets => {
+                self.values.extend_from_slice(encoded.split_off(..usize::try_from(integer).ok()?)?);
+                self.offsets.push(self.values.len() as i64);
+            }
+        }
+        Some(())
+    }
+}
+
+/// Seven bits to a byte, lowest first, after the sign has been moved to the lowest bit.
+fn put_integer(value: i128, out: &mut Vec<u8>) {
+    let mut bits = (value << 1 ^ value >> 127) as u128;
+    while bits >= 0x80 {
+        out.push(bits as u8 | 0x80);
+        bits >>= 7;
+    }
+    out.push(bits as u8);
+}
+
+fn take_integer(encoded: &mut &[u8]) -> Option<i128> {
+    let mut bits = 0;
+    for shift in (0..u128::BITS).step_by(7) {
+        let byte = *encoded.split_off_first()?;
+        bits |= u128::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some((bits >> 1) as i128 ^ -((bits & 1) as i128));
+        }
+    }
+    None
+}
