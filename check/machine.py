@@ -46,6 +46,7 @@ class Machine:
         self.data = self.disk / "data"
         self.process, self.encrypts = None, encrypts
         self.role = self.name  # What its node calls itself. A clone has its original's configuration.
+        self.inline_limit = ["256KiB", "0", "4KiB"][number % 3]  # So that faults meet small writes with files and without.
         self.may_exit = False  # A node may stop by itself when its disk fails or it has a clone, and at no other time.
         self.set_clock(0)
         self.switch_file = disks / f"{self.name}.switches"
@@ -73,6 +74,7 @@ class Machine:
         command += ["--secret-file", SECRET, "--flight", f"{self.ip}:{FLIGHT_PORT}", "--http", f"{self.ip}:8433"]
         command += ["--encrypt"] if self.encrypts else ["--plaintext", "nodes"]
         command += ["--move-rate", "2MiB"]  # Slow enough for faults to fall inside moves.
+        command += ["--inline-limit", self.inline_limit]
         command += ["--join", ",".join(peer.listen for peer in peers if peer is not self)] if peers else ["--init"]
         with self.log.open("a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)

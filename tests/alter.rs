@@ -31,7 +31,7 @@ async fn assert_placed(client: &Client) {
 
 #[tokio::test]
 async fn of_a_change_and_a_write_that_cannot_both_count_the_second_fails() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (first, second) = (cluster.connect(1).await, cluster.connect(2).await);
     let writes = [
         "INSERT INTO t VALUES (5000, 7)",
@@ -79,7 +79,7 @@ async fn of_a_change_and_a_write_that_cannot_both_count_the_second_fails() {
 
 #[tokio::test]
 async fn older_snapshots_read_and_write_the_old_shape() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (client, old, reader) = tokio::join!(cluster.connect(1), cluster.connect(2), cluster.connect(3));
     fill(&client, 1000, 1).await;
     old.run("BEGIN; INSERT INTO t VALUES (1001, 1)").await;
@@ -101,7 +101,7 @@ async fn older_snapshots_read_and_write_the_old_shape() {
 
 #[tokio::test]
 async fn the_definition_shown_for_a_view_makes_the_same_view_again() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let client = cluster.connect(1).await;
     let setup = "CREATE SCHEMA s; SET search_path = s, public;
         CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE TABLE public.u AS SELECT 3 AS c; CREATE VIEW w AS SELECT 4 AS d;
@@ -124,7 +124,7 @@ async fn the_definition_shown_for_a_view_makes_the_same_view_again() {
 
 #[tokio::test]
 async fn compactions_and_splits_keep_new_columns_and_fail_no_change() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (client, other) = (cluster.connect(1).await, cluster.connect(2).await);
     let segments = async || other.row("SELECT segments FROM shardline.tables WHERE name = 't'").await.parse::<u64>();
     let shards = async || other.row("SELECT count(DISTINCT shard) FROM shardline.shards").await.parse::<u64>().unwrap();
@@ -175,7 +175,7 @@ async fn compactions_and_splits_keep_new_columns_and_fail_no_change() {
 
 #[tokio::test]
 async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     fill(&client, 1000, 1).await;
     let (changes, lost_in_a_row) = (Cell::new(0), Cell::new(0));
@@ -234,7 +234,7 @@ enum Pause {
 /// Each death has its victim, the key that is asked for, and the key that is left. Node 1 leads the catalog at first.
 /// Only the coordinator's own death undoes the change.
 async fn die_during_changes(pause: Pause, deaths: &[(usize, &str, &str)]) {
-    let cluster = Cluster::start(5).await;
+    let cluster = Cluster::on_files(5).await;
     let watcher = cluster.connect(2).await;
     fill(&watcher, 1_000_000, 1).await;
     let totals = watcher.row(TOTALS).await;
@@ -281,7 +281,7 @@ async fn die_during_changes(pause: Pause, deaths: &[(usize, &str, &str)]) {
 
 #[tokio::test]
 async fn a_view_is_renamed_unless_that_would_break_or_undo_another_definition() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (client, other) = (cluster.connect(1).await, cluster.connect(1).await);
     client.run("CREATE SCHEMA s; CREATE TABLE t AS SELECT 1 AS a; CREATE VIEW v AS SELECT a FROM t").await;
     client.run("ALTER TABLE v RENAME TO w; ALTER VIEW w SET SCHEMA s").await;
@@ -306,7 +306,7 @@ async fn a_view_is_renamed_unless_that_would_break_or_undo_another_definition() 
 
 #[tokio::test]
 async fn a_view_follows_concurrent_renames_of_its_sources() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (client, other) = (cluster.connect(1).await, cluster.connect(1).await);
     client.run("CREATE VIEW a AS SELECT 1 AS x; CREATE VIEW b AS SELECT 2 AS y").await;
     client.run("CREATE VIEW reader AS SELECT x * 10 + y AS n FROM a, b").await;

@@ -38,7 +38,7 @@ fn elsewhere(cluster: &Cluster, data: &Path) -> (Command, String) {
 
 #[tokio::test]
 async fn of_a_node_and_its_clone_one_stops_and_says_why_and_keeps_its_files() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").await;
     let (original, files) = (cluster.node(3), cluster.segments(3));
@@ -70,7 +70,7 @@ async fn of_a_node_and_its_clone_one_stops_and_says_why_and_keeps_its_files() {
 
 #[tokio::test]
 async fn holders_that_come_back_on_old_disks_get_an_open_writes_files_before_it_commits() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t (n int)").await;
     let old_disks = [(2, copy_directory(&cluster, 2).await), (3, copy_directory(&cluster, 3).await)];

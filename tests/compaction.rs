@@ -59,7 +59,7 @@ async fn stored(client: &Client) -> [usize; 2] {
 #[tokio::test]
 async fn readers_and_writers_that_are_held_at_each_step_of_a_compaction_end_right() {
     join_all(["BY (id)", "REPLICATED"].map(async |distribution| {
-        let cluster = Cluster::start(4).await;
+        let cluster = Cluster::on_files(4).await;
         STEPS.iter().for_each(|step| cluster.close_gate(step));
         let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
         fragmented(&client, distribution).await;
@@ -92,7 +92,7 @@ async fn readers_and_writers_that_are_held_at_each_step_of_a_compaction_end_righ
 
 #[tokio::test]
 async fn a_compaction_that_is_killed_at_each_step_or_overtaken_by_truncate_changes_nothing() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     STEPS.iter().for_each(|step| cluster.close_gate(step));
     let client = cluster.connect(1).await;
     fragmented(&client, "BY (id)").await;
@@ -126,7 +126,7 @@ async fn a_compaction_that_is_killed_at_each_step_or_overtaken_by_truncate_chang
 
 #[tokio::test]
 async fn compaction_keeps_the_order_of_the_load() {
-    let cluster = Cluster::start_with(1, "--memory 256MiB --threads 1").await;
+    let cluster = Cluster::on_files_with(1, "--memory 256MiB --threads 1").await;
     let client = cluster.connect(1).await;
     fragmented(&client, "REPLICATED").await;
     client.run("DELETE FROM t WHERE id % 3 = 0").await;
@@ -138,7 +138,7 @@ async fn compaction_keeps_the_order_of_the_load() {
 
 #[tokio::test]
 async fn a_shard_that_has_lost_a_file_does_not_keep_the_others_from_being_compacted() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     cluster.close_gate("compact");
     let client = cluster.connect(1).await;
     // This table's first round is held at the gate, so the other's begins only once its file is gone.
@@ -154,7 +154,7 @@ async fn a_shard_that_has_lost_a_file_does_not_keep_the_others_from_being_compac
 
 #[tokio::test]
 async fn deletions_and_open_transactions_outlast_a_split_and_a_move() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let [client, winner, loser] = [cluster.connect(1).await, cluster.connect(2).await, cluster.connect(3).await];
     client.run("CREATE TABLE t AS SELECT g AS id, 0 AS v FROM generate_series(1, 100000) g").await;
     client.run("CREATE TABLE r AS SELECT g AS id FROM generate_series(1, 1000) g DISTRIBUTED REPLICATED").await;
@@ -177,7 +177,7 @@ async fn deletions_and_open_transactions_outlast_a_split_and_a_move() {
 
 #[tokio::test]
 async fn files_go_once_no_snapshot_sees_them_and_no_write_may_commit_them() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let [client, reader, slow] = [cluster.connect(1).await, cluster.connect(2).await, cluster.connect(3).await];
     let create = |name| format!("CREATE TABLE {name} AS SELECT g AS id, 0 AS v FROM generate_series(1, 1000) g");
     client.run(&create("kept")).await;

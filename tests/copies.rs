@@ -39,7 +39,7 @@ fn copies(cluster: &Cluster, nodes: impl IntoIterator<Item = usize>) -> BTreeMap
 
 #[tokio::test]
 async fn a_drain_has_the_copies_that_stay_read_and_repaired_first() {
-    let cluster = Cluster::start(2).await;
+    let cluster = Cluster::on_files(2).await;
     let client = with_table(&cluster).await;
     let sound = cluster.segments(1);
     sound.iter().for_each(|(file, contents)| flip_a_bit(file, contents));
@@ -49,7 +49,7 @@ async fn a_drain_has_the_copies_that_stay_read_and_repaired_first() {
 
 #[tokio::test]
 async fn a_write_is_on_three_disks_although_replicas_are_down() {
-    let cluster = Cluster::start(5).await;
+    let cluster = Cluster::on_files(5).await;
     let client = with_table(&cluster).await;
     eventually("all vote", async || client.row("SELECT bool_and(is_voter) FROM shardline.nodes").await == "t").await;
     // No copy is made later.
@@ -72,7 +72,7 @@ async fn a_write_is_on_three_disks_although_replicas_are_down() {
 
 #[tokio::test]
 async fn a_write_on_two_disks_gets_its_third_as_soon_as_a_node_can_take_it() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     eventually("all vote", async || client.row("SELECT bool_and(is_voter) FROM shardline.nodes").await == "t").await;
     client.run("CREATE TABLE earlier AS SELECT 1 AS n").await;
@@ -86,7 +86,7 @@ async fn a_write_on_two_disks_gets_its_third_as_soon_as_a_node_can_take_it() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn the_scrub_reads_the_disk_and_not_the_cache() {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/stale_cache.rs"));
     cluster.launcher("up --port 0 --nodes 2 --memory 256MiB --threads 2 --scrub-every 1").await;
     with_table(&cluster).await;
@@ -99,7 +99,7 @@ async fn the_scrub_reads_the_disk_and_not_the_cache() {
 
 #[tokio::test]
 async fn the_scrub_reaches_every_file_of_a_node_that_keeps_restarting() {
-    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 2 --scrub-every 8").await;
+    let cluster = Cluster::on_files_with(3, "--memory 256MiB --threads 2 --scrub-every 8").await;
     with_table(&cluster).await;
     let sound = cluster.segments(3);
     let (file, contents) = sound.last_key_value().unwrap();
@@ -114,7 +114,7 @@ async fn the_scrub_reaches_every_file_of_a_node_that_keeps_restarting() {
 
 #[tokio::test]
 async fn a_node_makes_its_folders_again_and_is_unwell_while_it_cannot_create_files() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = with_table(&cluster).await;
     let partial = cluster.node(3).data.join("shards/partial");
     let is_blocked = async || fs::remove_dir(&partial).and_then(|()| fs::File::create_new(&partial)).is_ok();
@@ -133,7 +133,7 @@ async fn a_node_makes_its_folders_again_and_is_unwell_while_it_cannot_create_fil
 
 #[tokio::test]
 async fn a_lost_file_holds_up_no_move_and_no_split() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     client.run(&format!("CREATE TABLE scratch AS {ROWS}")).await;
     copies(&cluster, 1..=3).pop_first().unwrap().1.iter().for_each(|file| fs::remove_file(file).unwrap());
@@ -154,7 +154,7 @@ async fn a_lost_file_holds_up_no_move_and_no_split() {
 
 #[tokio::test]
 async fn files_that_are_put_back_after_their_shards_were_split_give_each_row_once() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     cluster.close_gate("compact");
     let client = cluster.connect(1).await;
     client.run(&format!("CREATE TABLE t AS {ROWS} DISTRIBUTED BY (v, k)")).await;
@@ -180,7 +180,7 @@ async fn files_that_are_put_back_after_their_shards_were_split_give_each_row_onc
 
 #[tokio::test]
 async fn last_copies_on_a_drained_node_that_is_down_hold_up_no_move_and_no_split() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let client = with_table(&cluster).await;
     cluster.kill([4]).await;
     let on_fourth = copies(&cluster, [4]);
@@ -198,7 +198,7 @@ async fn last_copies_on_a_drained_node_that_is_down_hold_up_no_move_and_no_split
 
 #[tokio::test]
 async fn a_lost_file_holds_up_no_compaction_of_other_shards() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     cluster.close_gate("compact");
     let client = with_table(&cluster).await;
     fs::remove_file(cluster.segments(1).pop_first().unwrap().0).unwrap();
@@ -212,7 +212,7 @@ async fn a_lost_file_holds_up_no_compaction_of_other_shards() {
 
 #[tokio::test]
 async fn a_replicated_table_is_repaired_from_a_cache_and_shown_as_lost_without_one() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let client = cluster.connect(1).await;
     client.run(&format!("CREATE TABLE t AS {ROWS} DISTRIBUTED REPLICATED")).await;
     let (name, files) = copies(&cluster, 1..=4).pop_first().unwrap();
@@ -236,7 +236,7 @@ async fn a_replicated_table_is_repaired_from_a_cache_and_shown_as_lost_without_o
 
 #[tokio::test]
 async fn a_drain_waits_for_a_last_copy_that_is_absent_and_hands_it_on_once_it_is_back() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = with_table(&cluster).await;
     let files = copies(&cluster, 1..=3).pop_first().unwrap().1;
     let sound = fs::read(&files[2]).unwrap();

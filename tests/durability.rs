@@ -9,7 +9,7 @@ use crate::harness::{Cluster, eventually};
 #[tokio::test]
 async fn a_cluster_that_is_stopped_and_started_has_all_its_data() {
     for nodes in [1, 4] {
-        let cluster = Cluster::start(nodes).await;
+        let cluster = Cluster::on_files(nodes).await;
         let client = cluster.connect(1).await;
         client.run("CREATE TABLE facts AS SELECT g AS id, g % 10 AS k FROM generate_series(1, 50000) g DISTRIBUTED BY (id)").await;
         client.run("CREATE TABLE kinds AS SELECT g AS k FROM generate_series(0, 4) g DISTRIBUTED REPLICATED").await;
@@ -29,7 +29,7 @@ async fn a_cluster_that_is_stopped_and_started_has_all_its_data() {
 #[tokio::test]
 async fn killing_every_node_under_load_loses_no_acknowledged_write() {
     const ROWS: usize = 100;
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     cluster
         .connect(1)
         .await
@@ -71,7 +71,7 @@ async fn killing_every_node_under_load_loses_no_acknowledged_write() {
 async fn voters_whose_syncs_are_slow_elect_a_leader() {
     use crate::{known_bug, monitoring::leader};
 
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/slow_syncs.rs"));
     cluster.launcher("up --port 0 --nodes 3 --memory 256MiB --threads 2").await;
     let leader = leader(&cluster).await;

@@ -20,7 +20,7 @@ use crate::{
 
 #[tokio::test]
 async fn clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_turn() {
-    let cluster = Cluster::start(6).await;
+    let cluster = Cluster::on_files(6).await;
     let (shop, reader, writer) = (Shop::open(&cluster).await, cluster.connect(3).await, cluster.connect(3).await);
     writer.run("CREATE TABLE marks (write bigint, id bigint) DISTRIBUTED BY (id)").await;
     let (done, reads, writes) = (AtomicBool::new(false), AtomicUsize::new(0), AtomicUsize::new(0));
@@ -64,7 +64,7 @@ async fn clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_
 
 #[tokio::test]
 async fn only_the_statement_that_meets_a_paused_node_runs_twice() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let (_, client) = (Shop::open(&cluster).await, cluster.connect(2).await);
     cluster.signal(4, SIGSTOP);
     for _ in 0..3 {
@@ -77,7 +77,7 @@ async fn only_the_statement_that_meets_a_paused_node_runs_twice() {
 
 #[tokio::test]
 async fn a_long_statement_outlives_two_failures_that_are_far_apart() {
-    let cluster = Cluster::start(5).await;
+    let cluster = Cluster::on_files(5).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE slowly (n bigint)").await;
     let mut sink = pin!(client.copy_in::<_, Bytes>("COPY slowly FROM STDIN").await.unwrap());
@@ -98,7 +98,7 @@ async fn a_long_statement_outlives_two_failures_that_are_far_apart() {
 
 #[tokio::test]
 async fn a_leader_that_wakes_up_alone_says_so_instead_of_serving_its_old_snapshot() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (shop, deposed, other) = (Shop::open(&cluster).await, cluster.connect(1).await, cluster.connect(2).await);
     cluster.signal(1, SIGSTOP);
     other.run("INSERT INTO regions VALUES (3)").await;
@@ -113,7 +113,7 @@ async fn a_leader_that_wakes_up_alone_says_so_instead_of_serving_its_old_snapsho
 
 #[tokio::test]
 async fn a_shard_whose_replicas_are_all_down_is_named() {
-    let cluster = Cluster::start(7).await;
+    let cluster = Cluster::on_files(7).await;
     let shop = Shop::open(&cluster).await;
     let holders = "SELECT substr(node, 2) FROM shardline.shards WHERE shard = (SELECT shard FROM shardline.shards \
                    JOIN shardline.nodes USING (node) WHERE NOT is_voter LIMIT 1)";
@@ -129,7 +129,7 @@ async fn a_shard_whose_replicas_are_all_down_is_named() {
 #[tokio::test]
 async fn the_whole_cluster_restarts_with_one_voter_rolled_back_and_then_wiped() {
     let restarts = [2, 3, 5].map(async |nodes| {
-        let cluster = Cluster::start(nodes).await;
+        let cluster = Cluster::on_files(nodes).await;
         let (shop, data, old) = (Shop::open(&cluster).await, cluster.node(1).data, cluster.dir().join("old"));
         cluster.kill([1]).await;
         copy_dir(&data, &old);
@@ -150,7 +150,7 @@ async fn the_whole_cluster_restarts_with_one_voter_rolled_back_and_then_wiped() 
 
 #[tokio::test]
 async fn lost_voters_are_replaced_until_most_of_the_first_are_gone() {
-    let cluster = Cluster::start_with(7, "--memory 256MiB --threads 2 --lost-after 2").await;
+    let cluster = Cluster::on_files_with(7, "--memory 256MiB --threads 2 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let voters = async || client.rows("SELECT substr(node, 2) FROM shardline.nodes WHERE is_voter ORDER BY 1").await;
     let first = voters().await;
@@ -168,7 +168,7 @@ async fn lost_voters_are_replaced_until_most_of_the_first_are_gone() {
 
 #[tokio::test]
 async fn a_directory_from_another_cluster_is_refused() {
-    let (ours, theirs) = tokio::join!(Cluster::start(3), Cluster::start(3));
+    let (ours, theirs) = tokio::join!(Cluster::on_files(3), Cluster::on_files(3));
     let shop = Shop::open(&ours).await;
     tokio::join!(ours.kill([3]), theirs.kill([3]));
     fs::remove_dir_all(ours.node(3).data).unwrap();

@@ -26,6 +26,8 @@ use tokio_postgres::{NoTls, SimpleQueryMessage, error::DbError};
 /// No test asserts how long anything takes. This only keeps one that hangs from hanging for ever.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+const USUAL_OPTIONS: &str = "--memory 256MiB --threads 2";
+
 /// A local cluster that is stopped and deleted when dropped. Nodes are numbered from 1, as in their names.
 pub struct Cluster {
     dir: TempDir,
@@ -51,13 +53,31 @@ pub struct NodeEntry {
 
 impl Cluster {
     pub async fn start(nodes: usize) -> Self {
-        Self::start_with(nodes, "--memory 256MiB --threads 2").await
+        Self::start_with(nodes, USUAL_OPTIONS).await
     }
 
     pub async fn start_with(nodes: usize, options: &str) -> Self {
-        let cluster = Self::unstarted();
-        cluster.launcher(&format!("up --port 0 --nodes {nodes} {options}")).await;
+        Self::unstarted().up(nodes, options).await
+    }
+
+    /// A cluster in which even the smallest write makes files, for a test whose faults and races are those of files.
+    pub async fn on_files(nodes: usize) -> Self {
+        Self::on_files_with(nodes, USUAL_OPTIONS).await
+    }
+
+    pub async fn on_files_with(nodes: usize, options: &str) -> Self {
+        Self::unstarted_on_files().up(nodes, options).await
+    }
+
+    pub fn unstarted_on_files() -> Self {
+        let mut cluster = Self::unstarted();
+        cluster.variables.push(("SHARDLINE_INLINE_LIMIT", "0"));
         cluster
+    }
+
+    async fn up(self, nodes: usize, options: &str) -> Self {
+        self.launcher(&format!("up --port 0 --nodes {nodes} {options}")).await;
+        self
     }
 
     pub fn unstarted() -> Self {

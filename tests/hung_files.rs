@@ -26,7 +26,7 @@ const ERROR_WITHIN: Duration = Duration::from_secs(30);
 const VIEWS: usize = 100;
 
 async fn start(nodes: usize, threads: usize) -> Cluster {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/hangs.rs"));
     cluster.launcher(&format!("up --port 0 --nodes {nodes} --memory 128MiB --threads {threads}")).await;
     numbers(&cluster, 1000).await;

@@ -8,7 +8,7 @@ use crate::harness::{Cluster, eventually, shardline};
 
 #[tokio::test]
 async fn segments_without_their_nodes_identity_are_refused_and_kept() {
-    let cluster = Cluster::start(2).await;
+    let cluster = Cluster::on_files(2).await;
     cluster.connect(1).await.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").await;
     cluster.launcher("down").await;
     let [first, second] = [1, 2].map(|number| cluster.node(number).data.join("catalog"));
@@ -31,7 +31,7 @@ async fn segments_without_their_nodes_identity_are_refused_and_kept() {
 
 #[tokio::test]
 async fn two_nodes_do_not_run_on_one_folder_of_segments() {
-    let cluster = Cluster::start(2).await;
+    let cluster = Cluster::on_files(2).await;
     cluster.kill([2]).await;
     let [first, second] = [1, 2].map(|number| cluster.node(number).data.join("shards"));
     fs::remove_dir_all(&second).and_then(|()| std::os::unix::fs::symlink(first, second)).unwrap();
@@ -42,7 +42,7 @@ async fn two_nodes_do_not_run_on_one_folder_of_segments() {
 /// Whatever a cluster of one confirms after `displace` must be there when it starts again after `mend`. Both are given the
 /// node's directory, and a path beside it.
 async fn keeps_its_word(statement: &str, displace: fn(&Path, &Path), mend: fn(&Path, &Path)) {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (client, data, aside) = (cluster.connect(1).await, cluster.node(1).data, cluster.dir().join("aside"));
     client.run("CREATE TABLE t AS SELECT 1 AS n").await;
     cluster.signal(1, nix::sys::signal::SIGSTOP);
@@ -86,7 +86,7 @@ async fn a_node_whose_directory_is_unmounted_or_replaced_confirms_nothing_that_i
 
 #[tokio::test]
 async fn a_node_whose_segments_are_moved_away_is_unwell_until_they_are_back() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (client, shards, aside) =
         (cluster.connect(1).await, cluster.node(3).data.join("shards"), cluster.dir().join("aside"));
     client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").await;
@@ -101,7 +101,7 @@ async fn a_node_whose_segments_are_moved_away_is_unwell_until_they_are_back() {
 
 #[tokio::test]
 async fn a_voter_says_whom_it_waits_for_and_starts_on_an_operators_word() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     cluster.connect(1).await.run("CREATE VIEW v AS SELECT 1").await;
     cluster.kill([2, 3]).await;
     let (waiting, gone) = (cluster.node(2), cluster.node(3));

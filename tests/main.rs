@@ -27,6 +27,7 @@ mod harness;
 mod hostile;
 mod hung_files;
 mod identity;
+mod inlining;
 mod known_answers;
 #[allow(dead_code)]
 mod known_bug;

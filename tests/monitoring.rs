@@ -84,7 +84,7 @@ async fn metrics_count_statements() {
 
 #[tokio::test]
 async fn lost_and_under_replicated_data_is_shown_by_table() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     let files = || BTreeMap::from_iter((1..=3).flat_map(|node| cluster.segments(node)));
     let shows = async |tables: &[&str], shards: &str, series: &str| {

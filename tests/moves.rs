@@ -14,7 +14,7 @@ const STEPS: [&str; 8] = ["cut", "replace", "split", "begin", "fetch", "hold", "
 
 #[tokio::test]
 async fn added_nodes_get_their_share_and_no_query_or_load_fails() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let shop = Shop::open(&cluster).await;
     let crowd = shop.crowd(&cluster, [2, 3], Errors::Forbidden).await;
     cluster.launcher("add --nodes 2").await;
@@ -26,7 +26,7 @@ async fn added_nodes_get_their_share_and_no_query_or_load_fails() {
 
 #[tokio::test]
 async fn destroying_a_whole_domain_under_load_loses_nothing() {
-    let cluster = Cluster::start_with(6, "--memory 256MiB --threads 2 --domains 3 --lost-after 2").await;
+    let cluster = Cluster::on_files_with(6, "--memory 256MiB --threads 2 --domains 3 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(2).await);
     let spread =
         "SELECT DISTINCT count(DISTINCT domain) FROM shardline.shards JOIN shardline.nodes USING (node) GROUP BY shard";
@@ -46,7 +46,7 @@ async fn destroying_a_whole_domain_under_load_loses_nothing() {
 
 #[tokio::test]
 async fn a_lost_domain_costs_a_query_one_attempt_and_not_one_for_each_node() {
-    let cluster = Cluster::start_with(12, "--memory 128MiB --threads 1 --domains 3").await;
+    let cluster = Cluster::on_files_with(12, "--memory 128MiB --threads 1 --domains 3").await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").await;
     cluster.kill([3, 6, 9, 12]).await;
@@ -56,7 +56,7 @@ async fn a_lost_domain_costs_a_query_one_attempt_and_not_one_for_each_node() {
 
 #[tokio::test]
 async fn queries_and_loads_that_are_held_at_each_step_of_a_split_and_a_move_end_right() {
-    let cluster = Cluster::start_with(3, "--memory 2GiB --threads 8").await;
+    let cluster = Cluster::on_files_with(3, "--memory 2GiB --threads 8").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let (mut readers, mut loads) = (Vec::new(), Vec::new());
     let mut begin_both = async || {
@@ -94,7 +94,7 @@ async fn queries_and_loads_that_are_held_at_each_step_of_a_split_and_a_move_end_
 
 #[tokio::test]
 async fn a_split_and_a_move_end_although_their_node_is_killed_at_each_step() {
-    let cluster = Cluster::start(5).await;
+    let cluster = Cluster::on_files(5).await;
     let shop = Shop::open(&cluster).await;
     let crowd = shop.crowd(&cluster, [2, 3], Errors::Allowed).await;
     STEPS.iter().for_each(|step| cluster.close_gate(step));
@@ -115,7 +115,7 @@ async fn a_split_and_a_move_end_although_their_node_is_killed_at_each_step() {
 
 #[tokio::test]
 async fn a_split_ends_although_a_node_is_lost_for_good_in_the_middle_of_it() {
-    let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
+    let cluster = Cluster::on_files_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     cluster.close_gate("cut");
     cluster.launcher("add --nodes 2").await;
@@ -128,7 +128,7 @@ async fn a_split_ends_although_a_node_is_lost_for_good_in_the_middle_of_it() {
 
 #[tokio::test]
 async fn growing_fetches_little_more_than_the_new_nodes_share() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT i, md5(i::text) FROM generate_series(1, 200000) i DISTRIBUTED BY (i)").await;
     let bytes = |files: &BTreeMap<_, Vec<u8>>| files.values().map(Vec::len).sum::<usize>();
@@ -145,7 +145,7 @@ async fn growing_fetches_little_more_than_the_new_nodes_share() {
 
 #[tokio::test]
 async fn a_drained_node_leaves_and_no_query_or_load_fails() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(2).await);
     assert_eq!(client.state("DRAIN NODE nobody").await, "42704");
     let crowd = shop.crowd(&cluster, [2, 3], Errors::Forbidden).await;
@@ -162,7 +162,7 @@ async fn a_drained_node_leaves_and_no_query_or_load_fails() {
 
 #[tokio::test]
 async fn shards_that_leave_a_paused_node_and_come_back_survive_the_late_delete() {
-    let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
+    let cluster = Cluster::on_files_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let old_files = cluster.segments(4);
     cluster.signal(4, Signal::SIGSTOP);
@@ -185,7 +185,7 @@ async fn shards_that_leave_a_paused_node_and_come_back_survive_the_late_delete()
 
 #[tokio::test]
 async fn a_lost_node_has_its_replicas_until_they_are_dropped() {
-    let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
+    let cluster = Cluster::on_files_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
     let (_shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     cluster.close_gate("release");
     cluster.kill([4]).await;
@@ -198,7 +198,7 @@ async fn a_lost_node_has_its_replicas_until_they_are_dropped() {
 
 /// Four nodes, of which n4 has run once without its disk. So its name is that of member 4, and of member 5, which is down.
 async fn with_two_members_of_one_name() -> Cluster {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     cluster.launcher("add --nodes 1").await;
     cluster.connect(1).await.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
     // A member that is replaced is forgotten once its replicas have moved.

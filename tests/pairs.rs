@@ -87,7 +87,15 @@ struct Taken {
 
 #[tokio::test]
 async fn any_two_transactions_end_as_one_after_the_other_would_or_one_is_refused() {
-    let cluster = Cluster::start_with(1, "--memory 512MiB --threads 4").await;
+    race_all_pairs(Cluster::on_files_with(1, "--memory 512MiB --threads 4").await).await;
+}
+
+#[tokio::test]
+async fn the_same_holds_for_inlined_rows() {
+    race_all_pairs(Cluster::start_with(1, "--memory 512MiB --threads 4").await).await;
+}
+
+async fn race_all_pairs(cluster: Cluster) {
     let pairs = TRANSACTIONS.iter().flat_map(|a| TRANSACTIONS.iter().map(move |b| (*a, *b)));
     let races = RefCell::new(pairs.flat_map(|(a, b)| ORDERS.map(|order| (a, b, order))));
     let work = async |worker: usize| {

@@ -10,7 +10,7 @@ use crate::{
 
 #[tokio::test]
 async fn the_scrub_repairs_files_that_no_query_reads() {
-    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 2 --scrub-every 1").await;
+    let cluster = Cluster::on_files_with(3, "--memory 256MiB --threads 2 --scrub-every 1").await;
     Shop::open(&cluster).await;
     let sound = cluster.segments(2);
     for (position, (file, contents)) in sound.iter().enumerate() {
@@ -27,7 +27,7 @@ async fn the_scrub_repairs_files_that_no_query_reads() {
 
 #[tokio::test]
 async fn a_node_on_an_old_copy_of_its_disk_gets_what_it_forgot_and_what_it_missed() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let (disk, old_disk) = (cluster.node(3).data, cluster.dir().join("old"));
     cluster.kill([3]).await;
@@ -47,7 +47,7 @@ async fn a_node_on_an_old_copy_of_its_disk_gets_what_it_forgot_and_what_it_misse
 
 #[tokio::test]
 async fn a_node_that_lost_the_files_of_a_write_before_its_commit_gets_them_again() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (_, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let before = cluster.segments(3);
     client.run("BEGIN; INSERT INTO orders SELECT -i, 0 FROM generate_series(1, 100) i").await;
@@ -63,7 +63,7 @@ async fn a_node_that_lost_the_files_of_a_write_before_its_commit_gets_them_again
 
 #[tokio::test]
 async fn a_node_with_an_empty_disk_is_filled_under_load() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let crowd = shop.crowd(&cluster, [1, 2], Errors::Allowed).await;
     cluster.kill([3]).await;
@@ -77,7 +77,7 @@ async fn a_node_with_an_empty_disk_is_filled_under_load() {
 
 #[tokio::test]
 async fn an_open_transaction_reads_replicas_that_were_made_after_it_began() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let (client, reader) = (cluster.connect(1).await, cluster.connect(1).await);
     client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").await;
     balanced(&client, 4).await;
@@ -110,7 +110,7 @@ async fn assert_suffices_alone(cluster: &Cluster, shop: &Shop, client: &Client) 
 
 #[tokio::test]
 async fn a_segment_that_is_missing_everywhere_fails_queries_and_can_be_put_back_after_its_shard_has_moved() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     cluster.close_gate("fetch");
     cluster.launcher("add --nodes 1").await;
@@ -131,7 +131,7 @@ async fn a_segment_that_is_missing_everywhere_fails_queries_and_can_be_put_back_
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_failed_fsync_is_never_acknowledged() {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/failing_fsync.rs"));
     cluster.launcher("up --port 0 --nodes 3 --memory 256MiB --threads 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
@@ -158,7 +158,7 @@ async fn a_failed_fsync_is_never_acknowledged() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_node_whose_disk_fails_costs_no_query_and_gives_up_its_replicas_until_it_works_again() {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/failing_fsync.rs"));
     cluster.launcher("up --port 0 --nodes 4 --memory 256MiB --threads 2 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);

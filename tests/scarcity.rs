@@ -14,7 +14,7 @@ use crate::{
 };
 
 async fn start(nodes: usize) -> Cluster {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/scarcity.rs"));
     cluster.launcher(&format!("up --port 0 --nodes {nodes} {REFERENCE}")).await;
     cluster
@@ -191,7 +191,7 @@ async fn spill_files_leave_room_for_writes_on_a_disk_that_others_have_nearly_fil
 
 #[tokio::test]
 async fn writes_and_repair_go_around_a_full_disk() {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/scarcity.rs"));
     cluster.launcher(&format!("up --port 0 --nodes 5 --lost-after 2 {REFERENCE}")).await;
     let client = numbers(&cluster, 10_000).await;

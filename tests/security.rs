@@ -182,7 +182,7 @@ async fn sql_reaches_none_of_a_node_s_files() {
 
 #[tokio::test]
 async fn a_directory_that_others_could_read_is_closed_at_the_start() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let data = cluster.node(1).data;
     cluster.kill([1]).await;
     fs::set_permissions(&data, fs::Permissions::from_mode(0o755)).unwrap();

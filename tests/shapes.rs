@@ -54,7 +54,7 @@ async fn load_wide(client: &Client, columns: usize, rows: usize, value: impl Fn(
 #[tokio::test]
 async fn a_sparse_wide_table_is_read_and_compacted() {
     const COLUMNS: usize = 1200;
-    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let cluster = Cluster::on_files_with(1, REFERENCE).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
     let columns = list(COLUMNS, ",", |at| format!("c{at} text"));
     client.run(&format!("CREATE TABLE t (id integer, {columns}) DISTRIBUTED REPLICATED")).await;
@@ -73,7 +73,7 @@ async fn a_sparse_wide_table_is_read_and_compacted() {
 
 #[tokio::test]
 async fn the_compaction_of_a_wide_table_comes_to_rest() {
-    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let cluster = Cluster::on_files_with(1, REFERENCE).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
     load_wide(&client, 900, 3000, |at| format!("rpad(n::text, {}, '.')", 200 + at * 7 % 400)).await;
     client.run("DELETE FROM t WHERE id % 3 = 0").await;
@@ -84,7 +84,7 @@ async fn the_compaction_of_a_wide_table_comes_to_rest() {
 
 #[tokio::test]
 async fn a_wide_table_is_analyzed_updated_compacted_and_split_on_the_smallest_nodes() {
-    let cluster = Cluster::start_with(1, SMALLEST).await;
+    let cluster = Cluster::on_files_with(1, SMALLEST).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
     load_wide(&client, 300, 3000, |_| "repeat(n::text, 30)".into()).await;
     client.run("ANALYZE t").await;
@@ -98,7 +98,7 @@ async fn a_wide_table_is_analyzed_updated_compacted_and_split_on_the_smallest_no
 
 #[tokio::test]
 async fn documents_from_many_small_loads_are_merged() {
-    let cluster = Cluster::start_with(1, SMALLEST).await;
+    let cluster = Cluster::on_files_with(1, SMALLEST).await;
     cluster.close_gate("compact");
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
     client.run("CREATE TABLE t (id integer, body text) DISTRIBUTED REPLICATED").await;
@@ -119,7 +119,7 @@ async fn documents_from_many_small_loads_are_merged() {
 
 #[tokio::test]
 async fn long_values_that_no_short_one_is_above_stay_out_of_the_catalog_and_are_found() {
-    let cluster = Cluster::start_with(3, REFERENCE).await;
+    let cluster = Cluster::on_files_with(3, REFERENCE).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(2).await);
     client.run("CREATE TABLE t (k integer, a bytea, b bytea, name text)").await;
     let (white, last) = ("decode(repeat('ff', 800000), 'hex')", "repeat(chr(1114111), 200000)");
@@ -134,7 +134,7 @@ async fn long_values_that_no_short_one_is_above_stay_out_of_the_catalog_and_are_
 
 #[tokio::test]
 async fn a_split_stores_nothing_for_added_columns() {
-    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let cluster = Cluster::on_files_with(1, REFERENCE).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
     client.run("CREATE TABLE t AS SELECT n AS k, n AS v FROM generate_series(1, 300000) n").await;
     client.run(&format!("ALTER TABLE t {}", list(1500, ",", |at| format!("ADD c{at} integer")))).await;
@@ -148,7 +148,7 @@ async fn a_split_stores_nothing_for_added_columns() {
 
 #[tokio::test]
 async fn a_few_rows_with_a_value_in_the_last_added_column_do_not_widen_all_others() {
-    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let cluster = Cluster::on_files_with(1, REFERENCE).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT n AS k FROM generate_series(1, 60000) n DISTRIBUTED REPLICATED").await;
     client.run(&format!("ALTER TABLE t {}", list(1500, ",", |at| format!("ADD c{at} integer")))).await;
@@ -161,7 +161,7 @@ async fn a_few_rows_with_a_value_in_the_last_added_column_do_not_widen_all_other
 
 #[tokio::test]
 async fn thousands_of_segments_are_read_by_many_scans_at_once_and_then_merged() {
-    let cluster = Cluster::start_with(1, SMALLEST).await;
+    let cluster = Cluster::on_files_with(1, SMALLEST).await;
     cluster.close_gate("compact");
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
     client.run(&format!("CREATE TABLE t (k integer, {})", list(31, ",", |at| format!("c{at} text")))).await;
@@ -190,7 +190,7 @@ async fn thousands_of_segments_are_read_by_many_scans_at_once_and_then_merged() 
 #[tokio::test]
 async fn rows_stay_deleted_under_more_deletion_vectors_than_are_listed_at_once() {
     const TOTALS: &str = "SELECT count(*), count(DISTINCT id), sum(v) FROM t";
-    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let cluster = Cluster::on_files_with(1, REFERENCE).await;
     let (client, reader) = (cluster.connect(1).await, cluster.connect(1).await);
     client
         .run("CREATE TABLE t AS SELECT n AS id, 0 AS v FROM generate_series(1, 30000) n DISTRIBUTED REPLICATED")

@@ -47,7 +47,9 @@ async fn on_cluster(nodes: usize) {
     let mut failures = Vec::new();
     for file in &files() {
         let runs = STRATEGIES.map(async |strategy| {
-            let cluster = Cluster::start(nodes).await;
+            // Nearly all of their tables are small enough to be inlined, and segments must give the same answers.
+            let cluster =
+                if strategy == "shuffle" { Cluster::on_files(nodes).await } else { Cluster::start(nodes).await };
             let dsn = format!("{}?options=-c%20shardline.join_strategy%3D{strategy}", cluster.node(nodes).dsn);
             let outcome = Runner::new(|| Database::connect(&dsn, "shardline")).run_file_async(file).await;
             outcome.err().map(|error| format!("{nodes} nodes, join_strategy {strategy}: {}", error.display(false)))

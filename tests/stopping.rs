@@ -21,7 +21,7 @@ fn log(cluster: &Cluster, node: usize) -> String {
 
 #[tokio::test]
 async fn a_rolling_restart_fails_no_statement_on_other_nodes() {
-    let cluster = Cluster::start(6).await;
+    let cluster = Cluster::on_files(6).await;
     let shop = Shop::open(&cluster).await;
     for (restarted, clients) in [([1, 2, 3], [5, 6]), ([4, 5, 6], [1, 2])] {
         let mut crowd = shop.crowd(&cluster, clients, Errors::Forbidden).await;
@@ -37,7 +37,7 @@ async fn a_rolling_restart_fails_no_statement_on_other_nodes() {
 
 #[tokio::test]
 async fn open_work_ends_while_new_work_goes_around_the_node() {
-    let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --grace 100").await;
+    let cluster = Cluster::on_files_with(4, "--memory 256MiB --threads 2 --grace 100").await;
     let shop = Shop::open(&cluster).await;
     let node = leader(&cluster).await;
     let next = node % 4 + 1;
@@ -66,7 +66,7 @@ async fn open_work_ends_while_new_work_goes_around_the_node() {
 /// Drivers report what they have read at ReadyForQuery, and an error before that as the statement's.
 #[tokio::test]
 async fn a_commit_that_succeeded_is_not_answered_with_an_error_when_the_grace_ends() {
-    let cluster = Cluster::start_with(1, "--memory 256MiB --threads 2 --grace 1").await;
+    let cluster = Cluster::on_files_with(1, "--memory 256MiB --threads 2 --grace 1").await;
     let (mut client, watcher) = (RawClient::connect(&cluster).await, cluster.connect(1).await);
     client.ask(&[b"QBEGIN; CREATE TABLE t (a int)\0"]).await;
     client.0.write_all(&[b"P\0COMMIT\0\0\0", BIND, EXECUTE].map(framed).concat()).await.unwrap();
@@ -81,7 +81,7 @@ async fn a_commit_that_succeeded_is_not_answered_with_an_error_when_the_grace_en
 
 #[tokio::test]
 async fn a_node_that_is_set_up_by_a_file_logs_json_and_ends_an_endless_query_after_its_grace() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     cluster.launcher("down").await;
     let (node, file) = (cluster.node(1), cluster.dir().join("node.toml"));
     let (data, sql, listen) = (&node.data, &node.sql, &node.listen);

@@ -36,7 +36,7 @@ async fn no_other_session_can_reach_a_temporary_table() {
 
 #[tokio::test]
 async fn temporary_tables_outlive_other_nodes_and_go_with_their_session_or_its_node() {
-    let cluster = Cluster::start(5).await;
+    let cluster = Cluster::on_files(5).await;
     let (closed, paused, killed) = (cluster.connect(1).await, cluster.connect(4).await, cluster.connect(5).await);
     closed.run("CREATE TABLE t (n integer)").await;
     for client in [&closed, &paused, &killed] {

@@ -28,7 +28,7 @@ async fn two_clients(cluster: &Cluster, distribution: &str) -> (Client, Client) 
 
 #[tokio::test]
 async fn a_load_of_two_tables_is_seen_by_itself_at_once_and_by_others_whole() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let (loader, reader) = (cluster.connect(1).await, cluster.connect(2).await);
     loader.run("CREATE TABLE orders (id integer); CREATE TABLE items (id integer)").await;
     let both = "SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM items JOIN orders USING (id))";
@@ -50,7 +50,7 @@ async fn a_load_of_two_tables_is_seen_by_itself_at_once_and_by_others_whole() {
 
 #[tokio::test]
 async fn the_second_of_two_that_change_one_row_fails_and_neighbours_both_succeed() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     // The first's rows, the second's, and what is left if both may commit.
     let cases = [
         ("id = 5", "id = 5", None),
@@ -77,7 +77,7 @@ async fn the_second_of_two_that_change_one_row_fails_and_neighbours_both_succeed
 
 #[tokio::test]
 async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let (update, insert) = ("UPDATE t SET v = 1 WHERE id < 100", "INSERT INTO t VALUES (0, 0)");
     // What commits second, what commits first, the second's error, and the rows that are left.
     let cases = [
@@ -114,7 +114,7 @@ async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back()
 /// As pgJDBC does with `autosave=always`.
 #[tokio::test]
 async fn a_savepoint_of_one_name_before_every_statement_never_runs_out() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let client = cluster.connect(1).await;
     // The long setting makes each of them large.
     for schemas in [1, 600] {
@@ -134,7 +134,7 @@ async fn a_savepoint_of_one_name_before_every_statement_never_runs_out() {
 
 #[tokio::test]
 async fn nested_savepoints_of_one_name_are_all_kept_while_there_is_room() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let client = cluster.connect(1).await;
     // The long setting makes each of them large.
     client.run(&format!("SET search_path = public{}", ",a".repeat(600))).await;
@@ -148,7 +148,7 @@ async fn nested_savepoints_of_one_name_are_all_kept_while_there_is_room() {
 
 #[tokio::test]
 async fn a_savepoint_that_was_forgotten_for_room_is_never_mistaken_for_another() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let client = cluster.connect(1).await;
     let others = String::from_iter((0..255).map(|at| format!("SAVEPOINT s{at};")));
     client.run(&format!("BEGIN; SAVEPOINT a; {others} SAVEPOINT a")).await;
@@ -160,7 +160,7 @@ async fn a_savepoint_that_was_forgotten_for_room_is_never_mistaken_for_another()
 
 #[tokio::test]
 async fn a_truncate_that_commits_while_an_update_compares_its_rows_is_noticed() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (updater, other) = (cluster.connect(1).await, cluster.connect(1).await);
     other.run("CREATE TABLE t AS SELECT g AS id, 0 AS v FROM generate_series(1, 1000) g").await;
     updater.run("BEGIN; UPDATE t SET v = 1 WHERE id % 2 = 0").await;
@@ -177,7 +177,7 @@ async fn a_truncate_that_commits_while_an_update_compares_its_rows_is_noticed() 
 
 #[tokio::test]
 async fn changes_of_the_catalog_alone_empty_rename_or_drop_a_table_whatever_is_written_meanwhile() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (mut client, writer) = (RawClient::connect(&cluster).await, cluster.connect(1).await);
     for statement in ["TRUNCATE t", "ALTER TABLE t RENAME TO u", "DROP TABLE t"] {
         let before: &[u8] = b"P\0CREATE TABLE IF NOT EXISTS other (id integer)\0\0\0";
@@ -209,7 +209,7 @@ async fn changes_of_the_catalog_alone_empty_rename_or_drop_a_table_whatever_is_w
 
 #[tokio::test]
 async fn a_view_or_a_schema_is_neither_broken_nor_dropped_by_one_who_never_saw_it() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
     let (reader, reshape) = ("CREATE VIEW r AS SELECT x FROM d", "DROP VIEW d; CREATE VIEW d AS SELECT 1 AS y");
     // What commits first, and what commits second.
@@ -233,7 +233,7 @@ async fn a_view_or_a_schema_is_neither_broken_nor_dropped_by_one_who_never_saw_i
 
 #[tokio::test]
 async fn settings_follow_the_implicit_transaction_of_a_string_or_a_pipeline() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let client = cluster.connect(1).await;
     client.run("CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 1 AS id; CREATE TABLE t AS SELECT 2 AS id").await;
     client.run("SET LOCAL search_path = s; DELETE FROM t").await;
@@ -259,7 +259,7 @@ async fn settings_follow_the_implicit_transaction_of_a_string_or_a_pipeline() {
 
 #[tokio::test]
 async fn a_cursor_whose_rows_did_not_reach_the_client_does_not_go_on_without_them() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (client, hoarder) = (cluster.connect(1).await, cluster.connect(1).await);
     client.run("DECLARE c CURSOR WITH HOLD FOR SELECT g FROM generate_series(1, 5000) g ORDER BY g").await;
     assert_eq!(client.row("FETCH 1 FROM c").await, "1");
@@ -278,7 +278,7 @@ async fn a_cursor_whose_rows_did_not_reach_the_client_does_not_go_on_without_the
 
 #[tokio::test]
 async fn one_statement_makes_more_attempts_than_a_byte_counts() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     client.run(&(0..270).map(|at| format!("CREATE TABLE t{at} (id integer);")).collect::<String>()).await;
     client.run("ANALYZE").await;
@@ -289,7 +289,7 @@ async fn one_statement_makes_more_attempts_than_a_byte_counts() {
 #[tokio::test]
 async fn two_transactions_of_hundreds_of_deletions_are_compared_exactly_and_without_a_stall() {
     const STATEMENTS: usize = 500;
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let clients = join_all([1; 4].map(|node| cluster.connect(node))).await;
     clients[0].run("CREATE TABLE t AS SELECT n FROM generate_series(0, 99999) n").await;
     // The first two share no row. The last two each share one row with one of those, in their last statement.
@@ -313,7 +313,7 @@ async fn two_transactions_of_hundreds_of_deletions_are_compared_exactly_and_with
 
 #[tokio::test]
 async fn a_transaction_that_reads_its_own_files_sends_each_node_little_about_them() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     let rows = |batch: usize| {
         let columns: String = (0..31).map(|at| format!(", md5(i || '-{at}') AS c{at}")).collect();
@@ -334,7 +334,7 @@ async fn a_transaction_that_reads_its_own_files_sends_each_node_little_about_the
 
 #[tokio::test]
 async fn the_second_of_two_drops_that_overlap_is_a_conflict_and_can_be_run_again() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
     // What commits first, and what commits second.
     for (early, late) in [
@@ -355,7 +355,7 @@ async fn the_second_of_two_drops_that_overlap_is_a_conflict_and_can_be_run_again
 
 #[tokio::test]
 async fn a_cascade_passes_over_a_view_that_is_gone_and_spares_one_that_has_other_sources_by_now() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
     let reader = "CREATE VIEW v AS SELECT * FROM a, b";
     let remade = format!("DROP VIEW a CASCADE; CREATE VIEW a AS SELECT 1 AS x; {reader}");
@@ -388,7 +388,7 @@ async fn a_cascade_passes_over_a_view_that_is_gone_and_spares_one_that_has_other
 async fn concurrent_transfers_neither_make_nor_lose_money() {
     const ACCOUNTS: usize = 12;
     const TRANSFERS_EACH: usize = 40;
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::on_files(4).await;
     let client = cluster.connect(1).await;
     client
         .run(&format!(
@@ -435,7 +435,7 @@ async fn concurrent_transfers_neither_make_nor_lose_money() {
 
 #[tokio::test]
 async fn a_commit_that_gets_no_answer_says_so_and_is_not_applied_twice() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT g AS id, 0 AS v FROM generate_series(1, 1000) g").await;
     client.run("BEGIN; UPDATE t SET v = v + 1; INSERT INTO t VALUES (0, 1)").await;

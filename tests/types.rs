@@ -46,7 +46,7 @@ const VALUES: &[(&str, &[(&str, &str)])] = &[
 
 #[tokio::test]
 async fn every_type_survives_text_and_binary() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let (writer, reader) = (cluster.connect(1).await, cluster.connect(2).await);
     for (ty, values) in VALUES {
         writer.run(&format!("CREATE TABLE t (id integer, v {ty}) DISTRIBUTED BY (v)")).await;

@@ -23,7 +23,7 @@ enum Victim {
 /// Clients of other nodes load and read all along, and get neither an error nor a wrong answer. `marker` stays until
 /// they have gone on, so whatever waited for the victim has been moved off it.
 async fn clients_go_on_without(victim: Victim, marker: &str, reason: &str, resource: &str) {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/hangs.rs"));
     cluster.launcher("up --port 0 --nodes 4 --memory 256MiB --threads 1").await;
     let (shop, leader) = (Shop::open(&cluster).await, leader(&cluster).await);
@@ -73,7 +73,7 @@ async fn a_node_whose_catalog_threads_are_stuck_is_left_out_until_it_works_again
 
 #[tokio::test]
 async fn a_node_whose_full_disk_cannot_take_the_catalog_is_left_out_until_there_is_room() {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/scarcity.rs"));
     cluster.launcher(&format!("up --port 0 --nodes 6 {REFERENCE}")).await;
     let client = numbers(&cluster, 1000).await;
@@ -101,7 +101,7 @@ async fn a_node_whose_full_disk_cannot_take_the_catalog_is_left_out_until_there_
 
 #[tokio::test]
 async fn the_tickets_that_an_unwell_node_holds_go_to_others() {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(include_str!("preload/hangs.rs"));
     cluster.launcher(&format!("up --port 0 --nodes 3 {REFERENCE}")).await;
     let client = cluster.connect(3).await;

@@ -24,7 +24,7 @@ pub fn files_in(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[tokio::test]
 async fn a_directory_of_another_version_is_refused_and_left_as_it_is() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     cluster.connect(1).await.run("CREATE TABLE t AS SELECT generate_series AS id FROM generate_series(1, 100)").await;
     cluster.launcher("down").await;
     let data = cluster.node(1).data;
@@ -51,7 +51,7 @@ async fn a_directory_of_another_version_is_refused_and_left_as_it_is() {
 
 #[tokio::test]
 async fn the_launcher_refuses_a_cluster_of_another_version() {
-    let cluster = Cluster::unstarted();
+    let cluster = Cluster::unstarted_on_files();
     for (text, complaint) in [(r#"{"format": 9999}"#, "version 9999 of the launcher format"), ("{}", "from before")] {
         fs::write(cluster.dir().join("cluster.json"), text).unwrap();
         let error = cluster.try_launcher("up --nodes 1 --port 0").await.unwrap_err();
@@ -63,7 +63,7 @@ async fn the_launcher_refuses_a_cluster_of_another_version() {
 /// `hostile::peers` has the other end.
 #[tokio::test]
 async fn a_node_that_is_refused_for_its_version_says_so() {
-    let (cluster, other) = (Cluster::start(1).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (cluster, other) = (Cluster::on_files(1).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
     cluster.launcher("down").await;
     let (free, address) = (cluster.node(1), other.local_addr().unwrap().to_string());
     let mut node = shardline();

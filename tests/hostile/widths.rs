@@ -10,7 +10,7 @@ use crate::{
 
 #[tokio::test]
 async fn a_compaction_stores_nothing_for_added_columns_until_they_have_values() {
-    let cluster = Cluster::start_with(2, REFERENCE).await;
+    let cluster = Cluster::on_files_with(2, REFERENCE).await;
     let client = cluster.connect(1).await;
     let compacted = async || {
         let deleted = "SELECT deleted_rows FROM shardline.tables WHERE name = 'w'";

@@ -5,6 +5,7 @@ mod copies;
 mod deletions;
 mod feed;
 mod history;
+mod inlined;
 mod parts;
 mod random;
 mod restarts;

@@ -49,6 +49,7 @@ fn formats() -> [(&'static str, String); 5] {
     let catalog = [
         libraries(&["openraft", "postcard", "redb"]),
         samples::statistics(),
+        samples::inlined_rows(),
         types(&["catalog", "statistics/"], &CATALOG_MESSAGES),
     ];
     let (segment, catalog) = (segment.concat(), catalog.concat());

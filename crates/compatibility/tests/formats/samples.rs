@@ -12,7 +12,7 @@ use model::{
     schema_of,
 };
 use statistics::Collector;
-use storage::{Disk, SegmentWriter};
+use storage::{Disk, RowDecoder, RowEncoder, SegmentWriter};
 
 use crate::digest;
 
@@ -119,6 +119,18 @@ pub fn segments() -> String {
         // The summary starts with the version, which would make each new version look like a further change.
         let version_bytes = model::encode(&model::format::SEGMENT.version).len();
         [&file[..file.len() - footer_bytes], &segment.summary[version_bytes..]].concat()
+    })
+}
+
+pub fn inlined_rows() -> String {
+    by_type("inlined rows", |ty, batch| {
+        let rows = batch.slice(batch.num_rows() / 7, batch.num_rows() - batch.num_rows() / 7);
+        let (encoder, mut bytes) = (RowEncoder::new(rows.columns()), Vec::new());
+        (0..rows.num_rows()).for_each(|row| encoder.encode(row, &mut bytes));
+        let mut decoder = RowDecoder::new([ty; SHAPES.len()]);
+        decoder.push(&bytes, rows.num_rows(), SHAPES.len()).unwrap();
+        assert_eq!(decoder.finish().unwrap(), rows.columns());
+        bytes
     })
 }
 

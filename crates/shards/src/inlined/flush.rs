@@ -109,6 +109,7 @@ impl Shards {
 
     /// Flushes the table's inlined commits, or the oldest of them if they are many.
     pub(crate) async fn flush(&self, table: TableId, account: &Account) -> Result<()> {
+        gate::pass("flush").await;
         let catalog = &self.0.catalog;
         let pin = catalog.pin().await?;
         let (snapshot, seen_at) = (pin.snapshot(), pin.snapshot().version());
