@@ -120,7 +120,7 @@ async fn an_ordinary_query_s_profile_accounts_for_its_bytes_and_tells_of_its_new
 
 #[tokio::test]
 async fn a_statement_s_progress_is_one_only_once_it_is_done() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::on_files(1).await;
     let (client, watcher) = (numbers(&cluster, 1000).await, cluster.connect(1).await);
     let progress = "SELECT state, progress FROM shardline.queries WHERE query LIKE 'INSERT%'";
     cluster.close_gate("write");
@@ -135,7 +135,7 @@ async fn a_statement_s_progress_is_one_only_once_it_is_done() {
 
 #[tokio::test]
 async fn a_split_counts_the_bytes_that_it_has_cut() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = numbers(&cluster, 10_000).await;
     cluster.close_gate("split");
     cluster.launcher("add --nodes 3").await;

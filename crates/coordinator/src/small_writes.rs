@@ -45,6 +45,7 @@ impl Run {
         let written = shards::keep(table, intent, &rows, allowed_bytes)?;
         if written.is_some() {
             (self.totals.attempts, self.totals.nodes) = (self.totals.attempts + 1, self.totals.nodes.max(1));
+            self.scope.tracker.set_totals(self.totals);
         }
         Ok(written)
     }

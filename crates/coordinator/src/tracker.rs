@@ -75,6 +75,11 @@ impl Tracker {
         tracked.outlines.clear();
     }
 
+    /// For work that has no stage.
+    pub fn set_totals(&self, totals: Totals) {
+        self.0.lock().totals = totals;
+    }
+
     pub fn stage_starts(&self, outline: Option<Outline>) {
         let tracked = &mut *self.0.lock();
         match outline.filter(|_| tracked.outlines.len() == tracked.stage as usize) {

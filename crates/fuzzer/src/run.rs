@@ -215,7 +215,10 @@ impl Clients {
         answer::rows(&self.postgres, &script).await.map_err(failed).context("loading PostgreSQL")?;
         let statements = world.statements(true);
         let load = async |&cluster: &usize| {
-            for (statement, node) in statements.iter().zip(self.clusters[cluster].iter().cycle()) {
+            for (at, (statement, node)) in (0..).zip(statements.iter().zip(self.clusters[cluster].iter().cycle())) {
+                // The tables are so small that no row would otherwise be read from a segment.
+                let inline = if Dice::new(world.seed, at, HashSet::new()).below(2) == 0 { "on" } else { "off" };
+                let statement = &format!("SET LOCAL shardline.inline = {inline}; {statement}");
                 let start = || statement.chars().take(2000).collect::<String>();
                 answer::rows(&*node.client().await, statement).await.map_err(failed).with_context(start)?;
             }

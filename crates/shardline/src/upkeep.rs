@@ -25,7 +25,7 @@ pub struct Upkeep {
     #[arg(long, value_name = "SECONDS")]
     grace: Option<u32>,
     /// A commit of up to this much writes no file. 0 always writes files [default: 256KiB]
-    #[arg(long, value_name = "SIZE", env = "SHARDLINE_INLINE_LIMIT", value_parser = inline_limit)]
+    #[arg(long, value_name = "SIZE", value_parser = inline_limit)]
     inline_limit: Option<Size>,
 }
 
