@@ -100,6 +100,7 @@ pub enum Change {
         name: FullName,
         text: TextDigest,
     },
+    Location(Box<crate::LocationChange>),
     /// Adds and deletes rows without files, once for each table. Its deletions are compared with those since `checked`,
     /// as for `DeleteRows`. If the catalog has no room, the commit fails with `TOO_MUCH_INLINED`.
     Inline {

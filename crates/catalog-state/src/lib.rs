@@ -10,6 +10,7 @@
 pub mod change;
 pub mod inlined;
 mod limits;
+mod location;
 pub mod member;
 mod overlaps;
 pub mod quorum;
@@ -23,6 +24,7 @@ pub mod user;
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
 pub use inlined::{Deleted, Inlined, KeyHash, KeyRows, Page, Tally, Unflushed};
 pub use limits::Limits;
+pub use location::{LocationAlteration, LocationChange, no_such_location};
 pub use member::{Member, MemberState};
 pub use overlaps::Overlaps;
 pub use quorum::wanted_copies;

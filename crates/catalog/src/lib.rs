@@ -29,6 +29,7 @@ pub use catalog_state::{
     Change, Deleted, Deletions, FollowRename, Inlined, IntentId, KeyHash, KeyRows, LogEntry, Logged, Member,
     MemberState, Overlaps, Page, Premise, Progress, Replication, Segment, SegmentId, Shortfall, Size, Step, Tally,
     Task, TextDigest, Unflushed, User, UserChange, Verifier, Wanted, concurrent_update, no_such_user, wanted_copies,
+LocationAlteration, LocationChange,
 };
 pub use config::{Config, Start};
 pub use holdings::{Intent, Pin};

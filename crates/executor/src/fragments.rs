@@ -19,7 +19,7 @@ use crate::{
     message::{Orders, Up},
     pipeline::Pipelines,
     report::Report,
-    sink::{Analyze, Write, fill},
+    sink::{Analyze, Write, export, fill},
 };
 
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
@@ -71,6 +71,7 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
             let inline_bytes = participant.terms.inline_bytes / job.nodes.resolve(&participant.assignment).len();
             fill(Write { participant, inline_bytes }, pipelines.fragment(plan)?).boxed()
         }
+        Sink::Files(to) => export(participant, to.clone(), plan.columns.clone(), pipelines.fragment(plan)?).boxed(),
         Sink::Analyze => {
             let types = plan.columns.iter().map(|column| column.ty).collect();
             fill(Analyze { participant, types }, pipelines.fragment(plan)?).boxed()

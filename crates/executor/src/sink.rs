@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::{Caller, Tasks};
-use model::{Batches, Error, Result, Type};
+use model::{Batches, Column, Error, Result, Type, files::Export};
 use statistics::Collector;
 use tracing::Instrument;
 
@@ -57,7 +57,8 @@ pub struct Write {
 }
 
 impl Sink for Write {
-    /// Any worker may get rows of any shard, so each further one would make a further segment in every shard.
+    /// Any worker may get rows of any shard, so each further one would make a further segment in every shard. The
+    /// write itself divides the shards among its tasks.
     fn most_workers(&self) -> usize {
         1
     }
@@ -74,8 +75,33 @@ impl Sink for Write {
             },
             Err(many) => many,
         };
-        let written = node.shards.write(snapshot, table, *intent, rows, account).await?;
+        let written =
+            node.shards.write_side_by_side(snapshot, table, *intent, rows, account, node.workers_per_operator).await?;
         Ok(Report { written, ..Report::default() })
+    }
+}
+
+/// Turns rows into files, which the report lists.
+pub async fn export(
+    participant: Arc<Participant>,
+    to: Arc<Export>,
+    columns: Vec<Column>,
+    streams: Vec<Batches>,
+) -> Result<Report> {
+    let Participant { terms, snapshot, account, .. } = &*participant;
+    let (location, label) = (snapshot.location(&to.location)?, format!("{}-{}", terms.id.number, participant.me().0));
+    let share = files::Share::new(to, location, label, columns.iter().map(|it| it.ty).collect(), account.clone())?;
+    fill(share.clone(), streams).await?;
+    Ok(Report { exported: share.close().await?, ..Report::default() })
+}
+
+impl Sink for Arc<files::Share> {
+    fn most_workers(&self) -> usize {
+        files::Share::most_workers(self)
+    }
+
+    async fn drain(&self, _: usize, rows: Batches) -> Result<Report> {
+        self.write(rows).await.map(|()| Report::default())
     }
 }
 

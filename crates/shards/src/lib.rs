@@ -44,6 +44,7 @@ mod transfer;
 mod upkeep;
 mod windows;
 mod write;
+mod writers;
 
 pub use inlined::{Kept, gather, keep};
 pub use node::Shards;

@@ -9,6 +9,7 @@ mod chunk_reader;
 mod chunk_writer;
 mod deletions;
 mod disk;
+mod foreign;
 mod group_reader;
 mod id_filter;
 mod in_memory;
@@ -27,6 +28,7 @@ mod tests;
 
 pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
+pub use foreign::Extremes;
 pub use id_filter::IdFilter;
 pub use index::{is_large_when_decoded, without_bounds};
 pub use request::{RuntimeFilter, ScanRequest};

@@ -109,6 +109,11 @@ impl Snapshot {
                 self.uncommitted.entry(inlined.table).or_default().inlined.push(inlined.clone())
             }
             Change::SetStatistics { .. } | Change::PublishStage | Change::Flush { .. } => {}
+            Change::Location(change) => {
+                let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
+                let others = self.locations().iter().filter(|other| other.name != change.name());
+                self.changed_locations = Some(others.cloned().chain(changed).collect());
+            }
             Change::User(change) => {
                 let user = change.outcome(&self.users)?;
                 Arc::make_mut(&mut self.users).replace(change.name(), user);
