@@ -1,4 +1,4 @@
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}}, time::Duration};
 
 use catalog_state::{
     records::Record,
@@ -20,6 +20,9 @@ use crate::{
     protocol::Request,
 };
 
+/// After an update of nothing but inlined commits, the next waits this long unless somebody needs it.
+const STREAM_REST: Duration = Duration::from_millis(50);
+
 /// Brings the node's mirror of the catalog up to the latest version that the node has heard of, from whomever.
 pub struct Follower {
     pub mirror: Mutex<Mirror>,
@@ -29,6 +32,7 @@ pub struct Follower {
     got_piece: Notify,
     /// Held while a piece is written to the mirror's store.
     writing: tokio::sync::Mutex<()>,
+    was_only_inlined: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -47,6 +51,7 @@ impl Follower {
             reached: watch::Sender::default(),
             got_piece: Notify::new(),
             writing: Default::default(),
+            was_only_inlined: AtomicBool::new(false),
         }
     }
 
@@ -67,6 +72,10 @@ impl Follower {
                     // thread also reads the sockets, so none of them is then heard by whoever has seen the version.
                     directory.follow(&latest);
                     self.reached.send_replace(latest.version());
+                    drop(latest);
+                    if let Some(rest) = self.rest() {
+                        let _ = timeout(rest, wanted.wait_for(|wanted| wanted.needed > self.version())).await;
+                    }
                 }
                 Err(error) => {
                     tracing::warn!("this node cannot catch up with catalog version {through}: {error}");
@@ -102,16 +111,23 @@ impl Follower {
                 client.seen.send_replace(mark);
             }
             let is_last = update.cursor.is_none();
-            let (store, write) = self.mirror.lock().begin(&mut update);
-            let writing = self.writing.lock().await;
-            store.write_aside(write).await;
-            drop(writing);
+            self.was_only_inlined.store(update.is_only_inlined(), Relaxed);
+            if !self.mirror.lock().begin_without_store(&mut update) {
+                let (store, write) = self.mirror.lock().begin(&mut update);
+                let _writing = self.writing.lock().await;
+                store.write_aside(write).await;
+            }
             self.mirror.lock().finish(update);
             if is_last {
                 return Ok(());
             }
             self.got_piece.notify_waiters();
         }
+    }
+
+    /// How long news of the next version can wait, so that a stream of small commits travels in batches.
+    pub fn rest(&self) -> Option<Duration> {
+        self.was_only_inlined.load(Relaxed).then_some(STREAM_REST)
     }
 
     /// Waits until the piece that is being written, if any, is in the store.

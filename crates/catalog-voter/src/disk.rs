@@ -17,7 +17,7 @@ use redb::{
     TableDefinition, WriteTransaction,
 };
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
 use crate::{backoff::Backoff, file::CheckedFile};
 
@@ -45,6 +45,8 @@ pub struct Disk {
     pub backoff: Backoff,
     /// Whether a commit may be on this disk alone.
     is_alone: Arc<AtomicBool>,
+    /// Each write to the log holds a receiver.
+    pub log_writes: watch::Sender<()>,
 }
 
 impl Disk {
@@ -60,7 +62,7 @@ impl Disk {
             DatabaseError::Storage(error) if is_damage(&error) => io::Error::new(io::ErrorKind::InvalidData, error),
             other => io::Error::other(other),
         })?;
-        let disk = Self { database: Arc::new(database), file, backoff: Backoff::default(), is_alone: Arc::default() };
+        let disk = Self { database: Arc::new(database), file, backoff: Backoff::default(), is_alone: Arc::default(), log_writes: watch::Sender::default() };
         CATALOG.check(disk.format()?, path.display()).map_err(io::Error::other)?;
         disk.write(Durability::Immediate, |transaction| {
             transaction.open_table(FORMAT)?.insert((), u64::from(CATALOG.version))?;

@@ -190,7 +190,7 @@ impl Voter {
                 }
             };
             stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, announce).await;
-            sleep(rest).await;
+            sleep(rest.max(node.follower.rest().unwrap_or_default())).await;
             let _ = changes.changed().await;
         }
     }

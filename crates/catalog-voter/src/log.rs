@@ -67,7 +67,7 @@ impl Log {
         &self,
         work: impl FnOnce(&redb::WriteTransaction) -> Result<(), redb::Error> + Send + 'static,
     ) -> io::Result<()> {
-        let disk = self.0.clone();
+        let (disk, _under_way) = (self.0.clone(), self.0.log_writes.subscribe());
         blocking(move || disk.write(Durability::Immediate, work)).await
     }
 }

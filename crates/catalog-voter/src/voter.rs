@@ -235,6 +235,8 @@ impl Voter {
             }
             Request::Propose(command) => {
                 let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
+                // Raft gives proposals one sync only if nothing comes between them in its queue, as reads would.
+                self.machine.disk.log_writes.closed().await;
                 let outcome = self.raft.client_write(Proposal { draw: self.draw, command }).await.ok()?.data;
                 if let Some(node) = returning {
                     self.office.lock().judge.hear(node, Evidence::Starting);

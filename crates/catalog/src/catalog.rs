@@ -284,7 +284,8 @@ impl Catalog {
         changes: Vec<Change>,
         stop: impl Future<Output = Error>,
     ) -> Result<Version> {
-        let is_small = changes.iter().any(|change| matches!(change, Change::Inline { .. }));
+        let is_small = matches!(changes.last(), Some(Change::Inline { .. }))
+            && changes.iter().all(|change| matches!(change, Change::Inline { .. } | Change::Require { .. }));
         let commands = parts::commands(intent.id(), changes, self.node.limits);
         // Unlike a refusal by the catalog, this one leaves the intent for its holder to end.
         let cluster_version = self.node.follower.latest().cluster_version();
@@ -309,6 +310,8 @@ impl Catalog {
                 }
             }
             Err(_) => intent.ended(),
+            // Only a snapshot can see such a commit, and that waits for it then.
+            Ok(_) if is_small => intent.ended(),
             Ok(version) => {
                 intent.ended();
                 // The write is saved whether or not this node hears of it in time.

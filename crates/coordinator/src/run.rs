@@ -97,6 +97,10 @@ impl Run {
         if let Some(written) = self.write_here(&query, &table, &mut input).await? {
             return Ok(written);
         }
+        Box::pin(self.write_by_plan(query, table, input)).await
+    }
+
+    async fn write_by_plan(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
         self.fetch_statistics(&query).await;
         let work = match input {
             Some(input) => Work::Load(query, Goal::Write(table), Replay::new(input, &self.account)),

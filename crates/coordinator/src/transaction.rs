@@ -152,11 +152,11 @@ impl Transaction {
         }
         // The intent comes first, because it holds the shard map of an empty cluster still.
         if writes && self.intent.is_none() {
-            self.intent = Some(node.unless_unfit(node.catalog.begin_write()).await?);
+            self.intent = Some(Box::pin(node.unless_unfit(node.catalog.begin_write())).await?);
         }
         let mut lent = None;
         if self.pin.is_none() {
-            let (pin, ticket) = node.unless_unfit(node.catalog.pin_with_ticket(user)).await?;
+            let (pin, ticket) = Box::pin(node.unless_unfit(node.catalog.pin_with_ticket(user))).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);
         }
         if self.kept_bytes() > node.shards.inline_limit_bytes() {
@@ -195,7 +195,7 @@ impl Transaction {
     pub async fn peek(&self, node: &Coordinator) -> Result<View> {
         let pin = match &self.pin {
             Some(pin) => pin.clone(),
-            None => Arc::new(Deadline::current().within(node.catalog.pin()).await?),
+            None => Arc::new(Box::pin(Deadline::current().within(node.catalog.pin())).await?),
         };
         let added = self.writes.iter().map(|(_, written)| Change::AddSegments(written.segments.clone()));
         let (kept, checked) = (self.writes.iter().flat_map(|(_, it)| it.kept.pieces()), pin.snapshot().version());

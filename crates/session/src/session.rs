@@ -299,7 +299,7 @@ impl Session {
 
     async fn run(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
         if let Some(command) = parsed.session_command() {
-            return self.command(command).await;
+            return Box::pin(self.command(command)).await;
         }
         self.check_not_failed()?;
         if let Some(cursor) = parsed.declares() {
@@ -331,7 +331,7 @@ impl Session {
             Block::Statement => {
                 let transaction = mem::replace(&mut self.transaction, UserTransaction::new(&self.temporary));
                 let temporary = transaction.work.temporary.clone();
-                let committed = transaction.commit(&self.engine, &self.login, scope).await;
+                let committed = Box::pin(transaction.commit(&self.engine, &self.login, scope)).await;
                 if committed.is_ok() {
                     self.temporary = temporary;
                 }

@@ -99,6 +99,8 @@ impl Runtimes {
                     memory::use_helper_for_files();
                     leave_session_pool();
                 })
+                // On a smaller one, each statement maps a stack of its own to be parsed on, and another to be bound on.
+                .thread_stack_size(sql::STACK_BYTES)
                 .event_interval(SESSION_EVENT_INTERVAL)
                 .enable_io()
                 .build()?,

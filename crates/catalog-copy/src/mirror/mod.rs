@@ -15,7 +15,8 @@ use catalog_state::{
     state::{
         Intents, ended,
         feed::{Cursor, Position, Update, too_old},
-        manifests, objects,
+        manifests,
+        objects::{self, ObjectEntry, ObjectKey, Overlay},
         rows::Rows,
     },
 };
@@ -29,6 +30,9 @@ use crate::{
 pub use files::Needed;
 /// The queries that run at one time use a few recent versions. Another is made again from the records.
 const CACHED_SNAPSHOTS: usize = 8;
+
+/// A transaction of the store costs more than all else in following a small commit, so this many of their entries share one.
+const UNWRITTEN_ENTRIES: usize = 256;
 
 /// The part of the catalog that one node follows, at every version from the GC watermark through the feed's.
 ///
@@ -45,6 +49,8 @@ pub struct Mirror {
     store: Arc<Store>,
     snapshots: VecDeque<Arc<Snapshot>>,
     arriving: Option<Arriving>,
+    /// The latest entries of `ObjectKey::Unflushed`, oldest first. The store lacks them, so each snapshot is given its own.
+    unwritten: Vec<ObjectEntry>,
     /// What the store still has, and loses with the next update: manifests, and versions from this one to the GC
     /// watermark.
     unfollowed: Vec<ManifestId>,
@@ -86,6 +92,7 @@ impl Mirror {
             collected,
             last_intents: Intents::default(),
             recent: Default::default(),
+            unwritten: Vec::new(),
         }
     }
 
@@ -96,6 +103,16 @@ impl Mirror {
     pub fn position(&self) -> Position {
         let cursor = self.arriving.as_ref().and_then(|arriving| arriving.cursor.clone());
         Position { version: self.version(), manifests: self.manifests.clone(), cursor }
+    }
+
+    /// In place of `begin`, if the update brings only a few inlined commits. Says whether it does.
+    pub fn begin_without_store(&mut self, update: &mut Update) -> bool {
+        let has_room = self.unwritten.len() + update.objects.len() <= UNWRITTEN_ENTRIES;
+        let is_taken = has_room && self.arriving.is_none() && update.is_only_inlined();
+        if is_taken {
+            self.unwritten.append(&mut update.objects);
+        }
+        is_taken
     }
 
     /// Takes an update, or a piece of one, that answers the present `position()`. Returns what to write to which store,
@@ -130,6 +147,7 @@ impl Mirror {
         let (mut unfollowed, mut collect) = (Vec::new(), None);
         if new_store.is_none() {
             let unread = self.records.gc_watermark.min(self.store.oldest_reader().unwrap_or(self.records.gc_watermark));
+            update.objects.splice(..0, self.unwritten.iter().cloned());
             collect = (unread > self.collected).then_some(unread);
             (unfollowed, self.collected) = (mem::take(&mut self.unfollowed), unread.max(self.collected));
         }
@@ -153,6 +171,9 @@ impl Mirror {
     }
 
     pub fn finish(&mut self, update: Update) {
+        if self.arriving.as_ref().is_some_and(|written| written.new_store.is_none() || update.cursor.is_none()) {
+            self.unwritten.clear();
+        }
         let mut arriving = self.arriving.take().unwrap_or_default();
         arriving.gc_watermark = arriving.gc_watermark.max(update.gc_watermark);
         if update.cursor.is_some() {
@@ -216,12 +237,19 @@ impl Mirror {
         self.covers(version)?;
         let (records, others) = (self.records.clone(), Vec::from(self.snapshots.clone()));
         let reader = self.store.reader(version);
+        let (mut keys, mut unwritten) = (Vec::new(), Overlay::default());
+        for (key, _, object) in self.unwritten.iter().rev().filter(|(_, made, _)| *made <= version) {
+            if let Some(object) = object.as_ref().filter(|_| !keys.contains(&key)) {
+                keys.push(key);
+                unwritten.put(key.clone(), object.clone());
+            }
+        }
         Ok(move || {
             let ended = match records.suffice_for(version) {
                 true => BTreeMap::new(),
                 false => or_stop(ended::seen_at(&*reader.store().rows(), version)),
             };
-            Snapshot::new(&records, &ended, version, &others).with_objects(reader)
+            Snapshot::new(&records, &ended, version, &others).with_objects(reader, unwritten)
         })
     }
 

@@ -39,7 +39,7 @@ pub struct Snapshot {
     version: Version,
     /// None in a voter's own snapshots, which are only for its nodes and shards.
     reader: Option<Arc<Reader>>,
-    /// What its transaction has changed.
+    /// What the store does not have yet, and what its transaction has changed.
     overlay: Overlay,
     /// The stage whose objects it sees, which is its transaction's.
     stage: Option<IntentId>,
@@ -108,8 +108,8 @@ impl Snapshot {
         Self { version, cluster, users: same.cloned().unwrap_or_else(|| Arc::new(users)), ..Self::default() }
     }
 
-    pub(crate) fn with_objects(self, reader: Reader) -> Self {
-        Self { reader: Some(Arc::new(reader)), ..self }
+    pub(crate) fn with_objects(self, reader: Reader, overlay: Overlay) -> Self {
+        Self { reader: Some(Arc::new(reader)), overlay, ..self }
     }
 
     fn read_rows<T: Default>(&self, read: impl FnOnce(&FrozenRows) -> io::Result<T>) -> T {

@@ -1,6 +1,6 @@
 //! Inlined commits in the state and in the feed, the log of commits, and intents that are opened ahead.
 
-use catalog_state::{Deleted, Inlined, KeyHash, KeyRows, Page, Premise, Wanted, samples::vector, state::inlined};
+use catalog_state::{Deleted, Inlined, KeyHash, KeyRows, Page, Premise, Wanted, samples::vector, state::{inlined, objects::Overlay}};
 use model::{ClusterVersion, RowId};
 use rand::{prelude::*, rngs::StdRng};
 
@@ -194,6 +194,9 @@ fn what_a_node_takes_for_complete_is_what_a_voter_would_say_through_moves_splits
             snapshots.extend(Some(mirror.latest()).filter(|it| it.has_stored_map()));
             snapshots.retain(|it| it.version() >= bench.state.records.gc_watermark);
             let Some(snapshot) = snapshots.choose(&mut dice) else { continue };
+            let remade = mirror.snapshot_maker(snapshot.version()).unwrap()();
+            let stored = Overlay::default().over(&bench.rows(), snapshot.version()).unflushed(ORDERS).unwrap();
+            assert_eq!([snapshot.unflushed(ORDERS), remade.unflushed(ORDERS)], [stored; 2]);
             let shards = snapshot.shard_map().shards.iter().map(|shard| (ORDERS, snapshot.hashes_of(shard)));
             for (table, hashes) in shards.chain([(REGIONS, [Snapshot::home_hash(REGIONS); 2].into())]) {
                 let known = wanted(snapshot, table, hashes).zip(mirror.recent.complete_after(table, hashes));

@@ -22,6 +22,9 @@ use crate::{
     segment::{Listing, ManifestId},
 };
 
+/// The inlined commits in one update may take the room of this many pieces.
+const INLINED_PIECES: usize = 2;
+
 /// How far a node has come. It asks with this, so voters keep nothing for it and any of them can answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Position {
@@ -78,6 +81,17 @@ enum Source {
     /// Each has the manifest's place among those followed.
     AllListings(usize, Space),
     ListingsAfter(usize, Version),
+}
+
+impl Update {
+    /// Whether it is whole, and has nothing but inlined commits. Only a statement can be waiting for those.
+    pub fn is_only_inlined(&self) -> bool {
+        let is_inlined = |entry: &ObjectEntry| matches!(entry, (ObjectKey::Unflushed(_), _, Some(_)));
+        let has_listings = self.manifests.iter().any(|(_, listings)| !listings.is_empty());
+        let has_records = !self.entries.is_empty() || !self.ended.is_empty();
+        let has_more = self.afresh || self.cursor.is_some() || has_records || has_listings;
+        !has_more && !self.objects.is_empty() && self.objects.iter().all(is_inlined)
+    }
 }
 
 impl Cursor {
@@ -172,7 +186,7 @@ impl State {
                 let (version, whole) = commit?;
                 let part = whole.part(|hash| hash == home || ranges.iter().any(|&range| hash.is_within(range)));
                 let Some(part) = part else { continue };
-                if bytes > piece_bytes {
+                if bytes / INLINED_PIECES > piece_bytes {
                     return Ok(None);
                 }
                 bytes += part.tally().bytes as usize;

@@ -167,11 +167,14 @@ pub fn last_known(rows: &impl ReadRows, id: TableId) -> io::Result<Option<Arc<Ta
 pub fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
     let (prefix, end) = (Space::ObjectChange.key([]), Space::ObjectChange.key([gc_watermark.0 + 1]));
     rows.visit_mut(&prefix, &end, |rows, (key, version): (ObjectKey, Version)| {
-        let is_gone = matches!(rows.read::<ObjectEntry>(&key.row(version))?, Some((.., None)));
-        let first = if is_gone { key.row(version) } else { successor(&key.row(version)) };
-        rows.erase_between(&first, &successor(&key.row(Version(0))))?;
-        rows.erase(&key.change_row(version))
-    })
+        // A key may have changed thousands of times. Its last change erases for all of them.
+        let Some((.., last)) = entry(rows, &key, gc_watermark)?.filter(|(_, made, _)| *made == version) else {
+            return Ok(());
+        };
+        let first = if last.is_none() { key.row(version) } else { successor(&key.row(version)) };
+        rows.erase_between(&first, &successor(&key.row(Version(0))))
+    })?;
+    rows.erase_between(&prefix, &end)
 }
 
 /// Changes that are not among the rows: those of a commit that is being checked, or of an open transaction.
