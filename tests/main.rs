@@ -11,6 +11,7 @@ mod benchmarks;
 mod browsing;
 mod bytes;
 mod catalog_answers;
+mod changes;
 mod clones;
 mod compaction;
 mod copies;

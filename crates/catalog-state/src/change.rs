@@ -115,6 +115,12 @@ pub enum Change {
         through: Version,
         tally: Tally,
     },
+    /// Names a version, so that the changes since then can be read. It fails with 40001 unless the name still means `old`.
+    Bookmark {
+        name: String,
+        old: Option<Version>,
+        new: Option<Version>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

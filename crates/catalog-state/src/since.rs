@@ -75,8 +75,7 @@ impl Change {
             | Self::TemporarySchema(_)
             | Self::FollowRename(_)
             | Self::DropDependent { .. } => V2,
-            Self::Location(_) => ClusterVersion::V3,
-            Self::Inline { .. } | Self::Flush { .. } => V3,
+            Self::Location(_) | Self::Inline { .. } | Self::Flush { .. } | Self::Bookmark { .. } => V3,
         }
     }
 }

@@ -74,6 +74,7 @@ impl Voter {
         self.office.lock().queue.open(self.tickets);
         tokio::select! {
             never = self.end_leases() => never,
+            never = self.hold_bookmarks(node) => never,
             never = self.announce_versions(node) => never,
             never = self.judge_nodes(node) => never,
             never = self.keep_voters(node) => never,

@@ -10,6 +10,7 @@
 
 mod absence;
 mod backoff;
+mod bookmarks;
 mod disk;
 mod epochs;
 mod file;

@@ -4,7 +4,7 @@ use catalog_copy::{Snapshot, protocol::Request};
 use catalog_state::{Inlined, LogEntry, Page, Wanted};
 use model::{Result, TableId, Version};
 
-use crate::Catalog;
+use crate::{Catalog, Pin};
 
 impl Catalog {
     /// The first page of them. `wanted.after` must be before `wanted.through`. It costs a call only if the hashes are not
@@ -30,6 +30,13 @@ impl Catalog {
     /// False if a commit that inlines so much more would have been refused at this snapshot.
     pub fn has_room_to_inline(&self, snapshot: &Snapshot, table: TableId, bytes: u64) -> bool {
         snapshot.unflushed(table).map_or(0, |it| it.tally.bytes) + bytes <= self.node.limits.unflushed_bytes
+    }
+
+    /// Keeps a version that something else, such as a bookmark, has kept so far.
+    pub async fn pin_earlier(&self, version: Version) -> Result<Pin> {
+        let pin = Pin::new(self.node.clone(), self.at(version).await?, Default::default());
+        self.node.client.ask::<()>(Request::Renew { oldest_pin: Some(version), intents: Vec::new() }).await?;
+        self.check_leases(version, None).await.map(|()| pin)
     }
 
     /// The first page of the table's commits after one version and through another. The files of their vectors stay for

@@ -24,6 +24,7 @@ const PLAN_KEPT: Duration = Duration::from_millis(20);
 
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
+        let _pins = if let Work::Query(query, _) = &work { self.pin_changes(query).await? } else { Vec::new() };
         let (node, snapshot) = (self.scope.node.clone(), self.view.snapshot.clone());
         let mut retries = Retries::new(&snapshot, &self.view, node.catalog.clone());
         let mut clocks = Clocks::start(&self.scope.tracker);

@@ -166,6 +166,18 @@ impl Run {
         self.scope.tracker.waiting(wait, self.ticket.wait(class, can_pause)).await
     }
 
+    /// Keeps the earlier versions whose changes the query reads.
+    pub(crate) async fn pin_changes(&mut self, query: &Query) -> Result<Vec<catalog::Pin>> {
+        let (mut unvisited, mut pins) = (Vec::from_iter(query.shared.iter().chain([&query.root])), Vec::new());
+        while let Some(logical) = unvisited.pop() {
+            if let Logical::Scan { source: logical::Source::Changes(table, changes), .. } = logical {
+                pins.push(Box::pin(self.scope.node.shards.pin_changes(table, *changes)).await?);
+            }
+            unvisited.extend(logical.inputs());
+        }
+        Ok(pins)
+    }
+
     async fn fetch_statistics(&mut self, query: &Query) {
         self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables_read(query)).await
     }
@@ -184,7 +196,7 @@ pub fn tables_read(query: &Query) -> Vec<TableId> {
     let mut unvisited: Vec<_> = query.shared.iter().chain([&query.root]).collect();
     while let Some(logical) = unvisited.pop() {
         match logical {
-            Logical::Scan { source: logical::Source::Table(table), .. } if !tables.contains(&table.id) => {
+            Logical::Scan { source: logical::Source::Table(table) | logical::Source::Changes(table, _), .. } if !tables.contains(&table.id) => {
                 tables.push(table.id)
             }
             _ => unvisited.extend(logical.inputs()),

@@ -109,6 +109,11 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::CommentOnSchema { name, text } => {
             change_all(vec![Change::CommentOnSchema { name, text }], "COMMENT")
         }
+        Statement::Bookmark { name, is_dropped } => {
+            let (old, new) = (run.view.snapshot.bookmark(&name), (!is_dropped).then(|| run.view.snapshot.version()));
+            let tag = if is_dropped { "DROP BOOKMARK" } else { "CREATE BOOKMARK" };
+            change_all(vec![Change::Bookmark { name, old, new }], tag)
+        }
         Statement::AlterTable(None) => Ok(Outcome::done("ALTER TABLE")),
         Statement::AlterTable(Some(alteration)) => {
             tables::alter(run, transaction, *alteration).await.map(|()| Outcome::done("ALTER TABLE"))

@@ -24,22 +24,27 @@ pub fn open(
     filters: &[ProbeFilter],
 ) -> impl Future<Output = Result<Vec<Batches>>> + use<> {
     let progress = participant.progress.add_scan(match scan.source {
-        Source::Table(table) => participant.snapshot.rows(table),
+        Source::Table(table) | Source::Changes(table, _) => participant.snapshot.rows(table),
         Source::Files(ref files) => files.estimated_rows,
     });
     let (participant, scan, delivered, filters) =
         (participant.clone(), scan.clone(), delivered.to_vec(), filters.to_vec());
     async move {
         let Participant { node, snapshot, account, .. } = &*participant;
-        let request = request(&scan.columns, scan.filter, &delivered, &filters)?;
+        let request = move |filter| request(&scan.columns, filter, &delivered, &filters);
         let (streams, groups) = match scan.source {
             Source::Table(table) => {
                 let shards = splits.into_iter().map(ShardId::from).collect();
-                node.shards.scan(snapshot, table, request, shards, node.workers_per_operator, account).await?
+                node.shards.scan(snapshot, table, request(scan.filter)?, shards, node.workers_per_operator, account).await?
+            }
+            Source::Changes(table, changes) => {
+                let (shards, request) = (splits.into_iter().map(ShardId::from), move || request(scan.filter.clone()));
+                let rows = node.shards.scan_changes(snapshot, (table, changes), request, shards.collect(), account);
+                return Ok(vec![rows.await?]);
             }
             Source::Files(files) => {
                 let location = snapshot.location(&files.location)?;
-                files::scan(files, location, &splits, request, node.workers_per_operator, account)?
+                files::scan(files, location, &splits, request(scan.filter)?, node.workers_per_operator, account)?
             }
         };
         progress.get_or_init(|| groups);

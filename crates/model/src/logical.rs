@@ -92,13 +92,14 @@ pub enum Logical {
 pub enum Source {
     Table(Arc<Table>),
     Files(Arc<crate::files::FoundFiles>),
+    Changes(Arc<Table>, crate::plan::Changes),
 }
 
 impl Source {
     /// What EXPLAIN calls it.
     pub fn name(&self) -> &str {
         match self {
-            Self::Table(table) => &table.name,
+            Self::Table(table) | Self::Changes(table, _) => &table.name,
             Self::Files(files) => &files.name,
         }
     }
@@ -107,7 +108,7 @@ impl Source {
     pub fn is_never_null(&self, position: usize) -> bool {
         match self {
             // A row's id comes after the table's own columns.
-            Self::Table(table) => table.columns.get(position).is_none_or(|column| column.not_null),
+            Self::Table(table) | Self::Changes(table, _) => table.columns.get(position).is_none_or(|column| column.not_null),
             Self::Files(_) => false,
         }
     }

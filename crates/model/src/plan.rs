@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
-    Value,
+    Value, Version,
     files::{Export, FileSet},
     logical::{JoinKind, Series, Unnest, Window},
 };
@@ -174,13 +174,24 @@ pub enum Source {
     Table(TableId),
     /// Files outside the cluster. A small file is one split, and a large one several.
     Files(Arc<FileSet>),
+    /// Some rows of a table at another version. They have the splits that their keys have at the attempt's version.
+    Changes(TableId, Changes),
+}
+
+/// The committed rows that a table has at one of two versions, and not at the other.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Changes {
+    pub after: Version,
+    pub through: Version,
+    /// Those of the earlier version, or else of the later.
+    pub are_deleted: bool,
 }
 
 impl Source {
     /// Every split, with the node that answers for it.
     pub fn splits(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = (SplitId, NodeId)> {
         match self {
-            Self::Table(_) => Either::Left(assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner))),
+            Self::Table(_) | Self::Changes(..) => Either::Left(assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner))),
             Self::Files(files) => {
                 Either::Right(files.readers(assignment).enumerate().map(|(at, node)| (SplitId(at as u32), node)))
             }

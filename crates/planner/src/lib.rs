@@ -59,7 +59,7 @@ impl Context {
     /// The rows in all of a source's splits, if that is known.
     fn rows_in(&self, source: &Source) -> Option<f64> {
         match source {
-            Source::Table(table) => self.stats.get(table).map(|stats| stats.rows as f64),
+            Source::Table(table) | Source::Changes(table, _) => self.stats.get(table).map(|stats| stats.rows as f64),
             Source::Files(files) => Some(files.estimated_rows as f64),
         }
     }

@@ -217,7 +217,7 @@ impl Validator {
 
     fn scan(&self, scan: &Scan) -> Option<Rows> {
         let table = match &scan.source {
-            Source::Table(table) => table,
+            Source::Table(table) | Source::Changes(table, _) => table,
             Source::Files(files) => {
                 return scan.splits.is_none().then(|| Rows::on(files.readers(&self.assignment), &[]));
             }

@@ -14,6 +14,7 @@
 //!
 //! It must never know what a query does with the rows, or how a segment is laid out.
 
+mod changes;
 mod commit;
 mod compact;
 mod cut;

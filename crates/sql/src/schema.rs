@@ -2,7 +2,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use expression::Environment;
 use model::{
-    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, View,
+    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View,
     files::{FileRequest, FoundFiles},
 };
 
@@ -36,6 +36,15 @@ pub trait Schema {
     }
 
     fn schema_comment(&self, _name: &str) -> Option<String> {
+        None
+    }
+
+    /// That of the statement's snapshot, which only a node has.
+    fn version(&self) -> Option<Version> {
+        None
+    }
+
+    fn bookmark(&self, _name: &str) -> Option<Version> {
         None
     }
 

@@ -92,6 +92,11 @@ pub enum Statement {
         id: Option<NodeId>,
     },
     CancelQuery(QueryId),
+    /// Unless it is dropped, it comes to name the snapshot of the transaction.
+    Bookmark {
+        name: String,
+        is_dropped: bool,
+    },
     /// No tables means all of them.
     Analyze {
         tables: Vec<Arc<Table>>,

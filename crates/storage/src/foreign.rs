@@ -101,6 +101,7 @@ impl ScanRequest {
 fn passing(condition: &Condition, batch: &RecordBatch) -> Result<BooleanBuffer> {
     Ok(match &condition.check {
         Check::Expr(compiled) => compiled.select(batch)?.values().clone(),
+        Check::Ids(filter) => filter.passes(batch),
         Check::RuntimeFilter(filter, _) => {
             mask_of(batch.num_rows(), filter(batch.columns()).into_iter().map(|row| row as usize))
         }

@@ -12,7 +12,6 @@ mod disk;
 mod foreign;
 mod group_reader;
 mod id_filter;
-mod in_memory;
 mod index;
 mod offsets;
 mod packing;

@@ -127,6 +127,14 @@ impl<'a> Visible<'a> {
 }
 
 impl Schema for Visible<'_> {
+    fn version(&self) -> Option<model::Version> {
+        Some(self.facts.view.snapshot.version())
+    }
+
+    fn bookmark(&self, name: &str) -> Option<model::Version> {
+        self.facts.view.snapshot.bookmark(name)
+    }
+
     fn is_being_restored(&self) -> bool {
         self.facts.view.snapshot.is_staged()
     }

@@ -198,6 +198,18 @@ impl Snapshot {
         if let Some(Object::Comment(text)) = found { Some(text) } else { None }
     }
 
+    pub fn bookmark(&self, name: &str) -> Option<Version> {
+        self.read(|objects| objects.bookmark(name))
+    }
+
+    /// In the order of their names.
+    pub fn bookmarks(&self) -> impl Iterator<Item = (String, Version)> {
+        self.all(Kind::Bookmark).filter_map(|found| match found {
+            (ObjectKey::Bookmark(name), Object::Version(version)) => Some((name, version)),
+            _ => None,
+        })
+    }
+
     /// How many values a sequence had given out. That covers all rows of this snapshot.
     pub fn drawn(&self, counter: CounterId) -> u64 {
         let found = self.read(|objects| objects.get(&ObjectKey::Counter(counter)));

@@ -105,6 +105,10 @@ impl Snapshot {
                 self.table_by_id(*table).ok_or_else(table_dropped)?;
                 self.uncommitted.entry(*table).or_default().removed.extend(ids);
             }
+            Change::Bookmark { name, new: None, .. } => self.overlay.remove(ObjectKey::Bookmark(name.clone())),
+            Change::Bookmark { name, new: Some(version), .. } => {
+                self.overlay.put(ObjectKey::Bookmark(name.clone()), Object::Version(*version))
+            }
             Change::Inline { inlined, .. } => {
                 self.uncommitted.entry(inlined.table).or_default().inlined.push(inlined.clone())
             }

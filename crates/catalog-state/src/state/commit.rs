@@ -202,6 +202,7 @@ impl<'base> Commit<'base> {
             Change::Flush { table, after, through, tally } => {
                 inlined::flush(rows, &mut self.draft, table, (after, through), tally)?
             }
+            Change::Bookmark { name, old, new } => log::set_bookmark(rows, &mut self.draft.objects, name, old, new)?,
             Change::SetStatistics { table, statistics } => {
                 if self.objects(rows).table(table)?.is_some() {
                     self.draft.objects.put(ObjectKey::Statistics(table), Object::Statistics(statistics));

@@ -5,18 +5,20 @@
 
 use std::{collections::BTreeMap, io};
 
+use itertools::Itertools;
 use model::{Error, Result, SqlState, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Fault, State,
     feed::too_old,
+    objects::{Kind, NEWEST, Object, ObjectKey, Overlay},
     removals,
     rows::{ReadRows, Rows, Space},
 };
 use crate::{
     Segment,
-    change::concurrent_update,
+    change::{concurrent_update, conflict},
     inlined::{Deleted, Page},
 };
 
@@ -50,6 +52,23 @@ pub(super) fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result
         rows.erase_between(&key(table, Version(0)), &key(table, Version(gc_watermark.0 + 1)))?;
         start = Space::Log.range(table.0.into()).1;
     }
+}
+
+pub(super) fn set_bookmark(
+    rows: &Rows,
+    draft: &mut Overlay,
+    name: String,
+    old: Option<Version>,
+    new: Option<Version>,
+) -> Result<(), Fault> {
+    if draft.over(rows, NEWEST).bookmark(&name)? != old {
+        return Err(conflict(&format!("bookmark \"{name}\" was set or dropped by another statement")).into());
+    }
+    match new {
+        Some(version) => draft.put(ObjectKey::Bookmark(name), Object::Version(version)),
+        None => draft.remove(ObjectKey::Bookmark(name)),
+    }
+    Ok(())
 }
 
 /// Refuses inlined deletions if a commit since `checked` has deleted one of the rows, or may have.
@@ -122,6 +141,12 @@ fn key(table: TableId, version: Version) -> Vec<u8> {
 }
 
 impl State {
+    /// The versions that bookmarks name.
+    pub fn bookmarks(&self, rows: &impl ReadRows) -> io::Result<Vec<Version>> {
+        let version = |(_, object)| if let Object::Version(version) = object { Some(version) } else { None };
+        Overlay::default().over(rows, NEWEST).all(Kind::Bookmark).filter_map_ok(version).collect()
+    }
+
     /// A page of the table's commits after one version, through another that the state must have reached.
     pub fn log(
         &self,

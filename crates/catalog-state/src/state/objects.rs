@@ -37,6 +37,7 @@ pub enum ObjectKey {
     SchemaComment(String),
     Counter(CounterId),
     Unflushed(TableId),
+    Bookmark(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +54,7 @@ pub enum Object {
     Comment(String),
     Count(u64),
     Unflushed(Unflushed),
+    Version(Version),
 }
 
 /// From this version on, the key has this object, or none.
@@ -74,6 +76,7 @@ pub enum Kind {
     SchemaComment = 9,
     Counter = 10,
     Unflushed = 16,
+    Bookmark = 17,
 }
 
 impl ObjectKey {
@@ -98,6 +101,7 @@ impl ObjectKey {
             Self::Staged(schema, Some(name)) => with_names(Kind::Staged, &[schema, &format!(".{name}")]),
             Self::Stage(stage) => [&[Kind::Stage as u8][..], &stage.0.to_be_bytes()].concat(),
             Self::SchemaComment(name) => with_names(Kind::SchemaComment, &[name]),
+            Self::Bookmark(name) => with_names(Kind::Bookmark, &[name]),
             Self::Counter(id) => [&[Kind::Counter as u8][..], &id.0.to_be_bytes()].concat(),
         }
     }
@@ -273,6 +277,10 @@ impl<R: ReadRows> Objects<'_, R> {
     /// The last version in which a client added or deleted rows of the table, with files or without.
     pub fn written(&self, id: TableId) -> io::Result<Version> {
         Ok(self.size(id)?.unwrap_or_default().written.max(self.unflushed(id)?.unwrap_or_default().written))
+    }
+
+    pub fn bookmark(&self, name: &str) -> io::Result<Option<Version>> {
+        Ok(if let Some(Object::Version(it)) = self.get(&ObjectKey::Bookmark(name.into()))? { Some(it) } else { None })
     }
 
     pub fn has_schema(&self, name: &str) -> io::Result<bool> {

@@ -273,7 +273,8 @@ impl Lowering<'_> {
         let read = filter.iter().flat_map(Expr::columns).collect_vec();
         columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
         let stats = match &source {
-            Source::Table(table) => self.stats.get(&table.id).map(Arc::as_ref),
+            // The whole table may have changed. If little has, that is measured before it is moved.
+            Source::Table(table) | Source::Changes(table, _) => self.stats.get(&table.id).map(Arc::as_ref),
             Source::Files(files) => Some(&files.stats),
         };
         let estimate = selectivity::scan(stats, &columns, &filter, self.settings.estimate_scale);

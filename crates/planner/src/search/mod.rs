@@ -142,6 +142,9 @@ impl Search<'_> {
         }
         let (source, (splits, partitioning)) = match &scan.source {
             Source::Table(table) => (plan::Source::Table(table.id), self.shards_of(table, &scan.columns, &filter)),
+            Source::Changes(table, changes) => {
+                (plan::Source::Changes(table.id, *changes), self.shards_of(table, &scan.columns, &filter))
+            }
             Source::Files(files) => {
                 let readers = files.set.readers(&self.context.assignment).take(self.owners.len()).sorted().collect();
                 (plan::Source::Files(files.set.clone()), (None, Partitioning::hashed(Place::Owners(readers), &[])))

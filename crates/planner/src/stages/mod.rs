@@ -326,7 +326,7 @@ impl Planner {
 
 fn tables(logical: &Logical) -> Vec<&Arc<Table>> {
     match logical {
-        Logical::Scan { source: Source::Table(table), .. } => vec![table],
+        Logical::Scan { source: Source::Table(table) | Source::Changes(table, _), .. } => vec![table],
         _ => logical.inputs().into_iter().flat_map(tables).collect(),
     }
 }

@@ -30,7 +30,7 @@ pub fn twins<'a>(scans: impl IntoIterator<Item = &'a Scan>) -> Vec<Twin> {
     let whole = scans.into_iter().filter(|scan| scan.filter.is_empty());
     let read = |scan: &Scan| match &scan.source {
         logical::Source::Table(table) => Some((table.id, scan.columns.iter().map(|it| it.0).collect_vec())),
-        logical::Source::Files(_) => None,
+        logical::Source::Files(_) | logical::Source::Changes(..) => None,
     };
     let all = whole.filter_map(read).sorted();
     let repeated = all.dedup_with_count().filter(|it| it.0 > 1);

@@ -15,6 +15,7 @@ use catalog::Catalog;
 use memory::Account;
 
 pub use kept::{Kept, gather, keep};
+pub(crate) use read::hashes_of;
 
 use crate::Shards;
 

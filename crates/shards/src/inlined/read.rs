@@ -72,8 +72,8 @@ impl Shards {
                     if has_vectors {
                         batch = this.unnamed_by_vectors(batch, &snapshot, &table, shard, &account).await?;
                     }
-                    if let Some(batch) = request.select(&batch)? {
-                        yield batch;
+                    if let Some(selected) = select(&request, &batch)? {
+                        yield selected;
                     }
                     tokio::task::consume_budget().await;
                 }
@@ -134,6 +134,14 @@ impl Shards {
             &BooleanArray::from_iter(ids().map(|id| Some(named.binary_search(&id).is_err()))),
         )?)
     }
+}
+
+/// `rows` have all of the table's columns, and then their ids.
+fn select(request: &ScanRequest, rows: &RecordBatch) -> Result<Option<RecordBatch>> {
+    request.select(rows.num_rows(), |position, only| {
+        let column = rows.column(position);
+        Ok(only.map_or_else(|| Ok(column.clone()), |only| only.filter(column))?)
+    })
 }
 
 /// The lowest and the highest key hash that the table's rows in the shard can have.

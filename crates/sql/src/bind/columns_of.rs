@@ -71,7 +71,7 @@ impl Binder<'_> {
         Ok(self.look_up(&self.name_given(function, args)?))
     }
 
-    fn name_given(&self, function: &str, args: &[Expr]) -> Result<Name> {
+    pub fn name_given(&self, function: &str, args: &[Expr]) -> Result<Name> {
         let [Expr::Literal(Value::Text(written), _)] = args else {
             return Err(Error::unsupported(format!("{function} with anything but one quoted name")));
         };

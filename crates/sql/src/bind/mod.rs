@@ -5,6 +5,7 @@ mod alter;
 mod alter_column;
 mod annotations;
 mod arrays;
+mod changes;
 mod column_uses;
 mod columns_of;
 mod comparison;

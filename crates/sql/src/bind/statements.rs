@@ -68,6 +68,7 @@ impl Binder<'_> {
                 Ok(Statement::Truncate { tables: self.named_tables(names)?, restarts: *restarts })
             }
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
+            Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
             Syntax::Explain { analyze, statement } => {

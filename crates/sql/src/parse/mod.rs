@@ -211,6 +211,7 @@ pub enum Syntax {
     Truncate { names: Vec<Name>, restarts: bool },
     DrainNode(String, Option<NodeId>),
     CancelQuery(Box<ast::Expr>),
+    Bookmark { name: String, is_dropped: bool, is_lenient: bool },
     Analyze(Vec<Name>),
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),

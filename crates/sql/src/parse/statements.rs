@@ -20,6 +20,8 @@ const OTHER_STATEMENTS: &[&str] = &[
 /// In PostgreSQL these all mean the same.
 const TEMPORARY: &[&str] = &["temp", "temporary", "local temp", "local temporary", "global temp", "global temporary"];
 
+const BOOKMARK: &[&str] = &["create or replace bookmark", "drop bookmark if exists", "create bookmark", "drop bookmark"];
+
 /// Says what to do instead, where there is something.
 fn refusal(statement: String) -> Error {
     let error = Error::unsupported(&statement);
@@ -71,6 +73,9 @@ impl Reader<'_> {
             self.insert()
         } else if self.eat("copy") {
             self.copy()
+        } else if let Some(phrase) = self.eat_any(BOOKMARK) {
+            let (is_dropped, is_lenient) = (phrase.starts_with("drop"), BOOKMARK[..2].contains(&phrase));
+            Ok(Syntax::Bookmark { name: self.word()?, is_dropped, is_lenient })
         } else if self.eat("create") {
             self.create()
         } else if self.eat("alter") {

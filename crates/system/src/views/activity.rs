@@ -147,6 +147,11 @@ impl Facts<'_> {
         table(columns, rows)
     }
 
+    pub fn bookmarks(&self) -> SystemTable {
+        let rows = self.view.snapshot.bookmarks().map(|(name, version)| [text(name), int(version.0)]);
+        table([("name", Type::Text), ("version", Type::BigInt)], rows)
+    }
+
     pub fn advice(&self) -> SystemTable {
         let columns = [
             ("schema", Type::Text),

@@ -17,6 +17,7 @@ impl Facts<'_> {
         match name {
             "shards" => Some(self.shards()),
             "tables" => Some(self.sizes()),
+            "bookmarks" => Some(self.bookmarks()),
             "definitions" => Some(definitions::definitions(&self.view.snapshot)),
             "users" => Some(self.users()),
             "nodes" => Some(self.nodes()),

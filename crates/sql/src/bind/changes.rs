@@ -1,0 +1,54 @@
+//! `shardline.added_rows` and `shardline.deleted_rows`: what a table has gained or lost since a bookmark.
+
+use model::{
+    Error, Expr, Result, SqlState, Value, Version,
+    logical::{Logical, Source},
+    plan::Changes,
+};
+
+use super::{Binder, fail, scope::Field};
+
+impl Binder<'_> {
+    /// The arguments are a table, a bookmark, and perhaps a later one in place of the statement's snapshot.
+    pub fn changed_rows(&mut self, function: &str, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
+        let (are_deleted, function) = (function == "deleted_rows", format!("shardline.{function}"));
+        if !(2..=3).contains(&args.len()) {
+            return fail(SqlState::UNDEFINED_FUNCTION, format!("{function} takes a table, and one or two bookmarks"));
+        }
+        let table = self.table(&self.name_given(&function, &args[..1])?)?;
+        let now = || self.schema.version().ok_or_else(|| Error::unsupported(format!("{function} here")));
+        let (after, through) = (self.bookmark(&args[1])?, args.get(2).map_or_else(now, |name| self.bookmark(name))?);
+        if through < after {
+            return fail(SqlState::INVALID_PARAMETER_VALUE, "the second bookmark is older than the first");
+        }
+        let (mut columns, mut fields) = (Vec::new(), Vec::new());
+        for (position, own) in table.visible() {
+            let column = self.builder.names.column(format!("{label}.{}", own.name), own.ty);
+            columns.push((position, column));
+            fields.push(Field { name: own.name.clone(), column });
+        }
+        self.note_declared(fields.iter().map(|field| field.column));
+        let source = Source::Changes(table, Changes { after, through, are_deleted });
+        Ok((Logical::Scan { source, alias: label.into(), columns }, fields))
+    }
+
+    fn bookmark(&self, name: &Expr) -> Result<Version> {
+        let Expr::Literal(Value::Text(name), _) = name else {
+            return Err(Error::unsupported("a bookmark that is not a quoted name"));
+        };
+        self.schema.bookmark(name).ok_or_else(|| no_such_bookmark(name))
+    }
+
+    /// `is_lenient` stands for OR REPLACE, or for IF EXISTS.
+    pub fn set_bookmark(&self, name: &str, is_dropped: bool, is_lenient: bool) -> Result<crate::Statement> {
+        match self.schema.bookmark(name).filter(|_| !is_lenient) {
+            Some(_) if !is_dropped => fail(SqlState::DUPLICATE_OBJECT, format!("bookmark \"{name}\" already exists")),
+            None if is_dropped && !is_lenient => Err(no_such_bookmark(name)),
+            _ => Ok(crate::Statement::Bookmark { name: name.into(), is_dropped }),
+        }
+    }
+}
+
+fn no_such_bookmark(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_OBJECT, format!("bookmark \"{name}\" does not exist"))
+}
