@@ -23,7 +23,9 @@ async fn changes_are_the_differences_of_snapshots_through_flushes_compactions_sp
     let cluster = Cluster::start_with(2, "--memory 256MiB --threads 2 --inline-limit 4KiB").await;
     let (mut client, mut dice) = (cluster.connect(1).await, StdRng::seed_from_u64(1));
     client.run("CREATE TABLE keys AS SELECT k FROM generate_series(0, 99999) k DISTRIBUTED BY (k)").await;
-    client.run("CREATE TABLE h (k int, v int) DISTRIBUTED BY (k); CREATE TABLE r (k int, v int) DISTRIBUTED REPLICATED").await;
+    client
+        .run("CREATE TABLE h (k int, v int) DISTRIBUTED BY (k); CREATE TABLE r (k int, v int) DISTRIBUTED REPLICATED")
+        .await;
     let (mut versions, mut next_key) = (Vec::new(), 1);
     for step in 0..40 {
         client.run(&format!("BEGIN; CREATE BOOKMARK b{step}")).await;
@@ -38,7 +40,9 @@ async fn changes_are_the_differences_of_snapshots_through_flushes_compactions_sp
                 1 => format!("UPDATE {table} SET v = v + 1 WHERE {condition}"),
                 _ => {
                     next_key += count;
-                    format!("INSERT INTO {table} SELECT k, 0 FROM generate_series({next_key} - {count}, {next_key} - 1) k")
+                    format!(
+                        "INSERT INTO {table} SELECT k, 0 FROM generate_series({next_key} - {count}, {next_key} - 1) k"
+                    )
                 }
             };
             client.run(&sql).await;
@@ -90,10 +94,12 @@ async fn a_bookmark_keeps_the_values_of_deleted_rows_while_older_files_are_colle
 async fn two_transactions_cannot_both_move_a_bookmark_past_the_same_changes() {
     let cluster = Cluster::start(1).await;
     let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
-    for sql in ["CREATE TABLE t (k int); CREATE TABLE copied (k int)", "CREATE BOOKMARK b", "INSERT INTO t VALUES (1)"] {
+    for sql in ["CREATE TABLE t (k int); CREATE TABLE copied (k int)", "CREATE BOOKMARK b", "INSERT INTO t VALUES (1)"]
+    {
         first.run(sql).await;
     }
-    let consume = "BEGIN; INSERT INTO copied SELECT * FROM shardline.added_rows('t', 'b'); CREATE OR REPLACE BOOKMARK b";
+    let consume =
+        "BEGIN; INSERT INTO copied SELECT * FROM shardline.added_rows('t', 'b'); CREATE OR REPLACE BOOKMARK b";
     first.run(consume).await;
     second.run(&format!("{consume}; INSERT INTO t VALUES (2); COMMIT")).await;
     assert_eq!(first.state("COMMIT").await, "40001");

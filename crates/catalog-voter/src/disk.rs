@@ -62,7 +62,13 @@ impl Disk {
             DatabaseError::Storage(error) if is_damage(&error) => io::Error::new(io::ErrorKind::InvalidData, error),
             other => io::Error::other(other),
         })?;
-        let disk = Self { database: Arc::new(database), file, backoff: Backoff::default(), is_alone: Arc::default(), log_writes: watch::Sender::default() };
+        let disk = Self {
+            database: Arc::new(database),
+            file,
+            backoff: Backoff::default(),
+            is_alone: Arc::default(),
+            log_writes: watch::Sender::default(),
+        };
         CATALOG.check(disk.format()?, path.display()).map_err(io::Error::other)?;
         disk.write(Durability::Immediate, |transaction| {
             transaction.open_table(FORMAT)?.insert((), u64::from(CATALOG.version))?;

@@ -196,7 +196,9 @@ pub fn tables_read(query: &Query) -> Vec<TableId> {
     let mut unvisited: Vec<_> = query.shared.iter().chain([&query.root]).collect();
     while let Some(logical) = unvisited.pop() {
         match logical {
-            Logical::Scan { source: logical::Source::Table(table) | logical::Source::Changes(table, _), .. } if !tables.contains(&table.id) => {
+            Logical::Scan { source: logical::Source::Table(table) | logical::Source::Changes(table, _), .. }
+                if !tables.contains(&table.id) =>
+            {
                 tables.push(table.id)
             }
             _ => unvisited.extend(logical.inputs()),

@@ -35,7 +35,9 @@ pub fn open(
         let (streams, groups) = match scan.source {
             Source::Table(table) => {
                 let shards = splits.into_iter().map(ShardId::from).collect();
-                node.shards.scan(snapshot, table, request(scan.filter)?, shards, node.workers_per_operator, account).await?
+                node.shards
+                    .scan(snapshot, table, request(scan.filter)?, shards, node.workers_per_operator, account)
+                    .await?
             }
             Source::Changes(table, changes) => {
                 let (shards, request) = (splits.into_iter().map(ShardId::from), move || request(scan.filter.clone()));

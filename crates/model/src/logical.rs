@@ -108,7 +108,9 @@ impl Source {
     pub fn is_never_null(&self, position: usize) -> bool {
         match self {
             // A row's id comes after the table's own columns.
-            Self::Table(table) | Self::Changes(table, _) => table.columns.get(position).is_none_or(|column| column.not_null),
+            Self::Table(table) | Self::Changes(table, _) => {
+                table.columns.get(position).is_none_or(|column| column.not_null)
+            }
             Self::Files(_) => false,
         }
     }

@@ -191,7 +191,9 @@ impl Source {
     /// Every split, with the node that answers for it.
     pub fn splits(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = (SplitId, NodeId)> {
         match self {
-            Self::Table(_) | Self::Changes(..) => Either::Left(assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner))),
+            Self::Table(_) | Self::Changes(..) => {
+                Either::Left(assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner)))
+            }
             Self::Files(files) => {
                 Either::Right(files.readers(assignment).enumerate().map(|(at, node)| (SplitId(at as u32), node)))
             }

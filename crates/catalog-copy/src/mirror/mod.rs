@@ -16,7 +16,7 @@ use catalog_state::{
         Intents, ended,
         feed::{Cursor, Position, Update, too_old},
         manifests,
-        objects::{self, ObjectEntry, ObjectKey, Overlay},
+        objects::{self, ObjectEntry, Overlay},
         rows::Rows,
     },
 };
@@ -192,8 +192,10 @@ impl Mirror {
         }
         self.former_replicas.extend(arriving.former_replicas);
         self.records.version = update.version;
+        if !update.manifests.is_empty() {
         let followed = mem::replace(&mut self.manifests, update.manifests.into_iter().map(|(id, _)| id).collect());
         self.unfollowed.extend(followed.into_iter().filter(|manifest| !self.manifests.contains(manifest)));
+        }
         let ranges = self.records.hashes_on(self.me, self.manifests.iter().copied());
         self.recent.extend((since, update.version), ranges, update.inlined);
         self.forget_below(arriving.gc_watermark);

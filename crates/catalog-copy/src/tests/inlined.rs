@@ -1,6 +1,10 @@
 //! Inlined commits in the state and in the feed, the log of commits, and intents that are opened ahead.
 
-use catalog_state::{Deleted, Inlined, KeyHash, KeyRows, Page, Premise, Wanted, samples::vector, state::{inlined, objects::Overlay}};
+use catalog_state::{
+    Deleted, Inlined, KeyHash, KeyRows, Page, Premise, Wanted,
+    samples::vector,
+    state::{inlined, objects::Overlay},
+};
 use model::{ClusterVersion, RowId};
 use rand::{prelude::*, rngs::StdRng};
 

@@ -140,8 +140,8 @@ impl Bench {
             model::encode(&self.state.update(&self.rows(), node, &mirror.position(), self.piece_bytes).unwrap());
         let mut update: Update = model::decode(&message).unwrap();
         if !mirror.begin_without_store(&mut update) {
-        let (store, write) = mirror.begin(&mut update);
-        store.write(write);
+            let (store, write) = mirror.begin(&mut update);
+            store.write(write);
         }
         mirror.finish(update);
         message.len()

@@ -47,7 +47,7 @@ pub struct Update {
     /// That one is left out altogether if it ended where its successor among `entries` begins.
     pub ended: Vec<(Key, Version, Option<Entry>)>,
     pub objects: Vec<ObjectEntry>,
-    /// Every manifest that the node should follow, with listings that it lacks.
+    /// Every manifest that the node should follow, with listings that it lacks. It may be empty if that is no news.
     pub manifests: Vec<(ManifestId, Vec<Listing>)>,
     /// What the inlined commits since the position did to replicated tables, and within `Records::hashes_on` the node.
     /// None if they are left out, as from an update that is too large for one piece.
@@ -165,6 +165,10 @@ impl State {
         let mut update = piece.update;
         if !update.afresh && position.cursor.is_none() {
             update.inlined = self.inlined_for(rows, node, position.version, &update, piece_bytes)?;
+            let without_listings = update.manifests.iter().map(|(manifest, listings)| listings.is_empty().then_some(manifest));
+            if without_listings.eq(position.manifests.iter().map(Some)) {
+                update.manifests.clear();
+            }
         }
         Ok(update)
     }

@@ -27,7 +27,11 @@ impl Usage {
         for (key, new) in changes.changes() {
             if matches!(
                 key,
-                ObjectKey::Table(_) | ObjectKey::View(_) | ObjectKey::Schema(_) | ObjectKey::SchemaComment(_) | ObjectKey::Bookmark(_)
+                ObjectKey::Table(_)
+                    | ObjectKey::View(_)
+                    | ObjectKey::Schema(_)
+                    | ObjectKey::SchemaComment(_)
+                    | ObjectKey::Bookmark(_)
             ) {
                 after.count(key, objects::entry(rows, key, NEWEST)?.and_then(|(.., old)| old).as_ref(), -1);
                 after.count(key, new.as_ref(), 1);

@@ -169,7 +169,8 @@ impl Binder<'_> {
     ) -> Result<Relation> {
         let written = Name::new(name)?;
         let describes = written.schema.as_deref() == Some("shardline")
-            && ["columns_of", "definition_of", "objects", "added_rows", "deleted_rows"].contains(&written.name.as_str());
+            && ["columns_of", "definition_of", "objects", "added_rows", "deleted_rows"]
+                .contains(&written.name.as_str());
         let name = if describes { written.name } else { built_in(name)? };
         if let Some(files) = self.files_in_from(&name, args, alias)? {
             return refuse(&[(with_ordinality, &format!("WITH ORDINALITY of {name}"))]).map(|()| files);

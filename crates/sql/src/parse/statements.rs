@@ -20,7 +20,8 @@ const OTHER_STATEMENTS: &[&str] = &[
 /// In PostgreSQL these all mean the same.
 const TEMPORARY: &[&str] = &["temp", "temporary", "local temp", "local temporary", "global temp", "global temporary"];
 
-const BOOKMARK: &[&str] = &["create or replace bookmark", "drop bookmark if exists", "create bookmark", "drop bookmark"];
+const BOOKMARK: &[&str] =
+    &["create or replace bookmark", "drop bookmark if exists", "create bookmark", "drop bookmark"];
 
 /// Says what to do instead, where there is something.
 fn refusal(statement: String) -> Error {
