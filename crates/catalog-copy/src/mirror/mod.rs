@@ -193,8 +193,8 @@ impl Mirror {
         self.former_replicas.extend(arriving.former_replicas);
         self.records.version = update.version;
         if !update.manifests.is_empty() {
-        let followed = mem::replace(&mut self.manifests, update.manifests.into_iter().map(|(id, _)| id).collect());
-        self.unfollowed.extend(followed.into_iter().filter(|manifest| !self.manifests.contains(manifest)));
+            let followed = mem::replace(&mut self.manifests, update.manifests.into_iter().map(|(id, _)| id).collect());
+            self.unfollowed.extend(followed.into_iter().filter(|manifest| !self.manifests.contains(manifest)));
         }
         let ranges = self.records.hashes_on(self.me, self.manifests.iter().copied());
         self.recent.extend((since, update.version), ranges, update.inlined);

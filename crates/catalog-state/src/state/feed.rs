@@ -165,7 +165,8 @@ impl State {
         let mut update = piece.update;
         if !update.afresh && position.cursor.is_none() {
             update.inlined = self.inlined_for(rows, node, position.version, &update, piece_bytes)?;
-            let without_listings = update.manifests.iter().map(|(manifest, listings)| listings.is_empty().then_some(manifest));
+            let without_listings =
+                update.manifests.iter().map(|(manifest, listings)| listings.is_empty().then_some(manifest));
             if without_listings.eq(position.manifests.iter().map(Some)) {
                 update.manifests.clear();
             }

@@ -7,9 +7,11 @@
 mod blocks;
 mod build;
 mod codes;
+mod columns;
 mod filter;
 mod index;
 mod probe;
+mod search;
 mod shape;
 mod spiller;
 mod table;
@@ -25,6 +27,7 @@ pub use filter::{ProbeFilter, RuntimeFilter};
 use futures::{FutureExt, StreamExt};
 use model::{
     Batches, Result, Type,
+    form::flatten_batch,
     plan::{Join, Plan, Side},
 };
 
@@ -101,7 +104,8 @@ impl Task {
                     in_flight.resize(Probe::working_bytes(&batch));
                     let mut probe = Probe::new(&table, shape, limits, batch, &mut selective).with_last_table();
                     while let Some(output) = probe.next()? {
-                        yield output;
+                        // A dictionary would keep the table's memory from the partitions that come after it.
+                        yield if spilled.is_some() { flatten_batch(output) } else { output };
                     }
                 }
                 drop((input, in_flight));
@@ -121,7 +125,7 @@ impl Task {
                 }
                 while let Some(mut outputs) = task.next_pair(&spilled, workers) {
                     while let Some(output) = outputs.next().await {
-                        yield output?;
+                        yield flatten_batch(output?);
                     }
                 }
             })
@@ -174,7 +178,7 @@ impl Task {
 
         // Now that both sizes are known, the smaller side goes into the table.
         let needed_bytes = |side: &Partition| side.bytes() + index::most_index_bytes(side.rows());
-        if needed_bytes(&probe) < needed_bytes(&build) {
+        if needed_bytes(&probe) < needed_bytes(&build) && !shape.wants_nearest() {
             (build, probe, shape) = (probe, build, shape.flipped());
         }
         if build.rows() == 0 && !shape.probe.role.delivers_unmatched() {
