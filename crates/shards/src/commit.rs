@@ -70,10 +70,10 @@ impl Shards {
         stop: impl Fn() -> Stop,
     ) -> Result<Version> {
         let (mut segments, mut loaded, mut tables) = (Vec::new(), Vec::new(), HashMap::new());
-        let (latest, mut inlined) = (self.0.catalog.latest(), Vec::new());
+        let mut inlined = Vec::new();
         for (table, mut written) in writes {
             if let Some(mut whole) = std::mem::take(&mut written.kept).into_whole() {
-                let statistics = self.statistics_if_material(&latest, &table, &whole);
+                let statistics = self.statistics_if_material(&self.0.catalog.latest(), &table, &whole);
                 whole.is_in_statistics = statistics.is_some();
                 written.merge(Written { statistics, ..Written::default() });
                 inlined.push(Arc::new(whole));
@@ -88,6 +88,12 @@ impl Shards {
         let is_spoiled = |segments: &[Segment], latest: &Snapshot| {
             is_rewrite && segments.iter().any(|segment| has_restarted_holder(segment, read, latest))
         };
+        // A stand-in that this node has yet to hear of would pass for one that was dropped, and its copy for lost.
+        let newest = segments.iter().flat_map(|segment| &segment.holders).map(|it| Version(it.generation)).max();
+        if let Some(version) = newest.filter(|&version| version > *self.0.catalog.changes().borrow()) {
+            unless(stop(), self.0.catalog.at(version)).await?;
+        }
+        let latest = self.0.catalog.latest();
         if is_spoiled(&segments, &latest) {
             return Err(too_few_holders());
         }

@@ -14,11 +14,13 @@
 //!
 //! It must never know what a query does with the rows, or how a segment is laid out.
 
+mod behind;
 mod changes;
 mod commit;
 mod compact;
 mod cut;
 mod damage;
+mod duty;
 mod gate;
 mod inlined;
 #[cfg(test)]

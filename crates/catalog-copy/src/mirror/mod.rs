@@ -34,6 +34,9 @@ const CACHED_SNAPSHOTS: usize = 8;
 /// A transaction of the store costs more than all else in following a small commit, so this many of their entries share one.
 const UNWRITTEN_ENTRIES: usize = 256;
 
+/// Statements wait for the feed. So an update forgets at most this many versions more than it brings.
+const COLLECTED_VERSIONS: u64 = 256;
+
 /// The part of the catalog that one node follows, at every version from the GC watermark through the feed's.
 ///
 /// Only the latest records of nodes, shards and users are in memory. What grows with the tables, or behind an open snapshot,
@@ -148,6 +151,8 @@ impl Mirror {
         if new_store.is_none() {
             let unread = self.records.gc_watermark.min(self.store.oldest_reader().unwrap_or(self.records.gc_watermark));
             update.objects.splice(..0, self.unwritten.iter().cloned());
+            let brought = update.version.0.saturating_sub(self.records.version.0) + self.unwritten.len() as u64;
+            let unread = unread.min(Version(self.collected.0 + brought + COLLECTED_VERSIONS));
             collect = (unread > self.collected).then_some(unread);
             (unfollowed, self.collected) = (mem::take(&mut self.unfollowed), unread.max(self.collected));
         }
@@ -182,8 +187,8 @@ impl Mirror {
         }
         let since = self.version();
         if let Some(store) = arriving.new_store {
-            (self.former_replicas, self.manifests, self.snapshots, self.unfollowed, self.collected) =
-                Default::default();
+            (self.former_replicas, self.manifests, self.snapshots, self.unfollowed) = Default::default();
+            self.collected = Version(arriving.gc_watermark.0.saturating_sub(1));
             self.records = Records::new(arriving.entries.into_iter().collect(), update.version, Version(0));
             self.store = store;
         } else {

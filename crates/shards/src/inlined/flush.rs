@@ -23,7 +23,7 @@ use storage::row_ids;
 use tokio::time::{Instant, sleep};
 
 use super::decoded::decode;
-use crate::{Shards, Written, gate, load::Load};
+use crate::{Shards, Written, duty::Absent, gate, load::Load};
 
 /// A flush leaves up to two files in every shard, so it waits until a table has this much or this share of the pool. More
 /// would slow every scan of the table.
@@ -94,8 +94,8 @@ impl Shards {
         let nodes = latest.home_shard(table).replicas.iter().map(|replica| replica.node);
         let mut before = Vec::from_iter(nodes.take_while(|&node| node != self.0.me));
         if waited < NEXT_REPLICA_AFTER * before.len() as u32 && waited >= 4 * REST {
-            let pin = self.0.catalog.pin().await?;
-            before.retain(|node| !pin.down().contains(node) && latest.member(*node).is_some_and(|it| !it.is_full));
+            let absent = Absent::of(&self.0.catalog.pin().await?);
+            before.retain(|&node| absent.takes_files(node));
         }
         match waited < NEXT_REPLICA_AFTER * before.len() as u32 {
             true => Ok(()),
