@@ -26,7 +26,7 @@ async fn fill_disk(cluster: &Cluster, node: usize) {
 
 #[tokio::test]
 async fn a_node_that_returns_is_read_only_once_it_has_caught_up() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     ["compact", "fetch"].into_iter().for_each(|step| cluster.close_gate(step));
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t (n integer)").await;
@@ -46,7 +46,7 @@ async fn a_node_that_returns_is_read_only_once_it_has_caught_up() {
 
 #[tokio::test]
 async fn what_is_written_while_a_replica_is_down_is_merged_and_older_segments_keep_their_copies() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t (n integer)").await;
     client.run("INSERT INTO t SELECT -n FROM generate_series(1, 1000) n").await;
@@ -107,7 +107,7 @@ async fn a_node_whose_disk_is_full_takes_its_clients_writes() {
 
 #[tokio::test]
 async fn a_write_through_a_node_whose_syncs_are_slow_goes_around_it() {
-    let mut cluster = Cluster::unstarted();
+    let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(&include_str!("preload/slow_syncs.rs").replace("from_secs(1)", "from_secs(2)"));
     cluster.launcher("up --port 0 --nodes 5 --memory 256MiB --threads 2").await;
     let client = cluster.connect(4).await;
