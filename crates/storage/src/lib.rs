@@ -13,7 +13,6 @@ mod foreign;
 mod group_reader;
 mod id_filter;
 mod index;
-mod offsets;
 mod packing;
 mod page;
 mod prune;
