@@ -21,6 +21,7 @@ pub struct Settings {
     pub decimals: bool,
     /// Whether later statements and the adviser may learn from this session.
     pub reuse: bool,
+    pub always_writes_files: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
@@ -89,6 +90,12 @@ const SETTINGS: &[Setting] = &[
                 value.parse().ok().filter(|scale: &f64| scale.is_normal() && *scale > 0.0)?;
             Some(settings.planner.estimate_scale.to_string())
         },
+    },
+    Setting {
+        name: "shardline.inline",
+        default: "on",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut true, value).inspect(|it| settings.always_writes_files = it == "off"),
     },
     Setting {
         name: "shardline.query_memory",

@@ -33,10 +33,14 @@ impl Absent {
         !self.down.is_empty() || !self.behind.is_empty()
     }
 
+    pub fn takes_files(&self, node: NodeId) -> bool {
+        !self.down.contains(&node) && !self.full.contains(&node)
+    }
+
     /// The first replica that can do it, which is the one that queries read. A shard that is being copied or cut has none,
     /// or that work would have to be done again.
     pub fn rewriter(&self, snapshot: &Snapshot, shard: &Shard) -> Option<NodeId> {
-        let takes_files = |it: &Replica| !self.down.contains(&it.node) && !self.full.contains(&it.node);
+        let takes_files = |it: &Replica| self.takes_files(it.node);
         let is_still = !snapshot.incoming(shard.id).iter().any(takes_files) && snapshot.cuts(shard.id).is_empty();
         let first = shard.replicas.iter().find(|it| takes_files(it) && !self.behind.contains(&it.node));
         first.map(|replica| replica.node).filter(|_| is_still)

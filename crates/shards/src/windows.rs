@@ -47,11 +47,10 @@ impl Shards {
         snapshot: Arc<Snapshot>,
         table: Arc<Table>,
         shards: Vec<ShardId>,
-        request: ScanRequest,
+        request: Arc<ScanRequest>,
         workers: usize,
         account: &Account,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        let request = Arc::new(request);
         if let Some((files, repair)) = self.hot_files(&snapshot, &table, &shards).await? {
             let mut reservation = account.reservation();
             reservation.resize(files.iter().map(|file| LISTING_BYTES + file.summary.len()).sum());

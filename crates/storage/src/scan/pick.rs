@@ -123,6 +123,7 @@ impl Reader<'_> {
             let batch = self.batch(&condition.inputs, &condition.schema)?;
             let kept = match &condition.check {
                 Check::Expr(compiled) => compiled.select(&batch)?.values().clone(),
+                Check::Ids(filter) => filter.passes(&batch),
                 Check::RuntimeFilter(runtime_filter, _) => runtime_filter(batch.columns()),
             };
             let kept = Vec::from_iter(kept.set_indices_u32());
