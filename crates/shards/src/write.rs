@@ -11,7 +11,8 @@ use timeouts::{STALL_LIMIT, STRAGGLER_WAIT};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    Kept, Shards, gate, load::Load, order::in_order, pacing::Unconfirmed, place::FileId, stand_in::time_after_majority_failed,
+    Kept, Shards, gate, load::Load, order::in_order, pacing::Unconfirmed, place::FileId,
+    stand_in::time_after_majority_failed,
 };
 
 /// What a write has made durable, and what it has kept for its commit's record. It travels up the query's tree.
