@@ -53,6 +53,9 @@ pub enum Function {
     OnlyRow,
     /// Any other function. The `expression` crate has them all.
     Builtin(FunctionId),
+    /// True, and its argument is not computed. That is a condition which will be applied later, because it can fail. A
+    /// join may search by it, and so leave out pairs that it would drop.
+    Later,
 }
 
 /// A hash of a function's name and the types of its parameters. So it means the same in every build that has the
@@ -158,6 +161,15 @@ impl Expr {
             Self::Call { function: Function::And, args, .. } => args.into_iter().flat_map(Self::conjuncts).collect(),
             Self::Literal(Value::Boolean(true), _) => Vec::new(),
             other => vec![other],
+        }
+    }
+
+    /// The column whose key hash it has in every row, if there is one.
+    pub fn hashes_as(&self) -> Option<Column> {
+        match self {
+            Self::Column(column) => Some(*column),
+            Self::Call { function: Function::Cast, args, ty } if args[0].ty().widens_to(*ty) => args[0].hashes_as(),
+            _ => None,
         }
     }
 

@@ -27,7 +27,7 @@ pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 pub use long::as_numeric;
 use model::{
-    Column, Error, Expr, Function, Result, SqlState, Type, Value,
+    Column, Comparison, Error, Expr, Function, Result, SqlState, Type, Value,
     form::{Form, flatten},
 };
 pub use scaled::of as as_scaled;
@@ -123,6 +123,7 @@ impl CompiledNode {
                 return leaf(Step::Column(at.ok_or_else(|| Error::internal(format!("{column:?} is not an input")))?));
             }
             Expr::Literal(value, ty) => return leaf(Step::Literal(Value::to_array(*ty, [value]))),
+            Expr::Call { function: Function::Later, .. } => return Self::new(&Expr::TRUE, input),
             Expr::Call { function, args, ty } => (*function, args, *ty),
         };
         let (step, operands) = match function {
@@ -216,7 +217,7 @@ fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
             let message = "more than one row returned by a subquery used as an expression";
             Err(Error::new(SqlState::CARDINALITY_VIOLATION, message))
         }
-        Function::OnlyRow => Ok(args[0].clone()),
+        Function::OnlyRow | Function::Later => Ok(args[0].clone()),
         Function::Builtin(id) => (builtins::get(id).kernel)(call),
         Function::And | Function::Or | Function::In | Function::Case | Function::Coalesce => {
             Err(Error::internal(format!("{function:?} chooses which arguments to evaluate")))
@@ -227,6 +228,17 @@ fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
 impl<'a> Rows<'a> {
     fn of(batch: &'a RecordBatch, held_bytes: &'a Cell<usize>) -> Self {
         Self { columns: batch.columns(), picks: None, count: batch.num_rows(), held_bytes }
+    }
+}
+
+/// Compares two arrays of type `ty` and of any form. Either may be a constant that is not NULL.
+pub fn compare_in_any_form(comparison: Comparison, args: [ArrayRef; 2], ty: Type) -> Result<BooleanArray> {
+    let rows = args[0].len().max(args[1].len());
+    let call = Call { args: &args, types: &[ty; 2], ty: Type::Boolean, rows, regexes: &Default::default() };
+    let is_small = ty.is_numeric() && args.iter().all(|arg| !arg.is_empty());
+    match is_small.then(|| forms::apply(Function::Compare(comparison), &call)).flatten() {
+        Some(answers) => Ok(answers.as_boolean().clone()),
+        None => compare(comparison, &flatten(&args[0]), &flatten(&args[1])),
     }
 }
 

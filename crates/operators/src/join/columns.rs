@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, Capacities, MutableArrayData, RecordBatch, StringArray, make_array, new_empty_array,
+        Array, ArrayData, ArrayRef, AsArray, Capacities, MutableArrayData, NullBufferBuilder, RecordBatch, StringArray,
+        make_array, new_empty_array,
     },
-    buffer::Buffer,
+    buffer::{Buffer, ScalarBuffer},
     compute::concat,
     datatypes::DataType,
 };
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use expression::values_bytes;
+use memory::Account;
 use model::{
     Result, dictionary,
     form::{self, Form, flatten},
@@ -21,8 +23,9 @@ use model::{
 use super::shape::Shape;
 use crate::{
     batch::{is_sparse_dictionary, new_batch},
+    cells::Cells,
     limits::Budget,
-    workers::yield_if_due,
+    workers::{side_by_side, yield_if_due},
 };
 
 /// A column may take gigabytes. So much of it is copied in some tens of milliseconds.
@@ -32,21 +35,39 @@ const COPIED_BYTES_PER_CHECK: usize = 64 << 20;
 const MOST_ENTRIES: usize = 2048;
 const MOST_ENTRIES_BYTES: usize = 48 << 10;
 
+const AMPLE_SHARE_DIVISOR: usize = 4;
+
 /// A batch of build rows, with only such forms as a table can use. Its keys are flat.
-pub fn admitted(shape: &Shape, batch: RecordBatch) -> RecordBatch {
+pub fn admitted(shape: &Shape, batch: RecordBatch, account: &Account) -> RecordBatch {
     let mut positions = 0..;
     form::map_columns(&batch, |array| {
         let is_key = positions.next().is_some_and(|at| shape.build.keys.contains(&at));
         let is_useful = match form::as_dictionary(array) {
-            Some((_, entries)) => *entries.data_type() == DataType::Utf8 && !is_sparse_dictionary(array),
+            Some((_, entries)) => {
+                *entries.data_type() == DataType::Utf8 && (!is_sparse_dictionary(array) || is_ample(account))
+            }
             None => Form::of(array) == Form::Narrow,
         };
         if is_useful && !is_key { array.clone() } else { flatten(array) }
     })
 }
 
+/// Whether a table may point into the table of an earlier join, and so keep all of that alive, to save copying its texts.
+pub fn is_ample(account: &Account) -> bool {
+    account.used_bytes() < account.share_bytes() / AMPLE_SHARE_DIVISOR
+}
+
+pub fn have_same_entries(left: &ArrayRef, right: &ArrayRef) -> bool {
+    form::as_dictionary(left).zip(form::as_dictionary(right)).is_some_and(|(left, right)| Arc::ptr_eq(left.1, right.1))
+}
+
 /// One batch of all rows. Each column's pieces are freed before the next column is copied.
-pub async fn put_together(shape: &Shape, batches: Vec<RecordBatch>) -> Result<RecordBatch> {
+pub async fn put_together(
+    shape: &Shape,
+    batches: Vec<RecordBatch>,
+    account: &Account,
+    workers: usize,
+) -> Result<RecordBatch> {
     let rows = batches.iter().map(RecordBatch::num_rows).sum();
     let mut pieces = vec![Vec::new(); shape.build.columns.len()];
     for batch in batches {
@@ -56,14 +77,20 @@ pub async fn put_together(shape: &Shape, batches: Vec<RecordBatch>) -> Result<Re
     for (at, (pieces, column)) in pieces.into_iter().zip(&shape.build.columns).enumerate() {
         arrays.push(match pieces.is_empty() {
             true => new_empty_array(&column.ty.arrow()),
-            false => whole_column(pieces, rows, shape.build.keys.contains(&at))?,
+            false if is_ample(account) && pieces.iter().all(|piece| have_same_entries(piece, &pieces[0])) => {
+                let parts = || pieces.iter().filter_map(|piece| form::as_dictionary(piece));
+                let codes: Vec<_> = parts().map(|(codes, _)| Arc::new(codes.clone()) as ArrayRef).collect();
+                let codes = concat_by(workers, codes).await?.as_primitive().clone();
+                form::dictionary(codes, pieces[0].as_any_dictionary().values().clone())
+            }
+            false => whole_column(pieces, rows, shape.build.keys.contains(&at), workers).await?,
         });
         yield_if_due().await;
     }
     new_batch(&shape.build.schema, arrays, rows)
 }
 
-fn whole_column(mut pieces: Vec<ArrayRef>, rows: usize, is_key: bool) -> Result<ArrayRef> {
+async fn whole_column(mut pieces: Vec<ArrayRef>, rows: usize, is_key: bool, workers: usize) -> Result<ArrayRef> {
     let unite = || Ok(dictionary::unite(&pieces, MOST_ENTRIES.min(rows / 2), MOST_ENTRIES_BYTES));
     if !is_key && let Some(united) = watched(memory::check, unite)? {
         return Ok(united);
@@ -74,7 +101,58 @@ fn whole_column(mut pieces: Vec<ArrayRef>, rows: usize, is_key: bool) -> Result<
             *piece = flatten(piece);
         }
     }
-    concat_in_steps(&pieces, COPIED_BYTES_PER_CHECK)
+    concat_by(workers, pieces).await
+}
+
+/// Several workers share the copying of numbers and texts, and above all its page faults.
+async fn concat_by(workers: usize, pieces: Vec<ArrayRef>) -> Result<ArrayRef> {
+    let (ty, rows) = (pieces[0].data_type().clone(), pieces.iter().map(|piece| piece.len()).sum());
+    if workers <= 1 || !(ty.is_primitive() || ty == DataType::Utf8) {
+        return concat_in_steps(&pieces, COPIED_BYTES_PER_CHECK);
+    }
+    let (mut nulls, mut values, mut end) = (NullBufferBuilder::new(rows), Vec::new(), 0);
+    let mut ends = vec![(ScalarBuffer::from(vec![0_i32]).into_inner(), 0)];
+    for piece in pieces {
+        match piece.nulls() {
+            Some(own) => nulls.append_buffer(own),
+            None => nulls.append_n_non_nulls(piece.len()),
+        }
+        match Cells::new(&piece) {
+            Cells::Varying { bytes, offsets } => {
+                let length = offsets[piece.len()] - offsets[0];
+                values.push((bytes.slice_with_length(offsets[0] as usize, length as usize), 0));
+                ends.push((offsets.inner().slice(1, piece.len()).into_inner(), end - offsets[0]));
+                end += length;
+            }
+            Cells::Fixed { bytes, .. } => values.push((bytes, 0)),
+            Cells::Bits(_) => unreachable!("a boolean is no primitive"),
+        }
+    }
+    let mut buffers = vec![copy_together(workers, values).await?];
+    if ty == DataType::Utf8 {
+        buffers.insert(0, copy_together(workers, ends).await?);
+    }
+    let all = ArrayData::builder(ty).len(rows).nulls(nulls.finish()).buffers(buffers).align_buffers(true);
+    // SAFETY: these are the rows of valid arrays, in order, and each offset has moved as far as its text.
+    #[expect(unsafe_code, reason = "one worker would check what all have copied")]
+    Ok(make_array(unsafe { all.build_unchecked() }))
+}
+
+/// All parts in one buffer. A part whose number is not zero has 32-bit offsets, to each of which that is added.
+async fn copy_together(workers: usize, parts: Vec<(Buffer, i32)>) -> Result<Buffer> {
+    let mut rest = BytesMut::zeroed(parts.iter().map(|(part, _)| part.len()).sum());
+    let places = parts.into_iter().map(|(part, shift)| (rest.split_to(part.len()), part, shift)).collect();
+    let copy = |(mut place, part, shift): (BytesMut, Buffer, i32)| {
+        place.copy_from_slice(&part);
+        for offset in if shift == 0 { &mut [] } else { place.as_chunks_mut().0 } {
+            *offset = (i32::from_ne_bytes(*offset) + shift).to_ne_bytes();
+        }
+        Ok(place)
+    };
+    // Neighbours are joined without a copy.
+    let mut all = BytesMut::new();
+    side_by_side(workers, places, copy).await?.into_iter().for_each(|place| all.unsplit(place));
+    Ok(all.freeze().into())
 }
 
 /// A column of flat texts as the entries of dictionaries whose codes are rows of the table, if it suits that.

@@ -2,6 +2,7 @@
 
 pub mod alternatives;
 pub mod conditions;
+pub mod early_limit;
 pub mod graph;
 pub mod late;
 pub mod nearest;

@@ -18,6 +18,7 @@ use crate::{
     costing::{estimate::Estimate, selectivity},
     prepare::{
         conditions::{is_movable, is_not_null, is_worth_substituting, substitute},
+        early_limit::limit_early,
         graph::Graph,
         late,
         nearest::Firsts,
@@ -233,9 +234,12 @@ impl Lowering<'_> {
     }
 
     /// Gives `limit` its inputs.
-    fn limit(&mut self, input: Logical, mut limit: Limit, columns: &[Column]) -> Limit {
+    fn limit(&mut self, mut input: Logical, mut limit: Limit, columns: &[Column]) -> Limit {
         let (order, first) = (&limit.order, limit.count.map(|count| count.saturating_add(limit.offset)));
         let wanted = columns.iter().copied().chain(order.iter().map(|key| key.column)).collect_vec();
+        if first.is_some_and(|first| limit_early(&mut input, order, first)) {
+            return Limit { inputs: vec![self.lower(input, &wanted)], ..limit };
+        }
         // The copy that `late` makes reads nothing but its keys, and so is not copied in its turn.
         let is_wide = columns.iter().any(|column| order.iter().all(|key| key.column != *column));
         let ways = |this: &mut Self, input: Logical| {
@@ -309,7 +313,8 @@ impl Lowering<'_> {
         let read = filter.iter().flat_map(Expr::columns).collect_vec();
         columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
         let stats = match &source {
-            Source::Table(table) => self.stats.get(&table.id).map(Arc::as_ref),
+            // The whole table may have changed. If little has, that is measured before it is moved.
+            Source::Table(table) | Source::Changes(table, _) => self.stats.get(&table.id).map(Arc::as_ref),
             Source::Files(files) => Some(&files.stats),
         };
         let estimate = selectivity::scan(stats, &columns, &filter, self.settings.estimate_scale);
