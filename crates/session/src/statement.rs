@@ -28,6 +28,7 @@ pub struct Request {
     pub engine: Arc<Engine>,
     pub login: Login,
     pub caller: Caller,
+    pub allows_reuse: bool,
 }
 
 impl Request {
@@ -87,7 +88,7 @@ impl Request {
         let mut run = Run::new(scope.clone(), view, ticket, record.id());
         run.part = parsed.part();
         let is_fingerprinted =
-            !matches!(statement, Statement::AlterTable(_)) && run.part.is_none() && self.settings.reuse;
+            !matches!(statement, Statement::AlterTable(_)) && run.part.is_none() && self.allows_reuse;
         let span = tracing::warn_span!("statement", query = %record.id());
         if let Statement::Copy { table, columns, options, query, draws } = statement {
             let drawer = transaction.work.counters.drawer(&scope.node, &table, draws);
