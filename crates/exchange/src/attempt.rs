@@ -1,28 +1,27 @@
 //! One attempt's exchanges on one node.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::SchemaRef;
 use futures::{
     FutureExt, StreamExt,
     stream::{self, BoxStream},
 };
+use hashbrown::{HashMap, HashSet};
 use memory::{Account, Owner, TheNode};
 use model::{
     Assignment, AttemptId, Batches, Column, Error, ExchangeId, NodeId, Result, SqlState, plan::Exchange, schema_of,
 };
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::sync::oneshot;
+use tokio::{runtime::Handle, sync::oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    RowCounts,
+    CountingTree, Deliveries, RowCounts, Sent, batcher,
     inbox::{Inbox, Reader},
     message::{Answer, Head, Message, Payload, ReaderKind, StreamId},
     node::{Attempts, NodeExchanges},
+    piggyback,
     relay::{self, Tree},
     route,
     rule::Copies,
@@ -49,17 +48,35 @@ impl Attempt {
 
     /// Polls each stream in a task of its own, and returns when all rows are queued or no receiver wants any more.
     /// It finishes whether or not the receivers are reading, by spilling if it must.
-    pub async fn send(&self, exchange: &Exchange, columns: &[Column], streams: Vec<Batches>) -> Result<RowCounts> {
+    ///
+    /// If the result will travel up `tree`, a few rows may be in it.
+    pub async fn send(
+        &self,
+        exchange: &Exchange,
+        columns: &[Column],
+        streams: Vec<Batches>,
+        tree: Option<CountingTree>,
+    ) -> Result<Sent> {
         tokio::select! {
-            sent = route::send(&self.traffic, &self.account, &self.assignment, exchange, columns, streams) => sent,
+            sent = route::send(&self.traffic, &self.account, &self.assignment, exchange, columns, streams, tree) => sent,
             error = self.failed() => Err(error),
         }
     }
 
-    /// The rows for this node. Every receiver must call it once, even if it will not read them, and then drop the
-    /// stream: that is what lets the senders finish, and what passes a broadcast on to other nodes.
+    /// For the root of the tree, with what all senders have `sent`: each receiver's total, and the rows that go with it.
+    pub fn totals(&self, exchange: &Exchange, columns: &[Column], sent: Sent) -> Result<(RowCounts, Deliveries)> {
+        piggyback::route(&self.traffic, &self.account, &self.assignment, exchange, columns, sent)
+    }
+
+    /// The rows for this node, in one stream for each worker. Every receiver must call it once, even if it will not read
+    /// them, and then drop the streams: that is what lets the senders finish, and what passes a broadcast on to other nodes.
+    pub fn receive_in(&self, exchange: &Exchange, columns: &[Column], workers: usize) -> Vec<Batches> {
+        batcher::batches(self.reader(exchange, columns), &schema(columns), workers, &self.account)
+    }
+
+    /// The same in one stream.
     pub fn receive(&self, exchange: &Exchange, columns: &[Column]) -> Batches {
-        self.reader(exchange, columns).batches(schema(columns)).boxed()
+        self.receive_in(exchange, columns, 1).remove(0)
     }
 
     /// Instead of `receive`, for a consumer that will decode the frames later.
@@ -69,34 +86,48 @@ impl Attempt {
     }
 
     fn reader(&self, exchange: &Exchange, columns: &[Column]) -> Reader {
-        let reader = |reader| Reader::new(self.traffic.clone(), StreamId { exchange: exchange.id, reader });
+        let stream = |reader| StreamId { exchange: exchange.id, reader };
         match Tree::of(self.traffic.id, exchange, &self.assignment) {
             Some(tree) => {
                 self.traffic.depend_on(tree.sources(self.traffic.me));
-                let merges = tree.merges_on(self.traffic.me);
-                let relay = relay::run(tree, reader(ReaderKind::Relay), schema(columns), self.account.clone());
-                if merges {
-                    // That is work on rows, and stays on the caller's threads. It may outlast this node's own stage.
-                    self.traffic.spawn(exchange.id, self.account.watch(), relay);
-                } else {
-                    let _entered = self.traffic.node.forwarding.enter();
-                    self.traffic.spawn(exchange.id, TheNode, relay);
-                }
+                self.relay_on_demand(tree, stream(ReaderKind::Relay), schema(columns));
             }
             None => self.traffic.depend_on(exchange.senders.resolve(&self.assignment).iter().copied()),
         }
-        reader(ReaderKind::Consumer)
+        Reader::new(self.traffic.clone(), stream(ReaderKind::Consumer))
+    }
+
+    /// Most broadcasts are piggybacked, and need no relay. So its thread is woken only if rows come for it.
+    fn relay_on_demand(&self, tree: Tree, stream: StreamId, schema: SchemaRef) {
+        // Merging is work on rows, and stays on the caller's threads. It may outlast this node's own stage.
+        let merging = tree.merges_on(self.traffic.me).then(|| (Handle::current(), self.account.watch()));
+        let (traffic, account) = (self.traffic.clone(), self.account.clone());
+        let relay = async move { relay::run(tree, Reader::new(traffic, stream), schema, account).await };
+        let traffic = self.traffic.clone();
+        self.traffic.inbox(stream).start_reader_on_demand(move || match merging {
+            Some((workers, watch)) => traffic.spawn_on(&workers, stream.exchange, watch, relay),
+            None => traffic.spawn_on(&traffic.node.forwarding, stream.exchange, TheNode, relay),
+        });
     }
 
     pub fn copies(&self, exchange: &Exchange, columns: &[Column]) -> Result<Copies> {
         Copies::new(exchange, columns, &self.assignment, self.traffic.me)
     }
 
-    /// Says how many rows all senders together sent to this node. Only this ends the stream.
-    pub fn expect(&self, exchange: ExchangeId, rows: u64) {
-        for reader in [ReaderKind::Relay, ReaderKind::Consumer] {
-            self.traffic.inbox(StreamId { exchange, reader }).expect(rows);
+    /// Says how many rows all senders together sent to this node, those in `deliveries` included. Only this ends the stream.
+    pub fn expect(&self, exchange: ExchangeId, rows: u64, deliveries: &Deliveries) -> Result<()> {
+        let (inbox, mut relayed_rows) = (|reader| self.traffic.inbox(StreamId { exchange, reader }), rows);
+        for (reader, frame) in deliveries.to(self.traffic.me) {
+            let frame = Payload::Frame(frame);
+            if reader == ReaderKind::Consumer {
+                relayed_rows = relayed_rows.saturating_sub(frame.rows()? as u64);
+            }
+            let cost_bytes = frame.cost_bytes();
+            inbox(reader).arrived(frame, cost_bytes, Message::Eager);
         }
+        inbox(ReaderKind::Relay).expect(relayed_rows);
+        inbox(ReaderKind::Consumer).expect(rows);
+        Ok(())
     }
 
     /// Ends one exchange on this node, and leaves the others as they are. Its queued rows are freed, those that arrive
@@ -172,20 +203,44 @@ impl Traffic {
         self.failure.get().is_none() && allowances.entry(to).or_default().try_spend(self.id, bytes, senders, nodes)
     }
 
+    /// Whether one of an exchange's `senders` may piggyback `bytes` more. Those are sent unasked too, and any node may get
+    /// them. They count twice, so a node holds at most half as much of them as of eager frames.
+    pub fn try_spend_on_piggyback(&self, bytes: usize, senders: usize) -> bool {
+        let (nodes, mut allowance) = (self.node.transport.known_nodes(), self.node.piggyback_allowance.lock());
+        self.failure.get().is_none() && allowance.try_spend(self.id, 2 * bytes, senders, nodes)
+    }
+
     /// Takes a one-way message of `wire_bytes` from another node.
     pub fn receive(&self, from: NodeId, stream: StreamId, message: Message, frame: Payload, wire_bytes: usize) {
         if let Message::Eager | Message::Granted = message {
             let (cost_bytes, mut inbox) = (frame.cost_bytes(), self.inbox(stream));
             inbox.wire_bytes += wire_bytes as u64;
-            inbox.arrived(frame, cost_bytes, message);
+            drop(inbox);
+            self.deliver(stream, frame, cost_bytes, message);
         } else {
             self.hear(from, stream, message);
         }
     }
 
+    /// Puts rows into one of this node's inboxes.
+    pub fn deliver(&self, stream: StreamId, payload: Payload, cost_bytes: usize, message: Message) {
+        let mut inbox = self.inbox(stream);
+        inbox.arrived(payload, cost_bytes, message);
+        let granted = inbox.grant_for_reader(&self.node);
+        drop(inbox);
+        self.grant(stream, granted);
+    }
+
+    pub fn grant(&self, stream: StreamId, senders: Vec<NodeId>) {
+        senders.into_iter().for_each(|sender| self.tell(sender, stream, Message::Answer(Answer::Grant)));
+    }
+
     fn hear(&self, from: NodeId, stream: StreamId, message: Message) {
         if let Message::Ask { bytes } = message {
-            let open = self.inbox(stream).asked(from, bytes);
+            let mut inbox = self.inbox(stream);
+            let (open, granted) = (inbox.asked(from, bytes), inbox.grant_for_reader(&self.node));
+            drop(inbox);
+            self.grant(stream, granted);
             if !open {
                 self.tell(from, stream, Message::Answer(Answer::Close));
             }
@@ -233,15 +288,16 @@ impl Traffic {
     }
 
     /// Runs `task` until the attempt stops or the exchange is abandoned. Its error or panic fails the attempt.
-    pub fn spawn(
+    pub fn spawn_on(
         self: &Arc<Self>,
+        runtime: &Handle,
         exchange: ExchangeId,
         owner: impl Owner<Result<()>>,
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
         let (traffic, task) = (self.clone(), std::panic::AssertUnwindSafe(owner.own(task)).catch_unwind());
         let stopped = self.tasks_of(exchange);
-        memory::spawn(TheNode, async move {
+        memory::spawn_on(runtime, TheNode, async move {
             match stopped.run_until_cancelled(task).await {
                 Some(Ok(Err(error))) => traffic.fail(error),
                 Some(Err(_)) => traffic.fail(Error::internal("a task of an exchange panicked")),
@@ -271,7 +327,8 @@ impl Traffic {
 
     pub fn end(&self) {
         self.fail(Error::new(SqlState::QUERY_CANCELED, "the attempt has ended"));
-        self.node.allowances.lock().values_mut().for_each(|allowance| allowance.end(self.id));
+        self.node.allowances.lock().retain(|_, allowance| allowance.end(self.id));
+        self.node.piggyback_allowance.lock().end(self.id);
         let streams: Vec<_> = self.inboxes.lock().keys().copied().collect();
         streams.into_iter().for_each(|stream| self.close(stream));
     }

@@ -4,11 +4,9 @@
 //! at a time, and the receiver grants whole asks out of the node's one pool. So credit is never lying unused at a
 //! sender with nothing to send, and nothing ever has to be taken back.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
+use hashbrown::HashMap;
 use model::{AttemptId, NodeId};
 use tokio::time::Instant;
 
@@ -62,9 +60,10 @@ impl Allowance {
         fits
     }
 
-    /// The receiver has read the attempt's rows by now, or is about to drop them.
-    pub fn end(&mut self, attempt: AttemptId) {
+    /// The receiver has read the attempt's rows by now, or is about to drop them. Says whether other attempts are left.
+    pub fn end(&mut self, attempt: AttemptId) -> bool {
         self.bytes -= self.attempts.remove(&attempt).map_or(0, |spent| spent.bytes);
+        !self.attempts.is_empty()
     }
 }
 
@@ -186,6 +185,10 @@ impl Granter {
     /// Gives all credit back, and returns the senders that still wait for an answer.
     pub fn close(&mut self) -> impl Iterator<Item = NodeId> + use<> {
         std::mem::take(self).asks.into_iter().map(|(sender, _)| sender)
+    }
+
+    pub fn has_asks(&self) -> bool {
+        !self.asks.is_empty()
     }
 
     pub fn held_bytes(&self) -> usize {

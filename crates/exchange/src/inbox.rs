@@ -2,25 +2,19 @@
 
 use std::{cmp::Ordering, collections::VecDeque, sync::Arc, time::Duration};
 
-use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
-use futures::{Stream, stream};
 use memory::Reservation;
-use model::{BATCH_BYTES, BATCH_ROWS, Error, NodeId, Result, SqlState};
-use tokio::{
-    sync::Notify,
-    time::{Instant, timeout},
-};
+use model::{Error, NodeId, Result, SqlState};
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     attempt::Traffic,
-    codec,
     credit::Granter,
-    message::{Answer, Message, Payload, StreamId},
+    message::{Message, Payload, StreamId},
     node::NodeExchanges,
 };
 
-/// How long a small batch waits for more rows. A wide shuffle delivers hundreds of frames of a few rows each.
-const LINGER: Duration = Duration::from_millis(3);
+/// Frames of this cost wake their reader, however few rows they have.
+pub const WAKING_BYTES: usize = 64 << 10;
 
 /// The last resort, for rows that were sent and do not come though no connection has failed. It is counted in waits of
 /// a second, so that a stall of our own process counts only once, and is long enough for a frame on a very slow link.
@@ -35,6 +29,12 @@ pub struct Inbox {
     reservation: Reservation,
     expected_rows: Option<u64>,
     closed: bool,
+    /// Of all frames that have arrived, read or not.
+    arrived_rows: u64,
+    /// While the reader sleeps: it is to be woken by so many more rows, or bytes. A wake costs more than a small frame does.
+    wanted: Option<(usize, usize)>,
+    /// Starts the reader, if it has none until there is something to read.
+    start_reader: Option<Box<dyn FnOnce() + Send>>,
     changed: Arc<Notify>,
 }
 
@@ -47,6 +47,9 @@ impl Inbox {
             reservation: node.pool.reservation(),
             expected_rows: None,
             closed: false,
+            arrived_rows: 0,
+            wanted: None,
+            start_reader: None,
             changed: Arc::default(),
         }
     }
@@ -61,27 +64,71 @@ impl Inbox {
         } else {
             self.granter.arrived_on_credit(cost_bytes, Instant::now());
         }
+        // The reader reports a garbled frame.
+        let rows = payload.rows().unwrap_or(usize::MAX);
+        self.arrived_rows = self.arrived_rows.saturating_add(rows as u64);
         self.arrived.push_back((payload, cost_bytes));
+        let has_all = self.expected_rows.is_some_and(|expected| self.arrived_rows >= expected);
+        match &mut self.wanted {
+            Some(wanted) if rows < wanted.0 && cost_bytes < wanted.1 && !has_all => {
+                *wanted = (wanted.0 - rows, wanted.1 - cost_bytes);
+            }
+            _ => self.wake_reader(),
+        }
+    }
+
+    /// `start` is called once rows have come, or are known to be coming. The inbox is locked meanwhile.
+    pub fn start_reader_on_demand(&mut self, start: impl FnOnce() + Send + 'static) {
+        if !self.closed {
+            self.start_reader = Some(Box::new(start));
+        }
+        if !self.arrived.is_empty() || self.granter.has_asks() || self.expected_rows > Some(0) {
+            self.wake_reader();
+        }
+    }
+
+    /// The senders that may now send. A reader that sleeps for lack of rows counts as pulling, and need not wake for this.
+    pub fn grant_for_reader(&mut self, node: &NodeExchanges) -> Vec<NodeId> {
+        let granted = if self.wanted.is_some() && self.granter.has_asks() { self.grant(node) } else { Vec::new() };
+        // Only reading makes room for the others.
+        if self.granter.has_asks() && (self.wanted.is_none() || !self.arrived.is_empty()) {
+            self.wake_reader();
+        }
+        granted
+    }
+
+    fn grant(&mut self, node: &NodeExchanges) -> Vec<NodeId> {
+        let next_grant = || {
+            self.settle();
+            self.granter.grant(node.pool_spare_bytes())
+        };
+        std::iter::from_fn(next_grant).collect()
+    }
+
+    fn wake_reader(&mut self) {
+        self.wanted = None;
         self.changed.notify_one();
+        self.start_reader.take().into_iter().for_each(|start| start());
     }
 
     /// Says whether the inbox is open, and so will answer the ask in time.
     pub fn asked(&mut self, sender: NodeId, bytes: usize) -> bool {
         if !self.closed {
             self.granter.asked(sender, bytes);
-            self.changed.notify_one();
         }
         !self.closed
     }
 
     pub fn expect(&mut self, rows: u64) {
         self.expected_rows = Some(rows);
-        self.changed.notify_one();
+        if rows > 0 || self.start_reader.is_none() {
+            self.wake_reader();
+        }
     }
 
     /// Returns the senders that wait for an answer.
     pub fn close(&mut self) -> impl Iterator<Item = NodeId> + use<> {
-        (self.closed, self.arrived) = (true, VecDeque::new());
+        (self.closed, self.arrived, self.start_reader) = (true, VecDeque::new(), None);
         self.reservation.resize(0);
         self.granter.close()
     }
@@ -91,7 +138,7 @@ impl Inbox {
     }
 }
 
-/// Takes payloads out of an inbox. Only it grants credit, so none goes to a stream that nobody is pulling.
+/// Takes payloads out of an inbox. Credit is granted only while it pulls, so none goes to a stream that nobody reads.
 pub struct Reader {
     pub traffic: Arc<Traffic>,
     pub stream: StreamId,
@@ -107,10 +154,15 @@ impl Reader {
 
     /// The next payload, or `None` once exactly the expected rows were read. Nothing is lost if it is cancelled.
     pub async fn next(&mut self) -> Result<Option<Payload>> {
+        self.next_of(1).await
+    }
+
+    /// The same for a caller that has no use for fewer than `wanted_rows`. If it must wait, it waits for so many.
+    pub async fn next_of(&mut self, wanted_rows: usize) -> Result<Option<Payload>> {
         let mut overdue_waits = 0;
         loop {
             self.traffic.check()?;
-            let (payload, expected_rows) = self.pull();
+            let (payload, expected_rows) = self.pull(wanted_rows);
             if let Some(payload) = payload {
                 memory::transferred(payload.cost_bytes() as isize);
                 self.rows += payload.rows()? as u64;
@@ -133,78 +185,22 @@ impl Reader {
         }
     }
 
-    fn pull(&self) -> (Option<Payload>, Option<u64>) {
+    fn pull(&self, wanted_rows: usize) -> (Option<Payload>, Option<u64>) {
         let mut inbox = self.traffic.inbox(self.stream);
         let payload = inbox.arrived.pop_front().map(|(payload, cost_bytes)| {
             inbox.granter.consumed(cost_bytes);
             payload
         });
-        let next_grant = || {
-            inbox.settle();
-            inbox.granter.grant(self.traffic.node.pool_spare_bytes())
-        };
-        let granted: Vec<_> = std::iter::from_fn(next_grant).collect();
-        let expected_rows = inbox.expected_rows;
+        inbox.wanted = payload.is_none().then_some((wanted_rows, WAKING_BYTES));
+        let (granted, expected_rows) = (inbox.grant(&self.traffic.node), inbox.expected_rows);
         drop(inbox);
-        granted.into_iter().for_each(|sender| self.traffic.tell(sender, self.stream, Message::Answer(Answer::Grant)));
+        self.traffic.grant(self.stream, granted);
         (payload, expected_rows)
-    }
-
-    pub fn batches(self, schema: SchemaRef) -> impl Stream<Item = Result<RecordBatch>> {
-        let batcher = Batcher { reader: self, schema, rest: None };
-        stream::try_unfold(batcher, async |mut batcher| Ok(batcher.next().await?.map(|batch| (batch, batcher))))
     }
 }
 
 impl Drop for Reader {
     fn drop(&mut self) {
         self.traffic.close(self.stream);
-    }
-}
-
-/// Joins small frames and cuts large ones, so that the consumer gets batches of the usual size.
-struct Batcher {
-    reader: Reader,
-    schema: SchemaRef,
-    /// What is left of a large frame.
-    rest: Option<RecordBatch>,
-}
-
-impl Batcher {
-    async fn next(&mut self) -> Result<Option<RecordBatch>> {
-        // Frames may always be ready, and the task must still let others run.
-        tokio::task::coop::consume_budget().await;
-        let Some(first) = self.next_piece().await? else { return Ok(None) };
-        let (mut rows, mut bytes) = (first.num_rows(), memory::batch_bytes(&first));
-        memory::check_room(bytes)?;
-        let most_pieces = memory::MOST_GATHERED_ARRAYS / first.num_columns().max(1);
-        let mut pieces = vec![first];
-        while rows < BATCH_ROWS / 2 && bytes < BATCH_BYTES / 2 && pieces.len() < most_pieces {
-            let Some(piece) = timeout(LINGER, self.next_piece()).await.unwrap_or(Ok(None))? else { break };
-            rows += piece.num_rows();
-            bytes += memory::batch_bytes(&piece);
-            pieces.push(piece);
-        }
-        Ok(Some(concat_batches(pieces[0].schema_ref(), &pieces)?))
-    }
-
-    async fn next_piece(&mut self) -> Result<Option<RecordBatch>> {
-        let is_rest = self.rest.is_some();
-        let batch = match self.rest.take() {
-            Some(rest) => rest,
-            None => match self.reader.next().await? {
-                Some(Payload::Frame(frame)) => codec::decode(&frame, &self.schema)?,
-                Some(Payload::Rows(batch)) => batch,
-                None => return Ok(None),
-            },
-        };
-        let pieces = (batch.num_rows() / BATCH_ROWS).max(memory::batch_bytes(&batch) / BATCH_BYTES);
-        if pieces <= 1 && !is_rest {
-            return Ok(Some(batch));
-        }
-        let rows = batch.num_rows().div_ceil(pieces.max(1));
-        self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
-        // A copy, because whoever keeps a slice keeps, and is charged for, the whole frame.
-        Ok(Some(concat_batches(batch.schema_ref(), &[batch.slice(0, rows), batch.slice(0, 0)])?))
     }
 }

@@ -2,18 +2,21 @@
 //!
 //! A sender buffers its rows, sorts them by receiver (`route`), encodes them by column (`codec`) and queues the frames
 //! in an `outbox`. They leave as the receiver allows (`credit`), wait in its `inbox`, and become batches again. A wide
-//! broadcast passes through a tree on the way (`relay`). No marker ends a stream: a receiver is told how many rows
+//! broadcast passes through a tree on the way (`relay`), and a few rows travel with their count instead (`piggyback`).
+//! No marker ends a stream: a receiver is told how many rows
 //! were sent to it, so silence can never pass for the end of the data. The order of rows is not kept.
 //!
 //! It never knows SQL or the catalog.
 
 mod attempt;
+mod batcher;
 mod codec;
 mod credit;
 mod inbox;
 mod message;
 mod node;
 mod outbox;
+mod piggyback;
 mod relay;
 mod route;
 mod rule;
@@ -25,5 +28,6 @@ pub use attempt::Attempt;
 pub use codec::{decode, encode, estimate_bytes};
 pub use message::Payload;
 pub use node::Exchanges;
+pub use piggyback::{CountingTree, Deliveries};
 pub use rule::Copies;
-pub use sent::RowCounts;
+pub use sent::{RowCounts, Sent};

@@ -1,12 +1,9 @@
 //! A node's exchanges: the credit pool, and finding the attempt that a one-way message belongs to.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use hashbrown::HashMap;
 use memory::{Account, Governor, TheNode};
 use model::{Assignment, AttemptId, Error, NodeId, SqlState};
 use parking_lot::Mutex;
@@ -51,6 +48,7 @@ pub(crate) struct NodeExchanges {
     /// Holds what is granted or waits in inboxes.
     pub pool: Account,
     pub allowances: Mutex<HashMap<NodeId, Allowance>>,
+    pub piggyback_allowance: Mutex<Allowance>,
     pub watches: Semaphore,
     /// Passes on the frames of broadcasts, which must not queue behind the work on rows.
     pub forwarding: Handle,
@@ -72,6 +70,7 @@ impl Exchanges {
             transport,
             pool: governor.account(),
             allowances: Mutex::default(),
+            piggyback_allowance: Mutex::default(),
             watches: Semaphore::new(WATCHED_RECEIVERS),
             forwarding: Handle::current(),
             pool_bytes,

@@ -18,6 +18,7 @@ use memory::{Account, Extent, Reservation, SpillFile, TheNode};
 use model::{Error, NodeId, Result};
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::{Notify, Semaphore},
     time::{sleep, timeout},
 };
@@ -135,7 +136,8 @@ impl Outbox {
                 queue.parcels.push_back(parcel.clone());
                 if !std::mem::replace(&mut queue.pumping, true) {
                     // It only passes on what is reserved, and may do so after the stage has ended.
-                    self.traffic.spawn(self.pairs[receiver].stream.exchange, TheNode, self.clone().pump(receiver));
+                    let pump = transport::writing_here(self.clone().pump(receiver));
+                    self.traffic.spawn_on(&Handle::current(), self.pairs[receiver].stream.exchange, TheNode, pump);
                 }
             }
         }
@@ -226,7 +228,7 @@ impl Outbox {
                 let link = self.traffic.node.transport.link(pair.to);
                 link.send_one_way(&self.traffic.head(pair.stream, message), frame).await?;
             }
-            local => self.traffic.inbox(pair.stream).arrived(local, parcel.cost_bytes, message),
+            local => self.traffic.deliver(pair.stream, local, parcel.cost_bytes, message),
         }
         Ok(())
     }

@@ -6,25 +6,25 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch, RecordBatchOptions},
-    compute::interleave,
-    datatypes::Int64Type,
+    array::{Array, RecordBatch, RecordBatchOptions},
+    compute::{concat_batches, interleave},
 };
+use bytes::Bytes;
 use futures::TryStreamExt;
 use memory::{Account, Caller, Reservation, Tasks};
 use model::{
     Assignment, Batches, Column, Error, NodeId, Result,
-    hash::key_hashes,
     plan::{Exceptions, Exchange, Hot},
 };
 use parking_lot::Mutex;
 
 use crate::{
-    RowCounts,
+    CountingTree, RowCounts, Sent,
     attempt::Traffic,
     codec,
     message::{Payload, ReaderKind, StreamId},
     outbox::Outbox,
+    piggyback,
     relay::Tree,
     rule::{self, DROPPED, Rule},
 };
@@ -52,29 +52,59 @@ pub async fn send(
     exchange: &Exchange,
     columns: &[Column],
     streams: Vec<Batches>,
-) -> Result<RowCounts> {
+    tree: Option<CountingTree>,
+) -> Result<Sent> {
     let router = Arc::new(Router::new(traffic, account, assignment, exchange, columns)?);
     let worker_count = streams.len();
     run_all(streams.into_iter().map(|stream| router.clone().drain(model::form::flatten_stream(stream)))).await?;
 
-    let last = Arc::new(std::mem::replace(&mut *router.buffer.lock(), Buffer::new(account)).sort(router.groups));
+    let last = std::mem::replace(&mut *router.buffer.lock(), Buffer::new(account));
+    let sent = || Sent { counts: std::mem::take(&mut *router.sent.lock()), ..Sent::default() };
+    // Rows that go nowhere must not travel first.
+    let tree = tree.filter(|_| !last.groups.iter().any(|groups| groups.contains(&DROPPED)));
+    if let Some(limit_bytes @ 1..) = tree.map(|tree| piggyback::limit_bytes(exchange, assignment, tree, &last.batches))
+    {
+        let rows = concat_batches(last.batches[0].schema_ref(), &last.batches)?;
+        let frame = codec::encode_in_any_order(&rows)?;
+        if frame.len() <= limit_bytes && traffic.try_spend_on_piggyback(frame.len(), router.senders) {
+            memory::transferred(-(frame.len() as isize));
+            return Ok(Sent { piggybacked: vec![frame], piggybacked_rows: rows.num_rows() as u64, ..sent() });
+        }
+        if let Rule::Everyone = router.rule {
+            return router.push(rows, Some(frame), 0).await.map(|()| sent());
+        }
+    }
+    if last.batches.is_empty() {
+        return Ok(sent());
+    }
+    let last = Arc::new(last.sort(router.groups));
     let tasks = (last.rows.len() / ROWS_WORTH_A_TASK).min(worker_count).min(router.groups).max(1);
     let flush_part = |task| {
         let (router, last) = (router.clone(), last.clone());
         async move { router.flush(&last, (task..router.groups).step_by(tasks)).await }
     };
     run_all((0..tasks).map(flush_part)).await?;
-    Ok(std::mem::take(&mut *router.sent.lock()))
+    Ok(sent())
 }
 
-/// The tasks die with the returned future.
+/// Several parts each get a task, which dies with the returned future.
 async fn run_all(parts: impl Iterator<Item = impl Future<Output = Result<()>> + Send + 'static>) -> Result<()> {
+    let mut parts: Vec<_> = parts.collect();
+    if parts.len() == 1 {
+        return parts.remove(0).await;
+    }
     let mut tasks = Tasks::default();
-    parts.for_each(|part| tasks.spawn(Caller, part));
+    parts.into_iter().for_each(|part| tasks.spawn(Caller, part));
     while let Some(result) = tasks.join_next().await {
         result.map_err(Error::internal)??;
     }
     Ok(())
+}
+
+/// A stream may always be ready, and the pumps must still get to run.
+async fn let_others_run() {
+    tokio::task::coop::consume_budget().await;
+    memory::yield_if_due().await;
 }
 
 /// Rows with the same receivers make a group. A shuffle has one for each receiver, and a last one for the rows
@@ -88,6 +118,7 @@ struct Router {
     me: NodeId,
     /// The outbox's receivers: those of the exchange, or else only the root of its tree.
     receivers: Vec<NodeId>,
+    senders: usize,
     is_relayed: bool,
     outbox: Arc<Outbox>,
     account: Account,
@@ -124,6 +155,7 @@ impl Router {
             me: traffic.me,
             outbox: Outbox::new(traffic, account, receivers.iter().map(|&to| (to, stream)), senders),
             receivers,
+            senders,
             is_relayed,
             account: account.clone(),
             buffer: Buffer::new(account).into(),
@@ -141,12 +173,11 @@ impl Router {
                 continue;
             }
             if stays_here {
-                self.push(batch, 0).await?;
+                self.push(batch, None, 0).await?;
             } else if let Some(full) = self.add(batch) {
                 self.flush(&full.sort(self.groups), 0..self.groups).await?;
             }
-            // A stream may always be ready, and the pumps must still get to run.
-            tokio::task::yield_now().await;
+            let_others_run().await;
         }
         Ok(())
     }
@@ -169,16 +200,13 @@ impl Router {
     fn groups_of(&self, batch: &RecordBatch) -> Vec<u32> {
         let keys: Vec<_> = self.keys.iter().map(|&key| batch.column(key).clone()).collect();
         let group_of = |node: NodeId| self.receivers.binary_search(&node).ok().map(|at| at as u32);
-        match &self.rule {
-            Rule::Everyone => return vec![0; batch.num_rows()],
-            Rule::ToNode => {
-                let nodes = keys[0].as_primitive::<Int64Type>().values().iter();
-                return nodes.map(|&node| group_of(NodeId(node as u32)).unwrap_or(DROPPED)).collect();
-            }
-            Rule::Spread(_) | Rule::ToShards { .. } => {}
+        if let Rule::Everyone = self.rule {
+            return vec![0; batch.num_rows()];
         }
-        let hashes = key_hashes(&keys, batch.num_rows());
-        let mut groups = self.rule.homes(&hashes);
+        let (mut groups, hashes) = self.rule.homes_of(&keys, batch.num_rows());
+        if let Rule::ToNode(_) = self.rule {
+            return groups;
+        }
         let stay = group_of(self.me).unwrap_or(self.me.0 % self.receivers.len() as u32);
         match &self.exceptions.hot {
             Hot::None => {}
@@ -205,8 +233,8 @@ impl Router {
             let frames = (rows.len() * sorted.row_bytes / FRAME_ROWS_BYTES).max(1);
             for rows in rows.chunks(rows.len().div_ceil(frames)) {
                 memory::check_room(rows.len() * sorted.row_bytes)?;
-                self.push(sorted.take(rows)?, group).await?;
-                tokio::task::yield_now().await;
+                self.push(sorted.take(rows)?, None, group).await?;
+                let_others_run().await;
             }
         }
         Ok(())
@@ -216,7 +244,8 @@ impl Router {
         if group == self.groups - 1 { 0..self.receivers.len() } else { group..group + 1 }
     }
 
-    async fn push(&self, batch: RecordBatch, group: usize) -> Result<()> {
+    /// `frame` is the batch, if it is encoded already.
+    async fn push(&self, batch: RecordBatch, frame: Option<Bytes>, group: usize) -> Result<()> {
         let is_local = |&receiver: &usize| self.receivers[receiver] == self.me && !self.is_relayed;
         let (local, remote): (Vec<_>, Vec<_>) = self.receivers_of(group).partition(is_local);
         let mut sent = RowCounts::default();
@@ -226,7 +255,7 @@ impl Router {
         }
         if !remote.is_empty() {
             memory::check_room_for(&batch)?;
-            let frame = codec::encode_in_any_order(&batch)?;
+            let frame = frame.map_or_else(|| codec::encode_in_any_order(&batch), Ok)?;
             self.outbox.push(Payload::Frame(frame), remote).await?;
         }
         if !local.is_empty() {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, RecordBatch, make_comparator},
+    array::{Array, ArrayRef, AsArray, RecordBatch, make_comparator},
     buffer::BooleanBuffer,
+    datatypes::Int64Type,
 };
 use model::{
     Assignment, Column, Error, NodeId, Result,
@@ -19,7 +20,8 @@ pub enum Rule {
     Everyone,
     /// Over this many receivers.
     Spread(usize),
-    ToNode,
+    /// With the receivers.
+    ToNode(Vec<NodeId>),
     ToShards {
         assignment: Arc<Assignment>,
         receiver_of_shard: Vec<u32>,
@@ -33,7 +35,7 @@ impl Rule {
         let (rule, keys) = match &exchange.route {
             Route::Gather | Route::Broadcast => (Self::Everyone, &[][..]),
             Route::Spread(keys) => (Self::Spread(receivers.len()), &keys[..]),
-            Route::ToNode(stamp) => (Self::ToNode, std::slice::from_ref(stamp)),
+            Route::ToNode(stamp) => (Self::ToNode(receivers.to_vec()), std::slice::from_ref(stamp)),
             Route::ToShards(keys) => {
                 let receiver =
                     |(_, owner): &(_, NodeId)| receivers.binary_search(owner).map_or(DROPPED, |at| at as u32);
@@ -48,14 +50,23 @@ impl Rule {
         Ok((rule, keys.iter().map(position).collect::<Result<_>>()?))
     }
 
-    /// For each hash, the position of its receiver. Only shuffles have any.
-    pub fn homes(&self, hashes: &[u64]) -> Vec<u32> {
+    /// For each row, the position of its receiver and, in a shuffle, its key's hash.
+    pub fn homes_of(&self, keys: &[ArrayRef], rows: usize) -> (Vec<u32>, Vec<u64>) {
+        if let Self::ToNode(receivers) = self {
+            let home = |&node: &i64| receivers.binary_search(&NodeId(node as u32)).map_or(DROPPED, |at| at as u32);
+            return (keys[0].as_primitive::<Int64Type>().values().iter().map(home).collect(), Vec::new());
+        }
+        let hashes = key_hashes(keys, rows);
+        (self.homes(&hashes), hashes)
+    }
+
+    fn homes(&self, hashes: &[u64]) -> Vec<u32> {
         match self {
             Self::Spread(receivers) => hashes.iter().map(|&hash| range_of(hash, *receivers) as u32).collect(),
             Self::ToShards { assignment, receiver_of_shard } => {
                 hashes.iter().map(|&hash| receiver_of_shard[assignment.position_of(hash)]).collect()
             }
-            Self::Everyone | Self::ToNode => vec![DROPPED; hashes.len()],
+            Self::Everyone | Self::ToNode(_) => vec![DROPPED; hashes.len()],
         }
     }
 }
@@ -96,8 +107,7 @@ impl Copies {
 
     pub fn among(&self, batch: &RecordBatch) -> BooleanBuffer {
         let keys: Vec<_> = self.keys.iter().map(|&key| batch.column(key).clone()).collect();
-        let hashes = key_hashes(&keys, batch.num_rows());
-        let homes = self.rule.homes(&hashes);
+        let (homes, hashes) = self.rule.homes_of(&keys, batch.num_rows());
         let is_hot = |row: usize| matches!(&self.exceptions.hot, Hot::Copied(hot) if hot.contains(&hashes[row]));
         let has_stayed = |row| self.exceptions.nulls_stay && keys.iter().any(|key| key.is_null(row));
         BooleanBuffer::collect_bool(hashes.len(), |row| {

@@ -2,8 +2,31 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use model::NodeId;
 use serde::{Deserialize, Serialize};
+
+/// What one sender, or several merged, report when they are done.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Sent {
+    /// Of the rows that went through outboxes.
+    pub(crate) counts: RowCounts,
+    /// The others, which are yet to be routed.
+    pub(crate) piggybacked: Vec<Bytes>,
+    pub(crate) piggybacked_rows: u64,
+}
+
+impl Sent {
+    pub fn merge(&mut self, other: Self) {
+        self.counts.merge(&other.counts);
+        self.piggybacked.extend(other.piggybacked);
+        self.piggybacked_rows += other.piggybacked_rows;
+    }
+
+    pub fn piggybacked_bytes(&self) -> usize {
+        self.piggybacked.iter().map(Bytes::len).sum()
+    }
+}
 
 /// What one sender, or several merged, put into an exchange for each receiver. Rows are counted, not frames, so that
 /// frames may be merged on their way.

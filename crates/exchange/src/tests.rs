@@ -25,7 +25,7 @@ use model::{
 use tokio::time::sleep;
 use transport::Transport;
 
-use crate::{Attempt, Exchanges, RowCounts};
+use crate::{Attempt, Deliveries, Exchanges, RowCounts};
 
 const POOL_BYTES: usize = 16 << 20;
 const KEY: Column = Column { id: ColumnId(0), ty: Type::BigInt };
@@ -106,13 +106,15 @@ fn rows(keys: Range<i64>) -> Batches {
 async fn send_all(attempts: &[Attempt], exchange: &Exchange, each: i64) -> Result<RowCounts> {
     let sends = attempts.iter().zip(0..).map(|(attempt, node)| {
         let (start, middle) = (node * each, node * each + each / 2);
-        attempt.send(exchange, &COLUMNS, vec![rows(start..middle), rows(middle..start + each)])
+        attempt.send(exchange, &COLUMNS, vec![rows(start..middle), rows(middle..start + each)], None)
     });
     let mut total = RowCounts::default();
     for sent in join_all(sends).await {
-        total.merge(&sent?);
+        total.merge(&sent?.counts);
     }
-    attempts.iter().zip(0..).for_each(|(attempt, node)| attempt.expect(exchange.id, total.of(NodeId(node))));
+    attempts.iter().zip(0..).for_each(|(attempt, node)| {
+        attempt.expect(exchange.id, total.of(NodeId(node)), &Deliveries::default()).unwrap()
+    });
     Ok(total)
 }
 
@@ -246,8 +248,8 @@ async fn what_is_sent_unasked_is_bounded_for_its_receiver_over_all_attempts() {
         let attempt = |node: &TestNode| node.exchanges.attempt(id, node.account.clone(), node.assignment.clone());
         let exchange = Exchange { senders: Nodes::Listed(vec![NodeId(sender as u32)]), ..exchange.clone() };
         let (receiver, sender) = (attempt(&nodes[0]), attempt(&nodes[sender]));
-        sender.send(&exchange, &COLUMNS, vec![rows(0..ROWS)]).await.unwrap();
-        receiver.expect(exchange.id, ROWS as u64);
+        sender.send(&exchange, &COLUMNS, vec![rows(0..ROWS)], None).await.unwrap();
+        receiver.expect(exchange.id, ROWS as u64, &Deliveries::default()).unwrap();
         (receiver, sender, exchange)
     };
     let mut started = Vec::new();
@@ -283,13 +285,13 @@ async fn consumers_that_stop_early_stop_endless_producers() {
 async fn frames_that_come_before_their_attempt_are_kept_and_those_after_it_are_not() {
     let (nodes, exchange) = (cluster(2), gather(0, 0));
     let sender = nodes[1].attempt();
-    sender.send(&exchange, &COLUMNS, vec![rows(0..10)]).await.unwrap();
+    sender.send(&exchange, &COLUMNS, vec![rows(0..10)], None).await.unwrap();
     until(|| nodes[0].governor.used_bytes() > 0).await;
     let receiver = nodes[0].attempt();
-    receiver.expect(exchange.id, 10);
+    receiver.expect(exchange.id, 10, &Deliveries::default()).unwrap();
     assert!(is_all(&keys(receiver.receive(&exchange, &COLUMNS)).await.unwrap(), 10));
     drop(receiver);
-    sender.send(&gather(1, 0), &COLUMNS, vec![rows(0..10), rows(0..1 << 50)]).await.unwrap();
+    sender.send(&gather(1, 0), &COLUMNS, vec![rows(0..10), rows(0..1 << 50)], None).await.unwrap();
     assert_eq!(nodes[0].governor.used_bytes(), 0);
 }
 
@@ -311,7 +313,7 @@ async fn a_broken_connection_fails_both_ends_and_never_ends_the_stream() {
             nodes[killed].transport.close();
             keys(batches).await
         };
-        let (sent, read) = tokio::join!(attempts[1].send(&exchange, &COLUMNS, vec![rows(0..1 << 50)]), read);
+        let (sent, read) = tokio::join!(attempts[1].send(&exchange, &COLUMNS, vec![rows(0..1 << 50)], None), read);
         assert_eq!((sent.unwrap_err().culprit, read.unwrap_err().culprit), (Some(NodeId(0)), Some(NodeId(1))));
         assert_eq!(attempts[0].failed().await.culprit, Some(NodeId(1)));
     }
@@ -322,7 +324,7 @@ async fn a_paused_receiver_is_blamed_even_after_the_rows_were_queued() {
     let (nodes, paused) = (cluster(2), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     nodes[1].transport.set_address(NodeId(0), paused.local_addr().unwrap());
     let attempt = nodes[1].attempt();
-    attempt.send(&gather(0, 0), &COLUMNS, vec![rows(0..40_000)]).await.unwrap();
+    attempt.send(&gather(0, 0), &COLUMNS, vec![rows(0..40_000)], None).await.unwrap();
     assert_eq!(attempt.failed().await.culprit, Some(NodeId(0)));
 }
 
@@ -331,8 +333,8 @@ async fn a_count_that_does_not_agree_is_an_error() {
     for (expected_rows, state) in [(11, SqlState::NODE_UNAVAILABLE), (9, SqlState::INTERNAL_ERROR)] {
         let (nodes, exchange) = (cluster(1), gather(0, 0));
         let attempt = nodes[0].attempt();
-        attempt.send(&exchange, &COLUMNS, vec![rows(0..10)]).await.unwrap();
-        attempt.expect(exchange.id, expected_rows);
+        attempt.send(&exchange, &COLUMNS, vec![rows(0..10)], None).await.unwrap();
+        attempt.expect(exchange.id, expected_rows, &Deliveries::default()).unwrap();
         assert_eq!(keys(attempt.receive(&exchange, &COLUMNS)).await.unwrap_err().state, state);
     }
 }
@@ -342,8 +344,8 @@ async fn rows_without_columns_keep_their_count() {
     let (nodes, exchange) = (cluster(2), gather(0, 0));
     let attempts = attempts(&nodes);
     let stream = rows(0..100_000).map(|batch| Ok(batch?.project(&[])?)).boxed();
-    let sent = attempts[1].send(&exchange, &[], vec![stream]).await.unwrap();
-    attempts[0].expect(exchange.id, sent.of(NodeId(0)));
+    let sent = attempts[1].send(&exchange, &[], vec![stream], None).await.unwrap();
+    attempts[0].expect(exchange.id, sent.counts.of(NodeId(0)), &Deliveries::default()).unwrap();
     let counts: Vec<_> =
         attempts[0].receive(&exchange, &[]).map_ok(|batch| batch.num_rows()).try_collect().await.unwrap();
     assert_eq!(counts.iter().sum::<usize>(), 100_000);
@@ -363,9 +365,9 @@ async fn a_broadcast_of_several_frames_is_sorted_as_a_whole() {
         for (attempt, node) in attempts.iter().zip(0..) {
             let keys = Int64Array::from_iter_values((0..KEYS).filter(|&key| remix(key as u64, 0) % 8 == node));
             let batch = RecordBatch::try_new(schema_of([Type::BigInt]), vec![Arc::new(keys)]).unwrap();
-            attempt.send(&exchange, &[KEY], vec![stream::iter([Ok(batch)]).boxed()]).await.unwrap();
+            attempt.send(&exchange, &[KEY], vec![stream::iter([Ok(batch)]).boxed()], None).await.unwrap();
         }
-        attempts.iter().for_each(|attempt| attempt.expect(exchange.id, KEYS as u64));
+        attempts.iter().for_each(|attempt| attempt.expect(exchange.id, KEYS as u64, &Deliveries::default()).unwrap());
     };
     for batches in tokio::join!(sends, reads).1 {
         let batches = batches.unwrap();

@@ -8,10 +8,11 @@ use std::{
 };
 
 use catalog::Snapshot;
+use exchange::CountingTree;
 use memory::Account;
 use model::{
     Batches, Error, ExchangeId, HeldId, NodeId, Result, RunId, SqlState,
-    plan::{Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
+    plan::{Exchange, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
 use shards::Written;
 use statistics::Collector;
@@ -19,6 +20,7 @@ use statistics::Collector;
 use crate::{
     Answer, Executor, Progress, Terms,
     branch::Branch,
+    fragments,
     hold::HeldPart,
     local_replicas,
     local_run::LocalRun,
@@ -26,6 +28,7 @@ use crate::{
     meter::Usage,
     participant::Participant,
     report::{Coverage, Report},
+    tree::{self, Subtree},
 };
 
 /// One try at a query, seen from its coordinator: the root of every stage's tree. Dropping it ends it on every node.
@@ -96,9 +99,14 @@ impl Attempt {
         stage: &Stage,
         stop: impl Future<Output = Reason>,
     ) -> Result<Ended<Reason>> {
+        transport::writing_here(self.lead(stage, stop)).await
+    }
+
+    async fn lead<Reason>(&mut self, stage: &Stage, stop: impl Future<Output = Reason>) -> Result<Ended<Reason>> {
         let started = Instant::now();
-        let orders = Arc::new(self.orders(stage)?);
         let (others, expected) = self.survey(stage)?;
+        let tree = CountingTree { root: self.participant.me(), depth: tree::depth(&others) };
+        let orders = Arc::new(self.orders(stage, tree)?);
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
         let reads_input = |_: &mut Batches| stage.operators().iter().any(|plan| plan.operator == Operator::Input);
         let run = LocalRun::new(self.participant.clone(), &orders, self.input.take_if(reads_input));
@@ -107,7 +115,12 @@ impl Attempt {
         let profile = |usage: &Usage| usage.profile(id, &exchanges, others.len() + 1, started.elapsed());
 
         self.participant.progress.clear();
-        let mut branch = Branch::start(run.clone(), orders, packed, &others).await?;
+        let as_sent = |(exchange, input): (&Exchange, _)| (exchange.id, fragments::as_sent(exchange, input));
+        let routes: HashMap<_, _> = orders.stage.exchanges().into_iter().map(as_sent).collect();
+        let subtree =
+            Subtree::start(&self.participant.node, &packed, self.participant.terms.class, &others, true).await?;
+        drop(packed);
+        let mut branch = Branch::start(run.clone(), orders, subtree);
         let (mut stop, mut reason) = (pin!(stop), None);
         let ended = loop {
             let up = tokio::select! {
@@ -121,8 +134,10 @@ impl Attempt {
             };
             match up {
                 Up::Sent(exchange, sent) => {
-                    let rows: Vec<_> = branch.nodes().iter().map(|&node| sent.of(node)).collect();
-                    branch.expect(exchange, &rows).await?;
+                    let (route, columns) = &routes[&exchange];
+                    let (totals, deliveries) = self.participant.exchanges.totals(route, columns, sent)?;
+                    let rows: Vec<_> = branch.nodes().iter().map(|&node| totals.of(node)).collect();
+                    branch.expect(exchange, &rows, &deliveries).await?;
                 }
                 Up::Done(report) if report.coverage != expected => {
                     let detail = format!("Expected {expected:?}, and got {:?}.", report.coverage);
@@ -153,7 +168,7 @@ impl Attempt {
     }
 
     /// Rows of a stopped run may still be on their way. Every run has exchanges of its own, so none can take them for its.
-    fn orders(&mut self, stage: &Stage) -> Result<Orders> {
+    fn orders(&mut self, stage: &Stage, tree: CountingTree) -> Result<Orders> {
         let mut held = self.held_read_by(stage)?;
         held.extend(self.freed.drain(..).map(|id| (id, Nodes::Listed(Vec::new()))));
         let mut stage = memory::interruptible(|| stage.clone())?;
@@ -164,7 +179,13 @@ impl Attempt {
                 exchange.id = self.last_exchange;
             }
         }
-        Ok(Orders { terms: self.participant.terms.clone(), run: RunId(self.past_runs.len() as u32 + 1), stage, held })
+        Ok(Orders {
+            terms: self.participant.terms.clone(),
+            run: RunId(self.past_runs.len() as u32 + 1),
+            tree,
+            stage,
+            held,
+        })
     }
 
     /// Remembers where a finished stage has held its results, and gives their measurements.

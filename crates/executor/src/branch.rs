@@ -1,9 +1,13 @@
-use std::{collections::HashMap, ops::Range, sync::Arc, time::Instant};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::Arc,
+    time::Instant,
+};
 
-use bytes::Bytes;
-use exchange::RowCounts;
+use exchange::{Deliveries, Sent};
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     stream::{self, AbortHandle, BoxStream, SelectAll},
 };
 use health::Arrivals;
@@ -12,16 +16,16 @@ use model::{
     Error, ExchangeId, NodeId, Result, SqlState,
     plan::{Exchange, Nodes},
 };
-use transport::{Receiver, Sender, Service};
+use transport::{Receiver, Sender};
 
 use crate::{
-    fragments,
+    ExecutorState, fragments,
     local_run::LocalRun,
     message::{Down, Orders, Up},
     meter::Usage,
     participant::Participant,
     report::Report,
-    tree,
+    tree::{self, Subtree, blame},
 };
 
 /// One node's place in a stage's tree. It runs the node's fragments, and speaks for them and for all nodes below.
@@ -44,6 +48,10 @@ pub struct Branch {
     report: Report,
     /// To the children.
     sent_bytes: u64,
+    /// Of rows, to and from the children.
+    piggybacked_bytes: BTreeMap<ExchangeId, u64>,
+    /// It has reported that it is done, and that the end of the attempt is not urgent.
+    keeps_little: bool,
     started: Instant,
     /// When they were done, if the stage ends on all owners.
     arrivals: Option<Arrivals>,
@@ -55,7 +63,7 @@ struct Running {
     /// Takes the fragments out of the branch's events, which drops them.
     fragments: AbortHandle,
     /// Stops those that are in the middle of a batch.
-    _stop: StopOnDrop,
+    stop: Option<StopOnDrop>,
 }
 
 impl Running {
@@ -72,18 +80,19 @@ struct Tally {
     receivers: Nodes,
     /// This node and its children, as far as they have senders that are not yet done.
     unfinished: usize,
-    sent: RowCounts,
+    sent: Sent,
     /// When they were done, if all owners send.
     arrivals: Option<Arrivals>,
 }
 
 impl Branch {
-    pub async fn start(run: Arc<LocalRun>, orders: Arc<Orders>, packed: Bytes, below: &[NodeId]) -> Result<Self> {
+    pub fn start(run: Arc<LocalRun>, orders: Arc<Orders>, subtree: Subtree) -> Self {
+        let Subtree { nodes, children, sent_bytes, is_root } = subtree;
         let (watched, me) = (run.participant.clone(), run.participant.me());
         let ends_everywhere = orders.stage.jobs.iter().all(|job| job.nodes == Nodes::Owners);
         let failure = async move { (me, Err(own_up(me, watched.exchanges.failed().await))) };
         let mut branch = Self {
-            nodes: [&[me], below].concat(),
+            nodes,
             participant: run.participant.clone(),
             children: Vec::new(),
             exchanges: HashMap::new(),
@@ -91,33 +100,31 @@ impl Branch {
             running: None,
             unfinished: 0,
             report: Report::default(),
-            sent_bytes: 0,
+            sent_bytes,
+            piggybacked_bytes: BTreeMap::new(),
+            keeps_little: false,
             started: Instant::now(),
             arrivals: ends_everywhere.then(Arrivals::default),
         };
-        for (child, below) in tree::split(below) {
-            let (sender, receiver) = branch.participant.node.transport.open(child, Service::Query).split();
-            let first = branch.children.last().map_or(1, |(_, nodes)| nodes.end);
-            branch.children.push((sender, first..first + 1 + below.len()));
-            branch
-                .tell(branch.children.len() - 1, &Down::Start { orders: packed.clone(), below: below.to_vec() })
-                .await?;
-            branch.events.push(hear(child, receiver).map(move |up| (child, up)).boxed());
+        for (sender, receiver, part) in children {
+            let (child, node) = (branch.nodes[part.start], (!is_root).then(|| branch.participant.node.clone()));
+            branch.children.push((sender, part));
+            branch.events.push(hear(child, receiver, node).map(move |up| (child, up)).boxed());
         }
         orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange));
         branch.start_fragments(run, orders);
         branch.unfinished = branch.children.len() + 1;
-        Ok(branch)
+        branch
     }
 
     fn start_fragments(&mut self, run: Arc<LocalRun>, orders: Arc<Orders>) {
         let (me, watch) = (self.participant.me(), self.participant.account.watch());
-        let _stop = watch.stop_on_drop();
+        let stop = Some(watch.stop_on_drop());
         let fragments = fragments::run(run.clone(), orders, watch.clone()).map_err(move |error| own_up(me, error));
         let interrupted = async move { Err(watch.stopped().await) };
         let (events, fragments) = stream::abortable(stream::select(fragments, interrupted.into_stream()));
         self.events.push(events.map(move |up| (me, up)).boxed());
-        self.running = Some(Running { run, fragments, _stop });
+        self.running = Some(Running { run, fragments, stop });
     }
 
     /// Discards the run here and on all nodes below. From now on `next` gives only `Stopped`, or an error.
@@ -130,6 +137,15 @@ impl Branch {
             self.tell(child, &Down::Stop).await?;
         }
         Ok(())
+    }
+
+    /// Ends the attempt below this node and stops the fragments, which is quick. Dropping the branch frees the rest.
+    /// Says whether that can wait.
+    pub fn hang_up(&mut self) -> bool {
+        self.children.clear();
+        self.events.clear();
+        self.running.iter_mut().for_each(|running| running.stop = None);
+        self.keeps_little
     }
 
     pub fn nodes(&self) -> &[NodeId] {
@@ -154,18 +170,26 @@ impl Branch {
                     }
                 }
                 Up::Sent(exchange, sent) => {
+                    if part != self.participant.me() {
+                        *self.piggybacked_bytes.entry(exchange).or_default() += sent.piggybacked_bytes() as u64;
+                    }
                     let tally = self.tally(exchange)?;
-                    tally.sent.merge(&sent);
+                    tally.sent.merge(sent);
                     tally.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part, took));
                     if count_down(&mut tally.unfinished)? {
                         return Ok(Up::Sent(exchange, std::mem::take(&mut tally.sent)));
                     }
                 }
                 Up::Done(report) => {
+                    let child = self.children.iter().find(|(_, nodes)| self.nodes[nodes.start] == part);
+                    if let Some((sender, _)) = child.filter(|_| !report.keeps_much) {
+                        sender.close_without_hurry();
+                    }
                     self.report.merge(*report);
                     self.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part, took));
                     if count_down(&mut self.unfinished)? {
                         self.name_the_late();
+                        self.keeps_little = !self.report.keeps_much;
                         return Ok(Up::Done(Box::new(self.take_report())));
                     }
                 }
@@ -174,18 +198,22 @@ impl Branch {
     }
 
     /// Tells the receivers among `nodes()` how many rows were sent to each.
-    pub async fn expect(&mut self, exchange: ExchangeId, rows: &[u64]) -> Result<()> {
+    pub async fn expect(&mut self, exchange: ExchangeId, rows: &[u64], deliveries: &Deliveries) -> Result<()> {
         if rows.len() != self.nodes.len() {
             return Err(Error::internal("row counts came for another tree"));
         }
         let receivers = self.tally(exchange)?.receivers.clone();
         if self.participant.is_among(&receivers) {
-            self.participant.exchanges.expect(exchange, rows[0]);
+            self.participant.exchanges.expect(exchange, rows[0], deliveries)?;
         }
         for child in 0..self.children.len() {
             let part = self.children[child].1.clone();
             if overlap(&self.nodes[part.clone()], receivers.resolve(&self.participant.assignment)) {
-                self.tell(child, &Down::Expect { exchange, rows: rows[part].to_vec() }).await?;
+                let deliveries = deliveries.among(&self.nodes[part.clone()]);
+                let bytes = deliveries.bytes() as u64;
+                self.tell(child, &Down::Expect { exchange, rows: rows[part].to_vec(), deliveries }).await?;
+                self.sent_bytes -= bytes;
+                *self.piggybacked_bytes.entry(exchange).or_default() += bytes;
             }
         }
         Ok(())
@@ -200,6 +228,9 @@ impl Branch {
 
     fn take_report(&mut self) -> Report {
         self.report.usage.control_bytes += self.sent_bytes;
+        for (&exchange, &bytes) in self.piggybacked_bytes.iter().filter(|it| *it.1 > 0) {
+            *self.report.usage.exchange_bytes.entry(exchange).or_default() += bytes;
+        }
         std::mem::take(&mut self.report)
     }
 
@@ -219,7 +250,7 @@ impl Branch {
         let parts = self.children.iter().map(|(_, part)| part.clone()).chain(std::iter::once(0..1));
         let unfinished = parts.filter(|part| overlap(&self.nodes[part.clone()], senders)).count();
         let arrivals = (exchange.senders == Nodes::Owners).then(Arrivals::default);
-        let tally = Tally { receivers: exchange.receivers.clone(), unfinished, sent: RowCounts::default(), arrivals };
+        let tally = Tally { receivers: exchange.receivers.clone(), unfinished, sent: Sent::default(), arrivals };
         self.exchanges.insert(exchange.id, tally);
     }
 
@@ -230,23 +261,34 @@ impl Branch {
     }
 }
 
-/// A child's messages. Its channel stays open as long as the attempt does, so its end is a failure.
-fn hear(child: NodeId, mut receiver: Receiver) -> BoxStream<'static, Result<Up>> {
-    Box::pin(async_stream::try_stream! {
-            let mut heard_bytes = 0;
-            loop {
-                let message = receiver.recv().await.map_err(|error| blame(child, error))?;
-                let message = message.ok_or_else(|| Error::unreachable(child, "it left the query"))?;
-                heard_bytes += message.len() as u64;
-                let mut up = model::decode(&message)?;
-    match &mut up {
-    Up::Done(report) => report.usage.control_bytes += heard_bytes,
-    Up::Stopped(usage) => usage.control_bytes += heard_bytes,
-    Up::Sent(..) | Up::Failed(_) => {}
+impl Drop for Branch {
+    /// The channel of another run may close later, and keep the participant until then.
+    fn drop(&mut self) {
+        self.hang_up();
+        self.running.iter().for_each(|running| running.run.discard());
     }
-                yield up;
-            }
-        })
+}
+
+/// A child's messages. Its channel stays open as long as the attempt does, so its end is a failure.
+/// `roaming_on` is this node, unless it is the root.
+fn hear(child: NodeId, receiver: Receiver, roaming_on: Option<Arc<ExecutorState>>) -> impl Stream<Item = Result<Up>> {
+    let next = move |(mut receiver, roaming_on, mut heard_bytes): (Receiver, Option<Arc<ExecutorState>>, u64)| async move {
+        let message = receiver.recv().await.map_err(|error| blame(child, error))?;
+        let message = message.ok_or_else(|| Error::unreachable(child, "it left the query"))?;
+        heard_bytes += message.len() as u64;
+        let mut up = match &roaming_on {
+            Some(node) => tree::decode(node, &message).await?,
+            None => model::decode(&message)?,
+        };
+        match &mut up {
+            Up::Done(report) => report.usage.control_bytes += heard_bytes,
+            Up::Stopped(usage) => usage.control_bytes += heard_bytes,
+            Up::Sent(_, sent) => heard_bytes -= sent.piggybacked_bytes() as u64,
+            _ => {}
+        }
+        Ok(Some((up, (receiver, roaming_on, heard_bytes))))
+    };
+    stream::try_unfold((receiver, roaming_on, 0), next)
 }
 
 /// Another replica may have a sound disk, or one with room, or file descriptors to spare.
@@ -260,10 +302,6 @@ fn own_up(me: NodeId, error: Error) -> Error {
         }
         _ => error,
     }
-}
-
-fn blame(child: NodeId, error: Error) -> Error {
-    if error.culprit.is_some() { error } else { error.blaming(child) }
 }
 
 fn overlap(nodes: &[NodeId], sorted: &[NodeId]) -> bool {

@@ -1,9 +1,15 @@
 //! A node's side of a stage that another node coordinates.
+//!
+//! It runs on the I/O thread, or on the worker that has news for it. So whatever could wait for a disk or take long is
+//! first moved to other threads.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use catalog::Class;
+use memory::TheNode;
 use model::{Error, Result, SqlState};
+use tokio_util::task::AbortOnDropHandle;
 use tracing::{Instrument, Span};
 use transport::{Channel, Receiver, Sender};
 
@@ -13,12 +19,19 @@ use crate::{
     local_run::LocalRun,
     message::{Down, Orders, Up},
     participant::Participant,
+    roaming::{move_to, roam},
+    tree::{self, Subtree},
 };
 
 /// Such a plan takes about a megabyte and a millisecond to decode.
 const SMALL_ORDERS_BYTES: usize = 64 << 10;
 
 pub async fn serve(node: Arc<ExecutorState>, channel: Channel) {
+    let hosts = [node.workers.short.id(), node.control.id()];
+    roam(hosts, transport::writing_here(take_part(node, channel))).await
+}
+
+async fn take_part(node: Arc<ExecutorState>, channel: Channel) {
     let (mut to_parent, mut from_parent) = channel.split();
     // The branch outlives the report of its failure. Else our children's peers could report the loss of their
     // exchanges first, and hide the cause.
@@ -33,16 +46,28 @@ pub async fn serve(node: Arc<ExecutorState>, channel: Channel) {
         let _ = to_parent.send(model::encode(&Up::Failed(error))).await;
         while let Ok(Some(_)) = from_parent.recv().await {}
     }
+    if let Some(branch) = &mut branch {
+        // An unhurried end mostly comes with the start of another stage, which wakes the short threads anyway.
+        let host = if branch.hang_up() { &node.workers.short } else { &node.control };
+        move_to(host).await;
+    }
 }
 
 /// A watched thread may have to wait for memory, which those that serve the trees must never do.
-async fn unpack(node: &ExecutorState, packed: &Bytes) -> Result<Orders> {
-    if Orders::unpacked_bytes(packed) <= SMALL_ORDERS_BYTES {
-        return Orders::unpack(packed);
+async fn unpack(node: &ExecutorState, packed: Bytes) -> Result<Orders> {
+    if Orders::unpacked_bytes(&packed) <= SMALL_ORDERS_BYTES {
+        return Orders::unpack(&packed);
     }
-    let (watch, packed) = (node.governor.account().watch(), packed.clone());
+    let watch = node.governor.account().watch();
     let unpack = async move { memory::interruptible(|| Orders::unpack(&packed))? };
     memory::spawn_on(&node.workers.short, watch, unpack).await.map_err(Error::internal)?
+}
+
+async fn prepare(node: Arc<ExecutorState>, packed: Bytes) -> Result<(Arc<LocalRun>, Orders)> {
+    let mut orders = unpack(&node, packed).await?;
+    Span::current().record("query", tracing::field::display(orders.terms.id.query));
+    let participant = Participant::join(&node, &mut orders.terms).await?;
+    Ok((LocalRun::new(participant, &orders, None), orders))
 }
 
 async fn relay(
@@ -52,23 +77,42 @@ async fn relay(
     from_parent: &mut Receiver,
 ) -> Result<()> {
     let Some(first) = from_parent.recv().await? else { return Ok(()) };
-    let Down::Start { orders: packed, below } = model::decode(&first)? else {
+    let Down::Start { orders: packed, class, below } = tree::decode(node, &first).await? else {
         return Err(Error::internal("a stage did not begin with its orders"));
     };
-    let mut orders = unpack(node, &packed).await?;
-    Span::current().record("query", tracing::field::display(orders.terms.id.query));
-    let participant = Participant::join(node, &mut orders.terms).await?;
-    let run = LocalRun::new(participant, &orders, None);
-    let branch = branch.insert(Branch::start(run, Arc::new(orders), packed, &below).await?);
+    drop(first);
+    let subtree = Subtree::start(node, &packed, class, &below, false).await?;
+    let threads = if class == Class::Short { &node.workers.short } else { &node.control };
+    let preparing = memory::spawn_on(threads, TheNode, prepare(node.clone(), packed).in_current_span());
+    let mut preparing = AbortOnDropHandle::new(preparing);
+    let (run, orders) = tokio::select! {
+        biased;
+        () = from_parent.ended() => {
+            drop(subtree);
+            move_to(&node.control).await;
+            return Ok(());
+        }
+        prepared = &mut preparing => prepared.map_err(Error::internal)??,
+    };
+    let branch = branch.insert(Branch::start(run, Arc::new(orders), subtree));
     loop {
         tokio::select! {
-                    up = branch.next() => to_parent.send(model::encode(&up?)).await?,
-                    down = from_parent.recv() => match down?.map(|down| model::decode(&down)).transpose()? {
-                        Some(Down::Expect { exchange, rows }) => branch.expect(exchange, &rows).await?,
-        Some(Down::Stop) => branch.stop().await?,
-                        Some(Down::Start { .. }) => return Err(Error::internal("a stage began twice")),
-                        None => return Ok(()),
-                    },
-                }
+            up = branch.next() => to_parent.send(model::encode(&up?)).await?,
+            down = from_parent.recv() => {
+                let Some(down) = down? else { return Ok(()) };
+                obey(node, branch, model::decode(&down)?).await?
+            }
+        }
+    }
+}
+
+async fn obey(node: &ExecutorState, branch: &mut Branch, down: Down) -> Result<()> {
+    match down {
+        Down::Expect { exchange, rows, deliveries } => branch.expect(exchange, &rows, &deliveries).await,
+        Down::Stop => {
+            move_to(&node.control).await;
+            branch.stop().await
+        }
+        Down::Start { .. } => Err(Error::internal("a stage began twice")),
     }
 }

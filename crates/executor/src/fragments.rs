@@ -2,12 +2,18 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::BoxStream};
+use exchange::CountingTree;
+use futures::{
+    FutureExt, StreamExt, TryFutureExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use memory::{Caller, Tasks, Watch};
 use model::{
-    Error, Result,
+    Column, Error, Result,
     plan::{Exchange, Job, Operator, Plan, Sink},
 };
+use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -27,12 +33,37 @@ use crate::{
 /// Making the pipelines compiles the user's expressions, so that is done on the workers' threads too.
 pub fn run(run: Arc<LocalRun>, orders: Arc<Orders>, watch: Watch) -> BoxStream<'static, Result<Up>> {
     let workers = run.participant.node.workers.of(run.participant.terms.class).clone();
-    let start = async move { memory::interruptible(|| start(run, &orders))? };
-    let started = AbortOnDropHandle::new(memory::spawn_on(&workers, watch, start.in_current_span()));
-    started.map(|started| started.map_err(Error::internal)?).try_flatten_stream().boxed()
+    // Each exchange says once that it is sent.
+    let (sent, mut news) = mpsc::channel(orders.stage.exchanges().len().max(1));
+    let work = supervise(run.clone(), orders, sent).in_current_span();
+    let done = AbortOnDropHandle::new(memory::spawn_on(&workers, watch, work)).map(move |report| {
+        let report = report.map_err(Error::internal)??;
+        // Here and not in the task, so that it cannot follow a `discard`.
+        run.publish();
+        Ok(Up::Done(Box::new(Report { usage: run.usage(), keeps_much: run.keeps_much(), ..report })))
+    });
+    stream::poll_fn(move |context| news.poll_recv(context)).map(Ok).chain(done.into_stream()).boxed()
 }
 
-fn start(run: Arc<LocalRun>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
+async fn supervise(run: Arc<LocalRun>, orders: Arc<Orders>, sent: mpsc::Sender<Up>) -> Result<Report> {
+    let (mut tasks, mut report) = memory::interruptible(move || start(run, &orders))??;
+    while let Some(first) = tasks.join_next().await {
+        let first = first.map_err(Error::internal)??;
+        if !tasks.is_empty() {
+            // Fragments that end within one turn of each other are reported in one packet.
+            tokio::task::yield_now().await;
+        }
+        for ended in [Ok(Ok(first))].into_iter().chain(std::iter::from_fn(|| tasks.try_join_next())) {
+            match ended.map_err(Error::internal)?? {
+                Up::Done(part) => report.merge(*part),
+                other => sent.try_send(other).map_err(Error::internal)?,
+            }
+        }
+    }
+    Ok(report)
+}
+
+fn start(run: Arc<LocalRun>, orders: &Orders) -> Result<(Tasks<Result<Up>>, Report)> {
     run.free_superseded();
     let (mut pipelines, mut tasks) = (Pipelines::new(&run, orders), Tasks::default());
     for job in orders.stage.jobs.iter().filter(|job| run.participant.is_among(&job.nodes)) {
@@ -43,23 +74,11 @@ fn start(run: Arc<LocalRun>, orders: &Orders) -> Result<BoxStream<'static, Resul
         if let Operator::Exchange(exchange) = &plan.operator
             && run.participant.is_among(&exchange.senders)
         {
-            let work = into_exchange(exchange, &plan.inputs[0], &mut pipelines)?;
+            let work = into_exchange(exchange, &plan.inputs[0], orders.tree, &mut pipelines)?;
             tasks.spawn(Caller, pipelines.meter(plan)?.cpu.over(work).in_current_span());
         }
     }
-
-    let mut report = Report { coverage: pipelines.coverage, ..Report::default() };
-    Ok(Box::pin(async_stream::try_stream! {
-        while let Some(ended) = tasks.join_next().await {
-            match ended.map_err(Error::internal)?? {
-                Up::Done(part) => report.merge(*part),
-                sent => yield sent,
-            }
-        }
-        run.publish();
-        report.usage = run.usage();
-        yield Up::Done(Box::new(report));
-    }))
+    Ok((tasks, Report { coverage: pipelines.coverage, ..Report::default() }))
 }
 
 fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Result<BoxFuture<'static, Result<Report>>> {
@@ -78,14 +97,28 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
 fn into_exchange(
     exchange: &Exchange,
     input: &Plan,
+    tree: CountingTree,
     pipelines: &mut Pipelines,
 ) -> Result<impl Future<Output = Result<Up>> + use<>> {
-    let ((exchange, columns), streams) = match exchange.exceptions.holders_read {
-        true => (local_replicas::addressed(exchange, input), pipelines.for_those_without_replicas(exchange, input)?),
-        false => ((exchange.clone(), input.columns.clone()), pipelines.fragment(input)?),
+    let streams = match exchange.exceptions.holders_read {
+        true => pipelines.for_those_without_replicas(exchange, input)?,
+        false => pipelines.fragment(input)?,
     };
+    let (exchange, columns) = as_sent(exchange, input);
     let participant = pipelines.participant.clone();
-    Ok(async move { Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, streams).await?)) })
+    Ok(
+        async move {
+            Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, streams, Some(tree)).await?))
+        },
+    )
+}
+
+/// The exchange that is really run, and its columns.
+pub fn as_sent(exchange: &Exchange, input: &Plan) -> (Exchange, Vec<Column>) {
+    match exchange.exceptions.holders_read {
+        true => local_replicas::addressed(exchange, input),
+        false => (exchange.clone(), input.columns.clone()),
+    }
 }
 
 /// An answer is one stream, since it may have an order, and takes frames that are not yet decoded.

@@ -17,6 +17,7 @@ mod participant;
 mod pipeline;
 mod progress;
 mod report;
+mod roaming;
 mod sink;
 mod source;
 #[cfg(test)]
@@ -37,9 +38,10 @@ use memory::{Account, Governor};
 pub use message::Terms;
 use model::AttemptId;
 use parking_lot::Mutex;
-use participant::Participant;
+use participant::{KnownAssignment, Participant};
 pub use progress::Progress;
 use shards::Shards;
+use tokio::runtime::Handle;
 use transport::{Service, Transport};
 pub use workers::Workers;
 
@@ -54,6 +56,10 @@ struct ExecutorState {
     exchanges: Exchanges,
     governor: Arc<Governor>,
     workers: Workers,
+    /// For what a stage's tree cannot do on the I/O thread.
+    control: Handle,
+    /// Most attempts have the same as the one before, and making one takes a pass over all shards.
+    last_assignment: Mutex<Option<KnownAssignment>>,
     /// For what all answers have decoded ahead of their clients.
     whole_frames: Account,
     /// How many tasks run one operator side by side.
@@ -62,7 +68,7 @@ struct ExecutorState {
 }
 
 impl Executor {
-    /// Trees are served on the runtime on which this is called.
+    /// Call it on the runtime that serves other nodes' calls.
     pub fn start(
         transport: Transport,
         catalog: Catalog,
@@ -80,10 +86,13 @@ impl Executor {
             exchanges,
             governor,
             workers,
+            control: Handle::current(),
+            last_assignment: Mutex::default(),
             workers_per_operator,
             participants: Mutex::default(),
         });
-        let served = node.clone();
+        let (served, io) = (node.clone(), node.transport.io_runtime());
+        let _entered = io.enter();
         node.transport.serve(Service::Query, move |_, channel| child::serve(served.clone(), channel));
         Self(node)
     }

@@ -14,6 +14,9 @@ use crate::{
     participant::Participant,
 };
 
+/// An attempt that has ended may keep this much for another second.
+const LITTLE_BYTES: usize = 128 << 10;
+
 /// What one node keeps for one run of a stage.
 ///
 /// The tasks of a stopped run may go on for a moment, beside those of the next. So they put their results only here,
@@ -61,6 +64,11 @@ impl LocalRun {
     /// Lets later stages read what this run has held.
     pub fn publish(&self) {
         self.participant.held.lock().extend(self.held.lock().drain());
+    }
+
+    pub fn keeps_much(&self) -> bool {
+        let held_bytes: u64 = self.participant.held.lock().values().map(|held| held.bytes()).sum();
+        held_bytes as usize + self.participant.account.used_bytes() > LITTLE_BYTES
     }
 
     /// Undoes the run on this node, even if its part has ended. Nothing may call `publish` afterwards.

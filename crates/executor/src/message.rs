@@ -2,10 +2,11 @@
 //!
 //! Each run opens one channel to each child, and the channels stay open until the attempt ends. A node forgets the
 //! attempt when its last one closes, so success, failure, a cancel and a dead coordinator all clean up the same way.
+//! A node that keeps little hears of that with the next message that it gets anyway.
 
 use bytes::Bytes;
 use catalog::{Change, Class, HistoryMark, IntentId};
-use exchange::RowCounts;
+use exchange::{CountingTree, Deliveries, Sent};
 use model::{
     AttemptId, Error, ExchangeId, HeldId, NodeId, Result, RunId, Table, Version,
     plan::{Nodes, Stage},
@@ -20,9 +21,10 @@ const MAX_ORDERS_BYTES: usize = 64 << 20;
 #[derive(Serialize, Deserialize)]
 pub enum Down {
     /// The first message. `orders` is packed once, by the coordinator. `below` are the nodes to pass it on to.
-    Start { orders: Bytes, below: Vec<NodeId> },
+    Start { orders: Bytes, class: Class, below: Vec<NodeId> },
     /// All senders are done, and sent this many rows to the child and to each node below it, in the order of `below`.
-    Expect { exchange: ExchangeId, rows: Vec<u64> },
+    /// Those that were piggybacked come with it.
+    Expect { exchange: ExchangeId, rows: Vec<u64>, deliveries: Deliveries },
     /// The last message. The run is to be discarded, also by nodes that are done with it. The attempt goes on.
     Stop,
 }
@@ -30,7 +32,7 @@ pub enum Down {
 /// Each speaks for the child and all nodes below it.
 #[derive(Serialize, Deserialize)]
 pub enum Up {
-    Sent(ExchangeId, RowCounts),
+    Sent(ExchangeId, Sent),
     Done(Box<Report>),
     /// It can follow `Done`, because rows that were sent can still be lost.
     Failed(Error),
@@ -64,6 +66,7 @@ pub struct Terms {
 pub struct Orders {
     pub terms: Terms,
     pub run: RunId,
+    pub tree: CountingTree,
     pub stage: Stage,
     /// Where each held result that the stage reads was made, so that a node that lost its part cannot take it for empty.
     /// One that is listed with no nodes is to be dropped.

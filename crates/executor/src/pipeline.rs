@@ -106,7 +106,9 @@ impl<'a> Pipelines<'a> {
             Operator::Exchange(exchange) if exchange.exceptions.holders_read => {
                 self.with_own_replicas(exchange, &plan.inputs[0])?
             }
-            Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
+            Operator::Exchange(exchange) => {
+                self.participant.exchanges.receive_in(exchange, &plan.columns, self.context.workers)
+            }
             Operator::Input => {
                 vec![self.run.input.lock().take().ok_or_else(|| Error::internal("the client's rows are not here"))?]
             }

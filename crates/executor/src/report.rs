@@ -17,6 +17,8 @@ pub struct Report {
     pub usage: Usage,
     /// The nodes that the others had to wait for.
     pub late: BTreeSet<NodeId>,
+    /// Some node keeps so much memory for the attempt that it must hear of its end at once.
+    pub keeps_much: bool,
 }
 
 /// The fragments that ran to their end, and the splits that they answered for.
@@ -58,5 +60,6 @@ impl Report {
         }
         self.usage.merge(other.usage);
         self.late.extend(other.late);
+        self.keeps_much |= other.keeps_much;
     }
 }

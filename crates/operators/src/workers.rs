@@ -1,21 +1,13 @@
 //! Merging the streams of several workers, spreading one among them, and making workers wait for one another.
 
-use std::{
-    cell::Cell,
-    panic::AssertUnwindSafe,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use async_stream::stream;
 use futures::{StreamExt, stream};
+pub use memory::yield_if_due;
 use memory::{Caller, Tasks};
 use model::{Batches, Error};
 use tokio::sync::{Mutex, mpsc, watch};
-
-/// A thread works this long before other tasks get their turn. It bounds the wait for a cancel, and what a heavy query
-/// adds to each step of a short one.
-const TIME_SLICE: Duration = Duration::from_millis(1);
 
 /// One stream of all the rows, which ends at the first error. Several streams are each polled in a task that dies with
 /// the merged one. A panic becomes an error.
@@ -87,15 +79,6 @@ pub fn spread(mut streams: Vec<Batches>, count: usize) -> Vec<Batches> {
         stream::unfold(shared.clone(), next).boxed()
     };
     (0..count).map(worker).collect()
-}
-
-/// Lets other tasks run if this thread has used up its time slice. Every loop over batches calls it.
-pub async fn yield_if_due() {
-    thread_local!(static SLICE_STARTED: Cell<Instant> = Cell::new(Instant::now()));
-    if SLICE_STARTED.get().elapsed() >= TIME_SLICE {
-        SLICE_STARTED.set(Instant::now());
-        tokio::task::yield_now().await;
-    }
 }
 
 /// One worker's place at a barrier. Dropping it unused breaks the barrier.

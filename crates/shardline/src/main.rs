@@ -11,6 +11,8 @@ mod cluster;
 mod demo;
 mod fuzz;
 mod hostile;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod huge_code;
 mod logging;
 mod long_turns;
 mod machine;

@@ -69,6 +69,7 @@ impl Runtimes {
                 .thread_stack_size(STACK_BYTES)
                 .thread_name(name)
                 .on_thread_park(move || release_thread_memory(kept_bytes))
+                .on_thread_unpark(memory::start_time_slice)
                 .enable_time();
             builder
         };
@@ -77,6 +78,9 @@ impl Runtimes {
             let (be_nicer, leave_pool) = (nicer_by(niceness), leave_pool(long_turns));
             let on_start = move || {
                 be_nicer();
+                if niceness > 0 {
+                    server::never_write_on_this_thread();
+                }
                 leave_pool();
             };
             builder

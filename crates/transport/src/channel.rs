@@ -77,6 +77,12 @@ impl Sender {
         self.send_as(Kind::LastMessage, message).await
     }
 
+    /// Dropping either half will cost no packet of its own. The other end hears of it with the next frames for its node,
+    /// or within a tick.
+    pub fn close_without_hurry(&self) {
+        self.end.flow(&mut self.end.connection.state.lock()).closes_without_hurry = true;
+    }
+
     async fn send_as(&mut self, kind: Kind, message: Bytes) -> Result<()> {
         self.flush(Kind::Message).await?;
         self.unsent = Some(message);
@@ -129,6 +135,20 @@ impl Receiver {
     /// The next message, or `None` once the other end has dropped its sender. Nothing is lost if it is cancelled.
     pub async fn recv(&mut self) -> Result<Option<Bytes>> {
         poll_fn(|context| self.poll_recv(context)).await
+    }
+
+    /// Returns once no more messages can come. Those that have come stay unread.
+    pub async fn ended(&mut self) {
+        let end = &*self.end;
+        poll_fn(|context| {
+            let mut state = end.connection.state.lock();
+            if end.check(&mut state).is_err() || !end.flow(&mut state).receiving {
+                return Poll::Ready(());
+            }
+            end.flow(&mut state).reader = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
     }
 
     fn poll_recv(&mut self, context: &Context) -> Poll<Result<Option<Bytes>>> {
@@ -240,6 +260,8 @@ impl End {
         self.announce(state);
         if self.service.is_bulk() {
             self.connection.send_data(state, frame, permit);
+        } else if matches!(frame.kind, Kind::Finish | Kind::Stop) && self.flow(state).closes_without_hurry {
+            self.connection.send_unhurried(state, frame);
         } else {
             self.connection.send_control(state, frame);
         }
@@ -264,6 +286,7 @@ impl Drop for End {
 pub(crate) struct Flow {
     announced: bool,
     refused: bool,
+    closes_without_hurry: bool,
     /// Until our sender finishes or their receiver stops.
     sending: bool,
     /// Until their sender finishes or our receiver stops.
@@ -281,6 +304,7 @@ impl Flow {
         Self {
             announced,
             refused: false,
+            closes_without_hurry: false,
             sending: true,
             receiving: true,
             window_bytes: WINDOW_BYTES,

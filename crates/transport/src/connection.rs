@@ -21,6 +21,8 @@ use crate::{
     lineage::OF_LINEAGE,
     liveness::{Action, Liveness},
     node::TransportNode,
+    ticks::Active,
+    writer::{self, Writer},
 };
 
 /// Data that may wait for one socket. It is a small part of the node's limit, so a slow peer holds up only its own.
@@ -50,6 +52,8 @@ pub struct Connection {
     pub state: Mutex<State>,
     pub unfinished: Arc<Semaphore>,
     node: Weak<TransportNode>,
+    /// Its place in the node's list of active connections.
+    active: (Arc<Active>, Weak<Self>),
     incarnations: Arc<Incarnations>,
     unsent: Arc<Semaphore>,
     node_unsent: Arc<Semaphore>,
@@ -62,6 +66,8 @@ pub struct State {
     /// Those who wait for the peer without having a channel.
     pub watchers: usize,
     pub carrier: Option<Weak<dyn Carrier>>,
+    /// Dangling unless other threads than the I/O thread may write to the socket.
+    pub(crate) writer: Weak<Writer>,
     /// Something was written since the carrier last had all acknowledged.
     pub may_be_undelivered: bool,
     /// For this many more ticks, the carrier is asked whether what was written has stalled.
@@ -72,9 +78,12 @@ pub struct State {
     /// Where the peer was when this end dialed it.
     pub dialed_at: Option<SocketAddr>,
     has_heard: bool,
+    is_active: bool,
     /// The dialer's channels are even and the other end's are odd.
     next_channel: u64,
     control: VecDeque<Frame>,
+    /// So many of the control frames are no reason to write.
+    unhurried_frames: usize,
     data: VecDeque<(Frame, Option<SendPermit>)>,
     partial_one_way: Vec<u8>,
     frames_written: u32,
@@ -96,7 +105,7 @@ pub struct Output {
 
 impl State {
     pub fn has_output(&self) -> bool {
-        !self.control.is_empty() || !self.data.is_empty()
+        self.control.len() > self.unhurried_frames || !self.data.is_empty()
     }
 
     pub fn has_dialed(&self) -> bool {
@@ -116,7 +125,8 @@ impl State {
 
 impl Connection {
     pub fn new(node: &Arc<TransportNode>, peer: NodeId, urgent: bool, dialed: bool) -> Arc<Self> {
-        Arc::new(Self {
+        Arc::new_cyclic(|this| Self {
+            active: (node.active.clone(), this.clone()),
             peer,
             urgent,
             created: Instant::now(),
@@ -132,6 +142,7 @@ impl Connection {
 
     pub fn open(self: &Arc<Self>, service: Service) -> Channel {
         let mut state = self.state.lock();
+        self.activate(&mut state);
         let id = state.next_channel;
         state.next_channel += 2;
         state.channels.insert(id, Flow::new(false));
@@ -149,13 +160,49 @@ impl Connection {
     pub fn send_control(&self, state: &mut State, frame: Frame) {
         if state.failure.is_none() {
             state.control.push_back(frame);
-            self.changed.notify_one();
+            self.have_written(state);
+        }
+    }
+
+    /// The frame leaves with the next one for this peer, or else at the next tick.
+    pub fn send_unhurried(&self, state: &mut State, frame: Frame) {
+        if state.failure.is_none() {
+            state.control.push_back(frame);
+            state.unhurried_frames += 1;
+            self.activate(state);
         }
     }
 
     pub fn send_data(&self, state: &mut State, frame: Frame, permit: Option<SendPermit>) {
         if state.failure.is_none() {
             state.data.push_back((frame, permit));
+            self.have_written(state);
+        }
+    }
+
+    /// Has the connection ticked until it is at rest again.
+    pub fn activate(&self, state: &mut State) {
+        if !std::mem::replace(&mut state.is_active, true) {
+            self.active.0.lock().push(self.active.1.clone());
+        }
+    }
+
+    /// For each connection that a tick has taken from the list of active ones.
+    pub fn rest_or_stay_active(&self) {
+        let mut state = self.state.lock();
+        state.is_active = false;
+        let is_at_rest = !state.is_waiting()
+            && state.control.is_empty()
+            && state.delivery_checks == 0
+            && state.liveness.is_at_rest();
+        if !is_at_rest && state.failure.is_none() {
+            self.activate(&mut state);
+        }
+    }
+
+    fn have_written(&self, state: &mut State) {
+        self.activate(state);
+        if !writer::promise_write(&state.writer) {
             self.changed.notify_one();
         }
     }
@@ -163,6 +210,10 @@ impl Connection {
     /// Adds waiting frames to `output`, control frames first. Says whether the connection is still alive.
     pub fn fill(&self, output: &mut Output) -> bool {
         let mut state = self.state.lock();
+        if !state.has_output() {
+            return state.failure.is_none();
+        }
+        state.unhurried_frames = 0;
         while output.bytes.len() < WRITE_BYTES {
             let control = state.control.pop_front().map(|frame| (frame, None));
             let Some((frame, permit)) = control.or_else(|| state.data.pop_front()) else {
@@ -191,6 +242,9 @@ impl Connection {
         }
         let mut state = self.state.lock();
         state.liveness.heard(!input.is_empty());
+        if state.is_waiting() || !input.is_empty() {
+            self.activate(&mut state);
+        }
         (state.has_heard, state.frames_read) = (true, frames_read);
         Ok(input)
     }
@@ -324,6 +378,9 @@ impl Connection {
     /// A connection that `is_stalled` counts as one that is waited on.
     pub fn tick(self: &Arc<Self>, is_stalled: bool) {
         let mut state = self.state.lock();
+        if std::mem::take(&mut state.unhurried_frames) > 0 {
+            self.changed.notify_one();
+        }
         let waiting = is_stalled || state.is_waiting();
         let action = state.liveness.tick(waiting);
         if action == Some(Action::GiveUp) || state.control.len() > MAX_CONTROL_FRAMES {

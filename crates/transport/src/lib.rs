@@ -35,6 +35,7 @@ mod tests;
 mod ticks;
 mod tls;
 mod version;
+mod writer;
 
 pub use carrier::{Carrier, Delivery};
 pub use channel::{Channel, Receiver, Sender};
@@ -47,6 +48,7 @@ pub use pipe::Pipe;
 pub use proof::Secret;
 pub use tls::crypto_provider;
 pub use version::WIRE;
+pub use writer::{never_write_on_this_thread, writing_here};
 
 use model::NodeId;
 

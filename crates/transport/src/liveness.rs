@@ -19,7 +19,7 @@ const MAX_EXCUSES: u8 = 12;
 /// On a slow link the peer's ping may be stuck behind its own data, so a steady stream is answered unasked.
 const PONG_AFTER_TICKS: u8 = 2;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Liveness {
     streaming: bool,
     silent_ticks: u8,
@@ -48,6 +48,11 @@ impl Liveness {
         if self.silent_ticks > PING_AFTER_TICKS && self.excuses < MAX_EXCUSES {
             (self.silent_ticks, self.excuses) = (0, self.excuses + 1);
         }
+    }
+
+    /// Whether a tick would change nothing, unless something waits.
+    pub fn is_at_rest(&self) -> bool {
+        *self == Self::default()
     }
 
     pub fn has_pinged(&self) -> bool {

@@ -38,6 +38,7 @@ pub(crate) struct TransportNode {
     pub unsent: Arc<Semaphore>,
     /// Room for the messages that have arrived in part.
     pub unfinished: Arc<Semaphore>,
+    pub active: Arc<ticks::Active>,
     pub health: Health,
     pub incarnations: Arc<Incarnations>,
     pub detours: Detours,
@@ -105,6 +106,7 @@ impl Transport {
         let node = Arc::new(TransportNode {
             unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
             unfinished: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
+            active: Arc::default(),
             health: Health::default(),
             incarnations: Arc::default(),
             detours: Detours::new(),
@@ -179,7 +181,10 @@ impl Transport {
 
     /// Where the next connection to `node` goes. Those to an earlier address end soon, unless they are answered.
     pub fn set_address(&self, node: NodeId, address: SocketAddr) {
-        self.0.state.lock().addresses.insert(node, address);
+        let earlier = self.0.state.lock().addresses.insert(node, address);
+        if earlier.is_some_and(|earlier| earlier != address) {
+            self.0.connections(|it| it.peer == node).iter().for_each(|it| it.activate(&mut it.state.lock()));
+        }
     }
 
     /// If the node cannot be reached, `send` and `recv` say so.

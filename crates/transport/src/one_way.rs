@@ -58,7 +58,9 @@ impl Link {
 
     /// While the watch lives, a peer that falls silent is pinged and then reported lost.
     pub fn watch(&self) -> Watch {
-        self.0.state.lock().watchers += 1;
+        let mut state = self.0.state.lock();
+        state.watchers += 1;
+        self.0.activate(&mut state);
         Watch(self.0.clone())
     }
 }

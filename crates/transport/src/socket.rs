@@ -8,6 +8,7 @@ use std::{
 };
 
 use memory::TheNode;
+use parking_lot::Mutex;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{
     io::{AsyncReadExt, Interest},
@@ -23,6 +24,7 @@ use crate::{
     proof::Proven,
     tls::{RECORD_BYTES, Seal},
     version::OtherVersion,
+    writer::Writer,
 };
 
 /// Every node of a large cluster may dial in the same millisecond, and a dropped attempt waits a second.
@@ -151,23 +153,24 @@ fn tune(socket: SockRef) -> io::Result<()> {
 
 /// Reads and writes until the connection ends. A `single_use` one ends once its only channel is dropped.
 async fn pump(
-    Proven { stream, mut seal, unsent }: Proven,
+    Proven { stream, seal, unsent }: Proven,
     connection: &Arc<Connection>,
     single_use: bool,
 ) -> io::Result<std::convert::Infallible> {
-    let stream = Arc::new(stream);
-    connection.state.lock().carrier = Some(Arc::<TcpStream>::downgrade(&stream));
-    let mut partial_frame = Vec::new();
-    let mut written = 0;
-    if let Some(seal) = &mut seal {
-        // The first frames may have been read with the end of the handshake.
-        take_in(connection, &mut partial_frame, |room| seal.decrypt(&[], room))?;
+    let writer = Writer::new(stream, seal, unsent, connection.clone())?;
+    let Writer { stream, seal, .. } = &*writer;
+    connection.state.lock().carrier = Some(Arc::<TcpStream>::downgrade(stream));
+    // A single-use connection must know when its last bytes are out, so only this task writes to it.
+    if !single_use {
+        connection.state.lock().writer = Arc::downgrade(&writer);
     }
-    let mut output = Output::default();
-    output.bytes = unsent;
-    let mut alive = fill(connection, &mut output, &mut seal)?;
-    while alive {
-        let writing = !output.bytes.is_empty();
+    let mut partial_frame = Vec::new();
+    if let Some(seal) = seal {
+        // The first frames may have been read with the end of the handshake.
+        take_in(connection, &mut partial_frame, |room| seal.lock().decrypt(&[], room))?;
+    }
+    while connection.state.lock().failure.is_none() {
+        let writing = writer.has_work();
         if single_use && !writing && connection.is_unused() {
             break;
         }
@@ -176,33 +179,18 @@ async fn pump(
             ready = stream.ready(interest) => {
                 let ready = ready?;
                 if ready.is_readable() {
-                    take_in(connection, &mut partial_frame, |room| read(&stream, &mut seal, room))?;
+                    take_in(connection, &mut partial_frame, |room| read(stream, seal.as_ref(), room))?;
                 }
                 if writing && ready.is_writable() {
-                    written += unless_blocked(stream.try_write(&output.bytes[written..]))?.unwrap_or(0);
+                    writer.write()?;
                 }
             }
             () = connection.changed.notified() => {}
         }
         // A socket that is always ready must not keep the thread from the others, even if nothing can be written to it.
         tokio::task::coop::consume_budget().await;
-        if written == output.bytes.len() {
-            (output, written) = (Output::default(), 0);
-            alive = fill(connection, &mut output, &mut seal)?;
-        } else {
-            alive = connection.state.lock().failure.is_none();
-        }
     }
     Err(io::Error::other("the connection is closed"))
-}
-
-/// Encrypted bytes stay in `output` until they are written, so they count as unsent like any others.
-fn fill(connection: &Connection, output: &mut Output, seal: &mut Option<Seal>) -> io::Result<bool> {
-    let alive = connection.fill(output);
-    if let Some(seal) = seal.as_mut().filter(|_| !output.bytes.is_empty()) {
-        seal.encrypt(&mut output.bytes)?;
-    }
-    Ok(alive)
 }
 
 /// Hands the connection what `read` brings, behind the start of a frame that was left over.
@@ -226,19 +214,29 @@ fn take_in(
 }
 
 /// Zero means that there is nothing yet.
-fn read(stream: &TcpStream, seal: &mut Option<Seal>, room: &mut [u8]) -> io::Result<usize> {
-    let from_socket = |room: &mut [u8]| match unless_blocked(stream.try_read(room))? {
-        Some(0) => Err(io::Error::other("it closed the connection")),
-        count => Ok(count.unwrap_or(0)),
-    };
-    let Some(seal) = seal else { return from_socket(room) };
+fn read(stream: &TcpStream, seal: Option<&Mutex<Seal>>, room: &mut [u8]) -> io::Result<usize> {
+    let Some(seal) = seal else { return read_socket(stream, room) };
     CIPHER_BUFFER.with_borrow_mut(|cipher| {
-        let count = from_socket(&mut cipher[..room.len() - RECORD_BYTES])?;
-        seal.decrypt(&cipher[..count], room)
+        let count = read_socket(stream, &mut cipher[..room.len() - RECORD_BYTES])?;
+        seal.lock().decrypt(&cipher[..count], room)
     })
 }
 
-fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
+/// A read that leaves room has emptied the socket. Telling tokio so saves the second read that would find nothing.
+fn read_socket(stream: &TcpStream, room: &mut [u8]) -> io::Result<usize> {
+    let mut count = 0;
+    unless_blocked(stream.try_io(Interest::READABLE, || {
+        count = io::Read::read(&mut &*SockRef::from(stream), room)?;
+        match count {
+            0 => Err(io::Error::other("it closed the connection")),
+            _ if count < room.len() => Err(ErrorKind::WouldBlock.into()),
+            _ => Ok(count),
+        }
+    }))?;
+    Ok(count)
+}
+
+pub fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
     match result {
         Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
         other => other.map(Some),

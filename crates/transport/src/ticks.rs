@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak, atomic::Ordering::Relaxed};
 
 use health::{Ailment, Resource};
 use memory::TheNode;
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::MissedTickBehavior};
 
 use crate::{UNIDENTIFIED, carrier::lossy_peers, connection::Connection, link_probe, node::TransportNode};
@@ -14,6 +15,9 @@ const WATCHED_STALLS: usize = 8;
 /// A peer's probe puts the link in doubt for so many ticks, which outlast the pause of `link_probe`.
 const PROBED_TICKS: u64 = timeouts::ticks(timeouts::PROBE_EVERY, timeouts::CONNECTION_TICK) as u64 + 1;
 
+/// The connections that need the next tick. Most of a node's hundreds are at rest, and looking at each is an idle node's main work.
+pub type Active = Mutex<Vec<Weak<Connection>>>;
+
 pub async fn run(node: Weak<TransportNode>) {
     let mut ticks = tokio::time::interval(timeouts::CONNECTION_TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -23,7 +27,10 @@ pub async fn run(node: Weak<TransportNode>) {
     for turn in 0_u64.. {
         let lateness = ticks.tick().await.elapsed();
         let Some(node) = node.upgrade() else { return };
-        let (all, me) = (node.connections(|_| true), node.me());
+        let me = node.me();
+        let active = std::mem::take(&mut *node.active.lock());
+        let all: Vec<_> =
+            active.iter().filter_map(Weak::upgrade).filter(|it| it.state.lock().failure.is_none()).collect();
         let mut stalls = 0;
         for connection in &all {
             let is_stalled = connection.check_for_stall();
@@ -48,5 +55,6 @@ pub async fn run(node: Weak<TransportNode>) {
             let carries_work = |it: &&Arc<Connection>| !it.urgent && ![me, UNIDENTIFIED].contains(&it.peer);
             all.iter().filter(carries_work).for_each(|connection| connection.turn_away(&ailment));
         }
+        all.iter().for_each(|connection| connection.rest_or_stay_active());
     }
 }
