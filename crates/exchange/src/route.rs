@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use memory::{Account, Caller, Reservation, Tasks};
 use model::{
     Assignment, Batches, Column, Error, NodeId, Result,
-    plan::{Exceptions, Exchange, Hot},
+    plan::{Exceptions, Exchange, Hop, Hot},
 };
 use parking_lot::Mutex;
 
@@ -118,7 +118,10 @@ struct Router {
     me: NodeId,
     /// The outbox's receivers: those of the exchange, or else only the root of its tree.
     receivers: Vec<NodeId>,
+    /// How many nodes send to one receiver.
     senders: usize,
+    /// In the first hop of a grid: for each receiver, the one that is sent its rows.
+    relays: Option<Vec<u32>>,
     is_relayed: bool,
     outbox: Arc<Outbox>,
     account: Account,
@@ -146,7 +149,11 @@ impl Router {
             None => (ReaderKind::Consumer, false, receivers.to_vec()),
         };
         let stream = StreamId { exchange: exchange.id, reader };
-        let senders = exchange.senders.resolve(assignment).len();
+        let (senders, hop) = (exchange.senders.resolve(assignment), exchange.exceptions.hop);
+        let here = senders.partition_point(|&sender| sender < traffic.me);
+        let relay_of = |home| hop.next_node(here, home, receivers.len()) as u32;
+        let relays = matches!(hop, Hop::First { .. }).then(|| (0..receivers.len()).map(relay_of).collect());
+        let senders = hop.senders_each(senders.len());
         Ok(Self {
             rule,
             keys,
@@ -156,6 +163,7 @@ impl Router {
             outbox: Outbox::new(traffic, account, receivers.iter().map(|&to| (to, stream)), senders),
             receivers,
             senders,
+            relays,
             is_relayed,
             account: account.clone(),
             buffer: Buffer::new(account).into(),
@@ -206,6 +214,9 @@ impl Router {
         let (mut groups, hashes) = self.rule.homes_of(&keys, batch.num_rows());
         if let Rule::ToNode(_) = self.rule {
             return groups;
+        }
+        if let Some(relays) = &self.relays {
+            groups.iter_mut().for_each(|group| *group = relays.get(*group as usize).copied().unwrap_or(DROPPED));
         }
         let stay = group_of(self.me).unwrap_or(self.me.0 % self.receivers.len() as u32);
         match &self.exceptions.hot {

@@ -4,6 +4,8 @@
 //! attempt when its last one closes, so success, failure, a cancel and a dead coordinator all clean up the same way.
 //! A node that keeps little hears of that with the next message that it gets anyway.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use catalog::{Change, Class, HistoryMark, IntentId};
 use exchange::{CountingTree, Deliveries, Sent};
@@ -12,11 +14,18 @@ use model::{
     plan::{Nodes, Stage},
 };
 use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{meter::Usage, report::Report};
 
 /// A stage with a huge list of values or keys fits, and garbage cannot make us allocate more.
 const MAX_ORDERS_BYTES: usize = 64 << 20;
+
+thread_local! {
+    /// Setting zstd up asks the processor for its features, and a virtual machine must ask its host. Each holds under 1 MiB.
+    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(1).expect("the level is valid").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum Down {
@@ -79,11 +88,12 @@ impl Orders {
         if plain.len() > MAX_ORDERS_BYTES {
             return Err(Error::new(model::SqlState::STATEMENT_TOO_COMPLEX, "the plan is too large to send"));
         }
-        Ok(zstd::bulk::compress(&plain, 1)?.into())
+        Ok(COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&plain))?.into())
     }
 
     pub fn unpack(packed: &[u8]) -> Result<Self> {
-        model::decode(&zstd::bulk::decompress(packed, Self::unpacked_bytes(packed).min(MAX_ORDERS_BYTES))?)
+        let most_bytes = Self::unpacked_bytes(packed).min(MAX_ORDERS_BYTES);
+        model::decode(&DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(packed, most_bytes))?)
     }
 
     pub fn unpacked_bytes(packed: &[u8]) -> usize {

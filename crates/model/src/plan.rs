@@ -225,6 +225,37 @@ pub struct Exceptions {
     /// For a broadcast or a gather of a scan with filters and maps: a receiver that has a replica of a shard computes
     /// that shard's rows itself, and is not sent them.
     pub holders_read: bool,
+    pub hop: Hop,
+}
+
+/// A wide shuffle may take two hops through a grid, in which far fewer pairs of nodes talk. Its receivers are taken in
+/// groups of `width`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Hop {
+    #[default]
+    Only,
+    /// A row goes to some node in the group of its receiver. So the result is not partitioned.
+    First { width: u16 },
+    /// Rows go where they always do, and come from few senders.
+    Second { width: u16 },
+}
+
+impl Hop {
+    /// Where a sender sends the rows of the receiver at `home`. All three are positions.
+    pub fn next_node(self, sender: usize, home: usize, receivers: usize) -> usize {
+        let Self::First { width } = self else { return home };
+        let group_start = home - home % usize::from(width);
+        group_start + sender % usize::from(width).min(receivers - group_start)
+    }
+
+    /// About how many of the senders send to one receiver.
+    pub fn senders_each(self, senders: usize) -> usize {
+        match self {
+            Self::Only => senders,
+            Self::First { width } => senders.div_ceil(width.into()),
+            Self::Second { width } => width.into(),
+        }
+    }
 }
 
 /// The hashes of hot keys, in order, and what becomes of their rows.

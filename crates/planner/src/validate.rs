@@ -13,7 +13,7 @@ use itertools::Itertools;
 use model::{
     Assignment, Column, Distribution, Error, Expr, HeldId, NodeId, Result, Table, TableId,
     logical::JoinKind,
-    plan::{Exceptions, Exchange, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
+    plan::{Exceptions, Exchange, Hop, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
 };
 
 use crate::{
@@ -265,12 +265,18 @@ impl Validator {
             (Route::ToShards(key), _) => Rows::on(self.assignment.owners().iter().copied(), key),
             (Route::Spread(key), _) => Rows { spread: Some(nodes.to_vec()), ..Rows::on(nodes.iter().copied(), key) },
         };
-        let Exceptions { nulls_stay, hot, holders_read } = &exchange.exceptions;
+        let Exceptions { nulls_stay, hot, holders_read, hop } = &exchange.exceptions;
         require(!rows.key.is_empty() || !nulls_stay && *hot == Hot::None, "exceptions without a key")?;
         let goes_to_all = matches!(exchange.route, Route::Gather | Route::Broadcast);
         require(!holders_read || goes_to_all && self.is_read_from_shards(input), "holders could read other rows")?;
         if let Hot::Stay(hashes) | Hot::Copied(hashes) = hot {
             require(hashes.is_sorted(), "hot keys are not in order")?;
+        }
+        if let Hop::First { width } = hop {
+            let drops_none = matches!(exchange.route, Route::Spread(_)) || nodes == self.assignment.owners();
+            let moves_each_once = !rows.key.is_empty() && drops_none && !matches!(hot, Hot::Copied(_));
+            require(moves_each_once && *width > 0, "the first hop of a grid could lose or double rows")?;
+            return Ok(Rows::on(nodes.iter().copied(), &[]));
         }
         // Rows that stay may be on any receiver.
         rows.homes.iter_mut().filter(|_| *nulls_stay || *hot != Hot::None).for_each(|homes| homes.extend(nodes));

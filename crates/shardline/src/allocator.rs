@@ -75,7 +75,11 @@ fn release_free_pages() {
 #[expect(unsafe_code, reason = "the safe wrapper has no call for this; it reads and writes none of our memory")]
 pub fn release_thread_memory(after_bytes: usize) {
     thread_local!(static RELEASED_AT_BYTES: Cell<u64> = const { Cell::new(0) });
-    let moved_bytes = counter(c"thread.allocated") + counter(c"thread.deallocated");
+    // Asking jemalloc by name at every sleep took longer than a small message does.
+    thread_local!(static COUNTERS: [*const u64; 2] = [c"thread.allocatedp", c"thread.deallocatedp"].map(counter));
+    // SAFETY: the counters are this thread's own, and live as long as it does.
+    let read = |&counter: &*const u64| if counter.is_null() { 0 } else { unsafe { counter.read_volatile() } };
+    let moved_bytes: u64 = COUNTERS.with(|counters| counters.iter().map(read).sum());
     if moved_bytes - RELEASED_AT_BYTES.get() > after_bytes as u64 {
         RELEASED_AT_BYTES.set(moved_bytes);
         unsafe { tikv_jemalloc_sys::mallctl(c"thread.tcache.flush".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
@@ -84,8 +88,8 @@ pub fn release_thread_memory(after_bytes: usize) {
 }
 
 #[expect(unsafe_code, reason = "jemalloc is told the size of what it may write")]
-fn counter(name: &CStr) -> u64 {
-    let (mut value, mut size) = (0_u64, size_of::<u64>());
+fn counter(name: &CStr) -> *const u64 {
+    let (mut value, mut size) = (std::ptr::null(), size_of::<*const u64>());
     unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut value).cast(), &raw mut size, null_mut(), 0) };
     value
 }

@@ -7,7 +7,7 @@ use std::{fs, ops::Range, ptr::without_provenance_mut};
 
 use memory::TheNode;
 
-pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+use crate::arenas::HUGE_PAGE_BYTES;
 
 /// The pages stay those of the file, which all nodes on a machine share. A kernel or a file system that cannot do this
 /// refuses, and nothing changes.

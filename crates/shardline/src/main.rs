@@ -5,6 +5,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
 mod allocator;
+mod arenas;
 mod bench;
 mod cgroup;
 mod cluster;

@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     allocator::release_thread_memory,
+    arenas::Arenas,
     long_turns::{leave_pool, leave_session_pool},
 };
 
@@ -44,7 +45,7 @@ const IDLE_DIVISOR: usize = 64;
 const SESSION_EVENT_INTERVAL: u32 = 2;
 
 pub struct Runtimes {
-    /// The stages' trees, other nodes' calls, and signals.
+    /// Other nodes' calls, the slow steps of the stages' trees, and signals.
     control: Runtime,
     /// Clients' sockets, logins, cancel requests and health checks.
     listener: Runtime,
@@ -73,10 +74,13 @@ impl Runtimes {
                 .enable_time();
             builder
         };
+        let arenas = Arenas::new(threads, memory_bytes);
         let workers = |name, niceness| {
             let (mut builder, long_turns) = (builder(name), LONG_TURNS_PER_THREAD * threads);
             let (be_nicer, leave_pool) = (nicer_by(niceness), leave_pool(long_turns));
+            let take_arena = arenas.dealer();
             let on_start = move || {
+                take_arena();
                 be_nicer();
                 if niceness > 0 {
                     server::never_write_on_this_thread();

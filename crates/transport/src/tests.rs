@@ -334,3 +334,52 @@ async fn a_one_way_message_that_stalls_is_found_lost_though_nobody_watches() {
     sleep(timeouts::CONNECTION_TICK).await;
     assert!(!is_lost(&acknowledged) && !is_lost(&on_its_way));
 }
+
+#[tokio::test]
+async fn an_unhurried_close_arrives_with_the_next_message_or_by_itself() {
+    let (a, b) = pair();
+    let mut accepted = accepted(&b, Service::Query);
+    for is_followed in [true, false] {
+        let (mut sender, receiver) = a.open(B, Service::Query).split();
+        sender.send(Bytes::new()).await.unwrap();
+        let mut other_end = accepted.recv().await.unwrap();
+        assert_eq!(other_end.recv().await, Ok(Some(Bytes::new())));
+        sender.close_without_hurry();
+        drop((sender, receiver));
+        let mut patience = timeouts::SILENCE_LIMIT;
+        if is_followed {
+            divide(&a, B, 1).await.unwrap();
+            patience = Duration::ZERO;
+        }
+        assert_eq!(timeout(patience, other_end.recv()).await, Ok(Ok(None)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn threads_that_write_for_themselves_share_a_socket_with_those_that_do_not() {
+    let (a, b) = pair();
+    b.serve(Service::Query, async |_, mut channel| {
+        while let Ok(Some(message)) = channel.recv().await {
+            crate::writing_here(channel.send(message)).await.unwrap();
+        }
+    });
+    let talk = async |mut channel: Channel| {
+        for round in 0..2000_usize {
+            // Some are too long for one write.
+            let message = Bytes::from(vec![round as u8; if round % 100 == 0 { 200_000 } else { round }]);
+            channel.send(message.clone()).await.unwrap();
+            assert_eq!(channel.recv().await, Ok(Some(message)));
+        }
+    };
+    let start = |task| match talk(a.open(B, Service::Query)) {
+        talk if task % 3 == 0 => tokio::spawn(talk),
+        talk => tokio::spawn(crate::writing_here(talk)),
+    };
+    for task in (0..8).map(start).collect::<Vec<_>>() {
+        task.await.unwrap();
+    }
+    // Nor is a connection at rest ticked.
+    while !a.0.active.lock().is_empty() {
+        sleep(Duration::from_millis(50)).await;
+    }
+}

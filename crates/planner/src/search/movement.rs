@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use model::{
     Column, NodeId,
-    plan::{Exceptions, Hot, Route},
+    plan::{Exceptions, Hop, Hot, Route},
 };
 
 use crate::{
@@ -27,7 +27,23 @@ const FEWEST_RECEIVERS: usize = 4;
 /// A second hop adds to the wait, so it must leave no more than this share of the cost.
 const RELAYED_SHARE: f64 = 0.9;
 
+/// Among fewer nodes, a grid saves too few messages to be worth its second hop.
+const LEAST_GRID_NODES: f64 = 20.0;
+
 type Relayed = (usize, Traffic, f64);
+
+/// A shuffle in two hops.
+struct Grid {
+    width: u16,
+    first: Traffic,
+    second: Traffic,
+}
+
+impl Grid {
+    fn cost(&self) -> f64 {
+        self.first.cost + self.second.cost
+    }
+}
 
 impl Search<'_> {
     /// A replicated result that must count once, or that differs from run to run, is computed on one node.
@@ -70,7 +86,7 @@ impl Search<'_> {
         input: &Arc<Candidate>,
         key: &[Column],
         place: &Place,
-        exceptions: Exceptions,
+        mut exceptions: Exceptions,
         hot_share: f64,
     ) -> Arc<Candidate> {
         let mut input = self.pinned(input);
@@ -88,11 +104,18 @@ impl Search<'_> {
         let skew = if stay > 0.0 { 0.0 } else { cost::skew(&rows, key) };
         let mut traffic = spread(&rows, senders, receivers, skew);
         let mut technique = matches!(place, Place::Exactly(_)).then_some(Technique::FewReceivers);
-        // A row that is to stay must not have moved.
-        if !exceptions.nulls_stay
-            && !matches!(exceptions.hot, Hot::Stay(_))
-            && let Some((relays, last, _)) = self.relays(&rows, senders, &place, skew, traffic)
-        {
+        // A row that is to stay must not have moved. In a grid it stays twice.
+        let may_move = !exceptions.nulls_stay && !matches!(exceptions.hot, Hot::Stay(_));
+        let relayed = may_move.then(|| self.relays(&rows, senders, &place, skew, traffic)).flatten();
+        let grid = self.grid(&rows, senders, receivers, skew, traffic);
+        if let Some(grid) = grid.filter(|grid| relayed.is_none_or(|it| grid.cost() < it.2)) {
+            let hot = if let Hot::Stay(_) = exceptions.hot { exceptions.hot.clone() } else { Hot::None };
+            let first = Exceptions { hop: Hop::First { width: grid.width }, hot, ..exceptions };
+            let step = Step::Exchange(route.clone(), first, grid.first.wire_bytes);
+            let (partitioning, technique) = (Partitioning::hashed(place.clone(), &[]), Some(Technique::Grid));
+            input = Arc::new(Candidate { partitioning, technique, ..input.wrapped(step, grid.first.cost) });
+            (traffic, exceptions.hop) = (grid.second, Hop::Second { width: grid.width });
+        } else if let Some((relays, last, _)) = relayed {
             input = self.direct_shuffle(&input, key, relays).using(Technique::Relays);
             traffic = last;
         }
@@ -149,7 +172,8 @@ impl Search<'_> {
                 let keeping = cost::table(rows.rows / receivers, rows.row_bytes(), receivers, self.memory_bytes());
                 let direct = spread(rows, input.nodes(), receivers, skew);
                 let relayed = self.relays_to(rows, input.nodes(), receivers, receivers, skew, direct);
-                relayed.map_or(direct.cost, |it| it.2) + keeping
+                let grid = self.grid(rows, input.nodes(), receivers, skew, direct);
+                relayed.map_or(direct.cost, |it| it.2).min(grid.map_or(direct.cost, |it| it.cost())) + keeping
             };
             inputs.iter().map(of).sum()
         };
@@ -179,14 +203,27 @@ impl Search<'_> {
         skew: f64,
         direct: Traffic,
     ) -> Option<Relayed> {
-        // A second hop sends the rows twice, and can save only what the pairs cost.
-        let may_pay = direct.wire_bytes < 4.0 * cost::PAIR_BYTES * senders * receivers && self.uses(Technique::Relays);
+        let may_pay = pairs_matter(direct, senders, receivers) && self.uses(Technique::Relays);
         let hops = self.counts_below(senders.min(receivers) as usize).take_while(|_| may_pay).map(|count| {
             let relays = count as f64;
             let last = Traffic::shuffle(rows, relays, receivers, (relays * receivers).min(ranges + relays), skew);
             (count, last, spread(rows, senders, relays, skew).cost + last.cost)
         });
         hops.filter(|it| it.2 < direct.cost * RELAYED_SHARE).min_by(|a, b| a.2.total_cmp(&b.2))
+    }
+
+    /// Every receiver is also a relay, for a group of its neighbours. So 400 nodes need 16,000 pairs instead of 160,000, and
+    /// none carries more than its share. Gives the grid if it costs less than the `direct` shuffle.
+    fn grid(&self, rows: &Estimate, senders: f64, receivers: f64, skew: f64, direct: Traffic) -> Option<Grid> {
+        if senders.min(receivers) < LEAST_GRID_NODES || !self.uses(Technique::Grid) || !pairs_matter(direct, senders, receivers) {
+            return None;
+        }
+        // The groups are made about equally large.
+        let groups = (receivers / senders.sqrt()).round().max(1.0);
+        let width = (receivers / groups).ceil();
+        let first = Traffic::shuffle(rows, senders, receivers, senders * groups, skew / width);
+        let second = Traffic::shuffle(rows, receivers, receivers, receivers * width, skew);
+        Some(Grid { width: width as u16, first, second }).filter(|grid| grid.cost() < direct.cost * RELAYED_SHARE)
     }
 
     fn counts_below(&self, limit: usize) -> impl Iterator<Item = usize> {
@@ -202,6 +239,11 @@ impl Search<'_> {
         let first = (self.context.seed % self.owners.len() as u64) as usize;
         Place::Exactly(self.owners.iter().cycle().skip(first).take(count).copied().sorted().collect())
     }
+}
+
+/// A second hop sends the rows twice, and can save only what the pairs cost.
+fn pairs_matter(direct: Traffic, senders: f64, receivers: f64) -> bool {
+    direct.wire_bytes < 4.0 * cost::PAIR_BYTES * senders * receivers
 }
 
 fn spread(rows: &Estimate, senders: f64, receivers: f64, skew: f64) -> Traffic {

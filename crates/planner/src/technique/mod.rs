@@ -26,12 +26,13 @@ pub enum Technique {
     NullKeys,
     FewReceivers,
     Relays,
+    Grid,
     Sampling,
     LocalReplicas,
     Thresholds,
 }
 
-const NAMES: [(Technique, &str); 15] = [
+const NAMES: [(Technique, &str); 16] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -44,6 +45,7 @@ const NAMES: [(Technique, &str); 15] = [
     (Technique::NullKeys, "null_keys"),
     (Technique::FewReceivers, "few_receivers"),
     (Technique::Relays, "relays"),
+    (Technique::Grid, "grid"),
     (Technique::Sampling, "sampling"),
     (Technique::LocalReplicas, "local_copies"),
     (Technique::Thresholds, "thresholds"),
@@ -51,15 +53,15 @@ const NAMES: [(Technique, &str); 15] = [
 
 /// A set of techniques. As text, it is their names with commas between them, or `none`, or `all`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Techniques(u16);
+pub struct Techniques(u32);
 
 impl Techniques {
     pub fn has(self, technique: Technique) -> bool {
-        self.0 & 1 << technique as u16 != 0
+        self.0 & 1 << technique as u32 != 0
     }
 
     pub fn with(self, technique: Technique) -> Self {
-        Self(self.0 | 1 << technique as u16)
+        Self(self.0 | 1 << technique as u32)
     }
 
     pub fn is_empty(self) -> bool {

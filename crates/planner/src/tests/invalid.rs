@@ -123,7 +123,7 @@ fn a_padded_key_does_not_keep_groups_together() {
 fn shuffled_except(first: u32, nulls_stay: bool, hot: Hot) -> Plan {
     let mut plan = moved(Route::ToShards(vec![column(first + 1)]), scan(BY_FIRST, first));
     if let Operator::Exchange(exchange) = &mut plan.operator {
-        exchange.exceptions = Exceptions { nulls_stay, hot, holders_read: false };
+        exchange.exceptions = Exceptions { nulls_stay, hot, ..Exceptions::default() };
     }
     plan
 }
@@ -162,6 +162,16 @@ fn a_preserved_side_is_copied_only_if_the_key_alone_decides_a_match() {
         assert!(with(&[(1, 3)], Expr::TRUE) && with(&[(1, 3)], reads(2 - hot_column)));
         assert!(!with(&[(1, 3), (0, 2)], Expr::TRUE) && !with(&[(1, 3)], reads(hot_column)));
     }
+}
+
+#[test]
+fn the_first_hop_of_a_grid_partitions_nothing() {
+    let shuffled = |input| moved(Route::ToShards(vec![column(1)]), input);
+    let mut first = shuffled(scan(BY_FIRST, 0));
+    if let Operator::Exchange(exchange) = &mut first.operator {
+        exchange.exceptions.hop = model::plan::Hop::First { width: 2 };
+    }
+    assert!(!is_valid(distinct(first.clone(), 1)) && is_valid(distinct(shuffled(first), 1)));
 }
 
 #[test]

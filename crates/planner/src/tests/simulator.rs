@@ -143,7 +143,9 @@ impl Simulator {
             _ if exchange.exceptions.nulls_stay && key.contains(&Value::Null) => stays_on == node,
             Hot::Stay(hot) if hot.contains(&hash) && !seen.insert(key) => stays_on == node,
             Hot::Copied(hot) if hot.contains(&hash) => true,
-            _ => self.receiver(exchange, hash) == node,
+            _ => receivers.binary_search(&self.receiver(exchange, hash)).is_ok_and(|home| {
+                receivers[exchange.exceptions.hop.next_node(sender.0 as usize, home, receivers.len())] == node
+            }),
         };
         rows.keep(rows.hashes(key).zip(rows.project(key).rows).map(goes_here))
     }

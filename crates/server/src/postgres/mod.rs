@@ -23,7 +23,7 @@ use memory::{Governor, HeldDescriptor, TheNode};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use session::{Engine, Grant, Quota, QuotaLimits, Session, SessionThreads};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::Notify};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use transport::Lobby;
@@ -60,6 +60,7 @@ pub struct PostgresFrontend {
     session_threads: SessionThreads,
     places: Quota,
     sessions: Mutex<HashMap<CancelKey, Arc<Interrupts>>>,
+    session_began: Notify,
     tls: Option<FrontendTls>,
     stop: Stop,
 }
@@ -86,7 +87,7 @@ impl PostgresFrontend {
         let common = governor.pool_bytes() / SESSIONS_POOL_DIVISOR / session_bytes;
         let common = common.min(transport::share_of_descriptors(SESSIONS_DESCRIPTORS_DIVISOR));
         let places = Quota::new(QuotaLimits { common, spare: SPARE_SESSIONS, spare_per_user: SPARE_SESSIONS_PER_USER });
-        Self { engine, governor, threads, session_threads, places, sessions: Mutex::default(), tls, stop }
+        Self { engine, governor, threads, session_threads, places, sessions: Mutex::default(), session_began: Notify::new(), tls, stop }
     }
 
     /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.
@@ -114,6 +115,9 @@ impl PostgresFrontend {
 
     async fn probe_clients(self: Arc<Self>) {
         loop {
+            while self.sessions.lock().is_empty() {
+                self.session_began.notified().await;
+            }
             tokio::time::sleep(PROBE_EVERY).await;
             let sessions: Vec<_> = self.sessions.lock().values().cloned().collect();
             for session in sessions {
@@ -137,6 +141,7 @@ impl PostgresFrontend {
         })?;
         let key = (rand::random_range(1..i32::MAX), rand::random());
         self.sessions.lock().insert(key, interrupts.clone());
+        self.session_began.notify_one();
         Ok(Admission { frontend: self, key, interrupts, _place, _descriptor: HeldDescriptor::default() })
     }
 

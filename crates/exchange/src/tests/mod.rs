@@ -1,5 +1,7 @@
 //! Exchanges between nodes with real sockets.
 
+mod fewer_messages;
+
 use std::{
     ops::Range,
     sync::{
