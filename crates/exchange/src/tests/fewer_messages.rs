@@ -8,8 +8,14 @@ use crate::{CountingTree, Sent};
 const TREE: Option<CountingTree> = Some(CountingTree { root: NodeId(0), depth: 1 });
 
 /// Node `i` sends `sizes[i]` keys of its own. Gives the bytes that were piggybacked, and each receiver's keys.
-async fn run_with_tree(nodes: &[TestNode], attempts: &[Attempt], exchange: &Exchange, sizes: &[i64]) -> (usize, Vec<Vec<i64>>) {
-    let receivers = || exchange.receivers.resolve(&nodes[0].assignment).iter().map(|&node| (node, &attempts[node.0 as usize]));
+async fn run_with_tree(
+    nodes: &[TestNode],
+    attempts: &[Attempt],
+    exchange: &Exchange,
+    sizes: &[i64],
+) -> (usize, Vec<Vec<i64>>) {
+    let receivers =
+        || exchange.receivers.resolve(&nodes[0].assignment).iter().map(|&node| (node, &attempts[node.0 as usize]));
     let reads = join_all(receivers().map(|(_, attempt)| keys(attempt.receive(exchange, &COLUMNS))));
     let send = async {
         let (mut sent, mut start) = (Sent::default(), 0);
@@ -34,7 +40,7 @@ async fn piggybacked_rows_reach_the_same_receivers_as_others_and_take_no_message
     let attempts = attempts(&nodes);
     let routes = [Route::Broadcast, Route::Spread(vec![KEY]), Route::ToShards(vec![KEY])];
     let exchanges = routes.map(|route| among_all(0, route)).into_iter().chain([gather(0, 0), gather(0, 5)]);
-    for (exchange, first_id) in exchanges.zip((0..).step_by(4)) {
+    for (exchange, first_id) in exchanges.zip((0_u16..).step_by(4)) {
         let numbered = |id| Exchange { id: ExchangeId(first_id + id), ..exchange.clone() };
         let (bytes, reads) = run_with_tree(&nodes, &attempts, &numbered(0), &[9, 0, 1, 30, 0, 0, 20, 20]).await;
         assert!(bytes > 80 * 8 && reads == run(&attempts, &numbered(1), 10).await);
@@ -76,7 +82,10 @@ async fn two_hops_bring_rows_where_one_does_and_each_relay_has_rows_for_its_own_
     // The last group is not full.
     let nodes = cluster(8);
     let attempts = attempts(&nodes);
-    let hop = |id, hop| Exchange { exceptions: Exceptions { hop, ..Default::default() }, ..among_all(id, Route::ToShards(vec![KEY])) };
+    let hop = |id, hop| Exchange {
+        exceptions: Exceptions { hop, ..Default::default() },
+        ..among_all(id, Route::ToShards(vec![KEY]))
+    };
     let direct = run(&attempts, &hop(0, Hop::Only), 5000).await;
     for (relay, keys) in run(&attempts, &hop(1, Hop::First { width: 3 }), 5000).await.iter().enumerate() {
         let group = direct.chunks(3).nth(relay / 3).unwrap();

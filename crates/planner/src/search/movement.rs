@@ -215,7 +215,10 @@ impl Search<'_> {
     /// Every receiver is also a relay, for a group of its neighbours. So 400 nodes need 16,000 pairs instead of 160,000, and
     /// none carries more than its share. Gives the grid if it costs less than the `direct` shuffle.
     fn grid(&self, rows: &Estimate, senders: f64, receivers: f64, skew: f64, direct: Traffic) -> Option<Grid> {
-        if senders.min(receivers) < LEAST_GRID_NODES || !self.uses(Technique::Grid) || !pairs_matter(direct, senders, receivers) {
+        if senders.min(receivers) < LEAST_GRID_NODES
+            || !self.uses(Technique::Grid)
+            || !pairs_matter(direct, senders, receivers)
+        {
             return None;
         }
         // The groups are made about equally large.

@@ -149,7 +149,13 @@ impl Pair<'_> {
         let nulls_stay = !may_reduce(self.join.kind, side)
             && it.key.iter().all(|&column| is_strict(column))
             && it.key.iter().any(|&column| self.may_pile_up_nulls(it.plan, column));
-        self.search.shuffle_except(it.plan, it.key, place, Exceptions { nulls_stay, hot, ..Exceptions::default() }, share)
+        self.search.shuffle_except(
+            it.plan,
+            it.key,
+            place,
+            Exceptions { nulls_stay, hot, ..Exceptions::default() },
+            share,
+        )
     }
 
     pub fn may_pile_up_nulls(&self, plan: &Candidate, column: Column) -> bool {

@@ -87,7 +87,17 @@ impl PostgresFrontend {
         let common = governor.pool_bytes() / SESSIONS_POOL_DIVISOR / session_bytes;
         let common = common.min(transport::share_of_descriptors(SESSIONS_DESCRIPTORS_DIVISOR));
         let places = Quota::new(QuotaLimits { common, spare: SPARE_SESSIONS, spare_per_user: SPARE_SESSIONS_PER_USER });
-        Self { engine, governor, threads, session_threads, places, sessions: Mutex::default(), session_began: Notify::new(), tls, stop }
+        Self {
+            engine,
+            governor,
+            threads,
+            session_threads,
+            places,
+            sessions: Mutex::default(),
+            session_began: Notify::new(),
+            tls,
+            stop,
+        }
     }
 
     /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.
