@@ -98,6 +98,16 @@ impl Search<'_> {
                 let mapped = Arc::unwrap_or_clone(input.project(columns, exprs.clone()));
                 Arc::new(Candidate { estimate: self.knowledge.with_sampled_keys(mapped.estimate), ..mapped })
             }),
+            Kind::Unnest(input, unnest) => each(input, nothing, &|input| {
+                let rows = input.rows() * unnest.rows_each as f64;
+                let most_rows = if unnest.is_regular {
+                    input.estimate.most_rows * unnest.rows_each.max(1) as f64
+                } else {
+                    f64::INFINITY
+                };
+                let estimate = Estimate { rows, most_rows, ..input.estimate.clone() };
+                Arc::new(input.then(Operator::Unnest(unnest.clone()), estimate.project(columns, &[])))
+            }),
             Kind::Joins(graph) => self.joins(graph),
             Kind::Aggregate(input, grouping) => {
                 let learned = if self.uses(Technique::PassedKeys) { learned } else { nothing };
