@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Id};
 
 /// Runs `work` in the caller's task. But when a thread of one of the `hosts` wakes it, it is polled on that runtime.
-/// A host that is busy delays only those steps, since any other wake polls it at home again.
+/// A host that is busy delays only those steps, since whatever else it waits for still wakes it at home.
 pub async fn roam(hosts: [Id; 2], work: impl Future<Output = ()> + Send + 'static) {
     let work = Arc::new(Mutex::new(Work::Waiting(work.boxed())));
     let task =
@@ -127,11 +127,14 @@ mod tests {
     fn it_moves_to_a_host_and_is_not_held_by_one_that_is_stuck() {
         let [home, first, second] = ["home", "first", "second"].map(runtime);
         let ((tell, mut told), (report, mut seen)) = (mpsc::channel(2), mpsc::channel(4));
-        let host = second.handle().clone();
+        let (host, (end, ended)) = (second.handle().clone(), oneshot::channel::<()>());
         let work = async move {
             move_to(&host).await;
             report.try_send(here()).unwrap();
-            while told.recv().await.is_some() {}
+            tokio::select! {
+                () = async { while told.recv().await.is_some() {} } => {}
+                _ = ended => {}
+            }
             report.try_send(here()).unwrap();
         };
         let task = memory::spawn_on(home.handle(), TheNode, roam([first.handle().id(), second.handle().id()], work));
@@ -139,7 +142,7 @@ mod tests {
         let ((free, is_free), (hand_back, handed_back)) = (std::sync::mpsc::sync_channel::<()>(0), oneshot::channel());
         memory::spawn_on(first.handle(), TheNode, async move {
             tell.try_send(()).unwrap();
-            hand_back.send(tell).unwrap();
+            hand_back.send(end).unwrap();
             is_free.recv().unwrap_err();
         });
         drop(handed_back.blocking_recv());

@@ -89,7 +89,7 @@ pub fn release_thread_memory(after_bytes: usize) {
 
 #[expect(unsafe_code, reason = "jemalloc is told the size of what it may write")]
 fn counter(name: &CStr) -> *const u64 {
-    let (mut value, mut size) = (std::ptr::null(), size_of::<*const u64>());
+    let (mut value, mut size) = (std::ptr::null::<u64>(), size_of::<*const u64>());
     unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut value).cast(), &raw mut size, null_mut(), 0) };
     value
 }

@@ -7,12 +7,18 @@ use std::{fs, ops::Range, ptr::without_provenance_mut};
 
 use memory::TheNode;
 
-use crate::arenas::HUGE_PAGE_BYTES;
+use crate::{arenas::HUGE_PAGE_BYTES, machine};
+
+/// All of the program is then in the page cache, and not just the part that runs. A tight container has no room for that.
+const LEAST_SPARE_BYTES: usize = 1 << 30;
 
 /// The pages stay those of the file, which all nodes on a machine share. A kernel or a file system that cannot do this
 /// refuses, and nothing changes.
 #[expect(unsafe_code, reason = "nix has no MADV_COLLAPSE; neither advice changes what the memory holds")]
-pub fn map_in_huge_pages() {
+pub fn map_in_huge_pages(budget_bytes: usize) {
+    if machine::memory().0 < budget_bytes.saturating_add(LEAST_SPARE_BYTES) {
+        return;
+    }
     let advise = || {
         for Range { start, end } in own_read_only_mappings().unwrap_or_default() {
             for page in (start.next_multiple_of(HUGE_PAGE_BYTES)..end / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES)

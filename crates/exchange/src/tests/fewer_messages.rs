@@ -7,7 +7,7 @@ use crate::{CountingTree, Sent};
 
 const TREE: Option<CountingTree> = Some(CountingTree { root: NodeId(0), depth: 1 });
 
-/// Node `i` sends `sizes[i]` keys of its own. Gives the bytes that were piggybacked, and each receiver's keys.
+/// Node `i` sends `sizes[i]` keys of its own. Gives the bytes that were piggybacked, and each node's keys.
 async fn run_with_tree(
     nodes: &[TestNode],
     attempts: &[Attempt],
@@ -31,7 +31,9 @@ async fn run_with_tree(
         bytes
     };
     let (bytes, reads) = tokio::join!(send, reads);
-    (bytes, reads.into_iter().map(Result::unwrap).collect())
+    let mut all = vec![Vec::new(); nodes.len()];
+    receivers().zip(reads).for_each(|((node, _), keys)| all[node.0 as usize] = keys.unwrap());
+    (bytes, all)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

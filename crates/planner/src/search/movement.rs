@@ -27,8 +27,11 @@ const FEWEST_RECEIVERS: usize = 4;
 /// A second hop adds to the wait, so it must leave no more than this share of the cost.
 const RELAYED_SHARE: f64 = 0.9;
 
-/// Among fewer nodes, a grid saves too few messages to be worth its second hop.
-const LEAST_GRID_NODES: f64 = 20.0;
+/// Unless it has this many groups, and more nodes in each, a grid saves too few messages to be worth its second hop.
+const LEAST_GRID_SIDE: f64 = 4.0;
+
+/// However many messages a grid saves, it may send only this many times the bytes.
+const MOST_GRID_BYTES: f64 = 1.1;
 
 type Relayed = (usize, Traffic, f64);
 
@@ -172,8 +175,7 @@ impl Search<'_> {
                 let keeping = cost::table(rows.rows / receivers, rows.row_bytes(), receivers, self.memory_bytes());
                 let direct = spread(rows, input.nodes(), receivers, skew);
                 let relayed = self.relays_to(rows, input.nodes(), receivers, receivers, skew, direct);
-                let grid = self.grid(rows, input.nodes(), receivers, skew, direct);
-                relayed.map_or(direct.cost, |it| it.2).min(grid.map_or(direct.cost, |it| it.cost())) + keeping
+                relayed.map_or(direct.cost, |it| it.2) + keeping
             };
             inputs.iter().map(of).sum()
         };
@@ -215,18 +217,16 @@ impl Search<'_> {
     /// Every receiver is also a relay, for a group of its neighbours. So 400 nodes need 16,000 pairs instead of 160,000, and
     /// none carries more than its share. Gives the grid if it costs less than the `direct` shuffle.
     fn grid(&self, rows: &Estimate, senders: f64, receivers: f64, skew: f64, direct: Traffic) -> Option<Grid> {
-        if senders.min(receivers) < LEAST_GRID_NODES
-            || !self.uses(Technique::Grid)
-            || !pairs_matter(direct, senders, receivers)
-        {
+        let groups = (receivers / senders.sqrt()).round();
+        let width = (receivers / groups).ceil();
+        if groups < LEAST_GRID_SIDE || width <= LEAST_GRID_SIDE || !self.uses(Technique::Grid) {
             return None;
         }
-        // The groups are made about equally large.
-        let groups = (receivers / senders.sqrt()).round().max(1.0);
-        let width = (receivers / groups).ceil();
         let first = Traffic::shuffle(rows, senders, receivers, senders * groups, skew / width);
         let second = Traffic::shuffle(rows, receivers, receivers, receivers * width, skew);
-        Some(Grid { width: width as u16, first, second }).filter(|grid| grid.cost() < direct.cost * RELAYED_SHARE)
+        let grid = Grid { width: width as u16, first, second };
+        let bytes_hold = first.wire_bytes + second.wire_bytes <= direct.wire_bytes * MOST_GRID_BYTES;
+        (bytes_hold && grid.cost() < direct.cost * RELAYED_SHARE).then_some(grid)
     }
 
     fn counts_below(&self, limit: usize) -> impl Iterator<Item = usize> {
