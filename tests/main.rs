@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "tests spawn as they like")]
 
+mod absences;
 mod activity;
 mod admission;
 mod advice;
@@ -31,6 +32,7 @@ mod known_answers;
 #[allow(dead_code)]
 mod known_bug;
 mod known_oddities;
+mod lake;
 mod large_catalog;
 mod launcher;
 mod memory;
@@ -46,6 +48,7 @@ mod repair;
 mod restores;
 mod routing;
 mod scarcity;
+mod searches;
 mod security;
 mod shapes;
 mod shop;

@@ -3,13 +3,15 @@
 //! A query runs as a series of stages. A stage's plans are cut at their exchanges into fragments, and each
 //! fragment runs once on each of its nodes: the senders of the exchange above it, or the nodes of its job.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use itertools::Either;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
     Value,
+    files::{Export, FileSet},
     logical::{JoinKind, Series, Unnest, Window},
 };
 
@@ -41,6 +43,8 @@ pub enum Sink {
     Write,
     /// The rows, with all of a table's columns in order, are summed up as its statistics.
     Analyze,
+    /// The rows become files, which have no names until the statement ends. Rows for one file must be on one node.
+    Files(Arc<Export>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -144,6 +148,16 @@ pub enum Operator {
     Union,
     /// Keeps the order of its input.
     Unnest(Unnest),
+    TopOfEach(TopOfEach),
+}
+
+/// May drop any row that `count` others of its partition come strictly before. So it needs no partitioning.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TopOfEach {
+    pub partition: Vec<Column>,
+    /// Not empty.
+    pub order: Vec<SortKey>,
+    pub count: u64,
 }
 
 /// The rows in this node's splits of a source.
@@ -168,13 +182,18 @@ pub enum Source {
     /// A table at the attempt's version. Its splits are the shards. A replicated table is the exception to the rule
     /// above: each node that scans it delivers all of its rows, and the planner knows that.
     Table(TableId),
+    /// Files outside the cluster. A small file is one split, and a large one several.
+    Files(Arc<FileSet>),
 }
 
 impl Source {
     /// Every split, with the node that answers for it.
     pub fn splits(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = (SplitId, NodeId)> {
         match self {
-            Self::Table(_) => assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner)),
+            Self::Table(_) => Either::Left(assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner))),
+            Self::Files(files) => {
+                Either::Right(files.readers(assignment).enumerate().map(|(at, node)| (SplitId(at as u32), node)))
+            }
         }
     }
 }
@@ -276,10 +295,21 @@ pub struct Join {
     pub kind: JoinKind,
     /// The side that goes into the hash table. Either is legal for every kind.
     pub build: Side,
-    /// With none, every pair of rows is tried.
     pub keys: Vec<JoinKey>,
-    /// What else must be true for a pair to match.
+    /// What else must be true for a pair to match. If it has no `expression::access_paths`, every pair of rows with equal
+    /// keys is tried.
     pub residual: Expr,
+    pub nearest: Option<Nearest>,
+}
+
+/// Of each left row's matches, only the first `count` in the order of a right column are needed. The join may deliver
+/// any of the others too.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Nearest {
+    pub order: SortKey,
+    pub count: u64,
+    /// Those that tie with the last are needed too.
+    pub with_ties: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,13 +37,14 @@ pub enum Goal {
     Answer,
     /// The query's output is the table's columns, in order and in their types, and may go on as `Sink::Write` says.
     Write(Arc<Table>),
+    Export(Arc<model::files::Export>),
 }
 
 #[derive(Clone, Debug)]
 pub struct Context {
     pub assignment: Arc<Assignment>,
     pub coordinator: NodeId,
-    /// The node that reads replicated tables for all others, because the coordinator's disk cannot take them.
+    /// The node that reads and writes replicated tables for all others, because the coordinator's disk cannot take them.
     pub replicated_from: Option<NodeId>,
     /// A table that is missing here is planned on defaults.
     pub stats: HashMap<TableId, Arc<TableStats>>,
@@ -59,6 +60,7 @@ impl Context {
     fn rows_in(&self, source: &Source) -> Option<f64> {
         match source {
             Source::Table(table) => self.stats.get(table).map(|stats| stats.rows as f64),
+            Source::Files(files) => Some(files.estimated_rows as f64),
         }
     }
 }

@@ -1,3 +1,4 @@
+mod later_replicas;
 mod uncommitted;
 
 use std::{
@@ -21,7 +22,7 @@ use catalog_state::{
 };
 use model::{
     ClusterVersion, CounterId, FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version,
-    View, hash::remix, temporary::is_temporary,
+    View, files::DeclaredLocation, hash::remix, temporary::is_temporary,
 };
 
 use crate::store::{Reader, Store, or_stop};
@@ -46,6 +47,8 @@ pub struct Snapshot {
     temporary_schema: Option<String>,
     cluster: Arc<Cluster>,
     users: Arc<Users>,
+    /// All locations, if its transaction has changed any.
+    changed_locations: Option<Vec<Arc<DeclaredLocation>>>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
 }
 
@@ -59,7 +62,7 @@ pub struct Uncommitted {
 }
 
 /// The part that grows with the cluster and seldom changes, which successive snapshots share.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Cluster {
     /// When the newest of its records was made, and how many there are. Versions that agree on both see the same ones.
     stamp: (Version, usize),
@@ -68,6 +71,7 @@ struct Cluster {
     started: BTreeMap<NodeId, Started>,
     builds: BTreeMap<NodeId, ClusterVersion>,
     voters: Vec<NodeId>,
+    locations: Vec<Arc<DeclaredLocation>>,
     lineage: model::Lineage,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<Replica>>,
@@ -76,6 +80,8 @@ struct Cluster {
     /// Until the first write it is only implied by the members, and is worked out if somebody asks.
     map: OnceLock<Arc<ShardMap>>,
     is_map_stored: bool,
+    /// Those replicas of the map that the version itself does not have.
+    later_replicas: Vec<(ShardId, Replica)>,
     positions: OnceLock<HashMap<ShardId, usize>>,
 }
 
@@ -225,6 +231,14 @@ impl Snapshot {
 
     pub fn user(&self, name: &str) -> Option<&Arc<User>> {
         self.users.get(name)
+    }
+
+    pub fn locations(&self) -> &[Arc<DeclaredLocation>] {
+        self.changed_locations.as_ref().unwrap_or(&self.cluster.locations)
+    }
+
+    pub fn location(&self, name: &str) -> model::Result<Arc<DeclaredLocation>> {
+        self.locations().iter().find(|it| it.name == name).cloned().ok_or_else(|| catalog_state::no_such_location(name))
     }
 
     pub fn users(&self) -> impl Iterator<Item = &Arc<User>> {
@@ -380,6 +394,7 @@ impl Cluster {
                     cluster.builds.insert(*node, *build);
                 }
                 Record::ClusterVersion(version) => cluster.version = *version,
+                Record::Location(location) => cluster.locations.push(location.clone()),
                 Record::Layout(layout) => cluster.layout = *layout,
                 Record::Lineage(lineage) => cluster.lineage = lineage.clone(),
                 Record::Voters(voters) => cluster.voters = voters.clone(),

@@ -1,12 +1,16 @@
 //! The query as the search sees it: only the columns that are read, and joins gathered into graphs.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
     AggregateCall, Column, Expr, SortKey, TableId, TableStats, Value,
     logical::{Bound, JoinKind, Logical, Names, Series, Source, Unnest, Window},
+    plan::TopOfEach,
 };
 
 use crate::{
@@ -16,6 +20,7 @@ use crate::{
         conditions::{is_movable, is_not_null, is_worth_substituting, substitute},
         graph::Graph,
         late,
+        nearest::Firsts,
         normalize::push,
     },
 };
@@ -38,7 +43,8 @@ pub enum Kind {
     Map(Box<LogicalNode>, Vec<(Column, Expr)>),
     Joins(Graph),
     Aggregate(Box<LogicalNode>, Arc<Grouping>),
-    Window(Box<LogicalNode>, Window),
+    /// With the rows of its input that are enough for those above it.
+    Window(Box<LogicalNode>, Window, Option<TopOfEach>),
     Unnest(Box<LogicalNode>, Unnest),
     Limit(Limit),
     /// Each input comes with the columns that become the delivered ones.
@@ -60,7 +66,7 @@ impl LogicalNode {
         match &self.kind {
             Kind::Scan(scan) => vec![scan],
             Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
-            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, _) => {
+            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, ..) => {
                 input.scans()
             }
             Kind::Unnest(input, _) => input.scans(),
@@ -132,6 +138,8 @@ pub struct Lowering<'a> {
     pub settings: Settings,
     /// For each shared result that has a reader.
     pub shared: HashMap<usize, Readers>,
+    /// The shared results that have a reader to which repeated rows matter.
+    pub counted_shared: HashSet<usize>,
     /// How many graphs and trials have been given a number.
     pub numbered: usize,
     /// A trial doubles what is below it, so there is none below another.
@@ -179,18 +187,17 @@ impl Lowering<'_> {
             Logical::Join { kind: JoinKind::Mark(mark), left, .. } if !columns.contains(&mark) => {
                 return self.lower(*left, wanted);
             }
+            Logical::Join { .. } if let Some(firsts) = Firsts::of_anti_join(&logical) => {
+                let mut lower =
+                    |this: &mut Self, left, wanted: &[Column]| this.lower_firsts(left, wanted, Some(firsts.clone()));
+                Kind::Joins(self.pair(logical, &columns, None, &mut lower))
+            }
             Logical::Join { .. } => Kind::Joins(self.graph(logical, &columns)),
             Logical::Aggregate { input, keys, mut calls } => {
                 calls.retain(|call| columns.contains(&call.output));
                 self.aggregate(*input, Grouping { exprs: vec![], keys, calls })
             }
-            Logical::Window { input, mut window } => {
-                window.calls.retain(|call| columns.contains(&call.output));
-                if window.calls.is_empty() {
-                    return self.lower(*input, wanted);
-                }
-                Kind::Window(Box::new(self.lower(*input, &and(window_reads(&window)))), window)
-            }
+            Logical::Window { input, window } => return self.window(*input, window, &[], columns),
             Logical::Unnest { input, mut unnest } => {
                 let first = unnest.sets.first().copied();
                 unnest.sets.retain(|(_, member)| !unnest.is_regular || columns.contains(member));
@@ -211,6 +218,18 @@ impl Lowering<'_> {
             }
         };
         LogicalNode { kind, columns }
+    }
+
+    /// `conditions` will be applied to its result.
+    fn window(&mut self, input: Logical, mut window: Window, conditions: &[Expr], columns: Vec<Column>) -> LogicalNode {
+        window.calls.retain(|call| columns.contains(&call.output));
+        if window.calls.is_empty() {
+            return self.lower(input, &columns);
+        }
+        let firsts = Firsts::of_ranks(&window, conditions);
+        let top = firsts.as_ref().and_then(Firsts::top_of_each);
+        let input = self.lower_firsts(input, &[columns.clone(), window_reads(&window)].concat(), firsts);
+        LogicalNode { kind: Kind::Window(Box::new(input), window, top), columns }
     }
 
     /// Gives `limit` its inputs.
@@ -254,7 +273,12 @@ impl Lowering<'_> {
             let filter = Logical::Filter { input: Box::new(input), condition: now };
             return LogicalNode { kind: Kind::Joins(self.graph(filter, &columns)), columns };
         }
-        let input = self.lower(input, &[columns.clone(), now.columns()].concat());
+        let (mut wanted, read) = (input.columns(), now.columns());
+        wanted.retain(|column| columns.contains(column) || read.contains(column));
+        let input = match input {
+            Logical::Window { input, window } => self.window(*input, window, &now.clone().conjuncts(), wanted),
+            other => self.lower(other, &wanted),
+        };
         if let Kind::Shared(index, sources) = &input.kind
             && is_movable(&now)
             && let Some(filter) = self.shared.get_mut(index).and_then(|readers| readers.filters.last_mut())
@@ -263,6 +287,18 @@ impl Lowering<'_> {
             *filter = substitute(&now, &renames);
         }
         LogicalNode { kind: Kind::Filter(Box::new(input), now), columns }
+    }
+
+    /// What `node` delivers, if it is a scan with or without a filter.
+    pub fn estimate_scan(&self, node: &Logical) -> Option<Estimate> {
+        let (scan, filter) = match node {
+            Logical::Filter { input, condition } if is_movable(condition) => (&**input, condition.clone().conjuncts()),
+            other => (other, vec![]),
+        };
+        match matches!(scan, Logical::Scan { .. }).then(|| self.scan(scan.clone(), filter, &scan.columns()))? {
+            Kind::Scan(scan) => Some(scan.estimate),
+            _ => None,
+        }
     }
 
     fn scan(&self, scan: Logical, mut filter: Vec<Expr>, delivered: &[Column]) -> Kind {
@@ -274,6 +310,7 @@ impl Lowering<'_> {
         columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
         let stats = match &source {
             Source::Table(table) => self.stats.get(&table.id).map(Arc::as_ref),
+            Source::Files(files) => Some(&files.stats),
         };
         let estimate = selectivity::scan(stats, &columns, &filter, self.settings.estimate_scale);
         Kind::Scan(Scan { source, alias, columns, filter, estimate })
@@ -297,7 +334,8 @@ impl Lowering<'_> {
                 _ => break,
             }
         }
-        let mut input = self.lower(input, &grouping.sources(&reads));
+        let firsts = Firsts::of_extreme(&grouping.keys, &grouping.calls).and_then(|it| it.below(&grouping.exprs));
+        let mut input = self.lower_firsts(input, &grouping.sources(&reads), firsts);
         let grouping = Arc::new(grouping);
         if let Kind::Joins(graph) = &mut input.kind {
             graph.offer(&grouping);

@@ -171,6 +171,9 @@ impl Binder<'_> {
         let describes = written.schema.as_deref() == Some("shardline")
             && ["columns_of", "definition_of", "objects"].contains(&written.name.as_str());
         let name = if describes { written.name } else { built_in(name)? };
+        if let Some(files) = self.files_in_from(&name, args, alias)? {
+            return refuse(&[(with_ordinality, &format!("WITH ORDINALITY of {name}"))]).map(|()| files);
+        }
         let is_of_records = super::json::RECORD_FUNCTIONS.contains(&name.as_str());
         refuse(&[(with_ordinality && (describes || is_of_records), &format!("WITH ORDINALITY of {name}"))])?;
         let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
