@@ -9,7 +9,10 @@ use crate::costing::estimate::{ColumnEstimate, Estimate, drawn};
 pub const PAIR_BYTES: f64 = 200.0;
 
 /// The CPU time of a pair: one more frame to encode, write, wake a node for and decode (journal 1363).
-const PAIR_WORK: f64 = 150.0;
+const PAIR_WORK: f64 = 120.0;
+
+/// So many pairs take a node a millisecond. No bytes are spent to save that.
+const FREE_PAIRS_PER_NODE: f64 = 16.0;
 
 /// What a stage costs each node that takes part: its plan, and its report.
 pub const STAGE_BYTES: f64 = 400.0;
@@ -107,9 +110,9 @@ impl Traffic {
         let wire_bytes = bytes * (1.0 - 1.0 / senders.max(receivers).max(2.0));
         let busiest = (1.0 / receivers + skew).max(1.0 / senders).min(1.0);
         let crowding = FELT_ROW * (rows.rows / receivers - FELT_ROWS.max(rows.rows / senders)).max(0.0);
-        // No way to move the rows needs less than one pair for each node.
-        static X: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_PAIR").map_or(PAIR_WORK, |it| it.parse().unwrap()));
-        let messages = *X * (pairs - senders.max(receivers)).max(0.0);
+        static X: std::sync::LazyLock<f64> =
+            std::sync::LazyLock::new(|| std::env::var("X_PAIR").map_or(PAIR_WORK, |it| it.parse().unwrap()));
+        let messages = *X * (pairs - FREE_PAIRS_PER_NODE * senders.max(receivers)).max(0.0);
         let work = SHUFFLED_ROW * rows.rows + work(rows.rows, 1.0 / busiest) + crowding + messages;
         Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work)
     }
