@@ -28,7 +28,6 @@ impl Arenas {
     pub fn new(threads: usize, budget_bytes: usize) -> Self {
         let count =
             if budget_bytes < LEAST_BUDGET_BYTES { 0 } else { threads.min(budget_bytes / BUDGET_BYTES_PER_ARENA) };
-        let count = std::env::var("X_ARENAS").map_or(count, |it| it.parse().unwrap());
         let huge_bytes = |_| (budget_bytes / HUGE_DIVISOR / count).min(MOST_HUGE_BYTES_PER_ARENA);
         Self((0..count).map(huge_bytes).filter_map(create).collect())
     }
@@ -52,9 +51,7 @@ fn create(huge_bytes: usize) -> Option<u32> {
     let block = unsafe { mallocx(huge_bytes, flags) };
     if !block.is_null() {
         #[cfg(target_os = "linux")]
-        if std::env::var_os("X_NOHUGE").is_none() {
-            unsafe { libc::madvise(block, huge_bytes, libc::MADV_HUGEPAGE) };
-        }
+        unsafe { libc::madvise(block, huge_bytes, libc::MADV_HUGEPAGE) };
         unsafe { dallocx(block, flags) };
         // Until it is purged, so large a block is not cut up for small ones.
         let purge = CString::new(format!("arena.{arena}.purge")).ok()?;

@@ -104,9 +104,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     arguments.trace_steps.inspect(|size| memory::trace_steps_over(size.0));
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if std::env::var_os("X_NOCODE").is_none() {
-        crate::huge_code::map_in_huge_pages(memory_bytes);
-    }
+    crate::huge_code::map_in_huge_pages(memory_bytes);
     let runtimes = Runtimes::start(threads, memory_bytes)?;
     let config = Config {
         name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),

@@ -110,9 +110,7 @@ impl Traffic {
         let wire_bytes = bytes * (1.0 - 1.0 / senders.max(receivers).max(2.0));
         let busiest = (1.0 / receivers + skew).max(1.0 / senders).min(1.0);
         let crowding = FELT_ROW * (rows.rows / receivers - FELT_ROWS.max(rows.rows / senders)).max(0.0);
-        static X: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var("X_PAIR").map_or(PAIR_WORK, |it| it.parse().unwrap()));
-        let messages = *X * (pairs - FREE_PAIRS_PER_NODE * senders.max(receivers)).max(0.0);
+        let messages = PAIR_WORK * (pairs - FREE_PAIRS_PER_NODE * senders.max(receivers)).max(0.0);
         let work = SHUFFLED_ROW * rows.rows + work(rows.rows, 1.0 / busiest) + crowding + messages;
         Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work)
     }
