@@ -51,7 +51,9 @@ fn create(huge_bytes: usize) -> Option<u32> {
     let block = unsafe { mallocx(huge_bytes, flags) };
     if !block.is_null() {
         #[cfg(target_os = "linux")]
-        unsafe { libc::madvise(block, huge_bytes, libc::MADV_HUGEPAGE) };
+        unsafe {
+            libc::madvise(block, huge_bytes, libc::MADV_HUGEPAGE)
+        };
         unsafe { dallocx(block, flags) };
         // Until it is purged, so large a block is not cut up for small ones.
         let purge = CString::new(format!("arena.{arena}.purge")).ok()?;
