@@ -12,6 +12,7 @@ mod benchmarks;
 mod browsing;
 mod bytes;
 mod catalog_answers;
+mod changes;
 mod clones;
 mod compaction;
 mod copies;
@@ -28,6 +29,7 @@ mod harness;
 mod hostile;
 mod hung_files;
 mod identity;
+mod inlining;
 mod known_answers;
 #[allow(dead_code)]
 mod known_bug;

@@ -192,6 +192,14 @@ impl Voter {
                 self.reach(through).await?;
                 Answer::of(self.machine.read(move |state, rows| state.deletions_after(rows, after)).await.ok()?)
             }
+            Request::Inlined(wanted) => {
+                self.reach(wanted.seen_at).await?;
+                Answer::of(self.machine.read(move |state, rows| state.inlined(rows, wanted)).await.ok()?)
+            }
+            Request::Log { table, after, through } => {
+                self.reach(through).await?;
+                Answer::of(self.machine.read(move |state, rows| state.log(rows, table, after, through)).await.ok()?)
+            }
             _ if !self.is_leader() => return None,
             Request::Pin { loans } => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
@@ -227,6 +235,8 @@ impl Voter {
             }
             Request::Propose(command) => {
                 let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
+                // Raft gives proposals one sync only if nothing comes between them in its queue, as reads would.
+                self.machine.disk.log_writes.closed().await;
                 let outcome = self.raft.client_write(Proposal { draw: self.draw, command }).await.ok()?.data;
                 if let Some(node) = returning {
                     self.office.lock().judge.hear(node, Evidence::Starting);

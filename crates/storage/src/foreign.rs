@@ -113,6 +113,7 @@ fn passing(condition: &Condition, arrays: &[ArrayRef], rows: usize) -> Result<Bo
     let batch = &batch(&condition.schema, arrays, rows)?;
     Ok(match &condition.check {
         Check::Expr(compiled) => compiled.select(batch)?.values().clone(),
+        Check::Ids(filter) => filter.passes(batch),
         Check::RuntimeFilter(filter, _) => filter(batch.columns()),
     })
 }

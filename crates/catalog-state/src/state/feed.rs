@@ -10,16 +10,20 @@ use model::{Error, NodeId, Result, SqlState, TableId, Version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    State, ended,
+    State, ended, inlined,
     manifests::{self, Touch},
     objects::{self, Object, ObjectEntry, ObjectKey},
     rows::{ReadRows, Space},
 };
 use crate::{
-    Limits, Segment, SegmentId,
+    Inlined, KeyHash, Limits, Segment, SegmentId,
+    inlined::home_hash,
     records::{Ended, Entry, Key, Record, Records},
     segment::{Listing, ManifestId},
 };
+
+/// The inlined commits in one update may take the room of this many pieces.
+const INLINED_PIECES: usize = 2;
 
 /// How far a node has come. It asks with this, so voters keep nothing for it and any of them can answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,8 +47,11 @@ pub struct Update {
     /// That one is left out altogether if it ended where its successor among `entries` begins.
     pub ended: Vec<(Key, Version, Option<Entry>)>,
     pub objects: Vec<ObjectEntry>,
-    /// Every manifest that the node should follow, with listings that it lacks.
+    /// Every manifest that the node should follow, with listings that it lacks. It may be empty if that is no news.
     pub manifests: Vec<(ManifestId, Vec<Listing>)>,
+    /// What the inlined commits since the position did to replicated tables, and within `Records::hashes_on` the node.
+    /// None if they are left out, as from an update that is too large for one piece.
+    pub inlined: Option<Vec<(Version, Inlined)>>,
     /// None in the last piece.
     pub cursor: Option<Cursor>,
 }
@@ -74,6 +81,17 @@ enum Source {
     /// Each has the manifest's place among those followed.
     AllListings(usize, Space),
     ListingsAfter(usize, Version),
+}
+
+impl Update {
+    /// Whether it is whole, and has nothing but inlined commits. Only a statement can be waiting for those.
+    pub fn is_only_inlined(&self) -> bool {
+        let is_inlined = |entry: &ObjectEntry| matches!(entry, (ObjectKey::Unflushed(_), _, Some(_)));
+        let has_listings = self.manifests.iter().any(|(_, listings)| !listings.is_empty());
+        let has_records = !self.entries.is_empty() || !self.ended.is_empty();
+        let has_more = self.afresh || self.cursor.is_some() || has_records || has_listings;
+        !has_more && !self.objects.is_empty() && self.objects.iter().all(is_inlined)
+    }
 }
 
 impl Cursor {
@@ -144,7 +162,43 @@ impl State {
             }
             (piece.cursor.source, piece.cursor.row) = (piece.cursor.source + 1, Vec::new());
         }
-        Ok(piece.update)
+        let mut update = piece.update;
+        if !update.afresh && position.cursor.is_none() {
+            update.inlined = self.inlined_for(rows, node, position.version, &update, piece_bytes)?;
+            let without_listings =
+                update.manifests.iter().map(|(manifest, listings)| listings.is_empty().then_some(manifest));
+            if without_listings.eq(position.manifests.iter().map(Some)) {
+                update.manifests.clear();
+            }
+        }
+        Ok(update)
+    }
+
+    fn inlined_for(
+        &self,
+        rows: &impl ReadRows,
+        node: NodeId,
+        since: Version,
+        update: &Update,
+        piece_bytes: usize,
+    ) -> io::Result<Option<Vec<(Version, Inlined)>>> {
+        let table = |(key, ..): &ObjectEntry| if let ObjectKey::Unflushed(table) = key { Some(*table) } else { None };
+        let ranges = self.records.hashes_on(node, update.manifests.iter().map(|(manifest, _)| *manifest));
+        let (mut commits, mut bytes) = (Vec::new(), 0);
+        for table in BTreeSet::from_iter(update.objects.iter().filter_map(table)) {
+            let home = KeyHash::new(home_hash(table));
+            for commit in inlined::between(rows, table, since, update.version)? {
+                let (version, whole) = commit?;
+                let part = whole.part(|hash| hash == home || ranges.iter().any(|&range| hash.is_within(range)));
+                let Some(part) = part else { continue };
+                if bytes / INLINED_PIECES > piece_bytes {
+                    return Ok(None);
+                }
+                bytes += part.tally().bytes as usize;
+                commits.push((version, part));
+            }
+        }
+        Ok(Some(commits))
     }
 
     fn followed(

@@ -13,7 +13,7 @@ use model::{CounterId, FullName, PUBLIC, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space, successor};
-use crate::{IntentId, Size};
+use crate::{IntentId, Size, Unflushed};
 
 /// Reading at this version gives the newest entry of each key.
 pub const NEWEST: Version = Version(u64::MAX);
@@ -36,6 +36,8 @@ pub enum ObjectKey {
     Stage(IntentId),
     SchemaComment(String),
     Counter(CounterId),
+    Unflushed(TableId),
+    Bookmark(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub enum Object {
     Stage(IntentId),
     Comment(String),
     Count(u64),
+    Unflushed(Unflushed),
+    Version(Version),
 }
 
 /// From this version on, the key has this object, or none.
@@ -71,6 +75,8 @@ pub enum Kind {
     Stage = 8,
     SchemaComment = 9,
     Counter = 10,
+    Unflushed = 16,
+    Bookmark = 17,
 }
 
 impl ObjectKey {
@@ -85,6 +91,7 @@ impl ObjectKey {
         match self {
             Self::Table(id) => with_id(Kind::Table, id),
             Self::Size(id) => with_id(Kind::Size, id),
+            Self::Unflushed(id) => with_id(Kind::Unflushed, id),
             Self::Statistics(id) => with_id(Kind::Statistics, id),
             Self::View(name) => with_names(Kind::View, &[&name.schema, &name.name]),
             Self::Schema(name) => with_names(Kind::Schema, &[name]),
@@ -94,6 +101,7 @@ impl ObjectKey {
             Self::Staged(schema, Some(name)) => with_names(Kind::Staged, &[schema, &format!(".{name}")]),
             Self::Stage(stage) => [&[Kind::Stage as u8][..], &stage.0.to_be_bytes()].concat(),
             Self::SchemaComment(name) => with_names(Kind::SchemaComment, &[name]),
+            Self::Bookmark(name) => with_names(Kind::Bookmark, &[name]),
             Self::Counter(id) => [&[Kind::Counter as u8][..], &id.0.to_be_bytes()].concat(),
         }
     }
@@ -163,11 +171,14 @@ pub fn last_known(rows: &impl ReadRows, id: TableId) -> io::Result<Option<Arc<Ta
 pub fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
     let (prefix, end) = (Space::ObjectChange.key([]), Space::ObjectChange.key([gc_watermark.0 + 1]));
     rows.visit_mut(&prefix, &end, |rows, (key, version): (ObjectKey, Version)| {
-        let is_gone = matches!(rows.read::<ObjectEntry>(&key.row(version))?, Some((.., None)));
-        let first = if is_gone { key.row(version) } else { successor(&key.row(version)) };
-        rows.erase_between(&first, &successor(&key.row(Version(0))))?;
-        rows.erase(&key.change_row(version))
-    })
+        // A key may have changed thousands of times. Its last change erases for all of them.
+        let Some((.., last)) = entry(rows, &key, gc_watermark)?.filter(|(_, made, _)| *made == version) else {
+            return Ok(());
+        };
+        let first = if last.is_none() { key.row(version) } else { successor(&key.row(version)) };
+        rows.erase_between(&first, &successor(&key.row(Version(0))))
+    })?;
+    rows.erase_between(&prefix, &end)
 }
 
 /// Changes that are not among the rows: those of a commit that is being checked, or of an open transaction.
@@ -257,6 +268,19 @@ impl<R: ReadRows> Objects<'_, R> {
 
     pub fn size(&self, id: TableId) -> io::Result<Option<Size>> {
         Ok(if let Some(Object::Size(size)) = self.get(&ObjectKey::Size(id))? { Some(size) } else { None })
+    }
+
+    pub fn unflushed(&self, id: TableId) -> io::Result<Option<Unflushed>> {
+        Ok(if let Some(Object::Unflushed(it)) = self.get(&ObjectKey::Unflushed(id))? { Some(it) } else { None })
+    }
+
+    /// The last version in which a client added or deleted rows of the table, with files or without.
+    pub fn written(&self, id: TableId) -> io::Result<Version> {
+        Ok(self.size(id)?.unwrap_or_default().written.max(self.unflushed(id)?.unwrap_or_default().written))
+    }
+
+    pub fn bookmark(&self, name: &str) -> io::Result<Option<Version>> {
+        Ok(if let Some(Object::Version(it)) = self.get(&ObjectKey::Bookmark(name.into()))? { Some(it) } else { None })
     }
 
     pub fn has_schema(&self, name: &str) -> io::Result<bool> {

@@ -153,7 +153,11 @@ impl Paths {
         let Ok(values) = self.build.evaluate(batch) else { return 0 };
         let of_path =
             |path: &Path| path.build.passing(&values, batch.num_rows()).count_set_bits() * bytes_per_row(path);
-        let new = values.iter().filter(|array| !batch.columns().iter().any(|column| Arc::ptr_eq(column, array)));
+        // The table may hold texts as a dictionary, though they came flat.
+        let is_held = |array: &ArrayRef| {
+            array.as_string_opt::<i32>().is_none() && batch.columns().iter().any(|column| Arc::ptr_eq(column, array))
+        };
+        let new = values.iter().filter(|array| !is_held(array));
         // Values are computed in pieces, which are then put together.
         2 * new.map(|array| array.get_buffer_memory_size()).sum::<usize>()
             + self.each.iter().map(of_path).sum::<usize>()
