@@ -37,6 +37,7 @@ mod known_oddities;
 mod lake;
 mod large_catalog;
 mod launcher;
+mod lookups;
 mod memory;
 mod monitoring;
 mod moves;

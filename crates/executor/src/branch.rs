@@ -292,7 +292,7 @@ fn hear(child: NodeId, receiver: Receiver, roaming_on: Option<Arc<ExecutorState>
 }
 
 /// Another replica may have a sound disk, or one with room, or file descriptors to spare.
-fn own_up(me: NodeId, error: Error) -> Error {
+pub fn own_up(me: NodeId, error: Error) -> Error {
     match error.state {
         SqlState::IO_ERROR | SqlState::DATA_CORRUPTED | SqlState::DISK_FULL if error.culprit.is_none() => {
             error.with_context(format!("on the disk of node {me}")).blaming(me)

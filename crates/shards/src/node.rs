@@ -20,6 +20,7 @@ use transport::{Service, Transport};
 use crate::{
     compact::Waste,
     inlined::Inlining,
+    listings::Listings,
     pacing::Backlog,
     piece::{NO_HASHES, deletions_within, narrowed, request_for, stored_columns, widen},
     place::{FileId, fingerprint},
@@ -34,6 +35,10 @@ use crate::{
 /// The share of the pool that keeps segments' indexes, and the share that keeps which of their rows are deleted. At
 /// 250 bytes for a column of 8,192 rows, little goes a long way.
 const INDEX_CACHE_ONE_IN: usize = 16;
+
+/// The share that keeps the latest listings. They are out of date within seconds, so a large node needs no more than this.
+const LISTINGS_ONE_IN: usize = 64;
+const MOST_LISTINGS_BYTES: usize = 16 << 20;
 
 /// Long enough for a verdict, unless the peers' queues are long too.
 const MOVING_QUEUE_WAIT: Duration = timeouts::PROBE_STALLED_AFTER.saturating_mul(2);
@@ -72,6 +77,7 @@ pub(crate) struct StorageNode {
     pub has_reported_losses: AtomicBool,
     pub account: Account,
     pub scanner: Scanner,
+    pub listings: Listings,
     /// For the files that a commit must read or fetch.
     pub workers: Handle,
 }
@@ -96,6 +102,7 @@ impl Shards {
             fetching: Default::default(),
             in_doubt: Default::default(),
             scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
+            listings: Listings::new((governor.pool_bytes() / LISTINGS_ONE_IN).min(MOST_LISTINGS_BYTES), &account),
             throttle: Throttle::default(),
             cutting: Default::default(),
             verifying: Default::default(),
@@ -137,6 +144,12 @@ impl Shards {
         let table = snapshot.table_by_id(table).ok_or_else(unknown)?;
         if table.distribution == Distribution::Replicated {
             shards = vec![snapshot.home_shard(table.id).id];
+        }
+        let request = request.looking_up(table.key());
+        if let Some(hashes) = request.distribution_hashes() {
+            let mut homes: Vec<_> = hashes.iter().map(|&hash| snapshot.shard_at(hash).id).collect();
+            homes.dedup();
+            shards.retain(|shard| homes.contains(shard));
         }
 
         let (request, inlined) = self.scan_inlined(snapshot, &table, &shards, request, account).await?;

@@ -83,6 +83,12 @@ impl Sender {
         self.end.flow(&mut self.end.connection.state.lock()).closes_without_hurry = true;
     }
 
+    /// Ends once nobody will read what is sent.
+    pub async fn closed(&mut self) {
+        // No window is ever that wide.
+        let _ = poll_fn(|context| self.end.poll_window(context, usize::MAX)).await;
+    }
+
     async fn send_as(&mut self, kind: Kind, message: Bytes) -> Result<()> {
         self.flush(Kind::Message).await?;
         self.unsent = Some(message);

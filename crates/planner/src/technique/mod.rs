@@ -3,6 +3,7 @@
 pub mod local_replicas;
 pub mod lookup_join;
 pub mod once;
+pub mod point;
 pub mod reduce;
 pub mod shrink;
 pub mod skew;
@@ -30,9 +31,10 @@ pub enum Technique {
     Sampling,
     LocalReplicas,
     Thresholds,
+    PointLookups,
 }
 
-const NAMES: [(Technique, &str); 16] = [
+const NAMES: [(Technique, &str); 17] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -49,6 +51,7 @@ const NAMES: [(Technique, &str); 16] = [
     (Technique::Sampling, "sampling"),
     (Technique::LocalReplicas, "local_copies"),
     (Technique::Thresholds, "thresholds"),
+    (Technique::PointLookups, "point_lookups"),
 ];
 
 /// A set of techniques. As text, it is their names with commas between them, or `none`, or `all`.
