@@ -5,12 +5,15 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
 mod allocator;
+mod arenas;
 mod bench;
 mod cgroup;
 mod cluster;
 mod demo;
 mod fuzz;
 mod hostile;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod huge_code;
 mod logging;
 mod long_turns;
 mod machine;

@@ -27,13 +27,14 @@ pub enum Technique {
     NullKeys,
     FewReceivers,
     Relays,
+    Grid,
     Sampling,
     LocalReplicas,
     Thresholds,
     PointLookups,
 }
 
-const NAMES: [(Technique, &str); 16] = [
+const NAMES: [(Technique, &str); 17] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -46,6 +47,7 @@ const NAMES: [(Technique, &str); 16] = [
     (Technique::NullKeys, "null_keys"),
     (Technique::FewReceivers, "few_receivers"),
     (Technique::Relays, "relays"),
+    (Technique::Grid, "grid"),
     (Technique::Sampling, "sampling"),
     (Technique::LocalReplicas, "local_copies"),
     (Technique::Thresholds, "thresholds"),
@@ -58,11 +60,11 @@ pub struct Techniques(u32);
 
 impl Techniques {
     pub fn has(self, technique: Technique) -> bool {
-        self.0 & 1 << technique as u16 != 0
+        self.0 & 1 << technique as u32 != 0
     }
 
     pub fn with(self, technique: Technique) -> Self {
-        Self(self.0 | 1 << technique as u16)
+        Self(self.0 | 1 << technique as u32)
     }
 
     pub fn is_empty(self) -> bool {
