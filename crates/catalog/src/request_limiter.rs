@@ -17,6 +17,13 @@ const SMALL_ANSWER_BYTES: usize = 16 << 10;
 /// senders, but for one window of the channel.
 const PROPOSALS: usize = 2;
 
+/// Of the proposals that came in a call's first message and are in Raft, such as commits with a few inlined rows. Beyond
+/// it they are dropped, and their senders try again.
+const SMALL_PROPOSALS_BYTES: usize = 4 << 20;
+
+/// So much of each does not count, and so the commands that keep the cluster going always pass.
+const UNCOUNTED_BYTES: usize = 2 << 10;
+
 /// Answers that are being made at once: one for each thread that reads the disk.
 const READS: usize = 2;
 
@@ -35,6 +42,7 @@ const READ_WAIT: Duration = Duration::from_secs(2);
 
 pub struct RequestLimiter {
     proposals: Semaphore,
+    small_proposals: Semaphore,
     reads: Semaphore,
     scans: Semaphore,
     unsent: Arc<Semaphore>,
@@ -51,6 +59,7 @@ impl RequestLimiter {
         let unsent = Arc::new(Semaphore::new(UNSENT_BYTES));
         Self {
             proposals: Semaphore::new(PROPOSALS),
+            small_proposals: Semaphore::new(SMALL_PROPOSALS_BYTES),
             reads: Semaphore::new(READS),
             scans: Semaphore::new(SCANS),
             unsent,
@@ -67,11 +76,16 @@ impl RequestLimiter {
         answer: impl FnOnce(Request) -> F,
     ) -> Bytes {
         let served = async {
-            let (_permit, message) = match first.is_empty() {
+            let (permit, message) = match first.is_empty() {
                 true => (self.proposals.acquire().await.ok(), second.await.ok()??),
                 false => (None, first),
             };
             let request = model::decode::<Request>(&message);
+            let counted = match (&request, &permit) {
+                (Ok(Request::Propose(_)), None) => message.len().saturating_sub(UNCOUNTED_BYTES),
+                _ => 0,
+            };
+            let _share = self.small_proposals.try_acquire_many(counted as u32).ok()?;
             drop(message);
             match request {
                 Ok(request) => match request.needed_version() {
@@ -111,6 +125,7 @@ impl AsRef<[u8]> for Unsent {
 mod tests {
     use std::{cell::Cell, future::pending};
 
+    use catalog_state::{IntentId, state::Command};
     use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
     use super::*;
@@ -154,6 +169,24 @@ mod tests {
         assert_eq!(read.get(), PROPOSALS);
         let small = limiter.serve(request.clone(), pending(), |_| pending(), |_| async { Ok(Answer::done(&())) });
         assert!(small.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn small_proposals_in_raft_are_bounded_and_the_smallest_pass_them() {
+        let (limiter, in_raft) = (RequestLimiter::new(), &Cell::new(0));
+        let propose = |intents| {
+            let request = model::encode(&Request::Propose(Command::Abort(vec![IntentId(1); intents])));
+            let answer = |_| {
+                in_raft.set(in_raft.get() + 1);
+                pending()
+            };
+            tokio::task::unconstrained(limiter.serve(request, pending(), |_| pending(), answer))
+        };
+        let mut calls = Vec::from_iter((0..1000).map(|_| Box::pin(propose(12_000))));
+        calls.retain_mut(|call| call.now_or_never().is_none());
+        assert!((20..500).contains(&calls.len()), "{} wait", calls.len());
+        assert!(propose(1).now_or_never().is_none());
+        assert_eq!(in_raft.get(), calls.len() + 1);
     }
 
     #[tokio::test]
