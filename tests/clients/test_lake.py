@@ -332,3 +332,32 @@ def test_lists_are_arrays_and_other_nested_columns_are_documents(cluster: Cluste
     instants = pa.array([[1]], pa.list_(pa.timestamp("ns")))
     pq.write_table(pa.table({"instants": instants}), tmp_path / "nanos.parquet")
     assert "nanoseconds" in failure(cluster, f"SELECT * FROM read_parquet('{tmp_path}/nanos.parquet')")
+
+
+def test_a_damaged_file_gives_an_error_or_rows_and_never_takes_a_node_past_its_budget(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    table = pa.table(duckdb.sql("SELECT range AS id, (id % 3)::text AS a, md5(a) AS b, [id, 1] AS c FROM range(30)"))
+    deltas = {"id": "DELTA_BINARY_PACKED", "a": "DELTA_LENGTH_BYTE_ARRAY", "b": "DELTA_BYTE_ARRAY"}
+    kinds: list[dict[str, Any]] = [
+        {"compression": "none"},
+        {"compression": "none", "use_dictionary": False, "column_encoding": deltas},
+        {"compression": {"id": "gzip", "a": "brotli"}, "data_page_version": "2.0"},
+    ]
+    path, huge = tmp_path / "a.parquet", b"\xfe\xff\xff\x3f"
+    with psycopg.connect(cluster.dsn, autocommit=True, prepare_threshold=None) as connection:
+        connection.execute(f"CREATE LOCATION damaged URL '{tmp_path}'")
+        for options in kinds:
+            pq.write_table(table, path, store_schema=False, write_statistics=False, **options)
+            sound, read = path.read_bytes(), f"SELECT * FROM read_parquet('{path}')"
+            assert sorted(connection.execute(read)) == [tuple(row.values()) for row in table.to_pylist()]
+            footer = len(sound) - 8 - int.from_bytes(sound[-8:-4], "little")
+            # Each byte in turn becomes a count of some hundred millions.
+            for at in range(4, len(sound) - 8):
+                footer_bytes = len(sound) - 8 - footer + (len(huge) - 1) * (at >= footer)
+                path.write_bytes(sound[:at] + huge + sound[at + 1 : -8] + footer_bytes.to_bytes(4, "little") + b"PAR1")
+                try:
+                    connection.execute(read)
+                except psycopg.Error as error:
+                    assert error.sqlstate not in (None, "XX000"), (options, at, error)
+                assert_within_budgets(cluster)

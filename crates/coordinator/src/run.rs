@@ -180,3 +180,9 @@ pub fn tables_read(query: &Query) -> Vec<TableId> {
     }
     tables
 }
+
+/// In such a stage nodes have unequal shares, and wait for machines outside the cluster. So none is to blame for being late.
+pub(crate) fn uses_files(stage: &Stage) -> bool {
+    let reads = |plan: &Plan| matches!(plan.operator, Operator::Scan(Scan { source: Source::Files(_), .. }));
+    stage.operators().into_iter().any(reads) || stage.jobs.iter().any(|job| matches!(job.sink, Sink::Files(_)))
+}

@@ -60,7 +60,7 @@ impl Run {
             self.totals.wire_bytes += finished.profile.wire_bytes();
             self.totals.spilled_bytes += finished.profile.spilled_bytes;
             self.scope.tracker.stage_ends(self.totals, &finished);
-            late.append(&mut finished.late);
+            late.extend(finished.late.iter().filter(|_| !crate::run::uses_files(&stage)));
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
             attempt.free(planner.superseded());
             (last, next) = (Some(finished), self.scope.watched(|| planner.next_stage())?);

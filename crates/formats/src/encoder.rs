@@ -36,7 +36,8 @@ impl<'a> Encoder<'a> {
         out.extend(ABSENT.to_be_bytes());
     }
 
-    fn sign(&mut self, out: &mut Vec<u8>) {
+    /// Begins the binary format, unless that has been done.
+    pub fn sign(&mut self, out: &mut Vec<u8>) {
         if !std::mem::replace(&mut self.signed, true) {
             out.extend(BINARY_HEADER);
         }
@@ -45,11 +46,6 @@ impl<'a> Encoder<'a> {
     pub fn tuple(&mut self, columns: &[ColumnWriter], row: usize, out: &mut Vec<u8>) {
         self.sign(out);
         write_tuple(columns, row, out);
-    }
-
-    pub fn block(&mut self, block: &arrow::array::RecordBatch, types: &[Type], out: &mut Vec<u8>) {
-        self.sign(out);
-        crate::write_block(block, types, out);
     }
 
     pub fn names(&self, columns: &[(String, Type)], out: &mut Vec<u8>) {

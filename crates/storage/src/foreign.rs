@@ -1,12 +1,12 @@
 //! A `ScanRequest` applied to rows that are not in segments, such as those of files outside the cluster.
 
 use arrow::{
-    array::{ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions},
+    array::{ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch},
     buffer::BooleanBuffer,
     compute::{FilterBuilder, FilterPredicate},
-    datatypes::{SchemaRef, UInt32Type},
+    datatypes::UInt32Type,
 };
-use model::{Result, Value};
+use model::{Result, Value, form};
 use statistics::Range;
 
 use crate::{
@@ -93,9 +93,11 @@ impl ScanRequest {
             };
             left = mask.count_set_bits();
         }
-        (left > 0)
-            .then(|| batch(&self.schema, &columns(&self.delivered, (left < rows).then_some(&mask))?, left))
-            .transpose()
+        if left == 0 {
+            return Ok(None);
+        }
+        let batch = form::batch(&self.schema, columns(&self.delivered, (left < rows).then_some(&mask))?, left)?;
+        Ok(Some(if self.takes_any_form { batch } else { form::flatten_batch(batch) }))
     }
 }
 
@@ -110,20 +112,11 @@ fn passing(condition: &Condition, arrays: &[ArrayRef], rows: usize) -> Result<Bo
         let answers = Vec::from_iter(&passing(condition, std::slice::from_ref(entries), entries.len())?);
         return Ok(BooleanBuffer::collect_bool(rows, |row| answers[codes[row] as usize]));
     }
-    let batch = &batch(&condition.schema, arrays, rows)?;
+    let batch = &form::batch(&condition.schema, arrays.into(), rows)?;
     Ok(match &condition.check {
         Check::Expr(compiled) => compiled.select(batch)?.values().clone(),
         Check::RuntimeFilter(filter, _) => filter(batch.columns()),
     })
-}
-
-fn batch(schema: &SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
-    let arrays = arrays.iter().map(model::form::flatten).collect();
-    Ok(RecordBatch::try_new_with_options(
-        schema.clone(),
-        arrays,
-        &RecordBatchOptions::new().with_row_count(Some(rows)),
-    )?)
 }
 
 fn mask_of(rows: usize, set: impl Iterator<Item = usize>) -> BooleanBuffer {

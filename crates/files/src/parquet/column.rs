@@ -84,7 +84,7 @@ impl ParquetColumn {
     /// A dictionary or a narrow decimal in its own form, if all of its values are right as they are.
     fn kept(&self, array: &ArrayRef) -> Option<ArrayRef> {
         match (array.data_type(), self.from.ty, self.to.ty) {
-            (DataType::Dictionary(..), Type::Text, Type::Text) => {
+            (DataType::Dictionary(..), Type::Text, Type::Text) if array.null_count() < array.len() => {
                 expression::admit(array.as_any_dictionary().values(), Type::Text).is_ok().then(|| array.clone())
             }
             (DataType::Decimal64(..), Type::Numeric(from), Type::Numeric(to)) if from.scale == to.scale => {

@@ -1,6 +1,8 @@
 //! Parquet files, and our types in them.
 
+mod checked;
 mod column;
+mod footer;
 mod nested;
 mod pages;
 mod spark;
@@ -14,6 +16,7 @@ use arrow::{
     array::{ArrayRef, AsArray, RecordBatch},
     datatypes::{DataType, Field, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
 };
+use checked::CheckedGroup;
 pub use column::ParquetColumn;
 use formats::columns::{self, TYPE_KEY};
 use model::{BATCH_BYTES, BATCH_ROWS, Numeric, TableColumn, Type};
@@ -21,12 +24,11 @@ use pages::Pages;
 use parquet::{
     arrow::{
         ARROW_SCHEMA_META_KEY, ProjectionMask,
-        arrow_reader::{
-            ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
-        },
+        arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader},
+        parquet_to_arrow_field_levels,
     },
     basic::{ConvertedType, Encoding, LogicalType, Type as Physical},
-    file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader},
+    file::metadata::{ColumnChunkMetaData, ParquetMetaData},
     schema::types::Type as Node,
 };
 use spark::Calendar;
@@ -35,14 +37,8 @@ pub use write::{EncodedGroup, GroupEncoder, ParquetLayout, ParquetWriter};
 
 use crate::{File, exact::guessed_numeric, names};
 
-/// A footer takes about this many times its size once it is decoded.
-const FOOTER_GROWTH: usize = 6;
-
 /// A filter is tried on the entries of a dictionary for each batch, which pays only while they are few.
 const SMALL_DICTIONARY_BYTES: i64 = 8 << 10;
-
-/// Most footers are shorter, and so take one request.
-const FOOTER_BYTES: u64 = 64 << 10;
 
 /// What stands where one file ends and the next begins.
 const SEAM: &[u8] = b"PAR1PAR1";
@@ -95,7 +91,7 @@ impl ParquetFile {
     }
 
     fn describe(file: File) -> Result<Self> {
-        let (footer, footer_bytes) = read_footer(&file)?;
+        let (footer, footer_bytes) = footer::read(&file)?;
         check_single(&file, &footer, footer_bytes)?;
         let found = ArrowReaderMetadata::try_new(Arc::new(footer), ArrowReaderOptions::new())?;
         let (footer, mut fields, mut columns, mut arrays) = (found.metadata(), Vec::new(), Vec::new(), Vec::new());
@@ -236,19 +232,28 @@ impl ParquetFile {
         let sizes = self.footer().row_group(group);
         let chunks: Vec<_> = own.iter().flat_map(|&own| &sizes.columns()[self.leaves[own].clone()]).collect();
         let value_bytes = |chunk: &&ColumnChunkMetaData| {
-            // Strings that share their starts are far longer than their pages.
-            let least_bytes = if chunk.encodings_mask().is_set(Encoding::DELTA_BYTE_ARRAY) { 512 } else { 8_i64 };
-            let least_bytes = least_bytes.max(chunk.column_descr().type_length().into());
-            chunk.uncompressed_size().max(chunk.num_values().saturating_mul(least_bytes)) / sizes.num_rows().max(1)
+            let least_bytes = i64::from(chunk.column_descr().type_length().max(8));
+            chunk.uncompressed_size().max(chunk.num_values().max(sizes.num_rows()).max(1).saturating_mul(least_bytes))
+                / sizes.num_rows().max(1)
         };
         let row_bytes = chunks.iter().map(value_bytes).fold(1, i64::saturating_add);
-        memory::check_room((row_bytes as usize).saturating_mul(4))?;
+        memory::check_room(4 * row_bytes.min(1 << 40) as usize)?;
         let pages = Pages::new(&self.file, &chunks, buffer_bytes)?;
-        let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), metadata.clone())
-            .with_row_groups(vec![group])
-            .with_projection(ProjectionMask::roots(metadata.parquet_schema(), own.iter().copied()))
-            .with_batch_size((BATCH_BYTES / row_bytes as usize).clamp(1, BATCH_ROWS));
-        Ok((batches.build()?, pages))
+        let (schema, fields) = (metadata.parquet_schema(), metadata.schema().fields());
+        let levels =
+            parquet_to_arrow_field_levels(schema, ProjectionMask::roots(schema, own.iter().copied()), Some(fields))?;
+        let coded = own.iter().filter(|&&own| matches!(fields[own].data_type(), DataType::Dictionary(..)));
+        let checked = CheckedGroup {
+            pages,
+            footer: metadata.metadata().clone(),
+            group,
+            batch_rows: (BATCH_BYTES / row_bytes as usize).clamp(1, BATCH_ROWS),
+            coded_leaves: coded.map(|&own| self.leaves[own].start).collect(),
+        };
+        Ok((
+            ParquetRecordBatchReader::try_new_with_row_groups(&levels, &checked, checked.batch_rows, None)?,
+            checked.pages,
+        ))
     }
 
     fn footer(&self) -> &ParquetMetaData {
@@ -280,30 +285,6 @@ impl Iterator for GroupReader {
         }
         self.slices.next().map(Ok)
     }
-}
-
-/// With the bytes that it takes at the end of the file.
-fn read_footer(file: &File) -> Result<(ParquetMetaData, u64)> {
-    let tail = file.read(file.bytes.saturating_sub(FOOTER_BYTES)..file.bytes)?;
-    let end = FooterTail::try_new(tail.last_chunk().context("it is too short for a Parquet file")?)?;
-    ensure!(!end.is_encrypted_footer(), "it is encrypted");
-    let bytes = end.metadata_length() + 8;
-    let start = file.bytes.checked_sub(bytes as u64).context("its footer is longer than the file")?;
-    memory::check_room(FOOTER_GROWTH * bytes)?;
-    let whole = if bytes <= tail.len() { tail.slice(tail.len() - bytes..) } else { file.read(start..file.bytes)? };
-    let mut footer = ParquetMetaDataReader::decode_metadata(&whole[..bytes - 8])?.into_builder();
-    for mut group in footer.take_row_groups() {
-        ensure!(group.num_rows() >= 0, "its footer is damaged");
-        for chunk in group.columns_mut() {
-            // Some writers say so when there is no dictionary. The file's first bytes are never a page.
-            if chunk.dictionary_page_offset().is_some_and(|start| start <= 0) {
-                *chunk = chunk.clone().into_builder().set_dictionary_page_offset(None).build()?;
-            }
-            ensure!(chunk.data_page_offset() >= 0 && chunk.compressed_size() >= 0, "its footer is damaged");
-        }
-        footer = footer.add_row_group(group);
-    }
-    Ok((footer.build(), bytes as u64))
 }
 
 /// The values that need more than their Arrow type to be read right are refused within a nested column.

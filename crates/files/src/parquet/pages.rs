@@ -26,8 +26,8 @@ const HEADER_BYTES: u64 = 4 << 10;
 const LEAST_LOCAL_BYTES: u64 = 16 << 10;
 const LEAST_REQUEST_BYTES: u64 = 64 << 10;
 
-/// Smaller than a page's header, with room for three numbers of five bytes and their tags.
-const SIZES_BYTES: usize = 18;
+/// A page's header begins with its kind and its size, which take up to five bytes and a tag each.
+const SIZES_BYTES: usize = 12;
 
 #[derive(Clone)]
 pub struct Pages(Arc<Shared>);
@@ -91,7 +91,7 @@ impl Pages {
         self.0.failure.lock().take().unwrap_or_else(|| error.into())
     }
 
-    fn fail(&self, error: impl Into<anyhow::Error>) -> ParquetError {
+    pub fn fail(&self, error: impl Into<anyhow::Error>) -> ParquetError {
         ParquetError::General(self.0.failure.lock().insert(error.into()).to_string())
     }
 
@@ -118,7 +118,7 @@ impl Pages {
     /// The library allocates whatever a page's header says, so the node is asked for room first.
     fn admit_page(&self, start: u64) -> ParquetResult<()> {
         const DICTIONARY_PAGE: usize = 2;
-        let mut header = self.from(start, SIZES_BYTES)?;
+        let mut header = &self.from(start, SIZES_BYTES)?[..];
         let sizes = next_number(&mut header).zip(next_number(&mut header));
         let (kind, bytes) = sizes.ok_or_else(|| ParquetError::General("a page's header is damaged".into()))?;
         memory::check_room(if kind == DICTIONARY_PAGE { 2 * bytes } else { bytes })
@@ -131,18 +131,10 @@ impl Pages {
 }
 
 /// The next field of a struct in Thrift's compact form, if it is an i32 that is not negative.
-fn next_number(bytes: &mut Bytes) -> Option<usize> {
+fn next_number(bytes: &mut &[u8]) -> Option<usize> {
     const NEXT_FIELD_IS_I32: u8 = 0x15;
-    bytes.try_get_u8().ok().filter(|&tag| tag == NEXT_FIELD_IS_I32)?;
-    let mut zigzag = 0;
-    for shift in (0..35).step_by(7) {
-        let byte = bytes.try_get_u8().ok()?;
-        zigzag |= usize::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return zigzag.is_multiple_of(2).then_some(zigzag / 2);
-        }
-    }
-    None
+    bytes.split_off_first().filter(|&&tag| tag == NEXT_FIELD_IS_I32)?;
+    u32::try_from(super::footer::signed_varint(bytes)?).ok().map(|number| number as usize)
 }
 
 impl Length for Pages {

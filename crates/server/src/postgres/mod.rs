@@ -1,6 +1,7 @@
 //! The PostgreSQL protocol, version 3.0. pgwire reads and writes the messages; the conversation is ours, because it
 //! must bound what a client can make a node hold, and notice a client that leaves while its query runs.
 
+mod ahead;
 mod connection;
 mod copy;
 mod extended;

@@ -11,7 +11,7 @@ use pgwire::messages::{
 };
 use session::Held;
 
-use super::wire::Wire;
+use super::{ahead, wire::Wire};
 
 /// A place in a result.
 pub struct Cursor {
@@ -55,6 +55,13 @@ impl Cursor {
             let encode = |columns: &[ColumnWriter], row, out: &mut Vec<u8>| data_row(columns, formats, row, out);
             send_batch(wire, batch, &self.types, self.time_zone, encode).await?;
             sent += rows as u64;
+            if limit.is_none() && sent >= ahead::LEAST_ROWS && ahead::suits(&self.types) {
+                let (types, formats, time_zone) = (self.types.clone(), self.formats.clone(), self.time_zone);
+                let encode = move |batch| {
+                    ahead::by_rows(&batch, &types, time_zone, |columns, row, out| data_row(columns, &formats, row, out))
+                };
+                sent += Box::pin(ahead::send(wire, &mut self.batches, encode)).await?;
+            }
         }
         wire.send(PortalSuspended::new())
     }
