@@ -210,6 +210,8 @@ def test_an_object_that_changes_during_a_load_fails_it(cluster: Cluster, store: 
         declare(cluster, "changing", through["AWS_ENDPOINT_URL"])
         assert "a.parquet: the file has changed" in failure(cluster, "COPY changing FROM 's3://lake/changing/'")
     assert rows(cluster, "SELECT count(*) FROM changing") == [(0,)]
+    # No node is blamed for it.
+    assert rows(cluster, "SELECT attempts FROM shardline.queries WHERE query LIKE 'COPY changing%'") == [(1,)]
 
 
 def test_a_node_uses_only_the_declared_address_and_keys_and_shows_none(cluster: Cluster, store: Store) -> None:

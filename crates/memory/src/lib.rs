@@ -12,6 +12,7 @@ mod descriptors;
 mod disk_space;
 mod file_calls;
 mod governor;
+mod hot_cache;
 mod in_place;
 mod loan;
 mod long_steps;
@@ -31,6 +32,7 @@ pub use file_calls::{
     FileCalls, file_call, oldest_sync, read_at_or_stop, set_disk_hangs, sync_call, use_helper_for_files,
 };
 pub use governor::{Account, Governor, Reservation};
+pub use hot_cache::HotCache;
 pub use in_place::check_in_place;
 pub use loan::Loan;
 pub use long_steps::trace_steps_over;
@@ -82,13 +84,18 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
 
 /// The bytes that keeping `batch` keeps alive: all of every buffer that it points into, each counted once.
 pub fn held_bytes(batch: &RecordBatch) -> usize {
+    buffers_bytes(batch.columns()) + (batch.num_columns() + 1) * ARRAY_BYTES
+}
+
+/// As `held_bytes`, without what the arrays themselves take.
+pub fn buffers_bytes(arrays: &[ArrayRef]) -> usize {
     let mut buffers = Vec::new();
-    let entries = batch.columns().iter().filter_map(|array| Some(array.as_any_dictionary_opt()?.values()));
-    for data in batch.columns().iter().chain(entries).map(Array::to_data) {
+    let entries = arrays.iter().filter_map(|array| Some(array.as_any_dictionary_opt()?.values()));
+    for data in arrays.iter().chain(entries).map(Array::to_data) {
         let all = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));
         buffers.extend(all.map(|buffer| (buffer.data_ptr(), buffer.capacity().max(buffer.len()))));
     }
     buffers.sort_unstable();
     buffers.dedup_by_key(|(start, _)| *start);
-    buffers.iter().map(|(_, bytes)| bytes).sum::<usize>() + (batch.num_columns() + 1) * ARRAY_BYTES
+    buffers.iter().map(|(_, bytes)| bytes).sum()
 }

@@ -115,6 +115,7 @@ fn passing(condition: &Condition, arrays: &[ArrayRef], rows: usize) -> Result<Bo
     let batch = &form::batch(&condition.schema, arrays.into(), rows)?;
     Ok(match &condition.check {
         Check::Expr(compiled) => compiled.select(batch)?.values().clone(),
+        Check::Ids(filter) => filter.passes(batch),
         Check::RuntimeFilter(filter, _) => filter(batch.columns()),
     })
 }

@@ -80,6 +80,7 @@ impl Cluster {
             later_replicas: Vec::new(),
             class: Class::Heavy,
             write,
+            inline_bytes: 0,
             explain: false,
             memory_kib: None,
             seconds_left: 30,

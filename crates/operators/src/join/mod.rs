@@ -10,6 +10,7 @@ mod codes;
 mod columns;
 mod filter;
 mod index;
+mod linking;
 mod probe;
 mod search;
 mod shape;
@@ -23,7 +24,7 @@ use std::sync::{
 
 use arrow::array::RecordBatch;
 use async_stream::try_stream;
-pub use filter::{ProbeFilter, RuntimeFilter};
+pub use filter::{Keys, ProbeFilter, RuntimeFilter};
 use futures::{FutureExt, StreamExt};
 use model::{
     Batches, Result, Type,
