@@ -5,7 +5,6 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from record import Record, now
@@ -18,14 +17,6 @@ def anonymous_bytes(pid):
     return int(found[1]) * 1024 if found else 0
 
 
-def clerks_bytes(pid):
-    """The child that answers queries on the catalog lives on the node's budget."""
-    with suppress(OSError):
-        children = [child for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
-        return sum(anonymous_bytes(child) for child in children if b"\0clerk" in Path(f"/proc/{child}/cmdline").read_bytes())
-    return 0
-
-
 def watch(process, node, budget_bytes, record):
     """Returns when the process has ended. Each new peak is recorded at once, since the watcher may lose power too."""
     peak = 0
@@ -34,8 +25,6 @@ def watch(process, node, budget_bytes, record):
             used = anonymous_bytes(process.pid)
         except OSError:
             continue
-        if used > min(peak, budget_bytes // 2):  # Looking for children is slow, and a clerk may have far less than half.
-            used += clerks_bytes(process.pid)
         if used > peak:
             peak = used
             record.add("memory", node=node, at=now(), bytes=used, budget_bytes=budget_bytes)

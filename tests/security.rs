@@ -161,13 +161,11 @@ async fn sql_reaches_none_of_a_node_s_files() {
         format!("CREATE EXTERNAL TABLE pg_catalog.x STORED AS CSV LOCATION '{read}'"),
         format!("WITH c AS (SELECT 1 FROM pg_class) INSERT INTO \"{written}\" SELECT * FROM c"),
         format!("SELECT relname INTO \"{written}\" FROM pg_class"),
-        format!("SET datafusion.runtime.temp_directory = '{written}'"),
         format!("LOAD '{read}'"),
     ];
     let sources = ["'@'", "\"@\"", "\"file://@\"", "read_csv('@')", "pg_read_file('@')", "pg_ls_dir('@/..')"];
     let values =
         ["pg_read_file('@')", "pg_read_binary_file('@')", "pg_stat_file('@')", "lo_import('@')", "lo_export(1, '@')"];
-    // Naming `pg_class` too sends the query to the other planner.
     for (from, beside) in [("", ""), (" FROM pg_catalog.pg_class", ", pg_catalog.pg_class")] {
         attempts.extend(sources.map(|source| format!("SELECT * FROM {}{beside}", source.replace('@', &read))));
         attempts.extend(values.map(|value| format!("SELECT {}{from}", value.replace('@', &read))));

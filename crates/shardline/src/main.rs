@@ -5,12 +5,15 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
 mod allocator;
+mod arenas;
 mod bench;
 mod cgroup;
 mod cluster;
 mod demo;
 mod fuzz;
 mod hostile;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod huge_code;
 mod logging;
 mod long_turns;
 mod machine;
@@ -70,10 +73,6 @@ enum Command {
     Fuzz(fuzz::Arguments),
     /// Print the versions of the formats that this build reads and writes, to plan an upgrade
     Formats,
-    /// What a node starts to answer queries on pg_catalog
-    #[cfg(feature = "pg-catalog")]
-    #[command(name = introspection::SUBCOMMAND, hide = true)]
-    Clerk { memory_bytes: u64 },
 }
 
 /// What a shell reports of a command that SIGPIPE has ended.
@@ -105,8 +104,6 @@ fn run() -> ExitCode {
         Command::Bench { other: None, arguments } => bench::run(*arguments),
         Command::Bench { other: Some(regret::Command::Regret(arguments)), .. } => regret::run(arguments),
         Command::Fuzz(arguments) => fuzz::run(arguments),
-        #[cfg(feature = "pg-catalog")]
-        Command::Clerk { memory_bytes } => introspection::serve(memory_bytes).map_err(Into::into),
         Command::Node(arguments) => node::run(*arguments),
         Command::Load(arguments) => arguments.run(),
         Command::Export(arguments) => arguments.run(),

@@ -22,7 +22,7 @@ pub async fn serve(node: Arc<ExecutorState>, channel: Channel) {
         reply = reply(&node, call) => reply.map_err(|error| own_up(node.catalog.me(), error)),
     };
     // If the caller is gone there is nobody to tell.
-    let _ = sender.send_last(model::encode(&reply)).await;
+    let _ = transport::writing_here(sender.send_last(model::encode(&reply))).await;
 }
 
 async fn reply(node: &Arc<ExecutorState>, call: Bytes) -> Result<Reply> {

@@ -10,6 +10,7 @@ mod order;
 mod scales;
 mod searches;
 mod select;
+mod sets;
 mod subquery;
 mod warehouse;
 
