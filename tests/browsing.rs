@@ -1,82 +1,59 @@
 //! Queries on the catalog: what they may not do, and what they may cost. `sql/catalog.slt` and `catalog_answers` have their answers.
 
-use std::fs;
-
 use futures::future::join_all;
-use nix::{
-    sys::signal::{Signal, kill},
-    unistd::Pid,
-};
 
 use crate::{
     gauge::{Gauge, MIB, anonymous_bytes},
-    harness::{Cluster, NodeEntry, eventually},
+    harness::{Cluster, eventually},
     memory::{REFERENCE, list, numbers},
 };
 
 const TABLES: &str = "SELECT count(*) FROM information_schema.tables";
-const ENDLESS: &str = "SELECT count(*) FROM pg_proc a, pg_proc b, pg_proc c WHERE a.oid + b.oid < c.oid";
+const ENDLESS: &str = "SELECT count(*) FROM pg_proc a, pg_proc b, pg_proc c, pg_proc d WHERE md5(concat(a.oid, b.oid, c.oid, d.oid)) = ''";
 
-/// The node's children. Between vfork and exec a child shows its parent's memory and command line, and is left out.
-fn clerks(node: &NodeEntry) -> Vec<NodeEntry> {
-    let threads = fs::read_dir(format!("/proc/{}/task", node.pid)).unwrap().flatten();
-    let lists: Vec<_> = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
-    let command = |pid: i32| fs::read(format!("/proc/{pid}/cmdline")).ok();
-    let pids = lists.iter().flat_map(|list| list.split_whitespace()).map(|pid| pid.parse().unwrap());
-    pids.filter(|&pid| command(pid) != command(node.pid)).map(|pid| NodeEntry { pid, ..node.clone() }).collect()
+#[tokio::test]
+async fn a_greedy_query_fails_alone_or_spills() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
+    for (query, state) in [
+        ("SELECT length(repeat(nspname, 100000000)) FROM pg_namespace", "54000"),
+        ("SELECT array_agg(a.proname || b.proname || c.proname) FROM pg_proc a, pg_proc b, pg_proc c", "53200"),
+    ] {
+        assert_eq!(client.state(query).await, state, "{query}");
+        assert_eq!(client.row(TABLES).await, "0");
+    }
+    let pairs = "SELECT count(DISTINCT repeat(a.oid || ' ' || b.oid || ',', 40)) = count(*) FROM pg_proc a, pg_proc b";
+    assert_eq!(client.row(pairs).await, "t");
+    gauge.assert_within(128);
 }
 
 #[tokio::test]
-async fn a_greedy_query_fails_alone_and_the_clerk_stays_within_its_memory() {
+async fn a_crowd_browses_within_the_budget() {
     let cluster = Cluster::start_with(1, REFERENCE).await;
-    let (gauge, client, node) = (Gauge::start(&cluster), cluster.connect(1).await, cluster.node(1));
-    let doubling = list(24, ", ", |at| format!("w{} AS (SELECT * FROM w{at} UNION ALL SELECT * FROM w{at})", at + 1));
-    let greedy = [
-        "SELECT length(repeat(nspname, 3000000)) FROM pg_namespace".into(),
-        "SELECT array_agg(a.proname || b.proname) FROM pg_proc a, pg_proc b".into(),
-        "SELECT a.proname, b.prosrc FROM pg_proc a, pg_proc b ORDER BY 2, 1".into(),
-        "SELECT max(n) FROM pg_namespace, generate_series(1, 1000000000) n".into(),
-        format!(
-            "WITH w0 AS (SELECT oid FROM pg_type), {doubling} SELECT oid FROM w24 a JOIN w24 b USING (oid) ORDER BY 1"
-        ),
-    ];
-    let asking = async {
-        assert_eq!(client.state("SELECT length(repeat(nspname, 100000000)) FROM pg_namespace").await, "54000");
-        for query in &greedy {
-            assert_eq!(client.state(query).await, "53200", "{query}");
-            assert_eq!(client.row(TABLES).await, "0");
-        }
-    };
-    let mut peak_bytes = 0;
-    let watching = async {
-        loop {
-            peak_bytes = peak_bytes.max(clerks(&node).iter().map(anonymous_bytes).sum());
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
-        }
-    };
-    tokio::select! { () = asking => {}, () = watching => {} }
-    assert!((MIB..=24 * MIB).contains(&peak_bytes), "the clerk held {peak_bytes} bytes");
-    gauge.assert_within(128 - 24);
-}
-
-#[tokio::test]
-async fn a_crowd_shares_one_clerk_which_then_ends() {
-    let cluster = Cluster::start_with(1, REFERENCE).await;
-    let (gauge, node) = (Gauge::start(&cluster), cluster.node(1));
+    let gauge = Gauge::start(&cluster);
     cluster.connect(1).await.run("CREATE TABLE t (k int)").await;
-    assert!(clerks(&node).is_empty());
     let clients = join_all((0..300).map(|_| cluster.connect(1))).await;
-    join_all(clients.iter().map(async |client| {
-        assert_eq!(client.row("SELECT relname FROM pg_class").await, "t");
-        assert!(clerks(&node).len() <= 1);
-    }))
-    .await;
+    join_all(clients.iter().map(async |client| assert_eq!(client.row("SELECT relname FROM pg_class").await, "t")))
+        .await;
     gauge.assert_within(128 - 24);
-    eventually("the clerk ends", async || clerks(&node).is_empty()).await;
 }
 
 #[tokio::test]
-async fn queries_that_fill_the_pool_make_room_for_the_clerk() {
+async fn a_small_node_describes_sixty_thousand_columns() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
+    let columns = list(1000, ", ", |at| format!("a_column_{at} varchar(20)"));
+    for table in 0..60 {
+        client.run(&format!("CREATE TABLE t{table} ({columns})")).await;
+    }
+    let described = "SELECT count(DISTINCT table_name || column_name), sum(character_maximum_length), min(data_type)
+        FROM information_schema.columns";
+    assert_eq!(client.row(described).await, "60000|1200000|character varying");
+    gauge.assert_within(128);
+}
+
+#[tokio::test]
+async fn queries_that_fill_the_pool_leave_room_for_browsing() {
     let cluster = Cluster::start_with(1, REFERENCE).await;
     let (client, node) = (numbers(&cluster, 100_000).await, cluster.node(1));
     let heavy = "SELECT count(*) FROM (SELECT max(repeat(s, 60)) AS m FROM t GROUP BY i) g WHERE m <> ''";
@@ -95,37 +72,32 @@ async fn queries_that_fill_the_pool_make_room_for_the_clerk() {
 }
 
 #[tokio::test]
-async fn a_timeout_or_a_dead_clerk_costs_only_the_statement() {
+async fn a_timeout_costs_only_the_statement() {
     let cluster = Cluster::start_with(1, REFERENCE).await;
-    let (client, node) = (cluster.connect(1).await, cluster.node(1));
+    let client = cluster.connect(1).await;
     assert_eq!(client.state(&format!("BEGIN; SET LOCAL statement_timeout = 200; {ENDLESS}")).await, "57014");
     client.run("ROLLBACK").await;
-    eventually("the clerk ends", async || clerks(&node).is_empty()).await;
-    let killing = async {
-        eventually("a clerk starts", async || !clerks(&node).is_empty()).await;
-        kill(Pid::from_raw(clerks(&node)[0].pid), Signal::SIGKILL).unwrap();
-    };
-    assert_eq!(tokio::join!(client.state(ENDLESS), killing).0, "XX000");
     assert_eq!(client.row(TABLES).await, "0");
 }
 
 #[tokio::test]
-async fn the_clerk_sees_no_rows_no_files_and_changes_nothing() {
+async fn the_catalog_joins_with_tables_and_cannot_be_changed() {
     let cluster = Cluster::start(2).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t (k int); CREATE TABLE pg_x (k int); INSERT INTO pg_x VALUES (7)").await;
-    assert_eq!(client.row("SELECT k FROM pg_x").await, "7");
+    client.run("INSERT INTO t SELECT relnatts FROM pg_class; CREATE VIEW v AS SELECT relname FROM pg_class").await;
+    assert_eq!(
+        client.row("SELECT count(*), (SELECT max(k) FROM pg_x) FROM t JOIN pg_class ON relnatts = k").await,
+        "6|7"
+    );
+    assert_eq!(client.row("SELECT count(*) FROM shardline.tables, information_schema.tables").await, "6");
     for (statement, state) in [
-        ("SELECT * FROM t, pg_class", "0A000"),
-        ("SELECT (SELECT max(k) FROM pg_x) FROM pg_class", "0A000"),
-        ("SELECT * FROM shardline.tables, information_schema.tables", "0A000"),
-        ("INSERT INTO t SELECT relpages FROM pg_class", "0A000"),
-        ("CREATE VIEW v AS SELECT relname FROM pg_class", "0A000"),
         ("DELETE FROM pg_catalog.pg_class", "42501"),
-        ("SELECT * FROM pg_class, \"/etc/passwd\"", "42P01"),
-        ("SELECT * FROM pg_class, read_csv('/etc/passwd')", "0A000"),
-        ("SELECT relkind FROM pg_class EXCEPT ALL SELECT 'r'", "0A000"),
-        ("SELECT relname INTO copied FROM pg_class", "0A000"),
+        ("UPDATE pg_class SET relname = 'x'", "42501"),
+        ("DROP TABLE pg_class", "42501"),
+        ("DROP VIEW information_schema.tables", "42501"),
+        ("SELECT _look_up('setting', 'timezone')", "42883"),
+        ("CREATE TABLE names AS SELECT oid::regclass FROM pg_class", "0A000"),
     ] {
         assert_eq!(client.state(statement).await, state, "{statement}");
     }
@@ -133,4 +105,9 @@ async fn the_clerk_sees_no_rows_no_files_and_changes_nothing() {
     let listed = client.rows(oids).await;
     assert!(listed[0].ends_with("|pg_x|1"), "{listed:?}");
     assert_eq!(cluster.connect(2).await.rows(oids).await, listed);
+
+    // A user's table hides the catalog's from new statements, but not from any view.
+    client.run("CREATE TABLE pg_class (k int)").await;
+    let counts = format!("SELECT count(*), (SELECT count(*) FROM v), ({TABLES}) FROM pg_class");
+    assert_eq!(client.row(&counts).await, "0|4|4");
 }

@@ -9,6 +9,7 @@ use catalog::{Class, Snapshot, Ticket};
 use executor::Finished;
 use health::Monitor;
 use model::{Error, NodeId, Result, SqlState};
+use planner::Technique;
 use timeouts::{Deadline, LEAST_TIME_FOR_COMMIT, STARVED_GIVES_UP_AFTER};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,6 +25,7 @@ const PLAN_KEPT: Duration = Duration::from_millis(20);
 
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
+        let _pins = if let Work::Query(query, _) = &work { self.pin_changes(query).await? } else { Vec::new() };
         // A replica that is made while the statement waits for a shard has had nobody to get the files from.
         let latest = self.scope.node.catalog.latest();
         self.use_later_replicas(&latest, &self.scope.node.catalog.silent());
@@ -53,6 +55,9 @@ impl Run {
                         (retries.conditions(), clocks.attempt.outside_queue(), Deadline::current());
                     deadline.set_left(retries.failover.after_move(&conditions, ran_for, deadline.left()));
                     clocks.attempt.restart();
+                }
+                Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
+                    self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;
