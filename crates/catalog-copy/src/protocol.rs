@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
 use catalog_state::{
-    IntentId, SegmentId,
+    IntentId, SegmentId, Wanted,
     segment::ManifestId,
     state::{Command, Intents, feed::Position},
 };
@@ -21,9 +21,9 @@ pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 /// Every request may be sent twice. At worst that wastes an id.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
-    /// To the leader, for `Pinned`. It is the one call that a short query makes. With the number of tickets that the
-    /// node still has on loan, it asks for another.
-    Pin { loans: Option<usize> },
+    /// To the leader, for `Pinned`. It is the one call that a short query makes. Statements that begin together
+    /// share it, and each wants a ticket on loan. The node still uses `loans_in_use` of its earlier ones.
+    Pin { statements: usize, loans_in_use: usize },
     /// To the leader, for the command's outcome.
     Propose(Command),
     /// To the leader.
@@ -62,6 +62,10 @@ pub enum Request {
     After(HistoryMark, Box<Request>),
     /// To the leader, which refuses it if the snapshot or the intent has been given up.
     CheckLeases { version: Version, intent: Option<IntentId> },
+    /// To any voter, for a `Page` of inlined commits.
+    Inlined(Wanted),
+    /// To any voter that has reached `through`, for a `Page` of the table's log.
+    Log { table: TableId, after: Version, through: Version },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,11 +80,11 @@ pub enum Answer {
     OtherHistory,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Pinned {
     pub mark: HistoryMark,
     pub verdicts: BTreeMap<NodeId, Verdict>,
-    pub ticket_lent: bool,
+    pub tickets_lent: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,7 +98,8 @@ impl Request {
     /// For a read that any voter can answer, the version that it must have reached.
     pub fn needed_version(&self) -> Option<Version> {
         match *self {
-            Self::Pull { through, .. } | Self::Deletions { through, .. } => Some(through),
+            Self::Pull { through, .. } | Self::Deletions { through, .. } | Self::Log { through, .. } => Some(through),
+            Self::Inlined(wanted) => Some(wanted.seen_at),
             Self::Segments { version, .. }
             | Self::Statistics { version, .. }
             | Self::Progress(version)
@@ -149,6 +154,8 @@ impl Request {
             | Self::Statistics { .. }
             | Self::Progress(_)
             | Self::Replication { .. }
+            | Self::Inlined(_)
+            | Self::Log { .. }
             | Self::Deletions { .. } => Service::Catalog,
         }
     }

@@ -80,6 +80,7 @@ impl Voter {
         self.office.lock().queue.open(self.tickets);
         tokio::select! {
             never = self.end_leases() => never,
+            never = self.hold_bookmarks(node) => never,
             never = self.announce_versions(node) => never,
             never = self.judge_nodes(node) => never,
             never = self.keep_voters(node) => never,
@@ -211,7 +212,7 @@ impl Voter {
                 }
             };
             stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, announce).await;
-            sleep(rest).await;
+            sleep(rest.max(node.follower.rest().unwrap_or_default())).await;
             let _ = changes.changed().await;
         }
     }

@@ -82,13 +82,25 @@ impl Run {
         stream::try_unfold((self.scope.node.clone(), spooled.read()), next).boxed()
     }
 
-    /// Makes the rows durable. Nobody sees them before the transaction commits.
-    pub(crate) async fn write(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
+    /// Makes the rows durable, or keeps them if they are few. Nobody sees them before the transaction commits.
+    pub(crate) async fn write(
+        &mut self,
+        query: Query,
+        table: Arc<Table>,
+        mut input: Option<Batches>,
+    ) -> Result<Written> {
         // Until a cluster has rows, its shards are laid out over the active nodes, and the last of those may be lost.
         if self.view.snapshot.shard_map().shards.is_empty() {
             return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no node can take rows: all are lost or being drained")
                 .with_hint("Start a node that is lost, or add one."));
         }
+        if let Some(written) = self.write_here(&query, &table, &mut input).await? {
+            return Ok(written);
+        }
+        Box::pin(self.write_by_plan(query, table, input)).await
+    }
+
+    async fn write_by_plan(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
         self.fetch_statistics(&query).await;
         let work = match input {
             Some(input) => Work::Load(query, Goal::Write(table), Replay::new(input, &self.account)),
@@ -154,6 +166,18 @@ impl Run {
         self.scope.tracker.waiting(wait, self.ticket.wait(class, can_pause)).await
     }
 
+    /// Keeps the earlier versions whose changes the query reads.
+    pub(crate) async fn pin_changes(&mut self, query: &Query) -> Result<Vec<catalog::Pin>> {
+        let (mut unvisited, mut pins) = (Vec::from_iter(query.shared.iter().chain([&query.root])), Vec::new());
+        while let Some(logical) = unvisited.pop() {
+            if let Logical::Scan { source: logical::Source::Changes(table, changes), .. } = logical {
+                pins.push(Box::pin(self.scope.node.shards.pin_changes(table, *changes)).await?);
+            }
+            unvisited.extend(logical.inputs());
+        }
+        Ok(pins)
+    }
+
     async fn fetch_statistics(&mut self, query: &Query) {
         self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables_read(query)).await
     }
@@ -172,11 +196,19 @@ pub fn tables_read(query: &Query) -> Vec<TableId> {
     let mut unvisited: Vec<_> = query.shared.iter().chain([&query.root]).collect();
     while let Some(logical) = unvisited.pop() {
         match logical {
-            Logical::Scan { source: logical::Source::Table(table), .. } if !tables.contains(&table.id) => {
+            Logical::Scan { source: logical::Source::Table(table) | logical::Source::Changes(table, _), .. }
+                if !tables.contains(&table.id) =>
+            {
                 tables.push(table.id)
             }
             _ => unvisited.extend(logical.inputs()),
         }
     }
     tables
+}
+
+/// In such a stage nodes have unequal shares, and wait for machines outside the cluster. So none is to blame for being late.
+pub(crate) fn uses_files(stage: &Stage) -> bool {
+    let reads = |plan: &Plan| matches!(plan.operator, Operator::Scan(Scan { source: Source::Files(_), .. }));
+    stage.operators().into_iter().any(reads) || stage.jobs.iter().any(|job| matches!(job.sink, Sink::Files(_)))
 }

@@ -6,10 +6,13 @@ use model::{
     Batches, Column, Expr, Result, ShardId, SplitId,
     plan::{Scan, Source},
 };
-use operators::ProbeFilter;
+use operators::{Keys, ProbeFilter};
 use shards::ScanRequest;
 
 use crate::participant::Participant;
+
+/// With more keys than this, a join on this node does as well with its runtime filter, and they are not worth sorting.
+const MOST_LOCAL_KEYS: usize = 2048;
 
 /// The rows of exactly these splits that pass the scan's filter, in at most one stream for each worker.
 ///
@@ -24,22 +27,29 @@ pub fn open(
     filters: &[ProbeFilter],
 ) -> impl Future<Output = Result<Vec<Batches>>> + use<> {
     let progress = participant.progress.add_scan(match scan.source {
-        Source::Table(table) => participant.snapshot.rows(table),
+        Source::Table(table) | Source::Changes(table, _) => participant.snapshot.rows(table),
         Source::Files(ref files) => files.estimated_rows,
     });
     let (participant, scan, delivered, filters) =
         (participant.clone(), scan.clone(), delivered.to_vec(), filters.to_vec());
     async move {
         let Participant { node, snapshot, account, .. } = &*participant;
-        let request = request(&scan.columns, scan.filter, &delivered, &filters)?.in_any_form();
+        let request = move |filter| request(&scan.columns, filter, &delivered, &filters).map(ScanRequest::in_any_form);
         let (streams, groups) = match scan.source {
             Source::Table(table) => {
                 let shards = splits.into_iter().map(ShardId::from).collect();
-                node.shards.scan(snapshot, table, request, shards, node.workers_per_operator, account).await?
+                node.shards
+                    .scan(snapshot, table, request(scan.filter)?, shards, node.workers_per_operator, account)
+                    .await?
+            }
+            Source::Changes(table, changes) => {
+                let (shards, request) = (splits.into_iter().map(ShardId::from), move || request(scan.filter.clone()));
+                let rows = node.shards.scan_changes(snapshot, (table, changes), request, shards.collect(), account);
+                return Ok(vec![rows.await?]);
             }
             Source::Files(files) => {
                 let location = snapshot.location(&files.location)?;
-                files::scan(files, location, &splits, request, node.workers_per_operator, account)?
+                files::scan(files, location, &splits, request(scan.filter)?, node.workers_per_operator, account)?
             }
         };
         progress.get_or_init(|| groups);
@@ -56,7 +66,19 @@ fn request(
 ) -> Result<ScanRequest> {
     let are_ours = |columns: &[Column]| columns.iter().all(|column| delivered.contains(column));
     let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(|it| are_ours(&it.columns()));
-    let runtime_filters =
-        filters.iter().rev().filter_map(ProbeFilter::runtime_filter).filter(|(key, _)| are_ours(key)).collect();
-    ScanRequest::new(read, &Expr::all([filter].into_iter().chain(conditions)), delivered, runtime_filters)
+    let runtime_filter = |filter: &ProbeFilter| filter.runtime_filter().filter(|(key, _)| are_ours(key));
+    let runtime_filters = filters.iter().rev().filter_map(runtime_filter).collect();
+    let mut request =
+        ScanRequest::new(read, &Expr::all([filter].into_iter().chain(conditions)), delivered, runtime_filters)?;
+    for filter in filters {
+        for Keys { column: key, values, .. } in filter.keys().into_iter().filter(|keys| are_ours(&[keys.column])) {
+            let must_drop = runtime_filter(filter).is_none();
+            if let Some(&(position, _)) = read.iter().find(|(_, column)| *column == key)
+                && (values.len() <= MOST_LOCAL_KEYS || filter.runtime_filter().is_none())
+            {
+                request.among(position, &values, must_drop);
+            }
+        }
+    }
+    Ok(request)
 }

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use model::{
     Assignment, Column, Distribution, Error, Expr, HeldId, NodeId, Result, Table, TableId,
     logical::JoinKind,
-    plan::{Exceptions, Exchange, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
+    plan::{Exceptions, Exchange, Fetch, Hop, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
 };
 
 use crate::{
@@ -83,6 +83,11 @@ impl Validator {
         Self { assignment, coordinator, goal: goal.clone(), tables, held: HashMap::new() }
     }
 
+    /// Takes over what the validator of earlier stages has proved of these held results.
+    pub fn inherit(&mut self, earlier: &Self, ids: &[HeldId]) {
+        self.held.extend(ids.iter().filter_map(|id| Some((*id, earlier.held.get(id)?.clone()))));
+    }
+
     pub fn check(&mut self, stage: &Stage) -> Result<()> {
         let results: Vec<_> = stage.jobs.iter().map(|job| self.job(job)).try_collect()?;
         for (job, rows) in stage.jobs.iter().zip(results) {
@@ -141,6 +146,7 @@ impl Validator {
         check_columns(plan)?;
         let keeps = match plan.operator {
             Operator::Exchange(ref exchange) => return self.exchange(plan, exchange, nodes, wanted),
+            Operator::Fetch(ref fetch) => return self.fetch(plan, fetch, nodes, wanted),
             Operator::Limit { offset, count } => count.map(|count| count.saturating_add(offset)),
             Operator::Sort { count, .. } => count,
             _ => None,
@@ -212,14 +218,14 @@ impl Validator {
             Operator::Sort { count, .. } | Operator::Limit { offset: 0, count } => {
                 !replicated && wanted.is_some_and(|wanted| count.is_none_or(|count| count >= wanted))
             }
-            Operator::Limit { .. } | Operator::Exchange(_) => false,
+            Operator::Limit { .. } | Operator::Exchange(_) | Operator::Fetch(_) => false,
         };
         is_right.then_some(rows)
     }
 
     fn scan(&self, scan: &Scan) -> Option<Rows> {
         let table = match &scan.source {
-            Source::Table(table) => table,
+            Source::Table(table) | Source::Changes(table, _) => table,
             Source::Files(files) => {
                 return scan.splits.is_none().then(|| Rows::on(files.readers(&self.assignment), &[]));
             }
@@ -256,6 +262,26 @@ impl Validator {
         }
     }
 
+    /// Its input must be right with each shard on a node of its own, since any replicas may run it.
+    fn fetch(&self, plan: &Plan, fetch: &Fetch, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
+        let input = &plan.inputs[0];
+        require(nodes == [self.coordinator] && input.columns == plan.columns, "a fetch is out of place")?;
+        let mut needs_its_node = false;
+        input.walk(&mut |it| {
+            use Operator::*;
+            needs_its_node |= matches!(it.operator, Exchange(_) | Fetch(_) | Held { .. } | Input | Stamp(_));
+        });
+        require(!needs_its_node, "a fetch has an input that not every replica can run")?;
+        let (assignment, goal) = (Arc::new(self.assignment.with_a_node_for_each_shard()), self.goal.clone());
+        let by_shard = Self { assignment, goal, tables: self.tables.clone(), held: HashMap::new(), ..*self };
+        let listed = fetch.splits.as_ref().map(|splits| splits.iter().map(|split| NodeId(split.0)).collect_vec());
+        let rows = by_shard.fragment(input, listed.as_deref().unwrap_or(by_shard.assignment.owners()), wanted)?;
+        let tells = |(ours, part): (&Vec<Column>, &Part)| ours.iter().all(|&it| part.iter().any(|own| own.0 == it));
+        let is_routed_right = fetch.key.len() == rows.key.len() && fetch.key.iter().zip(&rows.key).all(tells);
+        require(fetch.key.is_empty() || is_routed_right, "a fetch would look for keys in the wrong shards")?;
+        Ok(Rows::on([self.coordinator], &[]))
+    }
+
     fn exchange(&self, plan: &Plan, exchange: &Exchange, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
         let input = &plan.inputs[0];
         require(exchange.receivers.resolve(&self.assignment) == nodes, "an exchange's receivers are not its readers")?;
@@ -276,12 +302,18 @@ impl Validator {
             (Route::ToShards(key), _) => Rows::on(self.assignment.owners().iter().copied(), key),
             (Route::Spread(key), _) => Rows { spread: Some(nodes.to_vec()), ..Rows::on(nodes.iter().copied(), key) },
         };
-        let Exceptions { nulls_stay, hot, holders_read } = &exchange.exceptions;
+        let Exceptions { nulls_stay, hot, holders_read, hop } = &exchange.exceptions;
         require(!rows.key.is_empty() || !nulls_stay && *hot == Hot::None, "exceptions without a key")?;
         let goes_to_all = matches!(exchange.route, Route::Gather | Route::Broadcast);
         require(!holders_read || goes_to_all && self.is_read_from_shards(input), "holders could read other rows")?;
         if let Hot::Stay(hashes) | Hot::Copied(hashes) = hot {
             require(hashes.is_sorted(), "hot keys are not in order")?;
+        }
+        if let Hop::First { width } = hop {
+            let drops_none = matches!(exchange.route, Route::Spread(_)) || nodes == self.assignment.owners();
+            let moves_each_once = !rows.key.is_empty() && drops_none && !matches!(hot, Hot::Copied(_));
+            require(moves_each_once && *width > 0, "the first hop of a grid could lose or double rows")?;
+            return Ok(Rows::on(nodes.iter().copied(), &[]));
         }
         // Rows that stay may be on any receiver.
         rows.homes.iter_mut().filter(|_| *nulls_stay || *hot != Hot::None).for_each(|homes| homes.extend(nodes));
@@ -392,7 +424,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
         }
         &Operator::Exchange(Exchange { route: Route::ToNode(stamp), .. }) => (vec![stamp], and(vec![])),
         &Operator::Stamp(stamp) => (vec![], and(vec![stamp])),
-        Operator::Exchange(_) | Operator::Limit { .. } => (vec![], and(vec![])),
+        Operator::Exchange(_) | Operator::Fetch(_) | Operator::Limit { .. } => (vec![], and(vec![])),
         Operator::Filter(condition) => (condition.columns(), and(vec![])),
         Operator::Map(exprs) => {
             (exprs.iter().flat_map(|it| Expr::columns(&it.1)).collect(), and(exprs.iter().map(|it| it.0).collect()))

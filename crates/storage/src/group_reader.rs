@@ -39,10 +39,12 @@ impl<'a> GroupReader<'a> {
         }
         let mut open = Vec::new();
         for condition in &request.conditions {
-            match condition
-                .test
-                .holds(&|position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds))
-            {
+            let bounds = |position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds);
+            let holds = match &condition.check {
+                Check::Ids(filter) => filter.holds(file, group),
+                _ => condition.test.holds(&bounds),
+            };
+            match holds {
                 Holds::Never => return Ok(None),
                 Holds::Perhaps => open.push((condition, None)),
                 Holds::Always => {}
@@ -106,6 +108,10 @@ impl<'a> GroupReader<'a> {
         let all = Selection::new(selection.range.clone(), None);
         let on_all_rows = |passed: BooleanBuffer| selection.mask.as_ref().map_or(passed.clone(), |mask| mask & &passed);
 
+        if let (Check::Ids(filter), model::SegmentKind::Loaded) = (&condition.check, self.file.kind) {
+            let position = self.group.first_row + selection.range.start as u64;
+            return Ok(on_all_rows(filter.passes_run(self.file, position, all.rows)));
+        }
         if let (Check::Expr(compiled), &[input], false) = (&condition.check, &condition.inputs[..], condition.guarded)
             && let Some(chunk) = &mut self.chunks[input]
             && let Some(dictionary) = chunk.dictionary_of_all_rows(source)?
@@ -125,6 +131,7 @@ impl<'a> GroupReader<'a> {
         let batch = self.batch(&condition.inputs, &condition.schema, rows, source)?;
         let passed = match &condition.check {
             Check::Expr(compiled) => compiled.select(&batch)?.values().clone(),
+            Check::Ids(filter) => filter.passes(&batch),
             Check::RuntimeFilter(runtime_filter, backoff) => {
                 let passed = runtime_filter(batch.columns());
                 backoff.judge(rows.rows, passed.count_set_bits());
@@ -169,7 +176,7 @@ impl<'a> GroupReader<'a> {
     }
 }
 
-fn mask_of(rows: usize, set: impl Iterator<Item = u32>) -> BooleanBuffer {
+pub(crate) fn mask_of(rows: usize, set: impl Iterator<Item = u32>) -> BooleanBuffer {
     let mut mask = BooleanBufferBuilder::new(rows);
     mask.append_n(rows, false);
     set.for_each(|row| mask.set_bit(row as usize, true));
@@ -177,7 +184,7 @@ fn mask_of(rows: usize, set: impl Iterator<Item = u32>) -> BooleanBuffer {
 }
 
 /// Where the group stores the column at this position in the table, or the part of the id that comes after them.
-fn chunk<'a>(file: &SegmentFile, group: &'a Group, position: usize) -> Option<&'a Chunk> {
+pub(crate) fn chunk<'a>(file: &SegmentFile, group: &'a Group, position: usize) -> Option<&'a Chunk> {
     let (own, ids) = group.chunks.split_at(file.own_columns(group.chunks.len()));
     position.checked_sub(file.table_columns).map_or(own.get(position), |part| ids.get(part))
 }

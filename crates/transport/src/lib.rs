@@ -35,6 +35,7 @@ mod tests;
 mod ticks;
 mod tls;
 mod version;
+mod writer;
 
 pub use carrier::{Carrier, Delivery};
 pub use channel::{Channel, Receiver, Sender};
@@ -47,6 +48,7 @@ pub use pipe::Pipe;
 pub use proof::Secret;
 pub use tls::crypto_provider;
 pub use version::WIRE;
+pub use writer::{never_write_on_this_thread, writing_here};
 
 use model::NodeId;
 
@@ -73,10 +75,12 @@ pub enum Service {
     Tickets,
     /// The transport's own: it carries connections between two other nodes whose link is lost.
     Relay,
+    /// The calls by which a selective query fetches its rows.
+    Fetch,
 }
 
 impl Service {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Raft,
         Self::Catalog,
         Self::Join,
@@ -86,6 +90,7 @@ impl Service {
         Self::History,
         Self::Tickets,
         Self::Relay,
+        Self::Fetch,
     ];
 
     fn is_urgent(self) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{BooleanArray, RecordBatch},
+    array::{AsArray, BooleanArray, RecordBatch},
     buffer::NullBuffer,
     compute::filter_record_batch,
 };
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::{
     ProbeFilter, Spilled, Task,
     codes::KeyRanges,
-    columns::admitted,
+    columns::{admitted, have_same_entries},
     index::index_bytes,
     search::Paths,
     shape::Shape,
@@ -41,6 +41,9 @@ const LEAST_KEPT_DIVISOR: usize = 4;
 /// So few rows with NULL keys are not worth copying the others to be rid of. The index passes over them.
 const FEW_NULLS_ONE_IN: usize = 8;
 
+/// A table is made by several workers if each gets so many rows, which is about a millisecond's work.
+const BATCHES_WORTH_A_WORKER: usize = 16;
+
 #[derive(Clone)]
 pub struct Built {
     pub table: Arc<Table>,
@@ -63,7 +66,9 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
     };
     let hopeful = |stream: Batches| {
         let task = task.clone();
-        stream.map(move |batch| without_hopeless_rows(&task.shape, admitted(&task.shape, batch?))).boxed()
+        stream
+            .map(move |batch| without_hopeless_rows(&task.shape, admitted(&task.shape, batch?, &task.limits.account)))
+            .boxed()
     };
 
     let mut input = merge(streams.into_iter().map(hopeful).map(split).collect());
@@ -96,7 +101,8 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
         let (probe, build_rows) = (Spiller::new(&task, &shape.probe, spiller.spilled()), spiller.partitions.rows());
         Arc::new(Spilled { build: spiller, probe, build_rows: build_rows + resident.rows, next_to_join: 0.into() })
     });
-    let table = Arc::new(resident.into_table(shape).await?);
+    let workers = (limits.workers / sharers).min(resident.rows / (BATCHES_WORTH_A_WORKER * limits.batch_rows));
+    let table = Arc::new(resident.into_table(shape, workers).await?);
     if spilled.is_none() {
         filter.publish_runtime_filter(shape, &table);
     }
@@ -149,9 +155,14 @@ impl Resident {
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         if batch.num_rows() > 0 {
+            // Entries that the batch before it has too are counted already.
+            let earlier = self.batches.last().map(RecordBatch::columns).unwrap_or_default();
+            let counted =
+                batch.columns().iter().zip(earlier).filter(|(array, earlier)| have_same_entries(array, earlier));
+            let counted: Vec<_> = counted.map(|(array, _)| array.as_any_dictionary().values().clone()).collect();
             let batch = compact(batch)?;
             self.rows += batch.num_rows();
-            self.held_bytes += memory::held_bytes(&batch);
+            self.held_bytes += memory::held_bytes(&batch) - memory::buffers_bytes(&counted);
             self.copied_bytes += copied_bytes(&self.keys, &batch);
             self.search_bytes += self.paths.as_ref().map_or(0, |paths| paths.index_bytes(&batch));
             for (bytes, array) in self.column_bytes.iter_mut().zip(batch.columns()) {
@@ -188,8 +199,8 @@ impl Resident {
             + largest_column_bytes.max(self.copied_bytes + self.search_bytes + index_bytes(self.rows, &self.ranges))
     }
 
-    pub async fn into_table(mut self, shape: &Shape) -> Result<Table> {
+    pub async fn into_table(mut self, shape: &Shape, workers: usize) -> Result<Table> {
         self.budget.resize(self.peak_bytes());
-        Table::new(shape, self.batches, &self.ranges, self.search_bytes, self.budget).await
+        Table::new(shape, self.batches, &self.ranges, self.search_bytes, workers, self.budget).await
     }
 }

@@ -2,13 +2,14 @@
 
 pub mod held;
 pub mod learned;
+mod recursion;
 pub mod sample;
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Assignment, Column, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Table, Type,
+    Assignment, Column, Error, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Table, Type,
     logical::{Logical, Names, Query, Source},
     plan::{Exchange, Job, Join, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
@@ -16,10 +17,11 @@ use model::{
 use self::{
     held::{Knowledge, Pending},
     learned::Learned,
+    recursion::Parts,
     sample::Sample,
 };
 use crate::{
-    Context, Forecast, Goal, Outline, Technique, Techniques,
+    Context, Forecast, Goal, JoinStrategy, Outline, Technique, Techniques,
     costing::common::CommonValues,
     prepare::{
         conditions::any,
@@ -34,7 +36,10 @@ use crate::{
         Search, Spare,
         candidate::{Candidate, Choices, Origin, Step},
     },
-    technique::once::{self, Twin},
+    technique::{
+        once::{self, Twin},
+        point::{self, Point},
+    },
     validate::Validator,
 };
 
@@ -53,12 +58,16 @@ pub struct Planner {
     twins: Vec<Twin>,
     /// Those that were applied before the search.
     techniques: Techniques,
+    /// Whether a point plan is taken whatever its estimates.
+    insists_on_point: bool,
     goal: Goal,
     context: Context,
     knowledge: Knowledge,
     validator: Validator,
     exchanges: u16,
     rounds: Vec<Round>,
+    /// Of a recursive query. All other fields are then about its current part.
+    parts: Option<Box<Parts>>,
 }
 
 /// One turn of the loop.
@@ -81,12 +90,19 @@ impl Round {
 
 impl Planner {
     pub fn new(query: Query, goal: Goal, mut context: Context) -> Result<Self> {
+        if !query.recursions.is_empty() {
+            return Parts::first_planner(query, goal, context);
+        }
+        let insists_on_point = context.settings.join_strategy == JoinStrategy::Lookup;
+        if insists_on_point {
+            context.settings.join_strategy = JoinStrategy::Auto;
+        }
         let scale = context.settings.size_scale;
         for stats in context.stats.values_mut().filter(|_| scale != 1.0).map(Arc::make_mut) {
             stats.rows = (stats.rows as f64 * scale) as u64;
             stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
         }
-        let Query { mut shared, root, output, order, mut names } = query;
+        let Query { mut shared, root, output, order, mut names, .. } = query;
         let validator = Validator::new(&context, &goal, shared.iter().chain([&root]).flat_map(tables));
         let mut lowering = Lowering {
             names: &mut names,
@@ -139,17 +155,20 @@ impl Planner {
             spare: Spare { buckets, stamps },
             twins,
             techniques,
+            insists_on_point,
             goal,
             context,
             knowledge,
             validator,
             exchanges: 0,
             rounds: vec![],
+            parts: None,
         })
     }
 
     /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
     pub fn next_stage(&mut self) -> Result<Option<Stage>> {
+        self.turn_to_next_part()?;
         if self.rounds.last().is_some_and(Round::is_last) {
             return Ok(None);
         }
@@ -164,6 +183,9 @@ impl Planner {
         let mut jobs: Vec<_> = holds.iter().map(|it| self.job(&it.candidate, Sink::Hold(it.hold.clone()))).collect();
         jobs.extend(samples.iter().map(|sample| self.sample_job(sample)));
         if jobs.is_empty() {
+            if self.has_parts_left() {
+                return Err(Error::internal("a part of a recursive query would be its answer"));
+            }
             let sink = match &self.goal {
                 Goal::Answer => Sink::Answer,
                 Goal::Write(_) => Sink::Write,
@@ -180,6 +202,12 @@ impl Planner {
 
     /// About how many rows one node will handle, by the plan of the stage last given out and of all that follows it.
     pub fn rows_per_node(&self) -> f64 {
+        if self.has_parts_left() {
+            return f64::INFINITY;
+        }
+        if let Some(round) = self.rounds.last().filter(|round| round.plan.any(&Candidate::is_fetch)) {
+            return Point::new(&self.context).rows_per_node(&round.plan);
+        }
         let mut rows = 0.0;
         let mut add = |candidate: &Candidate| {
             rows += candidate.rows() / candidate.nodes();
@@ -200,6 +228,7 @@ impl Planner {
     pub fn ran(&mut self, mut measurements: Vec<Measurement>, profile: Profile) {
         let scaled = |count: u64| (count as f64 * self.context.settings.size_scale) as u64;
         let round = self.rounds.last_mut().expect("a stage has been given out");
+        self.parts.iter_mut().for_each(|parts| parts.note(&round.holds, &measurements));
         for it in &mut measurements {
             // This is the one place where a measurement decides an answer.
             let origin = round.holds.iter().find(|pending| pending.hold.id == it.id).map(|it| it.checkpoint.origin);
@@ -223,13 +252,16 @@ impl Planner {
 
     /// Held results that no stage from now on will read.
     pub fn superseded(&self) -> Vec<HeldId> {
-        self.knowledge.superseded()
+        let retired = self.parts.iter().flat_map(|parts| parts.retired.clone());
+        retired.chain(self.knowledge.superseded()).collect()
     }
 
     /// Before any stage has run, the plan on estimates. After the last, what happened.
     pub fn explain(&self, node_name: &dyn Fn(NodeId) -> String) -> Vec<String> {
         let explainer = Explainer::new(&self.names, &self.context, node_name, self.techniques);
-        if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) }
+        let own =
+            if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) };
+        self.parts.iter().flat_map(|parts| parts.explain()).chain(own).collect()
     }
 
     /// Of the stage last given out. None if the plan is too large to keep.
@@ -244,24 +276,52 @@ impl Planner {
         Forecast::of(&self.search())
     }
 
+    fn has_parts_left(&self) -> bool {
+        self.parts.as_ref().is_some_and(|parts| !parts.is_at_rest())
+    }
+
     /// The cheapest plan for all that has not been computed yet.
     fn search(&self) -> Arc<Candidate> {
-        let plan = self.search_in(&self.context);
+        match self.point_plan() {
+            Some(plan) if self.insists_on_point => plan,
+            Some(plan) => Point::new(&self.context).cheaper(plan, || self.ordinary_plan()),
+            None => self.ordinary_plan(),
+        }
+    }
+
+    fn ordinary_plan(&self) -> Arc<Candidate> {
+        let plan = self.search_in(&self.context, None);
         if !once::shares_in_vain(&plan) {
             return plan;
         }
         let mut context = self.context.clone();
         context.settings.without = context.settings.without.with(Technique::BroadcastOnce);
-        self.search_in(&context)
+        self.search_in(&context, None)
     }
 
-    fn search_in(&self, context: &Context) -> Arc<Candidate> {
-        let owners = self.context.assignment.owners().into();
+    fn point_plan(&self) -> Option<Arc<Candidate>> {
+        let Context { settings, replicated_from, assignment, .. } = &self.context;
+        let is_allowed = settings.is_free() && settings.uses(Technique::PointLookups) && !settings.keeps_join_order;
+        let is_possible = matches!(self.goal, Goal::Answer)
+            && self.rounds.is_empty()
+            && self.shared.iter().all(Option::is_none)
+            && replicated_from.is_none()
+            && !assignment.shards().is_empty();
+        let is_likely = || self.root.scans().iter().any(|scan| scan.estimate.rows <= point::MOST_ROWS);
+        (is_allowed && is_possible && (self.insists_on_point || is_likely())).then_some(())?;
+        let point = Point::new(&self.context);
+        let plan = self.search_in(&Point::imagined(&self.context), Some(point));
+        (point::is_legal(&plan) && (self.insists_on_point || point.is_small(&plan, &self.context))).then_some(plan)
+    }
+
+    fn search_in(&self, context: &Context, point: Option<Point>) -> Arc<Candidate> {
+        let owners = context.assignment.owners().into();
         let mut search = Search {
             context,
             owners,
             knowledge: &self.knowledge,
             spare: self.spare,
+            point,
             twins: &self.twins,
             passes: 0.into(),
             shared: vec![],
@@ -287,6 +347,7 @@ impl Planner {
                 let all = self.context.assignment.owners().iter().copied().merge([self.context.coordinator]);
                 listed(&all.dedup().collect_vec(), &self.context.assignment)
             }
+            _ if candidate.any(&Candidate::is_fetch) => Nodes::Listed(vec![self.context.coordinator]),
             _ => self.nodes_of(candidate),
         };
         Job { plan: self.emit(candidate, &nodes), nodes, sink }
@@ -311,6 +372,11 @@ impl Planner {
         let operator = match &candidate.step {
             Step::Source(operator, _) | Step::Local(operator) => Operator::clone(operator),
             Step::Join(join, build, _) => Operator::Join(Join { build: *build, ..Join::clone(join) }),
+            Step::Exchange(..) if candidate.is_fetch() => {
+                self.exchanges += 1;
+                let (id, shards) = (ExchangeId(self.exchanges), self.context.assignment.shards().len());
+                Point::new(&self.context).operator(id, &candidate.inputs[0], shards)
+            }
             Step::Exchange(route, exceptions, _) => {
                 below = self.nodes_of(&candidate.inputs[0]);
                 self.exchanges += 1;
@@ -334,7 +400,7 @@ impl Planner {
 
 fn tables(logical: &Logical) -> Vec<&Arc<Table>> {
     match logical {
-        Logical::Scan { source: Source::Table(table), .. } => vec![table],
+        Logical::Scan { source: Source::Table(table) | Source::Changes(table, _), .. } => vec![table],
         _ => logical.inputs().into_iter().flat_map(tables).collect(),
     }
 }

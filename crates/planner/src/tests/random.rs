@@ -64,6 +64,9 @@ fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) 
     context.settings.adaptive = rng.random_bool(0.7);
     let forced = *[JoinStrategy::Broadcast, JoinStrategy::Shuffle].choose(&mut rng).unwrap();
     context.settings.join_strategy = if rng.random_bool(0.25) { forced } else { JoinStrategy::Auto };
+    if seed % 4 == 1 && context.settings.is_free() {
+        context.settings.join_strategy = JoinStrategy::Lookup;
+    }
     // With its rivals away, even a technique that seldom wins gets its turn.
     if rng.random_bool(0.3) {
         context.settings.without = Technique::all().filter(|_| rng.random_bool(0.3)).collect();
@@ -248,7 +251,7 @@ impl Generator<'_> {
         let output = (0..self.rng.random_range(1..5)).map(|_| *root.columns().choose(self.rng).unwrap()).collect_vec();
         let order = if self.rng.random_bool(0.3) { ascending(&output) } else { vec![] };
         let answer = self.simulator.logical(&root, &self.shared).sort(&order).project(&output).rows;
-        (Query { shared, root, output, order, names: self.names }, answer)
+        (Query { recursions: vec![], shared, root, output, order, names: self.names }, answer)
     }
 
     fn relation(&mut self, depth: u32) -> Logical {

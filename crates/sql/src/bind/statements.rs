@@ -45,9 +45,9 @@ impl Binder<'_> {
             Syntax::CopyToFiles { query, path, options } => self.copy_to_files(query, path, options),
             Syntax::Location(command) => Ok(Statement::Location(command.clone())),
             Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => self.statement(query),
-            Syntax::CreateTable { name, if_not_exists, contents, distributed, lifetime } => {
+            Syntax::CreateTable { name, if_not_exists, contents, layout, lifetime } => {
                 let name = self.new_table_name(name, *lifetime)?;
-                self.create_table(name, *if_not_exists, contents, distributed, lifetime.on_commit)
+                self.create_table(name, *if_not_exists, contents, layout, lifetime.on_commit)
             }
             Syntax::CreateView(definition) => self.create_view(definition),
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
@@ -68,6 +68,7 @@ impl Binder<'_> {
                 Ok(Statement::Truncate { tables: self.named_tables(names)?, restarts: *restarts })
             }
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
+            Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
             Syntax::Explain { analyze, statement } => {
