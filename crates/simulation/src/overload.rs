@@ -29,6 +29,8 @@ fn fails_no_statement(seed: u64, root: &Path, machines: usize, waves: usize, cho
         .unwrap();
     let (stalled, mut sent, mut most_blamed) = (choose(&mut cluster), Vec::new(), 0);
     let sides = [stalled.clone(), cluster.machines_but(&stalled)];
+    let voters = cluster.execute(1, "SELECT substr(node, 2)::int FROM shardline.nodes WHERE is_voter").unwrap().concat();
+    let stalled_voters = voters.iter().filter(|&it| stalled.contains(&crate::hung_disks::number(it.clone()))).count();
     for _ in 0..waves {
         stalled.iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
         for turn in 0..STALL_SECONDS {
@@ -43,8 +45,9 @@ fn fails_no_statement(seed: u64, root: &Path, machines: usize, waves: usize, cho
         stalled.iter().for_each(|&machine| cluster.set_disk_hung(machine, false));
         cluster.run_for(Duration::from_secs(1));
     }
-    // If the first leader stalls too, there may be none to give verdicts.
-    assert!(most_blamed > 0 || stalled.contains(&1), "none of {stalled:?} was called unwell");
+    // If the first leader stalls too, or most voters do, there may be none to give verdicts.
+    let may_lack_a_judge = stalled.contains(&1) || stalled_voters > voters.len() / 2;
+    assert!(most_blamed > 0 || may_lack_a_judge, "none of {stalled:?} was called unwell");
     cluster.run_for(PROMISED_ERROR);
     history.check();
     for (machine, sent, reply) in sent {
