@@ -15,6 +15,7 @@ mod buckets;
 mod cells;
 mod comoments;
 mod concatenation;
+mod few_groups;
 mod join;
 mod limits;
 mod long_numerics;
@@ -29,13 +30,13 @@ mod workers;
 
 use memory::Account;
 use model::{
-    Batches, Error, Result,
+    Batches, Column, Error, Result, SortKey,
     plan::{Operator, Plan},
 };
 
 use crate::limits::Limits;
 pub use crate::{
-    join::{ProbeFilter, RuntimeFilter},
+    join::{Keys, ProbeFilter, RuntimeFilter},
     workers::{merge, spread},
 };
 
@@ -73,6 +74,11 @@ pub fn even_out(stream: Batches, context: &Context) -> Batches {
     batch::even_out(stream, &Limits::new(context))
 }
 
+/// The rows of a stream that has these columns, in this order.
+pub fn sorted(stream: Batches, columns: &[Column], order: &[SortKey], context: &Context) -> Result<Batches> {
+    sort::sorted(columns, order, None, vec![model::form::flatten_stream(stream)], &Limits::new(context))
+}
+
 fn run_within(
     plan: &Plan,
     mut inputs: Vec<Vec<Batches>>,
@@ -92,10 +98,10 @@ fn run_within(
         (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, as_is(input), limits),
         (Operator::Limit { offset, count }, [input]) => Ok(vec![streaming::limit(plan, *offset, *count, take(input))?]),
         (Operator::Unnest(unnest), [input]) => unnest::run(plan, unnest, take(input), limits),
-        (Operator::Union, inputs) => Ok(streaming::union(inputs.iter_mut().map(take).collect())),
+        (Operator::Union, inputs) => Ok(streaming::union(inputs.iter_mut().map(as_is).collect())),
         (Operator::Join(join), [left, right]) => join::run(plan, join, [as_is(left), as_is(right)], limits, filter),
         (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, as_is(input), limits),
-        (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, take(input), limits)?]),
+        (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, as_is(input), limits)?]),
         (Operator::TopOfEach(top), [input]) => sort::firsts::run(plan, top, take(input), limits),
         (Operator::Window(window), [input]) => Ok(vec![window::run(plan, window, take(input), limits)?]),
         (other, inputs) => Err(Error::internal(format!("cannot run {other:?} on {} inputs", inputs.len()))),

@@ -1,21 +1,13 @@
 //! Merging the streams of several workers, spreading one among them, and making workers wait for one another.
 
-use std::{
-    cell::Cell,
-    panic::AssertUnwindSafe,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use async_stream::stream;
 use futures::{StreamExt, stream};
+pub use memory::yield_if_due;
 use memory::{Caller, Tasks};
 use model::{Batches, Error};
 use tokio::sync::{Mutex, mpsc, watch};
-
-/// A thread works this long before other tasks get their turn. It bounds the wait for a cancel, and what a heavy query
-/// adds to each step of a short one.
-const TIME_SLICE: Duration = Duration::from_millis(1);
 
 /// One stream of all the rows, which ends at the first error. Several streams are each polled in a task that dies with
 /// the merged one. A panic becomes an error.
@@ -89,13 +81,31 @@ pub fn spread(mut streams: Vec<Batches>, count: usize) -> Vec<Batches> {
     (0..count).map(worker).collect()
 }
 
-/// Lets other tasks run if this thread has used up its time slice. Every loop over batches calls it.
-pub async fn yield_if_due() {
-    thread_local!(static SLICE_STARTED: Cell<Instant> = Cell::new(Instant::now()));
-    if SLICE_STARTED.get().elapsed() >= TIME_SLICE {
-        SLICE_STARTED.set(Instant::now());
-        tokio::task::yield_now().await;
+/// Calls `work` with each item, in up to `workers` tasks that die with the future. The results are in the items' order.
+pub async fn side_by_side<I: Send + 'static, T: Send + 'static>(
+    workers: usize,
+    items: Vec<I>,
+    work: impl Fn(I) -> Result<T, Error> + Send + Sync + 'static,
+) -> Result<Vec<T>, Error> {
+    let (workers, mut tasks) = (workers.min(items.len()), Tasks::default());
+    let shared = Arc::new((parking_lot::Mutex::new(items.into_iter().enumerate()), work));
+    for shared in std::iter::repeat_n(shared, workers) {
+        tasks.spawn(Caller, async move {
+            let (next, mut results) = (|| shared.0.lock().next(), Vec::new());
+            while let Some((at, item)) = next() {
+                memory::check()?;
+                results.push((at, shared.1(item)?));
+                yield_if_due().await;
+            }
+            Ok(results)
+        });
     }
+    let mut results = Vec::new();
+    while let Some(ended) = tasks.join_next().await {
+        results.extend(ended.map_err(Error::internal)??);
+    }
+    results.sort_unstable_by_key(|&(at, _)| at);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
 }
 
 /// One worker's place at a barrier. Dropping it unused breaks the barrier.

@@ -19,6 +19,9 @@ pub struct Settings {
     pub read_only: bool,
     /// See `Environment::decimals`.
     pub decimals: bool,
+    /// Whether later statements and the adviser may learn from this session.
+    pub reuse: bool,
+    pub always_writes_files: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
@@ -37,13 +40,14 @@ const SETTINGS: &[Setting] = &[
     Setting {
         name: "shardline.join_strategy",
         default: "auto",
-        expected: "auto, broadcast or shuffle",
+        expected: "auto, broadcast, shuffle or lookup",
         apply: |settings, value| {
             let value = value.to_lowercase();
             settings.planner.join_strategy = match value.as_str() {
                 "auto" => JoinStrategy::Auto,
                 "broadcast" => JoinStrategy::Broadcast,
                 "shuffle" => JoinStrategy::Shuffle,
+                "lookup" => JoinStrategy::Lookup,
                 _ => return None,
             };
             Some(value)
@@ -60,6 +64,12 @@ const SETTINGS: &[Setting] = &[
         default: "on",
         expected: "on or off",
         apply: |settings, value| switch(&mut settings.planner.adaptive, value),
+    },
+    Setting {
+        name: "shardline.reuse",
+        default: "on",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut settings.reuse, value),
     },
     // Gives computed numerics a fixed scale, so that Arrow and Parquet get decimals and not text. No speed was
     // measured. Off because it makes a quotient of 1e14 or more, and most below 1e-8, error 22003, and PostgreSQL's
@@ -80,6 +90,12 @@ const SETTINGS: &[Setting] = &[
                 value.parse().ok().filter(|scale: &f64| scale.is_normal() && *scale > 0.0)?;
             Some(settings.planner.estimate_scale.to_string())
         },
+    },
+    Setting {
+        name: "shardline.inline",
+        default: "on",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut true, value).inspect(|it| settings.always_writes_files = it == "off"),
     },
     Setting {
         name: "shardline.query_memory",
