@@ -15,7 +15,7 @@ ARRAYS = {
     "bigint[]": [1, None, -(2**63)],
     "text[]": ["", None, 'a "b", \\c', "NULL"],
     "numeric[]": [Decimal("1.50")],
-    "timestamptz[]": [dt.datetime(2024, 1, 1, tzinfo=dt.timezone.utc)],
+    "timestamptz[]": [dt.datetime(2024, 1, 1, tzinfo=dt.UTC)],
     "time[]": [dt.time(1, 2, 3, 4)],
     "bytea[]": [b"\0\1\2"],
     "boolean[]": [],
