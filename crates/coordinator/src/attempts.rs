@@ -5,7 +5,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use catalog::{Class, Snapshot, Ticket};
+use catalog::{Class, Segment, Snapshot, Ticket};
 use executor::Finished;
 use health::Monitor;
 use model::{Error, NodeId, Result, SqlState};
@@ -42,6 +42,12 @@ impl Run {
             };
             match outcome {
                 Ok(finished) => {
+                    let lacks_replica = |segment: &Segment| {
+                        snapshot.shard_at(segment.hashes.0).replicas.iter().any(|it| !segment.holders.contains(it))
+                    };
+                    if finished.written.segments.iter().any(lacks_replica) {
+                        retries.failover.did_without_a_replica();
+                    }
                     Deadline::current().set_left(clocks.time_for_catalog(&work, &retries).max(LEAST_TIME_FOR_COMMIT));
                     return Ok(finished);
                 }

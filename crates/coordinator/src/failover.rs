@@ -51,6 +51,8 @@ pub struct Failover<'a> {
     exhausted_nodes: usize,
     /// Some attempt has failed for a disk that had hung for long.
     has_met_a_hang: bool,
+    /// A write has succeeded without some replica, for which it may have waited.
+    lacked_a_replica: bool,
     /// What the latest `Retry` was given.
     granted: Duration,
     /// Names a shard whose replicas have all failed.
@@ -99,6 +101,7 @@ impl<'a> Failover<'a> {
             culprits,
             exhausted_nodes,
             has_met_a_hang,
+            lacked_a_replica: false,
             granted,
             outage: None,
         };
@@ -181,13 +184,17 @@ impl<'a> Failover<'a> {
         !self.culprits.is_empty() || self.dropped_work.is_some()
     }
 
+    pub fn did_without_a_replica(&mut self) {
+        self.lacked_a_replica = true;
+    }
+
     /// How long a write may wait for the catalog, in its commit or before. `age` leaves out the time in the queue.
     ///
     /// It need not wait out an outage that is old already. Nor may its error be late because it
     /// has spent its time on failures, or `waited_for_a_disk` that hung.
     pub fn time_for_catalog(&self, age: Duration, leaderless_for: Duration, waited_for_a_disk: bool) -> Duration {
         let mut left = STALL_LIMIT.saturating_sub(leaderless_for);
-        if (waited_for_a_disk || self.has_failed()) && age < PROMISED_ERROR {
+        if (waited_for_a_disk || self.lacked_a_replica || self.has_failed()) && age < PROMISED_ERROR {
             left = left.min(ERROR_DUE.saturating_sub(age));
         }
         left.max(least_time(waited_for_a_disk || self.has_met_a_hang))
