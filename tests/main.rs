@@ -37,6 +37,7 @@ mod memory;
 mod monitoring;
 mod moves;
 mod oracles;
+mod overruns;
 mod pairs;
 mod planning;
 mod protocol;

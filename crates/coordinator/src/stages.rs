@@ -6,13 +6,18 @@ use std::{
 };
 
 use catalog::Class;
-use executor::{Attempt, Finished, Terms};
-use model::{Assignment, AttemptId, Batches, Error, NodeId, Result, Table, TableId, logical::Query, plan::Stage};
+use executor::{Attempt, Ended, Finished, Judge, Terms};
+use model::{
+    Assignment, AttemptId, Batches, Error, NodeId, Result, Table, TableId,
+    alarm::{Alarm, Reading},
+    logical::Query,
+    plan::{Measurement, Profile, Stage},
+};
 use planner::{Context, Goal, Planner};
 use timeouts::Deadline;
 use tokio::time::Instant;
 
-use crate::{Run, part, tables_read};
+use crate::{Run, Scope, part, tables_read};
 
 /// An attempt that is ready to run.
 pub struct Planned {
@@ -22,6 +27,19 @@ pub struct Planned {
     tables: Vec<TableId>,
     /// The one that it writes.
     target: Option<Arc<Table>>,
+}
+
+/// The planner as the judge of the stage that it has given out.
+struct Watching<'a>(&'a mut Planner, &'a Scope);
+
+impl Judge for Watching<'_> {
+    fn alarms(&self) -> Vec<Alarm> {
+        self.0.alarms()
+    }
+
+    fn wants_stop(&mut self, readings: &[Reading]) -> Result<bool> {
+        self.1.watched(|| Ok(self.0.wants_stop(readings)))
+    }
 }
 
 impl Run {
@@ -53,11 +71,16 @@ impl Run {
                 part::restrict(&mut stage, part, self.view.snapshot.shard_map());
             }
             self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
-            let mut finished = attempt.run(&stage).await?;
-            self.totals.nodes = self.totals.nodes.max(finished.profile.nodes);
-            self.totals.wire_bytes += finished.profile.wire_bytes();
-            self.totals.spilled_bytes += finished.profile.spilled_bytes;
-            self.scope.tracker.stage_ends(self.totals, &finished);
+            let mut finished = match attempt.run_judged(&stage, &mut Watching(&mut planner, &self.scope)).await? {
+                Ended::Finished(finished) => *finished,
+                Ended::Stopped((), profile) => {
+                    self.stage_ends(&[], &profile, true);
+                    planner.stopped(profile);
+                    next = self.scope.watched(|| planner.next_stage())?;
+                    continue;
+                }
+            };
+            self.stage_ends(&finished.measurements, &finished.profile, false);
             late.append(&mut finished.late);
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
             attempt.free(planner.superseded());
@@ -73,8 +96,21 @@ impl Run {
         last.ok_or_else(|| Error::internal("a plan has no stage"))
     }
 
+    fn stage_ends(&mut self, measurements: &[Measurement], profile: &Profile, is_stopped: bool) {
+        self.totals.nodes = self.totals.nodes.max(profile.nodes);
+        self.totals.wire_bytes += profile.wire_bytes();
+        self.totals.spilled_bytes += profile.spilled_bytes;
+        self.scope
+            .tracker
+            .stage_ends(self.totals, |it| it.ran(measurements, profile, is_stopped, &|node| self.name_of(node)));
+    }
+
+    fn name_of(&self, node: NodeId) -> String {
+        self.view.snapshot.member(node).map_or(node.to_string(), |it| it.name.clone())
+    }
+
     pub(crate) fn explained(&self, planner: &Planner) -> Vec<String> {
-        planner.explain(&|node| self.view.snapshot.member(node).map_or(node.to_string(), |it| it.name.clone()))
+        planner.explain(&|node| self.name_of(node))
     }
 
     pub(crate) fn start_attempt(

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use executor::{Finished, Progress};
+use executor::Progress;
 use parking_lot::Mutex;
 use planner::Outline;
 use serde::{Deserialize, Serialize};
@@ -84,11 +84,11 @@ impl Tracker {
         tracked.stage += 1;
     }
 
-    pub fn stage_ends(&self, totals: Totals, finished: &Finished) {
+    pub fn stage_ends(&self, totals: Totals, complete: impl FnOnce(&mut Outline)) {
         let tracked = &mut *self.0.lock();
         tracked.totals = totals;
         if let Some(outline) = tracked.outlines.last_mut() {
-            outline.ran(&finished.measurements, &finished.profile);
+            complete(outline);
         }
     }
 

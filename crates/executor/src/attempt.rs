@@ -11,13 +11,14 @@ use catalog::Snapshot;
 use memory::Account;
 use model::{
     Batches, Error, ExchangeId, HeldId, NodeId, Result, RunId, SqlState,
+    alarm::Alarm,
     plan::{Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
 use shards::Written;
 use statistics::Collector;
 
 use crate::{
-    Answer, Executor, Progress, Terms,
+    Answer, Executor, Judge, Progress, Terms,
     branch::Branch,
     hold::HeldPart,
     local_replicas,
@@ -96,8 +97,23 @@ impl Attempt {
         stage: &Stage,
         stop: impl Future<Output = Reason>,
     ) -> Result<Ended<Reason>> {
+        self.run_watched(stage, stop, None).await
+    }
+
+    /// The same, but `judge` decides whether to stop it, whenever one of its alarms has rung.
+    pub async fn run_judged(&mut self, stage: &Stage, judge: &mut dyn Judge) -> Result<Ended<()>> {
+        self.run_watched(stage, pending(), Some((judge, ()))).await
+    }
+
+    /// A judge comes with the reason that is given for its stop.
+    async fn run_watched<Reason>(
+        &mut self,
+        stage: &Stage,
+        stop: impl Future<Output = Reason>,
+        mut judge: Option<(&mut dyn Judge, Reason)>,
+    ) -> Result<Ended<Reason>> {
         let started = Instant::now();
-        let orders = Arc::new(self.orders(stage)?);
+        let orders = Arc::new(self.orders(stage, judge.as_ref().map(|(judge, _)| judge.alarms()).unwrap_or_default())?);
         let (others, expected) = self.survey(stage)?;
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
         let reads_input = |_: &mut Batches| stage.operators().iter().any(|plan| plan.operator == Operator::Input);
@@ -145,6 +161,13 @@ impl Attempt {
                     let reason = reason.ok_or_else(|| Error::internal("a run stopped for no reason"))?;
                     break Ended::Stopped(reason, profile(&usage));
                 }
+                Up::Overrun(overrun) => branch.poll(overrun.operator).await?,
+                Up::Readings(readings) => {
+                    if judge.as_mut().map_or(Ok(false), |(judge, _)| judge.wants_stop(&readings))? {
+                        reason = judge.take().map(|(_, reason)| reason);
+                        branch.stop().await?;
+                    }
+                }
                 Up::Failed(error) => return Err(error),
             }
         };
@@ -153,7 +176,7 @@ impl Attempt {
     }
 
     /// Rows of a stopped run may still be on their way. Every run has exchanges of its own, so none can take them for its.
-    fn orders(&mut self, stage: &Stage) -> Result<Orders> {
+    fn orders(&mut self, stage: &Stage, alarms: Vec<Alarm>) -> Result<Orders> {
         let mut held = self.held_read_by(stage)?;
         held.extend(self.freed.drain(..).map(|id| (id, Nodes::Listed(Vec::new()))));
         let mut stage = memory::interruptible(|| stage.clone())?;
@@ -164,7 +187,13 @@ impl Attempt {
                 exchange.id = self.last_exchange;
             }
         }
-        Ok(Orders { terms: self.participant.terms.clone(), run: RunId(self.past_runs.len() as u32 + 1), stage, held })
+        Ok(Orders {
+            terms: self.participant.terms.clone(),
+            run: RunId(self.past_runs.len() as u32 + 1),
+            stage,
+            alarms,
+            held,
+        })
     }
 
     /// Remembers where a finished stage has held its results, and gives their measurements.

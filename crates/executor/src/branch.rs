@@ -15,6 +15,7 @@ use model::{
 use transport::{Receiver, Sender, Service};
 
 use crate::{
+    alarm::Polls,
     fragments,
     local_run::LocalRun,
     message::{Down, Orders, Up},
@@ -42,6 +43,7 @@ pub struct Branch {
     /// This node and its children, as far as they have not yet said that they are done or, after a stop, stopped.
     unfinished: usize,
     report: Report,
+    polls: Polls,
     /// To the children.
     sent_bytes: u64,
     started: Instant,
@@ -91,6 +93,7 @@ impl Branch {
             running: None,
             unfinished: 0,
             report: Report::default(),
+            polls: Polls::default(),
             sent_bytes: 0,
             started: Instant::now(),
             arrivals: ends_everywhere.then(Arrivals::default),
@@ -115,6 +118,7 @@ impl Branch {
         let _stop = watch.stop_on_drop();
         let fragments = fragments::run(run.clone(), orders, watch.clone()).map_err(move |error| own_up(me, error));
         let interrupted = async move { Err(watch.stopped().await) };
+        let fragments = stream::select(run.alarms.clone().overruns().map(|it| Ok(Up::Overrun(it))), fragments);
         let (events, fragments) = stream::abortable(stream::select(fragments, interrupted.into_stream()));
         self.events.push(events.map(move |up| (me, up)).boxed());
         self.running = Some(Running { run, fragments, _stop });
@@ -132,6 +136,18 @@ impl Branch {
         Ok(())
     }
 
+    /// Reads the meters here and on all nodes below. `next` will give their sum.
+    pub async fn poll(&mut self, operator: u32) -> Result<()> {
+        let running = self.running.as_ref().ok_or_else(|| Error::internal("a stopped run was polled"))?;
+        let readings = Up::Readings(running.run.alarms.read(operator));
+        self.events.push(stream::iter([(self.participant.me(), Ok(readings))]).boxed());
+        self.polls.begin(self.children.len() + 1);
+        for child in 0..self.children.len() {
+            self.tell(child, &Down::Poll { operator }).await?;
+        }
+        Ok(())
+    }
+
     pub fn nodes(&self) -> &[NodeId] {
         &self.nodes
     }
@@ -139,13 +155,22 @@ impl Branch {
     /// What to tell the parent next. Nothing is lost if it is cancelled.
     pub async fn next(&mut self) -> Result<Up> {
         loop {
+            if let Some(overrun) = self.polls.news().filter(|_| self.running.is_some()) {
+                return Ok(Up::Overrun(overrun));
+            }
             let (part, up) =
                 self.events.next().await.ok_or_else(|| Error::internal("a stage went on after it failed"))?;
             let took = self.started.elapsed();
             match up? {
                 Up::Failed(error) => return Err(error),
                 // These crossed the order to stop.
-                Up::Sent(..) | Up::Done(_) if self.running.is_none() => {}
+                Up::Sent(..) | Up::Done(_) | Up::Readings(_) if self.running.is_none() => {}
+                Up::Overrun(overrun) => self.polls.hear(overrun),
+                Up::Readings(readings) => {
+                    if let Some(sum) = self.polls.answer(readings)? {
+                        return Ok(Up::Readings(sum));
+                    }
+                }
                 Up::Stopped(_) if self.running.is_some() => return Err(Error::internal("a node stopped unasked")),
                 Up::Stopped(usage) => {
                     self.report.usage.merge(*usage);
@@ -242,7 +267,7 @@ fn hear(child: NodeId, mut receiver: Receiver) -> BoxStream<'static, Result<Up>>
     match &mut up {
     Up::Done(report) => report.usage.control_bytes += heard_bytes,
     Up::Stopped(usage) => usage.control_bytes += heard_bytes,
-    Up::Sent(..) | Up::Failed(_) => {}
+    Up::Sent(..) | Up::Failed(_) | Up::Overrun(_) | Up::Readings(_) => {}
     }
                 yield up;
             }

@@ -62,13 +62,14 @@ async fn relay(
     let branch = branch.insert(Branch::start(run, Arc::new(orders), packed, &below).await?);
     loop {
         tokio::select! {
-                    up = branch.next() => to_parent.send(model::encode(&up?)).await?,
-                    down = from_parent.recv() => match down?.map(|down| model::decode(&down)).transpose()? {
-                        Some(Down::Expect { exchange, rows }) => branch.expect(exchange, &rows).await?,
-        Some(Down::Stop) => branch.stop().await?,
-                        Some(Down::Start { .. }) => return Err(Error::internal("a stage began twice")),
-                        None => return Ok(()),
-                    },
-                }
+            up = branch.next() => to_parent.send(model::encode(&up?)).await?,
+            down = from_parent.recv() => match down?.map(|down| model::decode(&down)).transpose()? {
+                Some(Down::Expect { exchange, rows }) => branch.expect(exchange, &rows).await?,
+                Some(Down::Stop) => branch.stop().await?,
+                Some(Down::Poll { operator }) => branch.poll(operator).await?,
+                Some(Down::Start { .. }) => return Err(Error::internal("a stage began twice")),
+                None => return Ok(()),
+            },
+        }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! It never knows how a plan was chosen.
 
+mod alarm;
 mod answer;
 mod attempt;
 mod branch;
@@ -29,6 +30,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
+pub use alarm::Judge;
 pub use answer::Answer;
 pub use attempt::{Attempt, Ended, Finished};
 use catalog::Catalog;

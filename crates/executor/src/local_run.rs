@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Answer,
+    alarm::Alarms,
     message::Orders,
     meter::{self, Meter, Usage},
     participant::Participant,
@@ -22,6 +23,7 @@ pub struct LocalRun {
     pub participant: Arc<Participant>,
     /// One for each of `Stage::operators`.
     pub meters: Vec<Arc<Meter>>,
+    pub alarms: Arc<Alarms>,
     pub sink_cpu: CpuMeter,
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
     /// Only on the coordinator: the rows from the client, and those for it.
@@ -40,8 +42,10 @@ impl LocalRun {
         let made =
             stage.jobs.iter().filter_map(|job| if let Sink::Hold(hold) = &job.sink { Some(hold.id) } else { None });
         let superseded = orders.held.iter().filter(|(_, nodes)| *nodes == Nodes::Listed(Vec::new()));
+        let meters = Vec::from_iter(stage.operators().iter().map(|_| Meter::new(started)));
         Arc::new(Self {
-            meters: stage.operators().iter().map(|_| Meter::new(started)).collect(),
+            alarms: Alarms::set(&orders.alarms, &meters),
+            meters,
             sink_cpu: CpuMeter::default(),
             held: Mutex::default(),
             input: Mutex::new(input),
@@ -76,9 +80,12 @@ impl LocalRun {
         let Participant { exchanges, account, terms, .. } = &*self.participant;
         let received = self.exchanges.iter().map(|&id| (id, exchanges.received_bytes(id)));
         let explained = self.meters.iter().filter(|_| terms.explain);
+        let slowest =
+            |(at, meter): (usize, &Arc<Meter>)| Some((at, meter.slowest(self.participant.me(), terms.explain)?));
         Usage {
             totals: self.meters.iter().map(|meter| meter.totals()).collect(),
             extremes: explained.map(|meter| meter.extremes(self.participant.me())).collect(),
+            slowest: self.meters.iter().enumerate().filter_map(slowest).collect(),
             sink_cpu_ticks: meter::ticks(&self.sink_cpu),
             exchange_bytes: received.filter(|&(_, bytes)| bytes > 0).collect(),
             control_bytes: 0,

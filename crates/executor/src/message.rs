@@ -8,11 +8,12 @@ use catalog::{Change, Class, HistoryMark, IntentId};
 use exchange::RowCounts;
 use model::{
     AttemptId, Error, ExchangeId, HeldId, NodeId, Result, RunId, Table, Version,
+    alarm::{Alarm, Reading},
     plan::{Nodes, Stage},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{meter::Usage, report::Report};
+use crate::{alarm::Overrun, meter::Usage, report::Report};
 
 /// A stage with a huge list of values or keys fits, and garbage cannot make us allocate more.
 const MAX_ORDERS_BYTES: usize = 64 << 20;
@@ -25,6 +26,8 @@ pub enum Down {
     Expect { exchange: ExchangeId, rows: Vec<u64> },
     /// The last message. The run is to be discarded, also by nodes that are done with it. The attempt goes on.
     Stop,
+    /// Asks for `Readings`, since this operator has overrun on some node. Nodes that are done answer too.
+    Poll { operator: u32 },
 }
 
 /// Each speaks for the child and all nodes below it.
@@ -36,6 +39,9 @@ pub enum Up {
     Failed(Error),
     /// The answer to `Stop`. It counts all that the run used, again if `Done` came before it.
     Stopped(Box<Usage>),
+    Overrun(Overrun),
+    /// One for each of `Stage::operators`.
+    Readings(Vec<Reading>),
 }
 
 /// What holds for all stages of an attempt.
@@ -65,6 +71,7 @@ pub struct Orders {
     pub terms: Terms,
     pub run: RunId,
     pub stage: Stage,
+    pub alarms: Vec<Alarm>,
     /// Where each held result that the stage reads was made, so that a node that lost its part cannot take it for empty.
     /// One that is listed with no nodes is to be dropped.
     pub held: Vec<(HeldId, Nodes)>,

@@ -3,8 +3,8 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     task::{Poll, ready},
     time::{Duration, Instant},
@@ -14,12 +14,21 @@ use futures::{Stream, StreamExt, stream};
 use memory::CpuMeter;
 use model::{
     ExchangeId, NodeId, Result, RunId,
+    alarm::Reading,
     plan::{OperatorProfile, Profile},
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+use shards::Groups;
+use tokio::sync::Notify;
+
+use crate::progress::Started;
 
 /// Reports give CPU time in this unit, so that it takes one byte for a quick operator and two for most others.
 const TICK_MICROS: u64 = 100;
+
+/// Outside EXPLAIN ANALYZE, a node is named as an operator's slowest only from this many ticks, so that the reports of small
+/// queries stay small.
+const SLOW_TICKS: u64 = 100;
 
 /// Counts what one operator does on this node.
 pub struct Meter {
@@ -27,11 +36,64 @@ pub struct Meter {
     rows: AtomicU64,
     started: Instant,
     last_row_micros: AtomicU64,
+    streams: AtomicU32,
+    ended_streams: AtomicU32,
+    /// The bell rings when the rows pass this.
+    limit_rows: AtomicU64,
+    bell: OnceLock<Arc<Notify>>,
+    /// Weak, since meters outlive their stage and must not keep its files open.
+    scan: OnceLock<Weak<OnceLock<Arc<Groups>>>>,
 }
 
 impl Meter {
     pub fn new(started: Instant) -> Arc<Self> {
-        Arc::new(Self { cpu: CpuMeter::default(), rows: 0.into(), started, last_row_micros: 0.into() })
+        Arc::new(Self {
+            cpu: CpuMeter::default(),
+            rows: 0.into(),
+            started,
+            last_row_micros: 0.into(),
+            streams: 0.into(),
+            ended_streams: 0.into(),
+            limit_rows: u64::MAX.into(),
+            bell: OnceLock::new(),
+            scan: OnceLock::new(),
+        })
+    }
+
+    pub fn follow_scan(&self, scan: Option<Started>) {
+        self.scan.get_or_init(|| scan.as_ref().map(Arc::downgrade).unwrap_or_default());
+    }
+
+    pub fn set_alarm(&self, rows: u64, bell: Arc<Notify>) {
+        self.bell.get_or_init(|| bell);
+        self.set_limit(rows);
+    }
+
+    pub fn set_limit(&self, rows: u64) {
+        self.limit_rows.store(rows, Relaxed);
+        // The workers may have passed it since the caller looked.
+        if self.is_over_limit() {
+            self.ring();
+        }
+    }
+
+    pub fn limit(&self) -> u64 {
+        self.limit_rows.load(Relaxed)
+    }
+
+    pub fn is_over_limit(&self) -> bool {
+        self.rows.load(Relaxed) > self.limit()
+    }
+
+    fn ring(&self) {
+        self.bell.get().inspect(|bell| bell.notify_one());
+    }
+
+    fn count(&self, rows: u64) {
+        let before = self.rows.fetch_add(rows, Relaxed);
+        if (before..before + rows).contains(&self.limit()) {
+            self.ring();
+        }
     }
 
     /// Meters one of the operator's streams.
@@ -40,10 +102,13 @@ impl Meter {
         mut stream: impl Stream<Item = Result<T>> + Unpin,
         rows_in: fn(&T) -> Result<usize>,
     ) -> impl Stream<Item = Result<T>> {
+        self.streams.fetch_add(1, Relaxed);
         stream::poll_fn(move |context| {
             let next = ready!(self.cpu.run(|| stream.poll_next_unpin(context)));
-            if let Some(Ok(item)) = &next {
-                self.rows.fetch_add(rows_in(item)? as u64, Relaxed);
+            match &next {
+                Some(Ok(item)) => self.count(rows_in(item)? as u64),
+                Some(Err(_)) => {}
+                None => _ = self.ended_streams.fetch_add(1, Relaxed),
             }
             self.last_row_micros.fetch_max(self.started.elapsed().as_micros() as u64, Relaxed);
             Poll::Ready(next)
@@ -52,6 +117,23 @@ impl Meter {
 
     pub fn totals(&self) -> Totals {
         Totals { rows: self.rows.load(Relaxed), cpu_ticks: ticks(&self.cpu) }
+    }
+
+    pub fn reading(&self) -> Reading {
+        let (streams, scan) = (self.streams.load(Relaxed), self.scan.get().and_then(Weak::upgrade));
+        let has_ended = streams > 0 && self.ended_streams.load(Relaxed) >= streams;
+        let scanned = scan.and_then(|scan| Some(scan.get()?.share_taken())).unwrap_or(0.0);
+        Reading {
+            rows: self.rows.load(Relaxed),
+            nodes: (streams > 0).into(),
+            ended_nodes: has_ended.into(),
+            scanned_permille: (scanned * 1000.0).ceil() as u32,
+        }
+    }
+
+    /// This node's bid for being the operator's slowest.
+    pub fn slowest(&self, me: NodeId, is_explained: bool) -> Option<(u64, NodeId)> {
+        Some((ticks(&self.cpu), me)).filter(|&(ticks, _)| ticks >= if is_explained { 1 } else { SLOW_TICKS })
     }
 
     pub fn extremes(&self, me: NodeId) -> Extremes {
@@ -67,6 +149,8 @@ pub struct Usage {
     pub totals: Vec<Totals>,
     /// The same, but empty unless `Terms::explain` is set.
     pub extremes: Vec<Extremes>,
+    /// By the operator's position: the most ticks that it took on one node, and that node.
+    pub slowest: BTreeMap<usize, (u64, NodeId)>,
     pub sink_cpu_ticks: u64,
     /// What each exchange's receivers got from other nodes.
     pub exchange_bytes: BTreeMap<ExchangeId, u64>,
@@ -98,6 +182,9 @@ impl Usage {
             ours.busiest = std::cmp::max_by_key(ours.busiest, theirs.busiest, |&(_, rows)| rows);
             ours.micros = ours.micros.max(theirs.micros);
         }
+        for (at, theirs) in other.slowest {
+            self.slowest.entry(at).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
+        }
         self.sink_cpu_ticks += other.sink_cpu_ticks;
         other.exchange_bytes.into_iter().for_each(|(id, bytes)| *self.exchange_bytes.entry(id).or_default() += bytes);
         self.control_bytes += other.control_bytes;
@@ -111,7 +198,8 @@ impl Usage {
             let Totals { rows, cpu_ticks } = self.totals.get(at).copied().unwrap_or_default();
             let Extremes { busiest, micros } = self.extremes.get(at).copied().unwrap_or_default();
             let wire_bytes = exchange.and_then(|id| self.exchange_bytes.get(&id)).copied().unwrap_or(0);
-            OperatorProfile { rows, cpu: cpu(cpu_ticks), busiest, wire_bytes, micros }
+            let slowest = self.slowest.get(&at).map(|&(ticks, node)| (node, cpu(ticks)));
+            OperatorProfile { rows, cpu: cpu(cpu_ticks), busiest, slowest, wire_bytes, micros }
         };
         Profile {
             run,
@@ -130,7 +218,7 @@ pub fn ticks(meter: &CpuMeter) -> u64 {
     (meter.used().as_micros() as u64 + TICK_MICROS / 2) / TICK_MICROS
 }
 
-fn paired<T: Clone + Default>(ours: &mut Vec<T>, theirs: Vec<T>) -> impl Iterator<Item = (&mut T, T)> {
+pub fn paired<T: Clone + Default>(ours: &mut Vec<T>, theirs: Vec<T>) -> impl Iterator<Item = (&mut T, T)> {
     ours.resize(ours.len().max(theirs.len()), T::default());
     ours.iter_mut().zip(theirs)
 }

@@ -150,6 +150,9 @@ impl<'a> Pipelines<'a> {
             })
         };
         let meter = self.meter(plan)?;
+        if let Operator::Scan(_) = plan.operator {
+            meter.follow_scan(self.participant.progress.latest());
+        }
         let metered = |stream| meter.clone().watch(checked(stream), |batch| Ok(batch.num_rows())).boxed();
         Ok(streams.into_iter().map(metered).collect())
     }

@@ -26,6 +26,11 @@ impl Progress {
         started
     }
 
+    /// The scan that was added last.
+    pub(crate) fn latest(&self) -> Option<Started> {
+        self.0.lock().last().map(|(_, started)| started.clone())
+    }
+
     pub(crate) fn clear(&self) {
         self.0.lock().clear();
     }

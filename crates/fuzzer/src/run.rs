@@ -196,10 +196,11 @@ impl Campaign {
             // On two or three nodes, reading local replicas would leave the other techniques little to do.
             let rivals = ["local_copies, reduction", "local_copies, early_aggregation, few_receivers"];
             let without = dice.pick(&["none", "none", "local_copies", rivals[0], rivals[1]]);
+            let stops = dice.pick(&["off", "off", "on"]);
             let settings = format!(
                 "SET shardline.join_strategy = {strategy}; SET shardline.adaptive = {adaptive}; \
                  SET shardline.estimate_scale = {scale}; SET shardline.size_scale = {size}; \
-                 SET shardline.without = '{without}'"
+                 SET shardline.without = '{without}'; SET shardline.random_stops = {stops}"
             );
             Variant { cluster, node: dice.below(self.clusters[cluster].len()), settings }
         };

@@ -4,6 +4,7 @@
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
+pub mod alarm;
 mod cluster_version;
 mod error;
 mod expr;

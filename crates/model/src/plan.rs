@@ -376,6 +376,8 @@ pub struct OperatorProfile {
     pub cpu: Duration,
     /// The node that delivered the most rows, and how many.
     pub busiest: (NodeId, u64),
+    /// The node on which it used the most CPU, and how much. Outside EXPLAIN ANALYZE, none if it was quick on all.
+    pub slowest: Option<(NodeId, Duration)>,
     /// For an exchange: bytes that crossed from one node to another.
     pub wire_bytes: u64,
     /// The longest that a node took from the start of the stage to the operator's last row.

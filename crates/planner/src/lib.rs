@@ -11,6 +11,7 @@
 //!    (`stages::held`) or tries large scans on a few shards (`stages::sample`), and the next search starts from what
 //!    they showed.
 //! 3. `validate` proves the stage right, without trusting any of the above.
+//! 4. While it runs, `stages::stops` hears of operators that are far over their estimates, and may have it stopped.
 //!
 //! `report` turns plans into EXPLAIN's text, profiles and forecasts.
 
@@ -69,8 +70,11 @@ pub struct Settings {
     /// Joins in the order and nesting of the FROM clause. It gains nothing in general, so it is off. Turn it on to try another
     /// order than the planner's, as the measurement of regret does (journal 1124).
     pub keeps_join_order: bool,
-    /// Whether a side is measured before it is broadcast.
+    /// Whether a side is measured before it is broadcast, and a stage is stopped if it is far over its estimates.
     pub adaptive: bool,
+    /// Stops stages after a few rows, for no reason. It only costs time, so it is off. Turn it on to test that stops change
+    /// no answer, as the fuzzer does (journal 1300).
+    pub stops_at_random: bool,
     /// Multiplies the estimate of every filtered scan.
     pub estimate_scale: f64,
     /// Plans as if every table and held result had this many times its rows, so that small data gets the plans of large.
@@ -85,6 +89,7 @@ impl Default for Settings {
             join_strategy: JoinStrategy::Auto,
             keeps_join_order: false,
             adaptive: true,
+            stops_at_random: false,
             estimate_scale: 1.0,
             size_scale: 1.0,
             without: Techniques::default(),

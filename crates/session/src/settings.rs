@@ -94,6 +94,12 @@ const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "shardline.random_stops",
+        default: "off",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut settings.planner.stops_at_random, value),
+    },
+    Setting {
         name: "shardline.size_scale",
         default: "1",
         expected: "a number from 1 to 1000000",

@@ -2,7 +2,7 @@
 
 import { bytes, count, duration, h } from "./dom.js";
 
-const BOX = { width: 264, height: 58 };
+const BOX = { width: 264, height: 72 };
 const COLUMN = BOX.width + 24;
 /** Between two boxes. An exchange needs room for its label. */
 const GAP = { local: 20, exchange: 68 };
@@ -28,6 +28,7 @@ export function plan({ stages }) {
       stage.replan.saved_bytes > 0 && h("b", `saves about ${bytes(stage.replan.saved_bytes)}`)),
     h("div.stage",
       h("div.caption", h("b", `Stage ${at + 1}`), h("span.small", stage.done ? duration(stage.millis / 1000) : "not finished"),
+        stage.stopped && h("b.warn", "stopped"),
         stage.spilled_bytes > 0 && h("span.small", `${bytes(stage.spilled_bytes)} spilled`)),
       h("div.jobs", stage.jobs.map((job) => picture(job, mostBytes)))),
   ]).filter(Boolean));
@@ -59,7 +60,13 @@ function sink(job) {
 function rows({ rows, expected_rows: expected, kind }) {
   if (rows == null) return `expected ${rowCount(expected)}`;
   const isSurprise = kind !== "sink.answer" && Math.max(rows, expected) > 4 * Math.min(rows, expected) + 100;
-  return isSurprise ? h("b.warn", `found ${rowCount(rows)}, expected ${count(expected)}`) : rowCount(rows);
+  return isSurprise ? h("b.warn", `found ${rowCount(rows)}, expected ${count(expected)}`) : `${rowCount(rows)}, expected ${count(expected)}`;
+}
+
+function cpu({ cpu_micros: micros, slowest, nodes }) {
+  if (micros == null) return "";
+  const longest = slowest && nodes > 1 ? `, slowest ${slowest.node} with ${duration(slowest.cpu_micros / 1e6)}` : "";
+  return `CPU ${duration(micros / 1e6)}${longest}`;
 }
 
 function picture(job, mostBytes) {
@@ -89,13 +96,14 @@ function picture(job, mostBytes) {
       const amount = `${exchange.bytes == null ? "about " : ""}${bytes(carried(exchange))}`;
       // On the outside of the bend, where no other edge is.
       const [side, beside] = x < port - 1 ? ["left", -half - 8] : ["right", half + 8];
-      labels.push(h(`div.label.${side}`, { style: at((3 * x + port) / 4 + beside, middle + 6), title: exchange.title },
+      labels.push(h(`div.label.${side}`, { style: at((3 * x + port) / 4 + beside, middle + 6), title: `${exchange.title}\n${cpu(exchange)}` },
         h("b", amount), h("span", `${exchange.title.match(/^\w+/)[0].toLowerCase()}, ${rowCount(exchange.rows ?? exchange.expected_rows)}`)));
     });
   }
   const drawn = boxes.map((it) => {
     const style = { ...at(it.x - BOX.width / 2, top(it)), width: `${BOX.width}px`, height: `${BOX.height}px` };
-    return h(`div.operator.${it.operator.kind}`, { style, title: it.operator.title }, h("div.title", it.operator.title), h("div.small", rows(it.operator)));
+    return h(`div.operator.${it.operator.kind}`, { style, title: it.operator.title }, h("div.title", it.operator.title),
+      h("div.small", rows(it.operator)), h("div.small", cpu(it.operator)));
   });
   return h("div.picture", { style: { width: `${width}px`, height: `${height}px`, zoom } }, h("svg", { width, height }, edges), drawn, labels);
 }

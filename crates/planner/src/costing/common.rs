@@ -9,12 +9,14 @@ use crate::costing::estimate::ColumnEstimate;
 /// The sum of `1 / r²` over all ranks.
 const ZIPF_SQUARES: f64 = 1.645;
 
+#[derive(Clone)]
 pub struct CommonValues {
     columns: HashMap<ColumnId, Common>,
     /// As `Settings::size_scale`.
     size_scale: f64,
 }
 
+#[derive(Clone)]
 pub struct Common {
     pub ty: Type,
     /// Each with its share of the rows, commonest first.

@@ -41,6 +41,12 @@ const BUSIEST_ROWS_WEIGHT: f64 = 8.0;
 const FELT_ROWS: f64 = 65_536.0;
 const FELT_ROW: f64 = 1.0;
 
+/// The same for the pairs that a join makes, which are not decoded and so take about a quarter as long. Some unevenness
+/// is free, since evening it out would take another exchange.
+const CROWDED_ROWS: f64 = 4.0 * FELT_ROWS;
+const CROWDED_ROW: f64 = FELT_ROW / 4.0;
+const UNEVEN: f64 = 2.0;
+
 /// Putting a row into a hash table, as against looking one up.
 const BUILD_ROWS: f64 = 3.0;
 
@@ -55,6 +61,11 @@ const FRAME_ROWS: f64 = 65_536.0;
 
 pub fn work(rows: f64, nodes: f64) -> f64 {
     ROW * rows * (1.0 + BUSIEST_ROWS_WEIGHT / nodes)
+}
+
+/// The wait for a node that handles this share of the rows, beyond what it would get if all `owners` took part.
+pub fn crowding(rows: f64, busiest_share: f64, owners: f64) -> f64 {
+    CROWDED_ROW * (rows * busiest_share - CROWDED_ROWS.max(UNEVEN * rows / owners)).max(0.0)
 }
 
 /// Reading this many values, all rows and columns together.

@@ -24,6 +24,9 @@ const TEXT_SHARE: f64 = 0.4;
 /// A column follows Zipf's law if its value of this rank is still far commoner than the average one.
 const ZIPF_RANK: usize = 4;
 
+/// Nobody asks for the rows without a match in the belief that there are none. So an anti join keeps this share at least.
+const LEAST_UNMATCHED: f64 = 0.05;
+
 #[derive(Clone, Debug)]
 pub struct Estimate {
     pub rows: f64,
@@ -181,6 +184,15 @@ impl Matching {
         }
     }
 
+    /// For a join that has turned out to deliver this many times the rows.
+    pub fn raised(self, kind: JoinKind, factor: f64) -> Self {
+        let more = |share: f64| (share * factor).min(1.0);
+        match kind {
+            JoinKind::Anti if factor > 1.0 => Self { left: 1.0 - more((1.0 - self.left).max(LEAST_UNMATCHED)), ..self },
+            _ => Self { pairs: more(self.pairs), left: more(self.left), right: more(self.right) },
+        }
+    }
+
     pub fn rows(&self, kind: JoinKind, left_rows: f64, right_rows: f64) -> f64 {
         let matches = left_rows * right_rows * self.pairs;
         let (left_alone, right_alone) = (left_rows * (1.0 - self.left), right_rows * (1.0 - self.right));
@@ -189,8 +201,7 @@ impl Matching {
             JoinKind::Left => (matches + left_alone).max(left_rows),
             JoinKind::Full => (matches + left_alone + right_alone).max(left_rows).max(right_rows),
             JoinKind::Semi => left_rows * self.left,
-            // Nobody asks for the rows without a match in the belief that there are none.
-            JoinKind::Anti => left_alone.max(left_rows * 0.05),
+            JoinKind::Anti => left_alone.max(left_rows * LEAST_UNMATCHED),
             JoinKind::Mark(_) => left_rows,
         }
     }

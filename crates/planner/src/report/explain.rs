@@ -1,5 +1,7 @@
 //! Plans as text for an analyst: what moves, from where to where, and why the plan changed.
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use model::{
     AggregateCall, Column, Expr, NodeId, SortKey,
@@ -61,18 +63,22 @@ impl<'a> Explainer<'a> {
                 String::new()
             };
             let (millis, control) = (profile.elapsed.as_secs_f64() * 1e3, bytes(profile.control_bytes as f64));
-            self.lines.push(format!("Stage {}: {millis:.1} ms, {control} of plans and reports{spill}", at + 1));
+            self.lines.push(format!(
+                "Stage {}: {millis:.1} ms, CPU {}, {control} of plans and reports{spill}",
+                at + 1,
+                time(profile.cpu())
+            ));
             let mut actual = profile.operators.iter();
             for pending in &round.holds {
                 let measurement = round.measurements.iter().find(|it| it.id == pending.hold.id);
-                let (expected, found) = (count(pending.candidate.rows()), measurement.map(found).unwrap_or_default());
+                let (expected, found) = (count(pending.candidate.rows()), measurement.map_or("stopped".into(), found));
                 self.lines.push(format!("  Hold #{}: expected {expected} rows, {found}", pending.hold.id));
                 if let Origin::Trial { .. } = pending.checkpoint.origin {
                     self.techniques = self.techniques.with(Technique::Thresholds);
                 }
                 self.tree(&pending.candidate, 2, self.holders(&pending.candidate), &mut actual);
             }
-            for sample in &round.samples {
+            for sample in round.samples.iter().filter(|_| round.stop.is_none()) {
                 let rows = round.measurements.iter().find(|it| it.id == sample.hold.id).map_or(0, |it| it.rows);
                 let (shards, name) = (sample.shards.len(), tables(&sample.candidate));
                 let (expected, found) = (count(sample.candidate.rows()), count(rows as f64 * sample.one_in));
@@ -81,10 +87,12 @@ impl<'a> Explainer<'a> {
                 ));
                 self.techniques = self.techniques.with(Technique::Sampling);
             }
-            match rounds.get(at + 1) {
-                Some(next) => self.changes(round, next),
-                None if round.is_last() => self.tree(&round.plan, 1, round.plan.nodes(), &mut actual),
-                None => {}
+            if round.is_last() {
+                self.tree(&round.plan, 1, round.plan.nodes(), &mut actual);
+            }
+            self.lines.extend(self.stop(round).map(|cause| format!("  Stopped: {cause}")));
+            if let Some(next) = rounds.get(at + 1) {
+                self.changes(round, next);
             }
         }
         let rows: u64 = rounds.iter().flat_map(|round| &round.profile.operators).map(|it| it.wire_bytes).sum();
@@ -105,9 +113,17 @@ impl<'a> Explainer<'a> {
         if held.partitioning.is_replicated() { self.context.assignment.owners().len() as f64 } else { held.nodes() }
     }
 
+    /// Why a stage was stopped, if it was.
+    pub fn stop(&self, round: &Round) -> Option<String> {
+        let Some((step, rows)) = &round.stop.as_ref()?.cause else { return Some("at random".into()) };
+        let (title, expected) = (self.title(step, step.nodes()), count(step.rows()));
+        Some(format!("{title} was heading for {} rows, and {expected} were expected", count(*rows)))
+    }
+
     /// How the plan for the rest of the query differs after a stage's measurements.
     pub fn change(&self, round: &Round, next: &Round) -> Option<String> {
-        let done = round.holds.iter().flat_map(|pending| self.moves(&pending.candidate)).collect_vec();
+        let held = round.holds.iter().filter(|_| round.stop.is_none());
+        let done = held.flat_map(|pending| self.moves(&pending.candidate)).collect_vec();
         let (before, after) = (self.moves(&round.plan), self.moves(&next.plan));
         let dropped = before.iter().filter(|it| !after.contains(it) && !done.contains(it)).join("; ");
         let added = after.iter().filter(|it| !before.contains(it)).join("; ");
@@ -188,7 +204,12 @@ impl<'a> Explainer<'a> {
                 real +=
                     &format!(", most on {}: {}", (self.node_name)(actual.busiest.0), count(actual.busiest.1 as f64));
             }
-            figures = format!("expected {figures}; actual {real}, {:.1} ms", actual.micros as f64 / 1e3);
+            real += &format!("; CPU {}", time(actual.cpu));
+            if let Some((node, cpu)) = actual.slowest.filter(|_| nodes.max(below) > 1.0) {
+                real += &format!(", slowest {} with {}", (self.node_name)(node), time(cpu));
+            }
+            figures =
+                format!("expected {figures}; actual {real}; done at {}", time(Duration::from_micros(actual.micros)));
         }
         // An operator that leaves its rows where they were says nothing new.
         let is_fetched = matches!(plan.step, Step::Exchange(Route::ToNode(_), ..));
@@ -378,6 +399,10 @@ fn found(measurement: &Measurement) -> String {
         true => format!("measured {rows} rows, {size} on the wire"),
         false => format!("gave up after {rows} rows"),
     }
+}
+
+fn time(time: Duration) -> String {
+    format!("{:.1} ms", time.as_secs_f64() * 1e3)
 }
 
 fn count(rows: f64) -> String {

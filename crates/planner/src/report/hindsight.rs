@@ -4,19 +4,17 @@
 
 use std::collections::HashMap;
 
-use model::{
-    logical::JoinKind,
-    plan::{Operator, Route},
-};
-
 use crate::{
-    costing::cost::Traffic,
+    costing::resize,
     search::candidate::{Candidate, Origin, Step},
     stages::Round,
 };
 
-/// The bytes that the rest of `round`'s plan would have moved, on what the round measured.
+/// The bytes that the rest of `round`'s plan would have moved, on what the round measured. Zero if it was stopped.
 pub fn bytes_if_kept(round: &Round) -> f64 {
+    if round.stop.is_some() {
+        return 0.0;
+    }
     let rows = |id| round.measurements.iter().find(|it| it.id == id).map_or(0.0, |it| it.rows as f64);
     let measured = round.holds.iter().map(|it| (it.checkpoint.origin, rows(it.hold.id))).collect();
     let sampled = round.samples.iter().map(|it| (lowest(&it.candidate), rows(it.hold.id) * it.one_in)).collect();
@@ -58,34 +56,13 @@ impl Pricing<'_> {
                 *self.priced.entry(it.origin).or_insert(rows)
             }
             Step::Source(..) => self.sampled.iter().find(|it| std::ptr::eq(it.0, plan)).map_or(plan.rows(), |it| it.1),
-            Step::Exchange(route, _, expected) => {
-                let (input, senders) = (&plan.inputs[0], plan.inputs[0].nodes());
-                let rows = self.rows(input, senders);
-                let price = |rows: f64| match route {
-                    Route::Broadcast => Traffic::broadcast(&input.estimate.resized(rows), senders, nodes),
-                    _ => Traffic::shuffle(&input.estimate.resized(rows), senders, nodes, senders * nodes, 0.0),
-                };
-                self.bytes += expected * price(rows).wire_bytes / price(input.rows()).wire_bytes.max(1.0);
+            Step::Exchange(.., expected) => {
+                let rows = self.rows(&plan.inputs[0], plan.inputs[0].nodes());
+                self.bytes += expected * resize::traffic(plan, rows, nodes).wire_bytes;
                 rows
             }
-            Step::Join(join, ..) => {
-                let [left, right] =
-                    [0, 1].map(|at| self.rows(&plan.inputs[at], nodes) / plan.inputs[at].rows().max(1.0));
-                match join.kind {
-                    JoinKind::Inner => plan.rows() * left * right,
-                    JoinKind::Semi => (plan.rows() * right).min(plan.inputs[0].rows()) * left,
-                    _ => plan.rows() * left,
-                }
-            }
-            Step::Local(operator) => {
-                let (expected, found) = (plan.inputs.iter())
-                    .fold((0.0, 0.0), |(expected, found), it| (expected + it.rows(), found + self.rows(it, nodes)));
-                let is_bounded = match **operator {
-                    Operator::Aggregate(_) => plan.rows() * 2.0 < expected,
-                    Operator::Sort { count, .. } | Operator::Limit { count, .. } => count.is_some(),
-                    _ => false,
-                };
-                if is_bounded { plan.rows().min(found) } else { plan.rows() * found / f64::max(expected, 1.0) }
+            Step::Join(..) | Step::Local(_) => {
+                resize::rows(plan, &Vec::from_iter(plan.inputs.iter().map(|input| self.rows(input, nodes))))
             }
         }
     }

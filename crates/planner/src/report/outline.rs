@@ -1,6 +1,9 @@
 //! A stage as plain data, which a query's history keeps and a picture can be drawn from.
 
-use model::plan::{Measurement, Operator, OperatorProfile, Profile};
+use model::{
+    NodeId,
+    plan::{Measurement, Operator, OperatorProfile, Profile},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,6 +22,7 @@ const MAX_CHECKPOINTS: usize = 16;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outline {
     done: bool,
+    stopped: bool,
     millis: f64,
     cpu_micros: u64,
     control_bytes: u64,
@@ -61,10 +65,17 @@ struct Part {
     expected_rows: u64,
     rows: Option<u64>,
     cpu_micros: Option<u64>,
+    slowest: Option<Slowest>,
     expected_bytes: Option<u64>,
     bytes: Option<u64>,
     held: Option<u16>,
     inputs: Vec<Part>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Slowest {
+    node: String,
+    cpu_micros: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,14 +119,32 @@ impl Outline {
         }
         let replan = earlier.last().and_then(|before| {
             before.plan.walk(&mut |it| checkpoints += usize::from(matches!(it.step, Step::Checkpoint(_))));
-            let change = (checkpoints <= MAX_CHECKPOINTS).then(|| explainer.change(before, round))??;
+            let change = (checkpoints <= MAX_CHECKPOINTS).then(|| explainer.change(before, round)).flatten();
+            let change =
+                explainer.stop(before).into_iter().chain(change).reduce(|cause, it| format!("{cause}: {it}"))?;
             let saved_bytes = hindsight::bytes_if_kept(before) - hindsight::expected_bytes(&round.plan);
             Some(Replan { change, saved_bytes: saved_bytes as u64 })
         });
-        Some(Self { done: false, millis: 0.0, cpu_micros: 0, control_bytes: 0, spilled_bytes: 0, replan, jobs })
+        Some(Self {
+            done: false,
+            stopped: false,
+            millis: 0.0,
+            cpu_micros: 0,
+            control_bytes: 0,
+            spilled_bytes: 0,
+            replan,
+            jobs,
+        })
     }
 
-    pub fn ran(&mut self, measurements: &[Measurement], profile: &Profile) {
+    pub fn ran(
+        &mut self,
+        measurements: &[Measurement],
+        profile: &Profile,
+        is_stopped: bool,
+        node_name: &dyn Fn(NodeId) -> String,
+    ) {
+        self.stopped = is_stopped;
         (self.done, self.millis) = (true, profile.elapsed.as_secs_f64() * 1e3);
         (self.control_bytes, self.spilled_bytes) = (profile.control_bytes, profile.spilled_bytes);
         self.cpu_micros = profile.cpu().as_micros() as u64;
@@ -123,7 +152,7 @@ impl Outline {
         for job in &mut self.jobs {
             let measurement = measurements.iter().find(|it| Some(it.id.0) == job.held);
             job.measured_rows = measurement.map(|it| (it.rows as f64 * job.one_in) as u64);
-            job.root.ran(&mut actual);
+            job.root.ran(&mut actual, node_name);
         }
     }
 }
@@ -159,6 +188,7 @@ impl Part {
             expected_rows: plan.rows() as u64,
             rows: None,
             cpu_micros: None,
+            slowest: None,
             expected_bytes,
             bytes: None,
             held,
@@ -166,11 +196,13 @@ impl Part {
         }
     }
 
-    fn ran(&mut self, actual: &mut std::slice::Iter<OperatorProfile>) {
+    fn ran(&mut self, actual: &mut std::slice::Iter<OperatorProfile>, node_name: &dyn Fn(NodeId) -> String) {
         if let Some(own) = actual.next() {
             (self.rows, self.cpu_micros) = (Some(own.rows), Some(own.cpu.as_micros() as u64));
+            self.slowest =
+                own.slowest.map(|(node, cpu)| Slowest { node: node_name(node), cpu_micros: cpu.as_micros() as u64 });
             self.bytes = (self.kind == Kind::Exchange).then_some(own.wire_bytes);
         }
-        self.inputs.iter_mut().for_each(|input| input.ran(actual));
+        self.inputs.iter_mut().for_each(|input| input.ran(actual, node_name));
     }
 }

@@ -87,6 +87,7 @@ impl Search<'_> {
         columns: &[Column],
         rows: f64,
     ) -> Candidate {
+        let rows = (rows * self.knowledge.corrections.of_grouping(keys, partial)).min(input.rows()).max(rows);
         let estimate = input.estimate.grouped(&calls, columns, rows);
         let keeping = cost::table(rows / input.nodes(), estimate.row_bytes(), input.nodes(), self.memory_bytes());
         let result = input.then(Operator::Aggregate(Aggregation { keys: keys.to_vec(), calls, partial }), estimate);

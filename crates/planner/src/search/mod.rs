@@ -89,6 +89,8 @@ impl Search<'_> {
             }
             Kind::Filter(input, condition) => each(input, learned, &|input| {
                 let estimate = selectivity::filter(&input.estimate, &condition.clone().conjuncts());
+                let rows = (estimate.rows * self.knowledge.corrections.of_filter(condition)).min(input.rows());
+                let estimate = if rows > estimate.rows { estimate.resized(rows) } else { estimate };
                 let input = if is_volatile(condition) { &self.pinned(input) } else { input };
                 Arc::new(input.then(Operator::Filter(condition.clone()), estimate.project(columns, &[])))
             }),

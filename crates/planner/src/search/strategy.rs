@@ -59,6 +59,7 @@ impl<'a> Pair<'a> {
         };
         let matching = Matching::new(&a, &b, &edge.keys, share(&edge.residual), &search.knowledge.common);
         let after_share = share(&edge.after).max(0.01);
+        let matching = matching.raised(edge.kind, search.knowledge.corrections.of_join(graph, left.set, right.set));
         let rows = rows.unwrap_or_else(|| {
             let rows = (matching.rows(edge.kind, a.rows, b.rows) * after_share).max(1.0);
             let origin = Origin::Relations { graph: graph.id, set: left.set | right.set };
@@ -85,7 +86,7 @@ impl<'a> Pair<'a> {
                 done && Arc::ptr_eq(left, self.left.choices.best()) && Arc::ptr_eq(right, self.right.choices.best());
         }
         // An exchange that a later operator wants can as well come then.
-        if moves_nothing {
+        if moves_nothing && !self.is_crowded() {
             return;
         }
         let (kind, has_keys) = (self.join.kind, !self.join.keys.is_empty());
@@ -117,6 +118,12 @@ impl<'a> Pair<'a> {
                 |(left, right): &(&Mover, &Mover)| left.candidate.summarized.or(right.candidate.summarized).is_some();
             cheapest(pairs, form, price).for_each(|(left, right)| self.shuffle_both(choices, left, right));
         }
+    }
+
+    /// Whether the join would be long work for the few nodes that its sides are on.
+    fn is_crowded(&self) -> bool {
+        let nodes = self.left.choices.best().nodes().max(self.right.choices.best().nodes());
+        cost::crowding(self.rows, 1.0 / nodes, self.search.owners.len() as f64) > 0.0
     }
 
     fn broadcast(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
@@ -313,6 +320,7 @@ impl Search<'_> {
         let is_left = on_left - saved(Side::Left, left, right) < on_right - saved(Side::Right, right, left);
         let build = if is_left { Side::Left } else { Side::Right };
         let tried = if join.keys.is_empty() { left.rows() * right.rows() } else { estimate.rows };
+        let waiting = cost::crowding(tried, 1.0 / nodes, self.owners.len() as f64);
         // A replicated table is read, and what is made of it is computed, on every node.
         let total = |side: &Candidate| match side.step {
             Step::Exchange(..) | Step::Checkpoint(_) => side.cost,
@@ -323,7 +331,7 @@ impl Search<'_> {
             inputs: vec![left.clone(), right.clone()],
             partitioning: partitioning.map(|column| estimate.has(column).then_some(column)),
             estimate,
-            cost: total(left) + total(right) + on_left.min(on_right) + cost::work(tried, nodes),
+            cost: total(left) + total(right) + on_left.min(on_right) + cost::work(tried, nodes) + waiting,
             summarized: left.summarized.or(right.summarized),
             technique: None,
         })

@@ -12,6 +12,7 @@ use crate::{
     Context, Technique,
     costing::{
         common::CommonValues,
+        corrections::Corrections,
         cost::encoded_row_bytes,
         estimate::{ColumnEstimate, Estimate},
     },
@@ -47,18 +48,21 @@ const CONFIRMED: f64 = 1.3;
 /// The size on the wire is measured on frames of this many rows.
 const MEASURED_FRAME_ROWS: f64 = 512.0;
 
+#[derive(Clone)]
 pub struct Knowledge {
     held: Vec<(Origin, Held)>,
     /// Results that reached their cap, and trials that found too few, with the rows that were seen.
     given_up: Vec<(Origin, f64)>,
     pub sampled: Vec<Sampled>,
     pub common: CommonValues,
+    pub corrections: Corrections,
     /// The joins of the last plan, if its stage found what it expected. Their order is not searched for again.
     pub order: Vec<Sides>,
     /// How many ids have been given out.
     pub holds: u16,
 }
 
+#[derive(Clone)]
 pub struct Held {
     /// Reads it.
     pub candidate: Arc<Candidate>,
@@ -91,7 +95,15 @@ impl Pending {
 
 impl Knowledge {
     pub fn new(common: CommonValues) -> Self {
-        Self { held: vec![], given_up: vec![], sampled: vec![], common, order: vec![], holds: 0 }
+        Self {
+            held: vec![],
+            given_up: vec![],
+            sampled: vec![],
+            common,
+            corrections: Corrections::default(),
+            order: vec![],
+            holds: 0,
+        }
     }
 
     pub fn held(&self, origin: Origin) -> Option<&Held> {

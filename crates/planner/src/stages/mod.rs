@@ -2,7 +2,9 @@
 
 pub mod held;
 pub mod learned;
+mod projection;
 pub mod sample;
+pub mod stops;
 
 use std::sync::Arc;
 
@@ -17,6 +19,7 @@ use self::{
     held::{Knowledge, Pending},
     learned::Learned,
     sample::Sample,
+    stops::Stop,
 };
 use crate::{
     Context, Forecast, Goal, Outline, Technique, Techniques,
@@ -70,6 +73,8 @@ pub struct Round {
     pub samples: Vec<Sample>,
     pub measurements: Vec<Measurement>,
     pub profile: Profile,
+    /// If it was stopped, it has measured nothing, and the next round plans all of its work again.
+    pub stop: Option<Stop>,
 }
 
 impl Round {
@@ -142,7 +147,7 @@ impl Planner {
 
     /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
     pub fn next_stage(&mut self) -> Result<Option<Stage>> {
-        if self.rounds.last().is_some_and(Round::is_last) {
+        if self.rounds.last().is_some_and(|round| round.is_last() && round.stop.is_none()) {
             return Ok(None);
         }
         let plan = self.search();
@@ -161,7 +166,7 @@ impl Planner {
         model::interrupt::limit_depth(|| jobs.iter().any(|job| job.plan.depth() > model::plan::Plan::MAX_DEPTH));
         let stage = Stage { jobs };
         self.validator.check(&stage)?;
-        self.rounds.push(Round { plan, holds, samples, measurements: vec![], profile: Profile::default() });
+        self.rounds.push(Round { plan, holds, samples, measurements: vec![], profile: Profile::default(), stop: None });
         Ok(Some(stage))
     }
 

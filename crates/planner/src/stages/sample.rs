@@ -40,6 +40,7 @@ pub struct Sample {
 }
 
 /// What a sample has shown.
+#[derive(Clone)]
 pub struct Sampled {
     scan: Scan,
     rows: Option<f64>,
@@ -111,7 +112,8 @@ impl Knowledge {
     }
 
     pub fn sampled_rows(&self, scan: &Scan) -> Option<f64> {
-        self.sampled.iter().find(|it| it.scan == *scan)?.rows
+        let sampled = self.sampled.iter().find(|it| it.scan == *scan).and_then(|it| it.rows);
+        sampled.into_iter().chain(self.corrections.scan_rows(scan)).reduce(f64::max)
     }
 
     /// With what samples have shown of its columns.

@@ -12,8 +12,9 @@ use itertools::Itertools;
 use model::{
     Aggregate, AggregateCall, Column, ColumnStats, Comparison, Distribution, Expr, Function, NodeId, SortKey, Table,
     TableColumn, TableId, TableStats, Type, Value,
+    alarm::Reading,
     logical::{Bound, Frame, JoinKind, Logical, Names, Query, Source, Window, WindowCall, WindowFunction},
-    plan::{Hold, Measurement, Operator, Plan, Profile, Route, Sink},
+    plan::{Hold, Measurement, Operator, Plan, Profile, Route, Sink, Stage},
     schema_of,
 };
 use rand::prelude::*;
@@ -22,7 +23,7 @@ use super::{
     context,
     simulator::{Row, Rows, Simulator, copied_side},
 };
-use crate::{Goal, JoinStrategy, Planner, Technique};
+use crate::{Goal, JoinStrategy, Planner, Technique, stages::stops::MAX_STOPS};
 
 const TABLES: u32 = 4;
 const COLUMNS: usize = 3;
@@ -36,9 +37,19 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
     let mut seen = BTreeMap::new();
     (0..queries).for_each(|seed| check(seed, false, &mut seen));
     println!("{seen:?}");
-    let features =
-        ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "superseded", "write", "padded copies"]
-            .map(String::from);
+    let features = [
+        "broadcast",
+        "to shards",
+        "spread",
+        "pruned",
+        "held",
+        "gave up",
+        "stopped",
+        "superseded",
+        "write",
+        "padded copies",
+    ]
+    .map(String::from);
     for feature in features.into_iter().chain(Technique::all().map(|it| it.to_string())) {
         assert!(seen.get(&feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
     }
@@ -83,9 +94,16 @@ fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) 
     let mut planner = Planner::new(query.clone(), target.clone().map_or(Goal::Answer, Goal::Write), context).unwrap();
     let explain = |planner: &Planner| planner.explain(&|node| node.to_string()).join("\n");
     let first_plan = explain(&planner);
-    let mut got = vec![];
+    let (mut got, mut stops) = (vec![], 0);
     while let Some(stage) = planner.next_stage().unwrap_or_else(|error| panic!("seed {seed}: {error:?}\n{first_plan}"))
     {
+        if !planner.alarms().is_empty() && planner.wants_stop(&false_readings(&mut rng, &stage)) {
+            stops += 1;
+            assert!(stops <= MAX_STOPS, "seed {seed}");
+            *seen.entry("stopped".into()).or_default() += 1;
+            planner.stopped(Profile::default());
+            continue;
+        }
         let mut measurements = vec![];
         for job in &stage.jobs {
             note_features(&job.plan, seen);
@@ -189,6 +207,16 @@ fn false_stats(rng: &mut StdRng, table: &Table) -> Option<Arc<TableStats>> {
 fn false_frequent(rng: &mut StdRng) -> Vec<(Value, f64)> {
     let count = *[0, 0, 1, 2].choose(rng).unwrap();
     (0..count).map(|rank| (Value::Int(rng.random_range(0..5)), 0.4 / f64::from(rank + 1))).collect()
+}
+
+fn false_readings(rng: &mut StdRng, stage: &Stage) -> Vec<Reading> {
+    let reading = |_| Reading {
+        rows: magnitude(rng, 10.0) as u64,
+        nodes: 1,
+        ended_nodes: rng.random_bool(0.2).into(),
+        scanned_permille: rng.random_range(0..=1000),
+    };
+    stage.operators().iter().map(reading).collect()
 }
 
 /// It may be a trial, whose count decides the answer and so must be true.
