@@ -2,44 +2,32 @@
 
 use crate::harness::{Client, Cluster};
 
-/// Most keys are unique, but the flagged rows share fifty. No statistic says so.
+/// Most keys are unique, but the flagged rows share a hundred. No statistic says so.
 async fn clicks() -> (Cluster, Client) {
     let cluster = Cluster::start_with(6, "--memory 256MiB --threads 1").await;
     let client = cluster.connect(1).await;
-    client
-        .run(
-            "CREATE TABLE clicks AS SELECT n AS id, n % 10 = 0 AS flagged, CASE WHEN n % 10 = 0 THEN n % 500 ELSE n END AS k
-             FROM generate_series(1, 1000000) n;
-             CREATE TABLE audits AS SELECT n AS id, CASE WHEN n <= 100 THEN n * 10 ELSE n % 500000 * 2 + 1 END AS click
-             FROM generate_series(1, 1000000) n",
-        )
-        .await;
+    let columns = "n AS id, n % 50 = 0 AS flagged, CASE WHEN n % 50 = 0 THEN n % 5000 ELSE n END AS k";
+    client.run(&format!("CREATE TABLE clicks AS SELECT {columns} FROM generate_series(1, 1000000) n")).await;
     client.run("ANALYZE").await;
     (cluster, client)
 }
-
-/// The self-join has 200 million rows. Only a hundred flagged clicks were audited.
-const PAIRS: &str =
-    "FROM clicks a JOIN clicks b ON a.k = b.k JOIN audits ON click = a.id WHERE a.flagged AND b.flagged";
 
 async fn explain(client: &Client, sql: &str) -> String {
     client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.join("\n")
 }
 
 #[tokio::test]
-async fn a_join_that_explodes_is_stopped_and_another_order_gives_the_same_rows() {
+async fn a_join_that_explodes_is_stopped_and_another_plan_gives_its_rows() {
     let (_cluster, client) = clicks().await;
-    let sql = format!("SELECT count(*), sum((a.id + b.id + audits.id) % 7) {PAIRS}");
-    let story = explain(&client, &sql).await;
-    assert!(story.contains("Stopped: Join") && story.contains("a.k = b.k was heading for"), "{story}");
-    let answer = client.row(&sql).await;
-    assert!(answer.starts_with("200000"), "{answer}");
-    client.run("SET shardline.adaptive = off; SET shardline.keep_join_order = on").await;
-    let audited_first = sql.replace(
-        "clicks b ON a.k = b.k JOIN audits ON click = a.id",
-        "audits ON click = a.id JOIN clicks b ON a.k = b.k",
-    );
-    assert_eq!(client.row(&audited_first).await, answer);
+    let sql = "SELECT count(*), sum(a.id) FROM clicks a JOIN clicks b USING (k) JOIN clicks c USING (k)
+               WHERE a.flagged AND b.flagged AND c.flagged";
+    let story = explain(&client, sql).await;
+    assert!(story.contains("Stopped: Join") && story.contains("early_aggregation"), "{story}");
+    let expected = client.row("SELECT count(*) * 200 * 200, sum(id) * 200 * 200 FROM clicks WHERE flagged").await;
+    assert_eq!(client.row(sql).await, expected);
+
+    let as_estimated = explain(&client, "SELECT sum(a.k + b.k) FROM clicks a JOIN clicks b ON a.k = b.id").await;
+    assert!(!as_estimated.contains("Stopped") && as_estimated.contains(", slowest n"), "{as_estimated}");
 }
 
 #[tokio::test]

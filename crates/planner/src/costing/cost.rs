@@ -30,6 +30,15 @@ const ROW: f64 = 0.02;
 /// Reading one value in a scan, as against handling a row in an operator.
 const SCANNED_VALUE: f64 = 0.25;
 
+/// Copying one value, as against handling a row.
+const COPIED_NUMBER: f64 = 0.15;
+const COPIED_TEXT: f64 = 0.75;
+const COPIED_BYTE: f64 = 0.03;
+
+/// About this many groups fit in a core's cache. Reaching another takes as long as handling this many rows.
+const CACHED_GROUPS: f64 = 32_768.0;
+const CACHE_MISS: f64 = 2.0;
+
 /// Routing, sorting, encoding and decoding a row of a shuffle. It is the same for any number of receivers.
 const SHUFFLED_ROW: f64 = 10.0 * ROW;
 
@@ -61,6 +70,22 @@ const FRAME_ROWS: f64 = 65_536.0;
 
 pub fn work(rows: f64, nodes: f64) -> f64 {
     ROW * rows * (1.0 + BUSIEST_ROWS_WEIGHT / nodes)
+}
+
+/// Making rows with these columns, beyond handling each. A number is moved in one instruction, and a text is not.
+/// Like `grouping`, it is the same on however few of the `owners` it is done.
+pub fn copying<'a>(rows: f64, columns: impl IntoIterator<Item = &'a ColumnEstimate>, owners: f64) -> f64 {
+    let weight = |it: &ColumnEstimate| match it.range_bits {
+        Some(_) => COPIED_NUMBER,
+        None => COPIED_TEXT + it.width_bytes * COPIED_BYTE,
+    };
+    work(rows * columns.into_iter().map(weight).sum::<f64>(), owners)
+}
+
+/// Finding the groups of rows by these keys, which are hashed and compared for each row, and copied for each group.
+pub fn grouping(rows: f64, groups: f64, keys: &[ColumnEstimate], nodes: f64, owners: f64) -> f64 {
+    let missed_share = (1.0 - CACHED_GROUPS * nodes / groups).max(0.0);
+    copying(3.0 * (rows + groups), keys, owners) + work(rows * missed_share * CACHE_MISS, owners)
 }
 
 /// The wait for a node that handles this share of the rows, beyond what it would get if all `owners` took part.
@@ -163,8 +188,8 @@ impl Traffic {
 /// The commonest values of one table's columns may well go together. Those of different tables are taken not to.
 pub fn skew(rows: &Estimate, key: &[Column]) -> f64 {
     let commonest = |it: &ColumnEstimate| it.hot_share.max(it.null_share).max(1.0 / it.distinct);
-    let columns = key.iter().map(|&column| rows.of(column)).sorted_by(|a, b| a.source_rows.total_cmp(&b.source_rows));
-    let tables = columns.as_slice().chunk_by(|a, b| a.source_rows == b.source_rows);
+    let columns = key.iter().map(|&column| rows.of(column)).sorted_by_key(ColumnEstimate::origin);
+    let tables = columns.as_slice().chunk_by(|a, b| a.origin() == b.origin());
     tables.map(|table| table.iter().map(commonest).fold(1.0, f64::min)).product()
 }
 

@@ -1,6 +1,6 @@
 //! How many rows a result has and what its columns look like, and how operators change that.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use itertools::Itertools;
 use model::{
@@ -44,6 +44,8 @@ pub struct ColumnEstimate {
     pub domain: f64,
     /// The rows of the table that it comes from, which bound the combinations of that table's columns.
     pub source_rows: f64,
+    /// Tells that reading of the table from others, which may have as many rows. It is the id of one of its columns.
+    pub source: Option<ColumnId>,
     /// How many of those rows are left. A join that repeats a row adds no values.
     pub carriers: f64,
     pub null_share: f64,
@@ -59,6 +61,8 @@ pub struct ColumnEstimate {
     /// The bits that tell a value from others in its range. Texts have no such range.
     pub range_bits: Option<f64>,
     pub span: Span,
+    /// That of its domain. It is wider if a filter on another column has kept only a stretch of the values.
+    pub domain_span: Span,
     /// Nothing above rests on statistics.
     pub guessed: bool,
 }
@@ -87,6 +91,7 @@ impl ColumnEstimate {
             distinct,
             domain: distinct,
             source_rows,
+            source: None,
             carriers: source_rows,
             null_share: 0.0,
             hot_share: 0.0,
@@ -96,6 +101,7 @@ impl ColumnEstimate {
             compressed_share: TEXT_SHARE,
             range_bits,
             span: Span::UNKNOWN,
+            domain_span: Span::UNKNOWN,
             guessed: true,
         }
     }
@@ -108,6 +114,7 @@ impl ColumnEstimate {
             _ => None,
         };
         let distinct = stats.distinct.clamp(1.0, guess.source_rows);
+        let span = stats.range.as_ref().map_or(Span::UNKNOWN, |(least, greatest)| Span::between(least, greatest));
         Self {
             distinct,
             domain: distinct,
@@ -120,10 +127,16 @@ impl ColumnEstimate {
                 .map_or(0.0, |it| it.1 * ZIPF_RANK as f64),
             width_bytes: stats.width_bytes,
             range_bits: width.map(|width| (width + 1.0).log2()).or(guess.range_bits),
-            span: stats.range.as_ref().map_or(Span::UNKNOWN, |(least, greatest)| Span::between(least, greatest)),
+            span,
+            domain_span: span,
             guessed: false,
             ..guess
         }
+    }
+
+    /// Equal for the columns of one reading of one table.
+    pub fn origin(&self) -> (Option<ColumnId>, u64) {
+        (self.source, self.source_rows as u64)
     }
 
     /// After each of `rows` rows was kept with this chance.
@@ -162,6 +175,8 @@ impl Matching {
         // Columns that are joined together go together, most often as a key of one of the tables.
         let sources = lefts.iter().map(|&it| left.of(it)).chain(rights.iter().map(|&it| right.of(it)));
         let domain = domain.min(sources.map(|it| it.source_rows).fold(1.0, f64::max));
+        let domain =
+            domain / keys.iter().map(|key| concentration(&left.of(key.left), &right.of(key.right))).fold(1.0, f64::max);
         // A value that is common on both sides meets itself many times.
         let meets = |key: &JoinKey| {
             let (a, b) = (left.of(key.left), right.of(key.right));
@@ -235,7 +250,9 @@ impl Matching {
         for key in keys.iter().filter(|key| trims_left && !key.nulls_match) {
             let (a, b) = (left.of(key.left), right.of(key.right));
             for it in columns.iter_mut().filter(|it| it.column == key.left || it.column == key.right) {
-                it.distinct = (a.distinct * b.distinct / a.domain.max(b.domain)).max(1.0);
+                let common = a.distinct * b.distinct * concentration(&a, &b) / a.domain.max(b.domain);
+                it.distinct = common.min(a.distinct).min(b.distinct).max(1.0);
+                it.domain_span = a.domain_span.within(b.domain_span);
                 it.domain = a.domain.min(b.domain);
                 let hotter = if a.hot_share >= b.hot_share { a } else { b };
                 (it.hot_share, it.values_of) = (hotter.hot_share, hotter.values_of);
@@ -246,13 +263,35 @@ impl Matching {
     }
 }
 
-/// Columns that come from tables of one size are taken to come from one table.
+/// How many times likelier two keys are to be equal for lying in the same stretch of the larger domain. A calendar has
+/// two hundred years and the sales five, so one of those five has a fifth of the sales.
+fn concentration(a: &ColumnEstimate, b: &ColumnEstimate) -> f64 {
+    let (wide, narrow) = if a.domain >= b.domain { (a, b) } else { (b, a) };
+    let (kept, all) = (wide.span.share_within(narrow.span), wide.domain_span.share_within(narrow.span));
+    // One stray value stretches a span, so spans never lower an estimate.
+    if kept > all && all > 0.0 { (kept / all).min(wide.domain / wide.distinct).max(1.0) } else { 1.0 }
+}
+
+/// The combinations that columns of one table have in its rows that are left. Those with the most values come first.
+fn likely_combinations(columns: &[&ColumnEstimate]) -> f64 {
+    // The texts of a table mostly describe one thing, as a brand, its class and its category do. So each further one
+    // counts for less.
+    let mut text_power = 2.0;
+    let values = columns.iter().map(|it| {
+        text_power /= if it.range_bits.is_none() { 2.0 } else { 1.0 };
+        (it.distinct + f64::from(it.null_share > 0.0)).powf(if it.range_bits.is_none() { text_power } else { 1.0 })
+    });
+    let rows = columns.iter().map(|it| it.carriers).fold(columns[0].distinct, f64::max);
+    values.product::<f64>().min(rows).max(1.0)
+}
+
+/// The columns of one table have no more combinations than it has rows.
 fn combinations(columns: impl Iterator<Item = ColumnEstimate>, values: impl Fn(&ColumnEstimate) -> f64) -> f64 {
-    let mut tables: Vec<(f64, f64)> = vec![];
+    let mut tables: Vec<(_, f64)> = vec![];
     for it in columns {
-        match tables.iter_mut().find(|(rows, _)| *rows == it.source_rows) {
-            Some((rows, combinations)) => *combinations = (*combinations * values(&it)).min(*rows),
-            None => tables.push((it.source_rows, values(&it))),
+        match tables.iter_mut().find(|(origin, _)| *origin == it.origin()) {
+            Some((_, combinations)) => *combinations = (*combinations * values(&it)).min(it.source_rows),
+            None => tables.push((it.origin(), values(&it))),
         }
     }
     tables.iter().map(|table| table.1).product::<f64>().max(1.0)
@@ -284,6 +323,17 @@ fn aligned(left: &Estimate, right: &Estimate, keys: &[JoinKey]) -> (Estimate, Es
 impl Estimate {
     pub fn guess(columns: &[Column], rows: f64, most_rows: f64) -> Self {
         Self { rows, most_rows, columns: columns.iter().map(|&column| ColumnEstimate::guess(column, rows)).collect() }
+            .read_anew()
+    }
+
+    /// As a reading of its own, whose columns combine freely with those of other readings of the same rows.
+    pub fn read_anew(self) -> Self {
+        let mut sources = HashMap::new();
+        let renamed = |&it: &ColumnEstimate| ColumnEstimate {
+            source: Some(*sources.entry(it.origin()).or_insert(it.column.id)),
+            ..it
+        };
+        Self { columns: self.columns.iter().map(renamed).collect(), ..self }
     }
 
     pub fn of(&self, column: Column) -> ColumnEstimate {
@@ -328,12 +378,9 @@ impl Estimate {
             (_, &[source]) if hashes_as(expr).is_some() || source.ty == column.ty => {
                 let source = self.of(source);
                 let values_of = if hashes_as(expr).is_some() { source.values_of } else { column.id };
-                let span = if source.column.ty == column.ty || column.ty.physical() == Physical::Int64 {
-                    source.span
-                } else {
-                    guess.span
-                };
-                return ColumnEstimate { column, values_of, span, ..source };
+                let is_alike = source.column.ty == column.ty || column.ty.physical() == Physical::Int64;
+                let ColumnEstimate { span, domain_span, .. } = if is_alike { source } else { guess };
+                return ColumnEstimate { column, values_of, span, domain_span, ..source };
             }
             (Expr::Call { function: Function::Coalesce, .. }, _) => {
                 sources.iter().map(|&source| self.of(source).distinct).fold(1.0, f64::max)
@@ -373,7 +420,8 @@ impl Estimate {
 
     fn groups_of<'a>(&self, keys: impl Iterator<Item = &'a ColumnEstimate> + Clone) -> f64 {
         model::interrupt::poll();
-        let possible = combinations(keys.clone().copied(), |it| it.distinct + f64::from(it.null_share > 0.0));
+        let tables = keys.clone().sorted_by_key(|it| (it.origin(), std::cmp::Reverse(it.distinct as u64)));
+        let possible = tables.as_slice().chunk_by(|a, b| a.origin() == b.origin()).map(likely_combinations).product();
         let most_of_one = keys.map(|it| it.distinct).fold(1.0, f64::max);
         drawn(possible, self.rows).max(most_of_one.min(self.rows)).max(1.0)
     }
@@ -423,7 +471,7 @@ impl Estimate {
                 }
                 _ => guess.range_bits,
             };
-            ColumnEstimate { range_bits, guessed: false, ..guess }
+            ColumnEstimate { range_bits, guessed: false, source: Some(calls[0].output.id), ..guess }
         };
         Self { rows, most_rows: self.most_rows, columns: columns.iter().map(estimate).collect() }
     }

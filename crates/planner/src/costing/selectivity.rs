@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use expression::Compiled;
 use itertools::Itertools;
 use model::{Column, ColumnStats, Comparison, Expr, Function, TableStats, Value, schema_of};
@@ -12,7 +12,7 @@ use crate::{
         estimate::{ColumnEstimate, Estimate},
         span::Span,
     },
-    prepare::conditions::{Restriction, equality, hashes_as, restriction},
+    prepare::conditions::{Restriction, equality, hashes_as, number, restriction},
 };
 
 /// A table of which not even the row count is known: large enough that nothing is staked on its being small.
@@ -24,6 +24,13 @@ const UNKNOWN_SHARE: f64 = 1.0 / 3.0;
 /// With fewer hits in the sample than this, the sample gives only a bound.
 const TRUSTED_HITS: f64 = 8.0;
 
+/// Rows that were picked for being close in one column are close in another if they take up less than this share of its
+/// span. By chance, `TRUSTED_HITS` rows do so about once in 10,000 times.
+const CLOSE_SHARE: f64 = 0.25;
+
+/// Each is held against every column, so no more than this many columns' restrictions are.
+const MAX_WITNESSES: usize = 4;
+
 /// The estimate for a filtered scan. The sample sees what rules cannot: that country and language go together.
 pub fn scan(stats: Option<&TableStats>, columns: &[(usize, Column)], filter: &[Expr], scale: f64) -> Estimate {
     let rows = stats.map_or(UNKNOWN_TABLE_ROWS, |stats| stats.rows as f64);
@@ -33,7 +40,7 @@ pub fn scan(stats: Option<&TableStats>, columns: &[(usize, Column)], filter: &[E
         None => ColumnEstimate::guess(column, rows),
     };
     let most_rows = if stats.is_some_and(|stats| !stats.columns.is_empty()) { rows } else { f64::INFINITY };
-    let table = Estimate { rows, most_rows, columns: columns.iter().map(estimate).collect() };
+    let table = Estimate { rows, most_rows, columns: columns.iter().map(estimate).collect() }.read_anew();
     if filter.is_empty() {
         return table;
     }
@@ -44,21 +51,60 @@ pub fn scan(stats: Option<&TableStats>, columns: &[(usize, Column)], filter: &[E
     };
     let (hits, tried) = (passed.len() as f64, sample.num_rows() as f64);
     let share = match hits >= TRUSTED_HITS || tried >= rows {
+        // Rules have no noise, so they stand unless the sample is two standard deviations away.
+        true if tried < rows && (by_rules * tried - hits).powi(2) < 4.0 * hits * (1.0 - hits / tried) => by_rules,
         true => hits / tried,
         false => by_rules.clamp(hits / 2.0 / tried, (hits + 1.0) / tried),
     };
     let mut result = rules.apply(filter, (share * scale).min(1.0));
-    // It also sees that recent orders have high ids.
-    for (it, values) in Arc::make_mut(&mut result.columns).iter_mut().zip(sample.columns()) {
-        if it.range_bits.is_some() && hits >= TRUSTED_HITS {
-            let values = passed.iter().filter(|&&row| values.is_valid(row)).map(|&row| Value::from_array(values, row));
+    narrow_spans(&mut result, &sample, passed, filter);
+    result
+}
+
+/// The sample also sees that recent orders have high ids, and that the days of one year have keys in a row.
+fn narrow_spans(scan: &mut Estimate, sample: &RecordBatch, passed: Vec<usize>, filter: &[Expr]) {
+    let is_trusted = passed.len() as f64 >= TRUSTED_HITS;
+    let restrictions = filter.iter().filter_map(restriction).collect_vec();
+    let witnesses = match is_trusted {
+        true => vec![passed],
+        false => scan
+            .columns
+            .iter()
+            .zip(sample.columns())
+            .filter_map(|(it, values)| nearly_passing(it.column, values, filter))
+            .take(MAX_WITNESSES)
+            .collect(),
+    };
+    for (it, values) in Arc::make_mut(&mut scan.columns).iter_mut().zip(sample.columns()) {
+        for rows in witnesses.iter().filter(|_| it.range_bits.is_some()) {
+            let values = rows.iter().filter(|&&row| values.is_valid(row)).map(|&row| Value::from_array(values, row));
             let values = values.collect_vec();
             if let Some((least, greatest)) = values.iter().minmax().into_option().filter(|it| it.0 != it.1) {
-                it.span = it.span.within(Span::between(least, greatest).widened(values.len() as f64));
+                let span = Span::between(least, greatest).widened(values.len() as f64);
+                if is_trusted || it.domain_span.share_within(span) < CLOSE_SHARE {
+                    it.span = it.span.within(span);
+                }
             }
         }
+        // A restriction of its own has narrowed its domain too.
+        if restrictions.iter().any(|own| hashes_as(own.subject) == Some(it.column)) {
+            it.domain_span = it.span;
+        }
     }
-    result
+}
+
+/// The rows of the sample that pass the restrictions on one column of integers, dates or timestamps. If those are too
+/// few to be trusted, the nearest others make up the number.
+fn nearly_passing(column: Column, values: &ArrayRef, filter: &[Expr]) -> Option<Vec<usize>> {
+    let (low, high) = Some(bounds(filter, column)).filter(|&it| it != (i64::MIN, i64::MAX))?;
+    let distance = |row| match Value::from_array(values, row) {
+        Value::Int(value) => Some((low.saturating_sub(value).max(value.saturating_sub(high)).max(0), row)),
+        _ => None,
+    };
+    let mut rows = (0..values.len()).filter_map(distance).collect_vec();
+    let last = Some(TRUSTED_HITS as usize - 1).filter(|&last| last < rows.len())?;
+    let furthest = rows.select_nth_unstable(last).1.0;
+    Some(rows.into_iter().filter(|it| it.0 <= furthest).map(|it| it.1).collect())
 }
 
 pub fn filter(input: &Estimate, conditions: &[Expr]) -> Estimate {
@@ -97,10 +143,9 @@ impl Rules<'_> {
         for it in Arc::make_mut(&mut result.columns) {
             let own = conditions.iter().filter(|condition| condition.columns() == [it.column]).cloned().collect_vec();
             let restrictions = own.iter().filter_map(restriction).collect_vec();
-            let listed = restrictions.iter().filter(|it| it.comparison == Comparison::Equal).map(|it| it.values.len());
-            it.domain = match listed.min() {
+            it.domain = match conditions.iter().filter_map(|condition| listed_values(condition, it.column)).min() {
                 Some(listed) => it.domain.min(listed as f64),
-                None if restrictions.is_empty() => continue,
+                None if !restrictions.iter().any(|it| hashes_as(it.subject).is_some()) => continue,
                 None => it.domain * self.all(&own),
             }
             .max(1.0);
@@ -190,12 +235,41 @@ impl Rules<'_> {
     }
 }
 
-fn number(value: &Value) -> Option<f64> {
-    match value {
-        Value::Int(value) => Some(*value as f64),
-        Value::Numeric(digits) => Some(*digits as f64),
-        Value::LongNumeric(bytes) => Some(model::long_numeric::Parts::of(bytes).to_float()).filter(|it| it.is_finite()),
-        Value::Float(float) => Some(float.0),
+/// The only values of `column` that a row which passes can have, if the condition lists them.
+fn listed_values(condition: &Expr, column: Column) -> Option<Vec<&Value>> {
+    let Expr::Call { function, args, .. } = condition else { return None };
+    let of_args = args.iter().map(|arg| listed_values(arg, column));
+    match function {
+        Function::Or => Some(of_args.collect::<Option<Vec<_>>>()?.concat()),
+        Function::And => of_args.flatten().min_by_key(Vec::len),
+        _ if args.iter().take(2).any(|arg| hashes_as(arg) == Some(column)) => {
+            restriction(condition).filter(|it| it.comparison == Comparison::Equal).map(|it| it.values)
+        }
         _ => None,
     }
+}
+
+/// The least and the greatest value of a column of integers, dates or timestamps that a row which passes can have.
+fn bounds(conditions: &[Expr], column: Column) -> (i64, i64) {
+    let of_one = |condition: &Expr| match condition {
+        Expr::Call { function: Function::And, args, .. } => Some(bounds(args, column)),
+        Expr::Call { function: Function::Or, args, .. } => {
+            let arms = args.iter().map(|arm| bounds(std::slice::from_ref(arm), column));
+            arms.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+        }
+        Expr::Call { args, .. } if args.iter().take(2).any(|arg| *arg == Expr::Column(column)) => {
+            let Restriction { comparison, values, .. } = restriction(condition)?;
+            let (&Value::Int(least), &Value::Int(greatest)) = values.into_iter().minmax().into_option()? else {
+                return None;
+            };
+            match comparison {
+                Comparison::Equal => Some((least, greatest)),
+                Comparison::Greater | Comparison::GreaterOrEqual => Some((least, i64::MAX)),
+                Comparison::Less | Comparison::LessOrEqual => Some((i64::MIN, greatest)),
+                _ => None,
+            }
+        }
+        _ => None,
+    };
+    conditions.iter().filter_map(of_one).fold((i64::MIN, i64::MAX), |a, b| (a.0.max(b.0), a.1.min(b.1)))
 }

@@ -37,9 +37,13 @@ impl Span {
         Self(self.0.max(other.0), self.1.min(other.1))
     }
 
-    fn share_within(self, other: Self) -> f64 {
-        let width = |it: Self| (it.1 - it.0 + 1.0).max(0.0);
-        if width(self).is_normal() { width(self.within(other)) / width(self) } else { 1.0 }
+    /// The most integers that it has room for.
+    pub fn width(self) -> f64 {
+        (self.1 - self.0 + 1.0).max(0.0)
+    }
+
+    pub fn share_within(self, other: Self) -> f64 {
+        if self.width().is_normal() { self.within(other).width() / self.width() } else { 1.0 }
     }
 }
 

@@ -23,9 +23,24 @@ fn without_overflow(expr: &Expr) -> Expr {
     let function = match function {
         Function::Add | Function::Subtract | Function::Multiply | Function::Negate => Function::Coalesce,
         Function::Cast if args[0].ty().widens_to(*ty) => Function::Coalesce,
+        Function::Divide if ty.is_numeric() && is_nonzero_literal(&args[1]) => Function::Coalesce,
         other => *other,
     };
     Expr::call(function, args.iter().map(without_overflow).collect::<Vec<_>>(), *ty)
+}
+
+fn is_nonzero_literal(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(value, _) if number(value).is_some_and(|number| number != 0.0))
+}
+
+pub fn number(value: &Value) -> Option<f64> {
+    match value {
+        Value::Int(value) => Some(*value as f64),
+        Value::Numeric(digits) => Some(*digits as f64),
+        Value::LongNumeric(bytes) => Some(model::long_numeric::Parts::of(bytes).to_float()).filter(|it| it.is_finite()),
+        Value::Float(float) => Some(float.0),
+        _ => None,
+    }
 }
 
 pub fn reads_only(expr: &Expr, columns: &[Column]) -> bool {

@@ -58,9 +58,12 @@ impl Search<'_> {
             return vec![finish(&self.collect(&input), calls)];
         }
         // Partial results cost little when they do not shrink, and save everything when an estimate was too low.
-        // So the rows themselves move only if many were expected, and statistics say that they hardly repeat.
-        let is_founded =
-            input.rows() > SURE_ROWS * input.nodes() && keys.iter().all(|&key| !input.estimate.of(key).guessed);
+        // So the rows themselves move only if many were expected, and statistics say that they hardly repeat. They
+        // can say so only of one key, since none tells whether several go together.
+        let hardly_repeats = |&key: &Column| {
+            !input.estimate.of(key).guessed && 2.0 * input.estimate.partial_groups(&[key], input.nodes()) > input.rows()
+        };
+        let is_founded = input.rows() > SURE_ROWS * input.nodes() && keys.iter().any(hardly_repeats);
         let mut plans = vec![];
         if merges.is_none() || is_founded {
             plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));
@@ -91,7 +94,13 @@ impl Search<'_> {
         let estimate = input.estimate.grouped(&calls, columns, rows);
         let keeping = cost::table(rows / input.nodes(), estimate.row_bytes(), input.nodes(), self.memory_bytes());
         let result = input.then(Operator::Aggregate(Aggregation { keys: keys.to_vec(), calls, partial }), estimate);
-        Candidate { cost: result.cost + keeping, ..result }
+        let keys = keys.iter().map(|&key| input.estimate.of(key)).collect_vec();
+        Candidate {
+            cost: result.cost
+                + keeping
+                + cost::grouping(input.rows(), rows, &keys, input.nodes(), self.owners.len() as f64),
+            ..result
+        }
     }
 
     /// The ways to bring rows that agree in `keys` together.

@@ -191,7 +191,7 @@ impl Search<'_> {
         Candidate {
             step,
             inputs: shared.inputs.clone(),
-            estimate: shared.estimate.project(columns, &renames),
+            estimate: shared.estimate.project(columns, &renames).read_anew(),
             partitioning: shared.partitioning.map(readers),
             cost: 0.0,
             summarized: None,

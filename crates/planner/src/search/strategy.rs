@@ -8,7 +8,7 @@ use itertools::Itertools;
 use model::{
     Column, Expr,
     logical::JoinKind,
-    plan::{Hot, Join, Operator, Route, Side},
+    plan::{Hot, Join, JoinKey, Operator, Route, Side},
 };
 
 use crate::{
@@ -80,7 +80,8 @@ impl<'a> Pair<'a> {
 
     pub fn plan(&self, choices: &mut Choices) {
         let mut moves_nothing = false;
-        for (left, right) in self.left.choices.iter().cartesian_product(self.right.choices.iter().collect_vec()) {
+        let [lefts, rights] = [Side::Left, Side::Right].map(|side| self.stayers(side));
+        for (left, right) in lefts.iter().cartesian_product(&rights) {
             let done = self.offer(choices, Side::Left, left, right);
             moves_nothing |=
                 done && Arc::ptr_eq(left, self.left.choices.best()) && Arc::ptr_eq(right, self.right.choices.best());
@@ -97,7 +98,7 @@ impl<'a> Pair<'a> {
         };
         let movers = [Side::Left, Side::Right].map(|side| self.movers(side));
         for (side, movers) in [Side::Left, Side::Right].into_iter().zip(&movers) {
-            for stays in self.group(opposite(side)).choices.iter() {
+            for stays in if side == Side::Left { &rights } else { &lefts } {
                 if broadcasts && may_replicate(kind, side) {
                     self.broadcast(choices, side, movers, stays);
                 }
@@ -320,7 +321,19 @@ impl Search<'_> {
         let is_left = on_left - saved(Side::Left, left, right) < on_right - saved(Side::Right, right, left);
         let build = if is_left { Side::Left } else { Side::Right };
         let tried = if join.keys.is_empty() { left.rows() * right.rows() } else { estimate.rows };
-        let waiting = cost::crowding(tried, 1.0 / nodes, self.owners.len() as f64);
+        // The pairs of a key that is common on both sides are all made on one node, if both are hashed by it.
+        let meets = |key: &JoinKey| {
+            self.knowledge.common.meeting_share(&left.estimate.of(key.left), &right.estimate.of(key.right))
+        };
+        let is_hashed =
+            !partitioning.key.is_empty() && !left.partitioning.is_replicated() && !right.partitioning.is_replicated();
+        let hot_pairs = match is_hashed && tried > left.rows() + right.rows() {
+            true => join.keys.iter().map(meets).product::<f64>() * left.rows() * right.rows(),
+            false => 0.0,
+        };
+        let busiest_share = (hot_pairs / tried.max(1.0)).min(1.0).max(1.0 / nodes);
+        let waiting = cost::crowding(tried, busiest_share, self.owners.len() as f64);
+        let copying = cost::copying(estimate.rows, estimate.columns.iter(), self.owners.len() as f64);
         // A replicated table is read, and what is made of it is computed, on every node.
         let total = |side: &Candidate| match side.step {
             Step::Exchange(..) | Step::Checkpoint(_) => side.cost,
@@ -331,7 +344,7 @@ impl Search<'_> {
             inputs: vec![left.clone(), right.clone()],
             partitioning: partitioning.map(|column| estimate.has(column).then_some(column)),
             estimate,
-            cost: total(left) + total(right) + on_left.min(on_right) + cost::work(tried, nodes) + waiting,
+            cost: total(left) + total(right) + on_left.min(on_right) + cost::work(tried, nodes) + copying + waiting,
             summarized: left.summarized.or(right.summarized),
             technique: None,
         })

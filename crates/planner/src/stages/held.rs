@@ -255,12 +255,13 @@ fn measured(pending: &Pending, measurement: &Measurement) -> Estimate {
             // If its values hardly repeat, the rows that were filtered out had others.
             let domain =
                 if sketched.distinct * 2.0 > rows { it.domain.max(sketched.distinct) } else { sketched.distinct };
-            ColumnEstimate { domain, source_rows: it.source_rows.max(domain), ..sketched }
+            ColumnEstimate { domain, source: it.source, source_rows: it.source_rows.max(domain), ..sketched }
         }
         // More rows than expected bring more values, as far as the domain has them.
         None => {
-            let distinct = it.distinct * (rows / expected.rows.max(1.0)).max(1.0);
-            ColumnEstimate { distinct: distinct.min(it.domain).min(rows).max(1.0), ..it }
+            let growth = (rows / expected.rows.max(1.0)).max(1.0);
+            let distinct = (it.distinct * growth).min(it.domain).min(rows).max(1.0);
+            ColumnEstimate { distinct, carriers: (it.carriers * growth).min(it.source_rows), ..it }
         }
     };
     let mut estimate = Estimate { rows, most_rows: rows, columns: expected.columns.iter().map(column).collect() };

@@ -13,7 +13,11 @@ use model::{
 use crate::{
     Technique,
     costing::cost::{self, STAGE_BYTES, Traffic},
-    prepare::{conditions::is_not_null, graph::includes},
+    prepare::{
+        conditions::is_not_null,
+        graph::{Relation, includes, members},
+        tree::Scan,
+    },
     search::{
         aggregate::is_repeatable,
         candidate::{Candidate, Origin, Step},
@@ -28,6 +32,9 @@ pub const WORTH_SHARE: f64 = 0.9;
 
 /// Rows that have moved already are merged only if that leaves no more than this share: it saves work, but no bytes.
 const MERGED_SHARE: f64 = 0.5;
+
+/// A join of fewer rows than this takes less time than weighing more plans for it would.
+const GROUPED_IN_PLACE_ROWS: f64 = 100_000.0;
 
 /// A column is skewed if one value has more than this share of the rows.
 const SKEWED_SHARE: f64 = 0.01;
@@ -118,6 +125,40 @@ impl Pair<'_> {
         let reduced = |mover: &Mover| Some(self.distinct_after_reduction(side, mover, self.reduced(side, mover)?));
         movers.extend(movers.iter().filter_map(reduced).collect_vec());
         movers
+    }
+
+    /// The forms in which `side` can be joined where it is. Grouping it first saves no bytes there, but the join then
+    /// makes fewer rows, and the other side's columns are copied and grouped by less often.
+    pub fn stayers(&self, side: Side) -> Vec<Arc<Candidate>> {
+        let choices = &self.group(side).choices;
+        if !self.search.uses(Technique::EarlyAggregation) || !self.may_group_in_place(side) {
+            return choices.iter().cloned().collect();
+        }
+        let grouped = |plan: &Arc<Candidate>| {
+            let grouped = self.summarized(side, plan).filter(|it| it.rows() < plan.rows() * MERGED_SHARE)?;
+            Some(grouped.using(Technique::EarlyAggregation))
+        };
+        let cheapest = [false, true].into_iter().filter_map(|summarized| choices.cheapest(summarized));
+        choices
+            .iter()
+            .cloned()
+            .chain(cheapest.filter(|it| !it.partitioning.is_replicated()).filter_map(grouped))
+            .collect()
+    }
+
+    /// A join with a filtered relation has its scan drop rows almost for free, which the costs leave out. No runtime filter
+    /// passes an aggregation, so that waits for such joins, unless this one multiplies the rows.
+    fn may_group_in_place(&self, side: Side) -> bool {
+        let is_selective =
+            |scan: &&Scan| scan.estimate.rows < MERGED_SHARE * scan.estimate.most_rows && !scan.filter.is_empty();
+        let filters = |at: usize| {
+            let Relation { node, attachment, .. } = &self.graph.relations[at];
+            attachment.as_ref().map_or_else(|| node.scans().iter().any(is_selective), |it| it.kind == JoinKind::Semi)
+        };
+        let multiplies = self.rows * MERGED_SHARE > self.group(side).rows + self.group(opposite(side)).rows;
+        self.graph.summary.is_some()
+            && self.rows > GROUPED_IN_PLACE_ROWS
+            && (multiplies || !members(self.graph.all() & !self.group(side).set).any(filters))
     }
 
     /// Few rows are left to be grouped. If keys are skewed, the common ones are the likeliest to be among them, so they

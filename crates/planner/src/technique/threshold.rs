@@ -28,8 +28,9 @@ const SLACK: f64 = 16.0;
 /// A threshold that keeps more than this share of the scan's rows saves too little.
 const MOST_KEPT_SHARE: f64 = 0.25;
 
-/// It is tried only if the LIMIT is expected to have this many times its rows to choose from.
-const EXPECTED_SURPLUS: f64 = 2.0;
+/// It is taken to succeed if the LIMIT is expected to have this many times its rows to choose from. With fewer, it may still
+/// be worth what is left of its cost.
+const EXPECTED_SURPLUS: f64 = 3.0;
 
 /// Joins and conditions that the sample has not seen may leave too few all the same. So a trial of more than a scan must
 /// cost less than this share of the sure plan.
@@ -78,9 +79,9 @@ impl Search<'_> {
         }
         let (trials, found) = self.limit_of(inputs, limit, columns);
         let trial = self.checkpoint(&self.pinned(trials.best()), origin, rows as f64, false, STAGE_BYTES);
-        let is_likely = found >= EXPECTED_SURPLUS * rows.saturating_add(limit.offset) as f64;
+        let chance = (found / (EXPECTED_SURPLUS * rows.saturating_add(limit.offset) as f64)).min(1.0).powi(2);
         let share = if is_scan(&inputs[0]) { 1.0 } else { RISKED_SHARE };
-        match is_likely && trial.cost < share * sure.least_cost() {
+        match trial.cost < chance * share * sure.least_cost() {
             true => [trial.using(Technique::Thresholds)].into_iter().collect(),
             false => sure,
         }
