@@ -58,6 +58,8 @@ enum Filter {
     Opposed(u64),
     /// A range of a dimension's ids. It keeps quite another share of the facts than of the dimension.
     Ids(Values),
+    /// The zones that have these values of their key. No statistic of a single column says which those are.
+    Zones(Values),
 }
 
 impl<'a> Query<'a> {
@@ -90,13 +92,17 @@ impl<'a> Query<'a> {
 fn draw_output(relations: usize, dice: &mut StdRng) -> (String, String) {
     let [w, x, y, z] = [(); 4].map(|()| format!("t{}", dice.random_range(0..relations)));
     let sum = if dice.random() { format!("sum({y}.amount)") } else { format!("sum({y}.amount * {z}.b)") };
-    let (before, after) = match dice.random_range(0..5) {
+    let (before, after) = match dice.random_range(0..6) {
         0 => (format!("count(*), {sum}"), String::new()),
         1 => (format!("{w}.b, count(*), {sum}, max({x}.name)"), "GROUP BY 1 ORDER BY 1".into()),
         2 => (format!("{w}.b / 10, {x}.b % 10, count(*), {sum}"), "GROUP BY 1, 2 ORDER BY 1, 2".into()),
         3 => (
             format!("count(*), sum(s), sum(s % 1009), min(name) FROM (SELECT {w}.name, {sum} AS s"),
             format!("GROUP BY {w}.id, {w}.name) g"),
+        ),
+        4 => (
+            format!("count(*), sum(s), sum(s % 1009) FROM (SELECT {sum} AS s"),
+            format!("GROUP BY {w}.a, {x}.c, {z}.b) g"),
         ),
         _ => {
             let ids = (0..relations).map(|at| format!("t{at}.id")).join(", ");
@@ -166,10 +172,22 @@ impl<'a> Join<'a> {
     fn tighten(&mut self, dice: &mut StdRng) {
         let at = dice.random_range(0..self.relations.len());
         let table = self.relations[at].table;
-        let filter = match dice.random_range(0..if table.is_fact { 3 } else { 5 }) {
+        let filter = match dice.random_range(0..if table.is_fact { 4 } else { 6 }) {
             0 => Filter::Plain(between(10.0, 900.0, dice)),
             1 => Filter::Agreeing(between(1.0, 900.0, dice)),
             2 => Filter::Opposed(between(1.0, 100.0, dice)),
+            3 | 4 => {
+                let (key, width) = table.zoned;
+                let all = if table.is_fact { table.keys[key].values } else { table.used };
+                let count = between(width as f64, all.count as f64, dice).min(all.count);
+                // Only the lowest values of a skewed key are distributed as all of them are.
+                let first = all.first + if all.skew > 1 { 0 } else { dice.random_range(0..=all.count - count) };
+                let end = (first + count)
+                    .next_multiple_of(width)
+                    .min(table.keys[key].values.first + table.keys[key].values.count);
+                let first = (first - first % width).max(table.keys[key].values.first);
+                Filter::Zones(Values { first, count: end - first, ..all })
+            }
             _ => {
                 let count = between(1.0, table.used.count as f64, dice).max(table.used.count / 100);
                 let skipped = if dice.random() { 0 } else { dice.random_range(0..=table.used.count - count) };
@@ -199,6 +217,7 @@ impl<'a> Join<'a> {
     pub fn values(&self, (at, key): Column) -> Values {
         match self.relations[at].filter {
             Some(Filter::Ids(ids)) if key == 0 => ids,
+            Some(Filter::Zones(values)) if key == self.relations[at].table.zoned.0 => values,
             _ => self.relations[at].table.keys[key].values,
         }
     }
@@ -212,7 +231,11 @@ impl<'a> Join<'a> {
         let name = |&(at, key): &Column| format!("t{at}.{}", self.relations[at].table.keys[key].name);
         let pairs = self.classes.iter().flat_map(|class| class.iter().map(name).tuple_windows());
         let comparison = self.comparison.map(|(lower, higher)| format!("t{lower}.amount < t{higher}.amount"));
-        let filters = self.relations.iter().enumerate().filter_map(|(at, relation)| Some(relation.filter?.sql(at)));
+        let filters = self
+            .relations
+            .iter()
+            .enumerate()
+            .filter_map(|(at, relation)| Some(relation.filter?.sql(at, relation.table)));
         pairs.map(|(a, b)| format!("{a} = {b}")).chain(comparison).chain(filters).collect()
     }
 
@@ -226,13 +249,14 @@ impl<'a> Join<'a> {
     }
 
     /// Each thing that makes a join hard to plan, and whether this one has it.
-    pub fn traits(&self) -> [(&'static str, bool); 6] {
+    pub fn traits(&self) -> [(&'static str, bool); 7] {
         let all = self.classes.iter().flatten().copied().filter(|&(_, key)| key != 0).collect_vec();
         let is_correlated =
             |relation: &Relation| matches!(relation.filter, Some(Filter::Agreeing(_) | Filter::Opposed(_)));
         [
             ("skew", all.iter().any(|&column| self.values(column).skew > 1)),
             ("correlated", self.relations.iter().any(is_correlated)),
+            ("zones", self.relations.iter().any(|it| matches!(it.filter, Some(Filter::Zones(_))))),
             ("many-to-many", self.is_many_to_many()),
             ("self-join", self.is_self_join()),
             ("cycle", self.classes.iter().map(|class| class.len() - 1).sum::<usize>() >= self.relations.len()),
@@ -250,12 +274,16 @@ impl Relation<'_> {
                 (self.table.rows * kept) as f64 / 1000.0
             }
             Some(Filter::Ids(ids)) => ids.count as f64,
+            Some(Filter::Zones(Values { first, count, .. })) => {
+                let all = self.table.keys[self.table.zoned.0].values;
+                self.table.rows as f64 * (all.share_below(first + count) - all.share_below(first))
+            }
         }
     }
 }
 
 impl Filter {
-    fn sql(self, at: usize) -> String {
+    fn sql(self, at: usize, table: &Table) -> String {
         match self {
             Self::Plain(kept) => format!("t{at}.a < {kept}"),
             Self::Agreeing(kept) => {
@@ -263,6 +291,9 @@ impl Filter {
             }
             Self::Opposed(kept) => format!("t{at}.a < {} AND t{at}.b >= 50", 500 + kept),
             Self::Ids(Values { first, count, .. }) => format!("t{at}.id BETWEEN {first} AND {}", first + count - 1),
+            Self::Zones(Values { first, count, .. }) => {
+                format!("t{at}.zone BETWEEN {} AND {}", first / table.zoned.1, (first + count - 1) / table.zoned.1)
+            }
         }
     }
 }
@@ -281,6 +312,6 @@ mod tests {
         };
         assert_eq!(draw(7), draw(7));
         let counts = (0..100).flat_map(|number| draw(number).2).filter(|(_, has)| *has).counts();
-        assert!(counts.len() == 6 && counts.values().all(|&count| count >= 15), "{counts:?}");
+        assert!(counts.len() == 7 && counts.values().all(|&count| count >= 15), "{counts:?}");
     }
 }

@@ -13,6 +13,9 @@ const SHARES: [(f64, f64); 6] = [(0.0002, 0.005), (0.005, 0.05), (0.1, 0.5), (1.
 /// A dimension may be replicated up to this size.
 const MOST_REPLICATED_ROWS: u64 = 100_000;
 
+/// The values of a key that are in use make about this many zones.
+const ZONES: u64 = 60;
+
 /// The square of a smaller number fits in a bigint.
 const PRIME: u64 = (1 << 31) - 1;
 
@@ -21,7 +24,7 @@ pub struct Schema {
 }
 
 /// Beside its keys, every table has an `id`, an `amount` and a `name`, and three columns that say the same: `a` is even over
-/// 0 to 999, `b` is `a / 10`, and `c` is `999 - a`.
+/// 0 to 999, `b` is `a / 10`, and `c` is `999 - a`. Its `zone` follows from one of its keys, as a month does from a day.
 pub struct Table {
     pub name: String,
     pub rows: u64,
@@ -30,6 +33,8 @@ pub struct Table {
     pub keys: Vec<Key>,
     /// The ids that other tables refer to.
     pub used: Values,
+    /// The position of the key that `zone` follows from, and how many of its values in a row make one zone.
+    pub zoned: (usize, u64),
     definition: String,
 }
 
@@ -71,7 +76,7 @@ impl Schema {
         let is_fact = at >= DIMENSIONS;
         let name = if is_fact { format!("f{}", at - DIMENSIONS) } else { format!("d{at}") };
         let mut keys = vec![Key { name: "id".into(), domain: at, values: Values { first: 0, count: rows, skew: 1 } }];
-        let mut columns = vec!["n::int AS id".to_owned()];
+        let mut key_values = vec!["n::int".to_owned()];
         for (domain, target) in self.tables.iter().enumerate() {
             let is_date = is_fact && domain == 0;
             if is_date || dice.random_bool(if is_fact { 0.8 } else { 0.5 }) {
@@ -79,10 +84,18 @@ impl Schema {
                 // Facts arrive in the order of their dates.
                 let even = if is_date { format!("n::float8 / {rows}") } else { noise(dice) };
                 let name = format!("{}_id", target.name);
-                columns.push(format!("{first} + floor({count} * power({even}, {skew}))::int AS {name}"));
+                key_values.push(format!("{first} + floor({count} * power({even}, {skew}))::int"));
                 keys.push(Key { name, domain, values });
             }
         }
+        let one_in = if at == 0 { 40 } else { *pick(&[1, 1, 3, 20], dice) };
+        let count = (rows / one_in).max(10);
+        let used = Values { first: dice.random_range(0..=rows - count), count, skew: 1 };
+        let key = if is_fact { dice.random_range(1..keys.len()) } else { 0 };
+        let zoned = (key, if is_fact { keys[key].values.count } else { count }.div_ceil(ZONES));
+        let mut columns =
+            key_values.iter().zip(&keys).map(|(value, key)| format!("{value} AS {}", key.name)).collect_vec();
+        columns.push(format!("({}) / {} AS zone", key_values[key], zoned.1));
         let [a, amount, label] =
             [1000, 10_000, 1_000_000].map(|count| format!("floor({count} * {})::int", noise(dice)));
         columns.push(format!(
@@ -98,10 +111,7 @@ impl Schema {
             columns.join(", "),
             rows - 1
         );
-        let one_in = if at == 0 { 40 } else { *pick(&[1, 1, 3, 20], dice) };
-        let count = (rows / one_in).max(10);
-        let used = Values { first: dice.random_range(0..=rows - count), count, skew: 1 };
-        Table { name, rows, is_fact, keys, used, definition }
+        Table { name, rows, is_fact, keys, used, zoned, definition }
     }
 
     /// They replace the tables of any other schema.

@@ -1,6 +1,6 @@
 //! The benchmark's command line.
 
-mod local;
+pub mod local;
 
 use std::{
     env,

@@ -1,15 +1,19 @@
 //! The command line of `shardline bench regret`.
 
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::{
+    env,
+    num::{NonZeroU32, NonZeroUsize},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, value_parser};
 use regret::{Options, Runner};
 use tempfile::TempDir;
-use workloads::bench::Processes;
 
 use crate::{
-    cluster::{self, Layout, Up},
+    bench::local::{Build, Local},
+    cluster,
     node::budget,
     size::Size,
 };
@@ -44,11 +48,14 @@ pub struct Arguments {
     /// Each node's threads
     #[arg(long, default_value = "1")]
     threads: NonZeroUsize,
+    /// Start the cluster with this build of shardline [default: this one]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
 }
 
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { seed, queries, only, rows, limit, nodes, memory, threads } = arguments;
+    let Arguments { seed, queries, only, rows, limit, nodes, memory, threads, binary } = arguments;
     let options = Options {
         seed,
         rows,
@@ -60,13 +67,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         ),
     };
     let scratch = TempDir::with_prefix("shardline-regret-")?;
-    let mut up = Up { dir: scratch.path().into(), port: Some(0), ..Up::default() };
-    (up.nodes, up.memory, up.threads) = (Some(nodes), Some(memory), Some(threads));
-    // A plan that runs away must not fill the disk.
-    up.upkeep.spill = Some(Size(memory.0 / 2));
-    let measure = async |layout: &Layout| {
-        let nodes = Processes::watch(layout.nodes.iter().map(|node| node.pid));
-        regret::measure(&Runner::connect(&layout.dsns()[0], nodes).await?, &options).await
+    let build = Build { binary: binary.map_or_else(env::current_exe, Ok)?, dir: scratch.path().into() };
+    let flags = [
+        format!("--nodes={nodes}"),
+        format!("--memory={memory}"),
+        format!("--threads={threads}"),
+        // A plan that runs away must not fill the disk.
+        format!("--spill={}", Size(memory.0 / 2)),
+    ];
+    let measure = async |local: &Local| {
+        regret::measure(&Runner::connect(&local.dsns()[0], local.processes.clone()).await?, &options).await
     };
-    cluster::while_up(up, measure).await?.context("interrupted")
+    cluster::between(build.up(flags.into_iter()), measure, build.down()).await?.context("interrupted")
 }

@@ -139,6 +139,11 @@ impl ColumnEstimate {
         (self.source, self.source_rows as u64)
     }
 
+    /// After an outer join in which this share of the rows have a match.
+    pub fn padded(self, matched_share: f64) -> Self {
+        Self { null_share: 1.0 - (1.0 - self.null_share) * matched_share, ..self }
+    }
+
     /// After each of `rows` rows was kept with this chance.
     fn thinned(self, rows: f64, chance: f64) -> Self {
         if chance >= 1.0 {
@@ -229,12 +234,7 @@ impl Matching {
         let mut columns: Vec<_> = lefts.collect();
         match kind {
             JoinKind::Inner => columns.extend(right.columns.iter().map(|it| it.thinned(right.rows, self.right))),
-            JoinKind::Left | JoinKind::Full => columns.extend(
-                right
-                    .columns
-                    .iter()
-                    .map(|&it| ColumnEstimate { null_share: 1.0 - (1.0 - it.null_share) * self.left, ..it }),
-            ),
+            JoinKind::Left | JoinKind::Full => columns.extend(right.columns.iter().map(|it| it.padded(self.left))),
             JoinKind::Mark(mark) => columns.push(ColumnEstimate::guess(mark, left.rows)),
             JoinKind::Semi | JoinKind::Anti => {}
         }

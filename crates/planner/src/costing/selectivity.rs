@@ -143,7 +143,12 @@ impl Rules<'_> {
         for it in Arc::make_mut(&mut result.columns) {
             let own = conditions.iter().filter(|condition| condition.columns() == [it.column]).cloned().collect_vec();
             let restrictions = own.iter().filter_map(restriction).collect_vec();
-            it.domain = match conditions.iter().filter_map(|condition| listed_values(condition, it.column)).min() {
+            it.domain = match conditions
+                .iter()
+                .filter_map(|condition| listed_values(condition, it.column))
+                .map(|it| it.len())
+                .min()
+            {
                 Some(listed) => it.domain.min(listed as f64),
                 None if !restrictions.iter().any(|it| hashes_as(it.subject).is_some()) => continue,
                 None => it.domain * self.all(&own),

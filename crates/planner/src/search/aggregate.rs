@@ -1,6 +1,6 @@
 //! The plans of an aggregation: in one phase where its groups are together, or else in two around an exchange.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use itertools::Itertools;
 use model::{
@@ -110,8 +110,13 @@ impl Search<'_> {
         }
         let places = self.destinations(&[(input, keys)]);
         let mut plans = places.iter().map(|place| self.shuffle(input, keys, place)).collect_vec();
-        if (2..=MAX_SINGLE_KEYS).contains(&keys.len()) {
-            plans.extend(keys.iter().map(|&key| self.shuffle(input, &[key], &Place::Owners(self.owners.clone()))));
+        if keys.len() > 1 {
+            let spreading = keys.iter().sorted_by_cached_key(|&&key| Reverse(input.estimate.of(key).distinct as u64));
+            plans.extend(
+                spreading
+                    .take(MAX_SINGLE_KEYS)
+                    .map(|&key| self.shuffle(input, &[key], &Place::Owners(self.owners.clone()))),
+            );
         }
         plans
     }

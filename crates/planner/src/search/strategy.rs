@@ -49,16 +49,17 @@ pub struct Pair<'a> {
 impl<'a> Pair<'a> {
     pub fn new(search: &'a Search, graph: &'a Graph, left: &'a Group, right: &'a Group, rows: Option<f64>) -> Self {
         let edge = graph.edge(left.set, right.set);
-        let [a, b] = [left, right].map(|side| Estimate { rows: side.rows, ..side.choices.best().estimate.clone() });
-        let share = |conditions: &[Expr]| {
+        let [a, b] = [left, right].map(|side| search.whole(graph, side, side.choices.best()));
+        let share = |conditions: &[Expr], matched_share: f64| {
             if conditions.is_empty() {
                 return 1.0;
             }
-            let columns = a.columns.iter().chain(b.columns.iter()).copied().collect();
+            let padded = b.columns.iter().map(|it| it.padded(matched_share));
+            let columns = a.columns.iter().copied().chain(padded).collect();
             selectivity::share(&Estimate { rows: a.rows.max(b.rows), most_rows: f64::INFINITY, columns }, conditions)
         };
-        let matching = Matching::new(&a, &b, &edge.keys, share(&edge.residual), &search.knowledge.common);
-        let after_share = share(&edge.after).max(0.01);
+        let matching = Matching::new(&a, &b, &edge.keys, share(&edge.residual, 1.0), &search.knowledge.common);
+        let after_share = share(&edge.after, matching.left).max(0.01);
         let matching = matching.raised(edge.kind, search.knowledge.corrections.of_join(graph, left.set, right.set));
         let rows = rows.unwrap_or_else(|| {
             let rows = (matching.rows(edge.kind, a.rows, b.rows) * after_share).max(1.0);
@@ -130,7 +131,7 @@ impl<'a> Pair<'a> {
     fn broadcast(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
         let partners = partners(movers, stays, |mover| mover.broadcast_price(stays.nodes()));
         let stays = &self.search.pinned(stays);
-        for mover in partners {
+        for mover in partners.into_iter().filter(|it| !it.plan.partitioning.is_replicated()) {
             let moved = match stays.partitioning.only_node() {
                 Some(node) => self.search.gather(&self.measured(side, mover, 1.0), node),
                 None => self.search.broadcast_once(&self.measured(side, mover, stays.nodes()), stays.nodes()),
@@ -241,8 +242,8 @@ impl<'a> Pair<'a> {
 
     fn delivered(&self, left: &Candidate, right: &Candidate) -> Arc<[ColumnEstimate]> {
         let (set, summarized) = (self.left.set | self.right.set, left.summarized.or(right.summarized).is_some());
-        let [a, b] = [(left, self.left), (right, self.right)]
-            .map(|(it, group)| Estimate { rows: group.rows, ..it.estimate.clone() });
+        let [a, b] =
+            [(left, self.left), (right, self.right)].map(|(it, group)| self.search.whole(self.graph, group, it));
         let read_after = self.after.as_ref().map(|(condition, _)| condition.columns()).unwrap_or_default();
         let all = self.matching.columns(self.join.kind, &self.join.keys, &a, &b).into_iter();
         all.filter(|it| self.graph.keeps(set, summarized, it.column) || read_after.contains(&it.column)).collect()
@@ -279,6 +280,14 @@ fn cheapest<T>(
 }
 
 impl Search<'_> {
+    /// The estimate of a plan of `group` as if it were neither summarized nor reduced, or a join would drop rows twice.
+    fn whole(&self, graph: &Graph, group: &Group, plan: &Candidate) -> Estimate {
+        match self.knowledge.held(Origin::Relations { graph: graph.id, set: group.set }) {
+            Some(held) if held.reduced && group.rows > plan.rows() => plan.estimate.resized(group.rows),
+            _ => Estimate { rows: group.rows, ..plan.estimate.clone() },
+        }
+    }
+
     /// The join of two plans where their rows are, if that gives the right rows.
     pub fn join(
         &self,
