@@ -113,6 +113,9 @@ impl Validator {
             (Sink::Answer, Goal::Answer) => {
                 require(nodes == [self.coordinator], "the answer is not on the coordinator")?
             }
+            (Sink::Files(export), Goal::Export(wanted)) if export == wanted => {
+                require(!export.is_one_file || nodes.len() == 1, "several nodes write one file")?
+            }
             (Sink::Write, Goal::Write(table)) => match &table.distribution {
                 Distribution::Replicated => require(nodes.len() == 1, "several nodes write a replicated table")?,
                 Distribution::Hashed(positions) => {
@@ -189,6 +192,7 @@ impl Validator {
                 return Some(Rows::on(homes.into_iter().flatten(), &[]));
             }
             Operator::Values(_) | Operator::Series(_) | Operator::Sort { count: None, .. } => true,
+            Operator::Unnest(_) => true,
             Operator::Stamp(stamp) => {
                 rows.stamp = Some(*stamp);
                 !replicated
@@ -212,7 +216,12 @@ impl Validator {
     }
 
     fn scan(&self, scan: &Scan) -> Option<Rows> {
-        let Source::Table(table) = &scan.source;
+        let table = match &scan.source {
+            Source::Table(table) => table,
+            Source::Files(files) => {
+                return scan.splits.is_none().then(|| Rows::on(files.readers(&self.assignment), &[]));
+            }
+        };
         let Distribution::Hashed(positions) = &self.tables.get(table)?.distribution else {
             return (!is_volatile(&scan.filter)).then(Rows::default);
         };
@@ -398,6 +407,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
             it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.args)).copied().collect(),
             it.keys.iter().copied().chain(it.calls.iter().map(|call| call.output)).collect(),
         ),
+        Operator::Unnest(unnest) => (unnest.reads(), and(unnest.outputs())),
         Operator::Window(window) => (window_reads(window), and(window.calls.iter().map(|call| call.output).collect())),
         Operator::Sort { order, .. } => (order.iter().map(|key| key.column).collect(), and(vec![])),
     };
