@@ -185,7 +185,7 @@ fn imbalance(plan: &str) -> f64 {
 }
 
 fn number_after(line: &str, label: &str) -> Option<f64> {
-    let text = line.rsplit_once(label)?.1.split([' ', ',']).next()?;
+    let text = line.rsplit_once(label)?.1.split([' ', ',', ';']).next()?;
     Some(text.trim_end_matches('K').parse::<f64>().ok()? * if text.ends_with('K') { 1e3 } else { 1.0 })
 }
 

@@ -6,6 +6,7 @@
 
 pub mod alarm;
 mod cluster_version;
+pub mod dictionary;
 mod element;
 mod error;
 mod expr;
@@ -24,10 +25,12 @@ pub mod plan;
 mod properties;
 mod right;
 mod row_id;
+pub mod scaled;
 mod shard_map;
 mod stats;
 mod stored;
 mod table;
+mod take;
 pub mod temporary;
 mod types;
 mod value;
@@ -45,6 +48,7 @@ pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
+pub use take::{take, take_bits, take_primitive};
 pub use types::{Numeric, Registry, Temporal, Type, schema_of};
 pub use value::{Float, Value};
 

@@ -8,20 +8,25 @@ use arrow::{
     compute::filter_record_batch,
 };
 use futures::{StreamExt, stream};
-use model::{Batches, Result};
+use model::{
+    Batches, Result,
+    form::{Form, flatten_batch},
+};
 use parking_lot::Mutex;
 
 use super::{
     ProbeFilter, Spilled, Task,
     codes::KeyRanges,
+    columns::admitted,
     index::index_bytes,
+    search::Paths,
     shape::Shape,
     spiller::Spiller,
     table::{Table, copied_bytes},
 };
 use crate::{
     batch::compact,
-    cells::{Cells, nulls_of, offset_bytes},
+    cells::{flat_bytes, nulls_of},
     limits::Budget,
     workers::merge,
 };
@@ -58,7 +63,7 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
     };
     let hopeful = |stream: Batches| {
         let task = task.clone();
-        stream.map(move |batch| without_hopeless_rows(&task.shape, batch?)).boxed()
+        stream.map(move |batch| without_hopeless_rows(&task.shape, admitted(&task.shape, batch?))).boxed()
     };
 
     let mut input = merge(streams.into_iter().map(hopeful).map(split).collect());
@@ -67,6 +72,7 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
         resident.ranges.merge(&KeyRanges::of(shape, &batch));
         // More partitions may have gone to disk since its worker split this batch.
         if spiller.spilled() > 0 && batch.num_rows() > 0 {
+            batch = flatten_batch(batch);
             batch = spiller.partitions.spill(&batch, &task.assign(&batch, &shape.build), spiller.spilled())?;
         }
         resident.push(batch)?;
@@ -120,6 +126,8 @@ pub struct Resident {
     column_bytes: Vec<usize>,
     keys: Vec<usize>,
     copied_bytes: usize,
+    paths: Option<Arc<Paths>>,
+    search_bytes: usize,
 }
 
 impl Resident {
@@ -134,6 +142,8 @@ impl Resident {
             column_bytes,
             keys: shape.build.keys.clone(),
             copied_bytes: 0,
+            paths: shape.paths().cloned(),
+            search_bytes: 0,
         }
     }
 
@@ -143,11 +153,15 @@ impl Resident {
             self.rows += batch.num_rows();
             self.held_bytes += memory::held_bytes(&batch);
             self.copied_bytes += copied_bytes(&self.keys, &batch);
+            self.search_bytes += self.paths.as_ref().map_or(0, |paths| paths.index_bytes(&batch));
             for (bytes, array) in self.column_bytes.iter_mut().zip(batch.columns()) {
-                *bytes += match Cells::new(array) {
-                    Cells::Fixed { bytes, .. } => bytes.len(),
-                    cells => cells.varying_bytes() + offset_bytes(array) * array.len(),
-                };
+                let flat_bytes = flat_bytes(array);
+                *bytes += flat_bytes;
+                // It may have to be flattened, if other pieces of its column are flat.
+                if Form::of(array) != Form::Flat {
+                    self.held_bytes +=
+                        flat_bytes - array.len() * array.data_type().primitive_width().unwrap_or(size_of::<u32>());
+                }
             }
             self.batches.push(batch);
         }
@@ -156,7 +170,7 @@ impl Resident {
 
     /// The memory stays reserved.
     fn take_batches(&mut self) -> Vec<RecordBatch> {
-        (self.rows, self.held_bytes, self.copied_bytes) = (0, 0, 0);
+        (self.rows, self.held_bytes, self.copied_bytes, self.search_bytes) = (0, 0, 0, 0);
         self.column_bytes.fill(0);
         std::mem::take(&mut self.batches)
     }
@@ -170,11 +184,12 @@ impl Resident {
     /// Columns are put together one at a time, and the copies of the keys and the index are made after that.
     fn peak_bytes(&self) -> usize {
         let largest_column_bytes = self.column_bytes.iter().copied().max().unwrap_or(0);
-        self.held_bytes + largest_column_bytes.max(self.copied_bytes + index_bytes(self.rows, &self.ranges))
+        self.held_bytes
+            + largest_column_bytes.max(self.copied_bytes + self.search_bytes + index_bytes(self.rows, &self.ranges))
     }
 
     pub async fn into_table(mut self, shape: &Shape) -> Result<Table> {
         self.budget.resize(self.peak_bytes());
-        Table::new(shape, self.batches, &self.ranges, self.budget).await
+        Table::new(shape, self.batches, &self.ranges, self.search_bytes, self.budget).await
     }
 }

@@ -8,10 +8,12 @@ use arrow::{
     compute::FilterBuilder,
 };
 use expression::take;
+use memory::Reservation;
 use model::Result;
 
 use super::{
     index::Pairs,
+    search::Search,
     shape::{Layout, Role, Shape, Source},
     table::Table,
 };
@@ -37,6 +39,8 @@ pub struct Probe<'a> {
     widths: Widths,
     /// The probe rows whose chains have not ended, each with the next build row to try.
     cursors: Pairs,
+    /// Takes the place of the cursors where chains are long.
+    search: Option<(Search<'a>, Reservation)>,
     /// This round's pairs with equal keys, of which the first `done` have been dealt with.
     pairs: Pairs,
     done: usize,
@@ -91,6 +95,7 @@ impl<'a> Probe<'a> {
             batch,
             widths,
             cursors,
+            search: None,
             pairs,
             done: 0,
             rounds: 0,
@@ -114,14 +119,33 @@ impl<'a> Probe<'a> {
         self
     }
 
-    pub fn into_matched(self) -> Vec<bool> {
-        self.matched
+    /// Leaves out the rows that need no further match.
+    pub fn except(mut self, served: &[bool]) -> Self {
+        self.cursors.retain(|_, probe, _| !served[probe as usize]);
+        self
+    }
+
+    /// Sets the flags of the rows that have had a match, and of those that need none from a later block. `is_in_order`
+    /// says that the blocks come in the order of the nearest matches.
+    pub fn add_flags(self, matched: &mut [bool], served: &mut [bool], is_in_order: bool) {
+        matched.iter_mut().zip(self.matched).for_each(|(before, now)| *before |= now);
+        if self.shape.build.role == Role::Silent {
+            served.copy_from_slice(matched);
+        } else if let Some((search, _)) = self.search.filter(|_| is_in_order) {
+            search.served.iter().for_each(|&row| served[row as usize] = true);
+        }
     }
 
     /// Each call does a bounded amount of work, and so may return a batch with no rows.
     pub fn next(&mut self) -> Result<Option<RecordBatch>> {
         if self.done == self.pairs.probe.len() {
-            self.start_round();
+            self.choose_search()?;
+            match &mut self.search {
+                Some((search, _)) => {
+                    (self.pairs, self.done) = (search.propose(self.limits.batch_rows, &self.matched)?, 0)
+                }
+                None => self.start_round(),
+            }
         }
         if self.done < self.pairs.probe.len() {
             return self.next_pairs().map(Some);
@@ -131,6 +155,17 @@ impl<'a> Probe<'a> {
         self.owed_alone.start += rows;
         let owed = || alone(self.shape, Source::Probe, &self.batch.slice(start, rows), &self.matched[start..][..rows]);
         (rows > 0).then(owed).transpose()
+    }
+
+    fn choose_search(&mut self) -> Result<()> {
+        if let (Some(indexes), 0, None) = (&self.table.indexes, self.rounds, &self.search)
+            && let Some(search) = indexes.search(self.table, &self.batch, &self.cursors)?
+        {
+            let mut memory = self.limits.account.reservation();
+            memory.resize(self.batch.num_rows() * Search::BYTES_PER_ROW);
+            self.search = Some((search, memory));
+        }
+        Ok(())
     }
 
     fn start_round(&mut self) {
@@ -179,8 +214,13 @@ impl<'a> Probe<'a> {
             if shape.probe.role == Role::Silent {
                 pairs.retain(|_, _, build| !table.is_matched(build));
             }
-            let selected = residual.select(&self.gather(layout, pairs.clone())?)?;
-            pairs.retain(|at, _, _| selected.value(at));
+            let layout = shape.paths().filter(|_| self.search.is_some()).map_or(layout, |paths| &paths.tested);
+            let tested = self.gather(layout, pairs.clone())?;
+            let selected = match &mut self.search {
+                Some((search, _)) => search.test(&tested)?,
+                None => residual.select(&tested)?,
+            };
+            pairs.keep(&model::form::positions(selected.values()));
             if shape.probe.role.tracks_matches() {
                 pairs.probe.iter().for_each(|&row| self.matched[row as usize] = true);
             }
@@ -220,9 +260,10 @@ impl<'a> Probe<'a> {
         let probe_rows = UInt32Array::from(probe);
         let build_rows = match self.pads && has_none(&build) {
             true => {
-                let valid = BooleanBuffer::collect_bool(rows, |at| build[at] != NONE);
-                let rows = build.iter().map(|&row| if row == NONE { 0 } else { row });
-                UInt32Array::new(rows.collect(), Some(NullBuffer::new(valid)))
+                let valid =
+                    BooleanBuffer::new(vectors::bits_where(&build, &build, |row, _| row != NONE).into(), 0, rows);
+                let rows = vectors::map(&build, |row| if row == NONE { 0 } else { row });
+                UInt32Array::new(rows.into(), Some(NullBuffer::new(valid)))
             }
             false => UInt32Array::from(build),
         };
@@ -233,7 +274,7 @@ impl<'a> Probe<'a> {
                 Source::Build(at) if self.table.rows() == 0 => {
                     new_null_array(self.table.batch.column(at).data_type(), rows)
                 }
-                Source::Build(at) => take(self.table.batch.column(at), &build_rows)?,
+                Source::Build(at) => self.table.pick(at, &build_rows)?,
                 Source::Mark => unreachable!("a join with a mark delivers no pairs"),
             })
         };

@@ -5,5 +5,6 @@ pub mod corrections;
 pub mod cost;
 pub mod estimate;
 pub mod resize;
+pub mod searched;
 pub mod selectivity;
 pub mod span;

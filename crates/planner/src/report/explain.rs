@@ -290,6 +290,10 @@ impl<'a> Explainer<'a> {
                     it.calls.iter().map(|call: &AggregateCall| format!(" {}", self.names.of(call.output))).join(",");
                 format!("{title}{calls}{}", clause("by", self.columns(&it.keys)))
             }
+            Operator::TopOfEach(it) => {
+                let partition = clause("of each", self.columns(&it.partition));
+                format!("Partial top {} by {}{partition}", it.count, self.order(&it.order))
+            }
             Operator::Window(it) => {
                 let calls = it.calls.iter().map(|call| self.names.of(call.output)).join(", ");
                 let partition = clause("partitioned by", self.columns(&it.partition));
@@ -332,8 +336,23 @@ impl<'a> Explainer<'a> {
             format!("{} {sign} {}", self.names.of(key.left), self.names.of(key.right))
         });
         let on = keys.chain((join.residual != Expr::TRUE).then(|| self.expr(&join.residual))).join(" and ");
+        let searches = self.searches(join, &plan.inputs[usize::from(build == Side::Right)]);
         let build = if build == Side::Left { "first" } else { "second" };
-        format!("{kind} ({strategy}, builds {build}) on {}", if on.is_empty() { "true" } else { &on })
+        format!("{kind} ({strategy}, builds {build}{searches}) on {}", if on.is_empty() { "true" } else { &on })
+    }
+
+    /// What the join indexes the rows of its table by, beside its keys.
+    fn searches(&self, join: &Join, table: &Candidate) -> String {
+        let paths = expression::access_paths(&join.residual, &|column| table.estimate.has(column));
+        let indexed = |path: &expression::AccessPath| {
+            path.keys.iter().chain(&path.bounds).map(|link| self.expr(&link.build)).unique().join(" and ")
+        };
+        let indexed = paths.iter().map(indexed).filter(|it| !it.is_empty()).unique().join(" or ");
+        let nearest = join.nearest.map(|it| {
+            let ties = if it.with_ties { " with ties" } else { "" };
+            format!(", nearest {}{ties} by {}", it.count, self.order(&[it.order]))
+        });
+        if indexed.is_empty() { indexed } else { format!(", searches {indexed}{}", nearest.unwrap_or_default()) }
     }
 
     fn partitioning(&self, partitioning: &Partitioning) -> String {
