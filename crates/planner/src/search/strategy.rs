@@ -8,7 +8,7 @@ use itertools::Itertools;
 use model::{
     Column, Expr,
     logical::JoinKind,
-    plan::{Hot, Join, JoinKey, Operator, Route, Side},
+    plan::{Hot, Join, Operator, Route, Side},
 };
 
 use crate::{
@@ -334,19 +334,12 @@ impl Search<'_> {
         let saved = |side, build, probe| span::saved(join, side, build, probe);
         let is_left = on_left - saved(Side::Left, left, right) < on_right - saved(Side::Right, right, left);
         let build = if is_left && join.nearest.is_none() { Side::Left } else { Side::Right };
-        let tried = if join.keys.is_empty() { searched::tried(join, &left.estimate, &right.estimate, estimate.rows) } else { estimate.rows };
-        // The pairs of a key that is common on both sides are all made on one node, if both are hashed by it.
-        let meets = |key: &JoinKey| {
-            self.knowledge.common.meeting_share(&left.estimate.of(key.left), &right.estimate.of(key.right))
+        let tried = if join.keys.is_empty() {
+            searched::tried(join, &left.estimate, &right.estimate, estimate.rows)
+        } else {
+            estimate.rows
         };
-        let is_hashed =
-            !partitioning.key.is_empty() && !left.partitioning.is_replicated() && !right.partitioning.is_replicated();
-        let hot_pairs = match is_hashed && tried > left.rows() + right.rows() {
-            true => join.keys.iter().map(meets).product::<f64>() * left.rows() * right.rows(),
-            false => 0.0,
-        };
-        let busiest_share = (hot_pairs / tried.max(1.0)).min(1.0).max(1.0 / nodes);
-        let waiting = cost::crowding(tried, busiest_share, self.owners.len() as f64);
+        let waiting = cost::crowding(tried, 1.0 / nodes, self.owners.len() as f64);
         let copying = cost::copying(estimate.rows, estimate.columns.iter(), self.owners.len() as f64);
         // A replicated table is read, and what is made of it is computed, on every node.
         let total = |side: &Candidate| match side.step {
