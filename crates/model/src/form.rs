@@ -183,15 +183,24 @@ pub fn positions(bits: &BooleanBuffer) -> Vec<u32> {
 
 /// A batch of arrays in any form. Each must have the same flat type as its field in `schema`.
 pub fn batch(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
-    let is_other_form = |(field, array): &(&Arc<Field>, &ArrayRef)| {
-        field.data_type() != array.data_type() && flat_type(field.data_type()) == flat_type(array.data_type())
+    retyped(schema, arrays, rows, |old, new| flat_type(old) == flat_type(new))
+}
+
+fn retyped(
+    schema: &SchemaRef,
+    arrays: Vec<ArrayRef>,
+    rows: usize,
+    may_become: fn(&DataType, &DataType) -> bool,
+) -> Result<RecordBatch> {
+    let changes = |(field, array): &(&Arc<Field>, &ArrayRef)| {
+        field.data_type() != array.data_type() && may_become(field.data_type(), array.data_type())
     };
-    let field = |pair: (&Arc<Field>, &ArrayRef)| match is_other_form(&pair) {
+    let field = |pair: (&Arc<Field>, &ArrayRef)| match changes(&pair) {
         true => Arc::new(Field::new(pair.0.name(), pair.1.data_type().clone(), true)),
         false => pair.0.clone(),
     };
     let pairs = || schema.fields().iter().zip(&arrays);
-    let schema = match schema.fields().len() == arrays.len() && pairs().any(|pair| is_other_form(&pair)) {
+    let schema = match schema.fields().len() == arrays.len() && pairs().any(|pair| changes(&pair)) {
         true => Arc::new(Schema::new(pairs().map(field).collect::<arrow::datatypes::Fields>())),
         false => schema.clone(),
     };
@@ -235,10 +244,10 @@ pub fn flatten_stream(batches: Batches) -> Batches {
     batches.map_ok(flatten_batch).boxed()
 }
 
-/// The batch with each column in the form that `change` gives it.
+/// The batch with each column in the form, or of the type, that `change` gives it.
 pub fn map_columns(batch: &RecordBatch, change: impl FnMut(&ArrayRef) -> ArrayRef) -> RecordBatch {
     let arrays = batch.columns().iter().map(change).collect();
-    self::batch(batch.schema_ref(), arrays, batch.num_rows()).expect("each column keeps its rows and its type")
+    retyped(batch.schema_ref(), arrays, batch.num_rows(), |_, _| true).expect("each column keeps its rows")
 }
 
 #[cfg(test)]

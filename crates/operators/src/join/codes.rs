@@ -14,6 +14,7 @@ use crate::{
     cells::{Cells, bounds_of, is_integer, map_integers, nulls_of},
 };
 
+#[derive(Clone)]
 pub enum Coder {
     /// Integer keys are the digits of one number, each counted from its least value. Equal codes are equal keys.
     Packed(Vec<Digit>),
@@ -21,6 +22,7 @@ pub enum Coder {
     Hashed { hasher: DefaultHashBuilder, nulls_match: Vec<bool> },
 }
 
+#[derive(Clone)]
 pub struct Digit {
     least: i64,
     /// Multiplying by this divides a multiple of the key's step by that step, and takes any other number out of range.
@@ -37,12 +39,17 @@ impl Coder {
         Self::Hashed { hasher: DefaultHashBuilder::default(), nulls_match: shape.nulls_match.clone() }
     }
 
+    /// What is subtracted from the key to give its code, if that is all. The usual key has no other digit that it could
+    /// run into, so it needs no test of its range.
+    pub fn only_offset(&self) -> Option<i64> {
+        let Self::Packed(digits) = self else { return None };
+        let &[Digit { least, inverse_step: 1, nulls_match: false, .. }] = &digits[..] else { return None };
+        Some(least)
+    }
+
     /// `keys` must be canonical. A key beyond the ranges of a packed coder has some code beyond those of all others.
     pub fn codes(&self, keys: &[ArrayRef], rows: usize) -> Vec<u64> {
-        if let (Self::Packed(digits), [key]) = (self, keys)
-            && let &[Digit { least, inverse_step: 1, nulls_match: false, .. }] = &digits[..]
-        {
-            // The usual key has no other digit that it could run into, so it needs no test of its range.
+        if let (Some(least), [key]) = (self.only_offset(), keys) {
             let mut codes = map_integers(key, move |value| value.wrapping_sub(least) as u64);
             forget_nulls(key, &mut codes);
             return codes;
