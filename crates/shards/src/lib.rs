@@ -27,8 +27,10 @@ mod inlined;
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
+mod listings;
 mod load;
 mod node;
+mod order;
 mod pacing;
 mod piece;
 mod place;

@@ -13,6 +13,8 @@ mod foreign;
 mod group_reader;
 mod id_filter;
 mod index;
+mod key_index;
+mod keys;
 mod packing;
 mod page;
 mod prune;

@@ -45,9 +45,9 @@ impl Binder<'_> {
             Syntax::CopyToFiles { query, path, options } => self.copy_to_files(query, path, options),
             Syntax::Location(command) => Ok(Statement::Location(command.clone())),
             Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => self.statement(query),
-            Syntax::CreateTable { name, if_not_exists, contents, distributed, lifetime } => {
+            Syntax::CreateTable { name, if_not_exists, contents, layout, lifetime } => {
                 let name = self.new_table_name(name, *lifetime)?;
-                self.create_table(name, *if_not_exists, contents, distributed, lifetime.on_commit)
+                self.create_table(name, *if_not_exists, contents, layout, lifetime.on_commit)
             }
             Syntax::CreateView(definition) => self.create_view(definition),
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
