@@ -194,6 +194,7 @@ impl Usage {
     /// The same for a stage in which this many operators come before those that were counted.
     pub fn after(mut self, operators: usize) -> Self {
         self.totals.splice(0..0, vec![Totals::default(); operators]);
+        self.slowest = self.slowest.into_iter().map(|(at, slowest)| (at + operators, slowest)).collect();
         if !self.extremes.is_empty() {
             self.extremes.splice(0..0, vec![Extremes::default(); operators]);
         }

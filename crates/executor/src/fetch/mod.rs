@@ -80,7 +80,7 @@ pub fn open(
     // A node forgets a call at once, and must not take that for the end of the attempt.
     let terms = Terms { id: AttemptId { number: !terms.id.number, ..terms.id }, ..terms.clone() };
     let stage = Stage { jobs: vec![Job { plan: input.clone(), nodes: Nodes::Owners, sink: Sink::Answer }] };
-    let orders = Orders { terms, run: RunId::default(), stage, held: Vec::new() };
+    let orders = Orders { terms, run: RunId::default(), stage, alarms: Vec::new(), held: Vec::new() };
     let (fetching, filters) = (Fetching { run, fetch: fetch.clone(), orders, first_operator }, filters.to_vec());
     let parts = async move { fetching.all(&filters).await };
     let held = |(batches, reservation): (Vec<RecordBatch>, Reservation)| {

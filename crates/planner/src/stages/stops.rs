@@ -102,6 +102,8 @@ impl Planner {
         (settings.stops_at_random || settings.adaptive && round.plan.any(&has_choices))
             && (!round.is_last() || matches!(self.goal, Goal::Answer | Goal::Write(_)))
             && self.rounds.iter().filter(|it| it.stop.is_some()).count() < MAX_STOPS
+            // A point plan has limits of its own.
+            && !round.plan.any(&Candidate::is_fetch)
             && !round.results().any(|plan| plan.any(&runs_only_once))
     }
 
