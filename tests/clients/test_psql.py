@@ -50,7 +50,7 @@ def test_a_table(shop):
     ]
     assert psql(shop, r'\d "Mixed Case"') == ["A b|integer|||"]
     assert psql(shop, r"\d sales.regions") == ["code|text||not null|", "name|character varying|||"]
-    assert psql(shop, r"\d+ big") == ["id|bigint||||plain|", "total|numeric(12,2)||||extended|"]
+    assert psql(shop, r"\d+ big") == ["id|bigint||||plain|", "total|numeric(12,2)||||main|"]
 
 
 def test_distribution_and_size(shop):
@@ -77,7 +77,10 @@ def test_copy_both_ways(shop, tmp_path):
     psql(shop, "drop table sales.again")
 
 
-@pytest.mark.parametrize("source", ["generate_series(1, 1000000000000)", "pg_proc a, pg_proc b, pg_proc c where a.oid + b.oid < c.oid"])
+ENDLESS_ON_THE_CATALOG = "pg_proc a, pg_proc b, pg_proc c, pg_proc d where concat(a.oid, b.oid, c.oid, d.oid) = a.proname"
+
+
+@pytest.mark.parametrize("source", ["generate_series(1, 1000000000000)", ENDLESS_ON_THE_CATALOG])
 def test_ctrl_c_stops_the_query(shop, source):
     query = f"select count(*) + 0 from {source}"
     process = subprocess.Popen(["psql", "-X", shop.dsn, "-c", query], stderr=subprocess.PIPE, text=True)

@@ -8,11 +8,12 @@ use std::{
 };
 
 use catalog::Snapshot;
+use exchange::CountingTree;
 use memory::Account;
 use model::{
     Batches, Error, ExchangeId, HeldId, NodeId, Result, RunId, SqlState,
     alarm::Alarm,
-    plan::{Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
+    plan::{Exchange, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
 use shards::Written;
 use statistics::Collector;
@@ -20,6 +21,7 @@ use statistics::Collector;
 use crate::{
     Answer, Executor, Judge, Progress, Terms,
     branch::Branch,
+    fragments,
     hold::HeldPart,
     local_replicas,
     local_run::LocalRun,
@@ -27,6 +29,7 @@ use crate::{
     meter::Usage,
     participant::Participant,
     report::{Coverage, Report},
+    tree::{self, Subtree},
 };
 
 /// One try at a query, seen from its coordinator: the root of every stage's tree. Dropping it ends it on every node.
@@ -98,24 +101,21 @@ impl Attempt {
         stage: &Stage,
         stop: impl Future<Output = Reason>,
     ) -> Result<Ended<Reason>> {
-        self.run_watched(stage, stop, None).await
+        transport::writing_here(self.lead(stage, stop, None)).await
     }
 
     /// The same, but `judge` decides whether to stop it, whenever one of its alarms has rung.
     pub async fn run_judged(&mut self, stage: &Stage, judge: &mut dyn Judge) -> Result<Ended<()>> {
-        self.run_watched(stage, pending(), Some((judge, ()))).await
+        transport::writing_here(self.lead(stage, pending(), Some((judge, ())))).await
     }
 
     /// A judge comes with the reason that is given for its stop.
-    async fn run_watched<Reason>(
-        &mut self,
-        stage: &Stage,
-        stop: impl Future<Output = Reason>,
-        mut judge: Option<(&mut dyn Judge, Reason)>,
-    ) -> Result<Ended<Reason>> {
+    async fn lead<Reason>(&mut self, stage: &Stage, stop: impl Future<Output = Reason>, mut judge: Option<(&mut dyn Judge, Reason)>) -> Result<Ended<Reason>> {
         let started = Instant::now();
-        let orders = Arc::new(self.orders(stage, judge.as_ref().map(|(judge, _)| judge.alarms()).unwrap_or_default())?);
         let (others, expected) = self.survey(stage)?;
+        let tree = CountingTree { root: self.participant.me(), depth: tree::depth(&others) };
+        let alarms = judge.as_ref().map(|(judge, _)| judge.alarms()).unwrap_or_default();
+        let orders = Arc::new(self.orders(stage, tree, alarms)?);
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
         let reads_input = |_: &mut Batches| stage.operators().iter().any(|plan| plan.operator == Operator::Input);
         let run = LocalRun::new(self.participant.clone(), &orders, self.input.take_if(reads_input));
@@ -125,7 +125,12 @@ impl Attempt {
             |usage: &Usage| usage.profile(id, &exchanges, others.len() + run.called_nodes() + 1, started.elapsed());
 
         self.participant.progress.clear();
-        let mut branch = Branch::start(run.clone(), orders, packed, &others).await?;
+        let as_sent = |(exchange, input): (&Exchange, _)| (exchange.id, fragments::as_sent(exchange, input));
+        let routes: HashMap<_, _> = orders.stage.exchanges().into_iter().map(as_sent).collect();
+        let subtree =
+            Subtree::start(&self.participant.node, &packed, self.participant.terms.class, &others, true).await?;
+        drop(packed);
+        let mut branch = Branch::start(run.clone(), orders, subtree);
         let (mut stop, mut reason) = (pin!(stop), None);
         let ended = loop {
             let up = tokio::select! {
@@ -139,8 +144,10 @@ impl Attempt {
             };
             match up {
                 Up::Sent(exchange, sent) => {
-                    let rows: Vec<_> = branch.nodes().iter().map(|&node| sent.of(node)).collect();
-                    branch.expect(exchange, &rows).await?;
+                    let (route, columns) = &routes[&exchange];
+                    let (totals, deliveries) = self.participant.exchanges.totals(route, columns, sent)?;
+                    let rows: Vec<_> = branch.nodes().iter().map(|&node| totals.of(node)).collect();
+                    branch.expect(exchange, &rows, &deliveries).await?;
                 }
                 Up::Done(report) if report.coverage != expected => {
                     let detail = format!("Expected {expected:?}, and got {:?}.", report.coverage);
@@ -179,7 +186,7 @@ impl Attempt {
     }
 
     /// Rows of a stopped run may still be on their way. Every run has exchanges of its own, so none can take them for its.
-    fn orders(&mut self, stage: &Stage, alarms: Vec<Alarm>) -> Result<Orders> {
+    fn orders(&mut self, stage: &Stage, tree: CountingTree, alarms: Vec<Alarm>) -> Result<Orders> {
         let mut held = self.held_read_by(stage)?;
         held.extend(self.freed.drain(..).map(|id| (id, Nodes::Listed(Vec::new()))));
         let mut stage = memory::interruptible(|| stage.clone())?;
@@ -193,6 +200,7 @@ impl Attempt {
         Ok(Orders {
             terms: self.participant.terms.clone(),
             run: RunId(self.past_runs.len() as u32 + 1),
+            tree,
             stage,
             alarms,
             held,

@@ -368,7 +368,9 @@ impl Session {
     }
 
     fn request(&self) -> Request {
+        let settings = self.settings.clone();
         Request {
+            allows_reuse: self.settings.reuse,
             engine: self.engine.clone(),
             login: self.login(),
             caller: Caller {
@@ -376,9 +378,9 @@ impl Session {
                 environment: self.environment(),
                 user_id: self.login.user_id(),
                 is_hidden: self.is_hidden,
+                settings: Box::new(move || settings.all().map(|(name, value)| (name.into(), value.into())).collect()),
+                cursors: self.cursors.list(),
             },
-            settings: self.settings.clone(),
-            cursors: self.cursors.list(),
         }
     }
 }

@@ -80,7 +80,8 @@ pub fn open(
     // A node forgets a call at once, and must not take that for the end of the attempt.
     let terms = Terms { id: AttemptId { number: !terms.id.number, ..terms.id }, ..terms.clone() };
     let stage = Stage { jobs: vec![Job { plan: input.clone(), nodes: Nodes::Owners, sink: Sink::Answer }] };
-    let orders = Orders { terms, run: RunId::default(), stage, alarms: Vec::new(), held: Vec::new() };
+    let tree = exchange::CountingTree { root: run.participant.me(), depth: 0 };
+    let orders = Orders { terms, run: RunId::default(), tree, stage, alarms: Vec::new(), held: Vec::new() };
     let (fetching, filters) = (Fetching { run, fetch: fetch.clone(), orders, first_operator }, filters.to_vec());
     let parts = async move { fetching.all(&filters).await };
     let held = |(batches, reservation): (Vec<RecordBatch>, Reservation)| {
@@ -125,8 +126,8 @@ impl Fetching {
         let call = model::encode(&Call { orders, limits, splits, keys: keys.collect::<Result<_>>()? });
         let (sender, mut receiver) = participant.node.transport.open(node, Service::Fetch).split();
         let sent_bytes = call.len() as u64;
-        let reply = sender.send_last(call).and_then(|()| receiver.recv()).await;
-        let reply = reply.map_err(|error| crate::branch::blame(node, error))?;
+        let reply = transport::writing_here(sender.send_last(call)).and_then(|()| receiver.recv()).await;
+        let reply = reply.map_err(|error| crate::tree::blame(node, error))?;
         let reply = reply.ok_or_else(|| Error::unreachable(node, "it left the query"))?;
         let Reply { frames, mut usage } = model::decode::<Result<Reply>>(&reply)??;
         usage.control_bytes += sent_bytes;

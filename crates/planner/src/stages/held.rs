@@ -69,7 +69,7 @@ pub struct Held {
     /// As in `Checkpoint`, but corrected by the measurement.
     pub full_rows: f64,
     pub reduced: bool,
-    id: HeldId,
+    pub id: HeldId,
     made_by: Arc<Candidate>,
 }
 
@@ -108,6 +108,11 @@ impl Knowledge {
 
     pub fn held(&self, origin: Origin) -> Option<&Held> {
         self.held.iter().rev().find(|it| it.0 == origin).map(|it| &it.1)
+    }
+
+    /// Takes a shared result over from the planner that has held it.
+    pub fn inherit(&mut self, index: usize, held: Held) {
+        self.held.push((Origin::Shared(index), held));
     }
 
     pub fn made_by(&self, id: HeldId) -> Option<&Arc<Candidate>> {
