@@ -110,7 +110,12 @@ impl Attempt {
     }
 
     /// A judge comes with the reason that is given for its stop.
-    async fn lead<Reason>(&mut self, stage: &Stage, stop: impl Future<Output = Reason>, mut judge: Option<(&mut dyn Judge, Reason)>) -> Result<Ended<Reason>> {
+    async fn lead<Reason>(
+        &mut self,
+        stage: &Stage,
+        stop: impl Future<Output = Reason>,
+        mut judge: Option<(&mut dyn Judge, Reason)>,
+    ) -> Result<Ended<Reason>> {
         let started = Instant::now();
         let (others, expected) = self.survey(stage)?;
         let tree = CountingTree { root: self.participant.me(), depth: tree::depth(&others) };

@@ -19,7 +19,9 @@ use model::{
 use transport::{Receiver, Sender};
 
 use crate::{
-    ExecutorState, alarm::Polls, fragments,
+    ExecutorState,
+    alarm::Polls,
+    fragments,
     local_run::LocalRun,
     message::{Down, Orders, Up},
     meter::Usage,
