@@ -81,7 +81,7 @@ impl Run {
                 }
             };
             self.stage_ends(&finished.measurements, &finished.profile, false);
-            late.append(&mut finished.late);
+            late.extend(finished.late.iter().filter(|_| !crate::run::uses_files(&stage)));
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
             attempt.free(planner.superseded());
             (last, next) = (Some(finished), self.scope.watched(|| planner.next_stage())?);

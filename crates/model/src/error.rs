@@ -264,6 +264,8 @@ states! {
     IO_ERROR = b"58030",
     UNDEFINED_FILE = b"58P01",
     DUPLICATE_FILE = b"58P02",
+    /// A file outside the cluster cannot be read or written. Unlike with `IO_ERROR`, no node is at fault.
+    FILE_UNAVAILABLE = b"58S01",
     SNAPSHOT_TOO_OLD = b"72000",
     INTERNAL_ERROR = b"XX000",
     DATA_CORRUPTED = b"XX001",
