@@ -81,7 +81,7 @@ pub fn open(
     let terms = Terms { id: AttemptId { number: !terms.id.number, ..terms.id }, ..terms.clone() };
     let stage = Stage { jobs: vec![Job { plan: input.clone(), nodes: Nodes::Owners, sink: Sink::Answer }] };
     let tree = exchange::CountingTree { root: run.participant.me(), depth: 0 };
-    let orders = Orders { terms, run: RunId::default(), tree, stage, held: Vec::new() };
+    let orders = Orders { terms, run: RunId::default(), tree, stage, alarms: Vec::new(), held: Vec::new() };
     let (fetching, filters) = (Fetching { run, fetch: fetch.clone(), orders, first_operator }, filters.to_vec());
     let parts = async move { fetching.all(&filters).await };
     let held = |(batches, reservation): (Vec<RecordBatch>, Reservation)| {
