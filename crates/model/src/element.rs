@@ -15,7 +15,7 @@ pub enum Element {
     Real,
     Double,
     Text,
-    Varchar(Option<u32>),
+    Varchar(Limit),
     Bytea,
     Date,
     Timestamp,
@@ -25,7 +25,7 @@ pub enum Element {
     LongNumeric,
     Rounded(Temporal, u8),
     Time,
-    Char(u32),
+    Char(Length),
     Bpchar,
     Json,
     Jsonb,
@@ -35,12 +35,52 @@ pub enum Element {
     Reg(Registry),
 }
 
+// Every column, expression and parameter has a type, and limits on their numbers are set by their bytes.
+const _: () = assert!(size_of::<Type>() == 8);
+
+/// A number of characters, which is at most 10,485,760. In three bytes, it lets an `Element` fit into four.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "u32", into = "u32")]
+pub struct Length([u8; 3]);
+
+impl From<u32> for Length {
+    fn from(length: u32) -> Self {
+        let [low @ .., _] = length.to_le_bytes();
+        Self(low)
+    }
+}
+
+impl From<Length> for u32 {
+    fn from(Length([a, b, c]): Length) -> Self {
+        Self::from_le_bytes([a, b, c, 0])
+    }
+}
+
+/// A `Length`, or none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Option<u32>", into = "Option<u32>")]
+pub struct Limit(Length);
+
+const NO_LIMIT: Limit = Limit(Length([u8::MAX; 3]));
+
+impl From<Option<u32>> for Limit {
+    fn from(limit: Option<u32>) -> Self {
+        limit.map_or(NO_LIMIT, |length| Self(length.into()))
+    }
+}
+
+impl From<Limit> for Option<u32> {
+    fn from(limit: Limit) -> Self {
+        (limit != NO_LIMIT).then(|| limit.0.into())
+    }
+}
+
 macro_rules! twins {
     ($($name:ident $(($($field:ident),*))?),*) => {
         impl Element {
             pub fn ty(self) -> Type {
                 match self {
-                    $(Self::$name $(($($field),*))? => Type::$name $(($($field),*))?,)*
+                    $(Self::$name $(($($field),*))? => Type::$name $(($($field.into()),*))?,)*
                 }
             }
         }
@@ -49,7 +89,7 @@ macro_rules! twins {
             /// The type of an array of such values, if there is one.
             pub fn array(self) -> Option<Self> {
                 Some(Self::Array(match self {
-                    $(Self::$name $(($($field),*))? => Element::$name $(($($field),*))?,)*
+                    $(Self::$name $(($($field),*))? => Element::$name $(($($field.into()),*))?,)*
                     Self::Array(_) | Self::Unknown => return None,
                 }))
             }
