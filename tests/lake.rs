@@ -283,7 +283,7 @@ async fn the_nodes_write_a_backup_and_restore_it() {
     admin.run(EVERY_TYPE).await;
     admin
         .run(
-            "CREATE TABLE large (n2 bigserial, LIKE every, CHECK (n2 > 0));
+            "CREATE TABLE large (n2 bigserial, LIKE every, CHECK (n2 > 0)) DISTRIBUTED BY (n2);
             INSERT INTO large SELECT g * 3 + id, every.* FROM every, generate_series(0, 99999) g",
         )
         .await;

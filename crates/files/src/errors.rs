@@ -29,7 +29,7 @@ pub fn for_sql(error: anyhow::Error) -> Error {
     let state_of = |cause: &(dyn std::error::Error + 'static)| {
         let ours = cause.downcast_ref::<Error>().or(cause.downcast_ref().map(|Explained(error)| error));
         let is_io = cause.is::<io::Error>() || cause.is::<object_store::Error>();
-        ours.map(|error| error.state).or(is_io.then_some(SqlState::IO_ERROR))
+        ours.map(|error| error.state).or(is_io.then_some(SqlState::FILE_UNAVAILABLE))
     };
     let state = error.chain().find_map(state_of).unwrap_or(SqlState::BAD_COPY_FORMAT);
     let text = format!("{error:#}").replace(&format!(" ({})", state.as_str()), "");
