@@ -12,13 +12,14 @@ use exchange::CountingTree;
 use memory::Account;
 use model::{
     Batches, Error, ExchangeId, HeldId, NodeId, Result, RunId, SqlState,
+    alarm::Alarm,
     plan::{Exchange, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
 use shards::Written;
 use statistics::Collector;
 
 use crate::{
-    Answer, Executor, Progress, Terms,
+    Answer, Executor, Judge, Progress, Terms,
     branch::Branch,
     fragments,
     hold::HeldPart,
@@ -100,14 +101,26 @@ impl Attempt {
         stage: &Stage,
         stop: impl Future<Output = Reason>,
     ) -> Result<Ended<Reason>> {
-        transport::writing_here(self.lead(stage, stop)).await
+        transport::writing_here(self.lead(stage, stop, None)).await
     }
 
-    async fn lead<Reason>(&mut self, stage: &Stage, stop: impl Future<Output = Reason>) -> Result<Ended<Reason>> {
+    /// The same, but `judge` decides whether to stop it, whenever one of its alarms has rung.
+    pub async fn run_judged(&mut self, stage: &Stage, judge: &mut dyn Judge) -> Result<Ended<()>> {
+        transport::writing_here(self.lead(stage, pending(), Some((judge, ())))).await
+    }
+
+    /// A judge comes with the reason that is given for its stop.
+    async fn lead<Reason>(
+        &mut self,
+        stage: &Stage,
+        stop: impl Future<Output = Reason>,
+        mut judge: Option<(&mut dyn Judge, Reason)>,
+    ) -> Result<Ended<Reason>> {
         let started = Instant::now();
         let (others, expected) = self.survey(stage)?;
         let tree = CountingTree { root: self.participant.me(), depth: tree::depth(&others) };
-        let orders = Arc::new(self.orders(stage, tree)?);
+        let alarms = judge.as_ref().map(|(judge, _)| judge.alarms()).unwrap_or_default();
+        let orders = Arc::new(self.orders(stage, tree, alarms)?);
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
         let reads_input = |_: &mut Batches| stage.operators().iter().any(|plan| plan.operator == Operator::Input);
         let run = LocalRun::new(self.participant.clone(), &orders, self.input.take_if(reads_input));
@@ -163,6 +176,13 @@ impl Attempt {
                     let reason = reason.ok_or_else(|| Error::internal("a run stopped for no reason"))?;
                     break Ended::Stopped(reason, profile(&usage));
                 }
+                Up::Overrun(overrun) => branch.poll(overrun.operator).await?,
+                Up::Readings(readings) => {
+                    if judge.as_mut().map_or(Ok(false), |(judge, _)| judge.wants_stop(&readings))? {
+                        reason = judge.take().map(|(_, reason)| reason);
+                        branch.stop().await?;
+                    }
+                }
                 Up::Failed(error) => return Err(error),
             }
         };
@@ -171,7 +191,7 @@ impl Attempt {
     }
 
     /// Rows of a stopped run may still be on their way. Every run has exchanges of its own, so none can take them for its.
-    fn orders(&mut self, stage: &Stage, tree: CountingTree) -> Result<Orders> {
+    fn orders(&mut self, stage: &Stage, tree: CountingTree, alarms: Vec<Alarm>) -> Result<Orders> {
         let mut held = self.held_read_by(stage)?;
         held.extend(self.freed.drain(..).map(|id| (id, Nodes::Listed(Vec::new()))));
         let mut stage = memory::interruptible(|| stage.clone())?;
@@ -187,6 +207,7 @@ impl Attempt {
             run: RunId(self.past_runs.len() as u32 + 1),
             tree,
             stage,
+            alarms,
             held,
         })
     }

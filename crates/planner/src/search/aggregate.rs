@@ -1,6 +1,6 @@
 //! The plans of an aggregation: in one phase where its groups are together, or else in two around an exchange.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use itertools::Itertools;
 use model::{
@@ -58,9 +58,12 @@ impl Search<'_> {
             return vec![finish(&self.collect(&input), calls)];
         }
         // Partial results cost little when they do not shrink, and save everything when an estimate was too low.
-        // So the rows themselves move only if many were expected, and statistics say that they hardly repeat.
-        let is_founded =
-            input.rows() > SURE_ROWS * input.nodes() && keys.iter().all(|&key| !input.estimate.of(key).guessed);
+        // So the rows themselves move only if many were expected, and statistics say that they hardly repeat. They
+        // can say so only of one key, since none tells whether several go together.
+        let hardly_repeats = |&key: &Column| {
+            !input.estimate.of(key).guessed && 2.0 * input.estimate.partial_groups(&[key], input.nodes()) > input.rows()
+        };
+        let is_founded = input.rows() > SURE_ROWS * input.nodes() && keys.iter().any(hardly_repeats);
         let mut plans = vec![];
         if merges.is_none() || is_founded {
             plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));
@@ -87,10 +90,17 @@ impl Search<'_> {
         columns: &[Column],
         rows: f64,
     ) -> Candidate {
+        let rows = (rows * self.knowledge.corrections.of_grouping(keys, partial)).min(input.rows()).max(rows);
         let estimate = input.estimate.grouped(&calls, columns, rows);
         let keeping = cost::table(rows / input.nodes(), estimate.row_bytes(), input.nodes(), self.memory_bytes());
         let result = input.then(Operator::Aggregate(Aggregation { keys: keys.to_vec(), calls, partial }), estimate);
-        Candidate { cost: result.cost + keeping, ..result }
+        let keys = keys.iter().map(|&key| input.estimate.of(key)).collect_vec();
+        Candidate {
+            cost: result.cost
+                + keeping
+                + cost::grouping(input.rows(), rows, &keys, input.nodes(), self.owners.len() as f64),
+            ..result
+        }
     }
 
     /// The ways to bring rows that agree in `keys` together.
@@ -100,8 +110,13 @@ impl Search<'_> {
         }
         let places = self.destinations(&[(input, keys)]);
         let mut plans = places.iter().map(|place| self.shuffle(input, keys, place)).collect_vec();
-        if (2..=MAX_SINGLE_KEYS).contains(&keys.len()) {
-            plans.extend(keys.iter().map(|&key| self.shuffle(input, &[key], &Place::Owners(self.owners.clone()))));
+        if keys.len() > 1 {
+            let spreading = keys.iter().sorted_by_cached_key(|&&key| Reverse(input.estimate.of(key).distinct as u64));
+            plans.extend(
+                spreading
+                    .take(MAX_SINGLE_KEYS)
+                    .map(|&key| self.shuffle(input, &[key], &Place::Owners(self.owners.clone()))),
+            );
         }
         plans
     }

@@ -91,6 +91,8 @@ impl Search<'_> {
             }
             Kind::Filter(input, condition) => each(input, learned, &|input| {
                 let estimate = selectivity::filter(&input.estimate, &condition.clone().conjuncts());
+                let rows = (estimate.rows * self.knowledge.corrections.of_filter(condition)).min(input.rows());
+                let estimate = if rows > estimate.rows { estimate.resized(rows) } else { estimate };
                 let input = if is_volatile(condition) { &self.pinned(input) } else { input };
                 Arc::new(input.then(Operator::Filter(condition.clone()), estimate.project(columns, &[])))
             }),
@@ -209,7 +211,7 @@ impl Search<'_> {
         Candidate {
             step,
             inputs: shared.inputs.clone(),
-            estimate: shared.estimate.project(columns, &renames),
+            estimate: shared.estimate.project(columns, &renames).read_anew(),
             partitioning: shared.partitioning.map(readers),
             cost: 0.0,
             summarized: None,
