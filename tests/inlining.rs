@@ -31,6 +31,38 @@ async fn segments(client: &Client) -> u64 {
     client.row("SELECT segments FROM shardline.tables WHERE name = 't'").await.parse().unwrap()
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn inlining_ends_before_the_disks_reserve() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher(&format!("up --port 0 --nodes 3 {REFERENCE}")).await;
+    let client = cluster.connect(1).await;
+    small_table(&client).await;
+    // The reserve is 100 MiB.
+    let leave = |free_mib: [&str; 3]| {
+        for (node, free_mib) in cluster.nodes().iter().zip(free_mib) {
+            std::fs::write(node.data.join("no-space"), free_mib).unwrap();
+        }
+    };
+    let refill = "TRUNCATE t; INSERT INTO t VALUES (1, 1)";
+    let writes_a_file = async || {
+        client.run(refill).await;
+        segments(&client).await > 0
+    };
+    for free_mib in [["130"; 3], ["1000", "1000", "90"]] {
+        leave(free_mib);
+        eventually("commits write files", writes_a_file).await;
+        leave(["1000"; 3]);
+        eventually("commits are inlined again", async || !writes_a_file().await).await;
+    }
+    leave(["90"; 3]);
+    eventually("commits are refused", async || client.simple_query(refill).await.is_err()).await;
+    assert_eq!(client.state("INSERT INTO t VALUES (2, 2)").await, "53100");
+    assert_eq!(client.row(TOTALS).await, "1|1|1");
+    client.run("DROP TABLE t").await;
+}
+
 #[tokio::test]
 async fn small_commits_write_no_file_and_outlive_every_process() {
     let cluster = Cluster::start(3).await;

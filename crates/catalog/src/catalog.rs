@@ -26,13 +26,11 @@ use futures::{
     StreamExt, TryFutureExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use health::{Evidence, Monitor, Resource};
 use memory::TheNode;
 use model::{ClusterVersion, Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use transport::Health;
 
 use crate::{
     Intent, Pin,
@@ -421,54 +419,6 @@ impl Catalog {
     pub fn needed_as_far_as_known(&self) -> Needed {
         let mirror = self.node.follower.mirror.lock();
         mirror.needed(mirror.last_intents.clone())
-    }
-
-    /// What this node knows of its own health and its peers', which may be later than a pin's verdicts.
-    pub fn health(&self) -> &Health {
-        self.node.transport.health()
-    }
-
-    /// Ends once this node is able to follow the catalog: the write to its mirror is done, as it is not while the disk is
-    /// full, and a thread is free for the next. Says whether those threads still run.
-    pub async fn probe(&self) -> bool {
-        self.node.follower.await_write().await;
-        memory::spawn_blocking_on(&self.node.transport.io_runtime(), TheNode, || ()).await.is_ok()
-    }
-
-    /// Gives the error for this node's clients, once a resource that their work `needs` has been found stalled here,
-    /// and has finished nothing for as long as the work's `patience`.
-    pub async fn until_unfit(&self, patience: Duration, needs: impl Fn(&Resource) -> bool) -> Error {
-        self.node.until_unfit(patience, needs).await
-    }
-
-    /// For how long this node's calls have found no leader. A statement that is running renews its lease, and so calls.
-    pub fn leaderless_for(&self) -> Duration {
-        self.node.client.leaderless_for()
-    }
-
-    /// Nodes that are unwell, or have kept some node waiting in the last seconds. A pin's `down` may not list them yet.
-    pub fn suspected(&self) -> Vec<NodeId> {
-        self.health().read(Monitor::suspected)
-    }
-
-    /// Whether the node is unwell, but makes progress.
-    pub fn is_only_slow(&self, node: NodeId) -> bool {
-        self.health().read(|monitor| monitor.condition(node) == health::Condition::Slow)
-    }
-
-    /// Those of `suspected` that have not answered.
-    pub fn silent(&self) -> Vec<NodeId> {
-        self.health().read(Monitor::silent)
-    }
-
-    /// Asks the leader to check on nodes that may not answer, so that later pins list those that do not as down.
-    pub fn suspect(&self, nodes: Vec<NodeId>) {
-        self.node.tell(Request::Evidence(vec![Evidence::Failed(nodes)]));
-    }
-
-    /// Tells the leader that a query waited long for these nodes. If others say so too, later pins list them as slow.
-    pub fn complain_of(&self, nodes: Vec<NodeId>, took: Duration) {
-        self.node.tell(Request::Evidence(vec![Evidence::Late { nodes, took }]));
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<u64> {

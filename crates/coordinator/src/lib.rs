@@ -25,6 +25,7 @@ mod tables;
 mod temporary;
 mod tracker;
 mod transaction;
+mod view;
 
 pub use canceller::Canceller;
 pub use copy::CopyIn;
@@ -36,4 +37,5 @@ pub use scope::Scope;
 pub use statement::{columns_of, execute, query_of};
 pub use temporary::TemporarySchema;
 pub use tracker::{Status, Totals, Tracker, Wait};
-pub use transaction::{Mark, Transaction, View, now_micros};
+pub use transaction::{Mark, Transaction, now_micros};
+pub use view::View;

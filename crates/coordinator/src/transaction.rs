@@ -4,15 +4,15 @@ use std::{
     time::SystemTime,
 };
 
-use catalog::{Change, Inlined, Intent, IntentId, Pin, Segment, Snapshot, Ticket};
+use catalog::{Change, Inlined, Intent, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
-use model::{Error, NodeId, Properties, Result, SegmentKind, SqlState, Table, TableColumn, TableId, interrupt};
+use model::{Error, Properties, Result, SqlState, Table, TableColumn, TableId, interrupt};
 use scheduler::{ClientMemory, Held};
 use shards::Written;
 use sql::OnCommit;
 use timeouts::Deadline;
 
-use crate::{Coordinator, Scope, TemporarySchema, premises, sequences::NewCounters};
+use crate::{Coordinator, Scope, TemporarySchema, View, premises, sequences::NewCounters};
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
@@ -83,53 +83,6 @@ impl Mark {
         let lists = |written: &Written| size_of_val(&written.segments[..]) + size_of_val(written.kept.pieces());
         let segments = self.writes.iter().map(|(_, written)| lists(written));
         segments.chain(self.last.iter().map(change_bytes)).sum()
-    }
-}
-
-/// What a statement sees: the pinned snapshot, and its transaction's earlier changes.
-#[derive(Clone)]
-pub struct View {
-    pub snapshot: Arc<Snapshot>,
-    pub intent: Option<IntentId>,
-    uncommitted: Vec<Change>,
-    pin: Arc<Pin>,
-}
-
-impl View {
-    /// The nodes that were down when the snapshot was taken.
-    pub fn down(&self) -> &[NodeId] {
-        self.pin.down()
-    }
-
-    /// And those that were slow.
-    pub fn slow(&self) -> &[NodeId] {
-        self.pin.slow()
-    }
-
-    pub fn verdict(&self, node: NodeId) -> Option<&health::Verdict> {
-        self.pin.verdict(node)
-    }
-
-    /// The transaction's changes that a node must know of to read these tables.
-    ///
-    /// Every node gets them with every stage, from any number of coordinators, so the segments' bounds are left out.
-    pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
-        let matters = |change: &&Change| match change {
-            Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
-            Change::Location(_) => true,
-            Change::Inline { inlined, .. } => tables.contains(&inlined.table),
-            Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
-            Change::CommentOnSchema { .. } | Change::CreateCounter { .. } | Change::FollowRename(_) => false,
-            _ => !tables.is_empty(),
-        };
-        let mut changes: Vec<_> = self.uncommitted.iter().filter(matters).cloned().collect();
-        for change in &mut changes {
-            let Change::AddSegments(segments) = change else { continue };
-            for segment in segments.iter_mut().filter(|segment| segment.kind == SegmentKind::Loaded) {
-                segment.summary = shards::without_bounds(&segment.summary);
-            }
-        }
-        changes
     }
 }
 
@@ -404,7 +357,8 @@ impl Transaction {
     /// Spills what the commit's record could not take.
     async fn fit_in_record(&mut self, scope: &Scope) -> Result<()> {
         let (node, Some(snapshot)) = (&scope.node, self.pinned().cloned()) else { return Ok(()) };
-        let is_too_much = self.kept_bytes() > node.shards.inline_limit_bytes();
+        let is_too_much =
+            self.kept_bytes() > node.shards.inline_limit_bytes() || !node.shards.disks_have_room_to_inline();
         let is_chosen = |(table, written): &(Arc<Table>, Written)| {
             is_too_much || !node.catalog.has_room_to_inline(&snapshot, table.id, written.kept.tally().bytes)
         };

@@ -1,4 +1,4 @@
-//! Tells the catalog whether this node's disk is full, so that new replicas go to others.
+//! Tells the catalog whether this node's disk is full, so that new replicas go to others, and commits are not inlined.
 
 use std::{
     convert::Infallible,
@@ -18,9 +18,14 @@ use crate::Shards;
 /// A replica that did not fit is taken away, and its files with it. That room must not draw the same replica back at once.
 const SHORTAGE_REMEMBERED: Duration = Duration::from_secs(600);
 
+/// Inlined rows are written without a look at the free space. So inlining ends this far from the reserve, which is for
+/// what may be committed between two probes.
+const INLINING_MARGIN_BYTES: u64 = 64 << 20;
+
 #[derive(Default)]
 pub(crate) struct Room {
     is_full: AtomicBool,
+    is_nearly_full: AtomicBool,
     /// The bytes that were last found not to fit, and when.
     shortage: Mutex<Option<(u64, Instant)>>,
 }
@@ -36,10 +41,19 @@ impl Room {
         let shortage = self.shortage.lock().filter(|(_, since)| since.elapsed() < SHORTAGE_REMEMBERED);
         let is_short = shortage.is_some_and(|(bytes, _)| disk.check_room(bytes).is_err());
         self.is_full.store(had_no_room || is_short, Relaxed);
+        self.is_nearly_full.store(had_no_room || disk.check_room(INLINING_MARGIN_BYTES).is_err(), Relaxed);
     }
 }
 
 impl Shards {
+    /// Whether inlined rows would leave the voters' reserves alone. A voter's report takes a few seconds, and disks tend
+    /// to fill together, so this node's own disk serves as the early warning.
+    pub fn disks_have_room_to_inline(&self) -> bool {
+        let latest = self.0.catalog.latest();
+        let mut voters = latest.voters().iter().filter_map(|&voter| latest.member(voter));
+        !self.0.room.is_nearly_full.load(Relaxed) && voters.all(|voter| !voter.is_full)
+    }
+
     /// A new replica and a split each need room for all of the shard.
     pub(crate) fn lacks_room_for_shard(&self, shard: ShardId) {
         self.0.room.lacks(self.0.catalog.kept_segments(shard).map(|segment| segment.bytes).sum());

@@ -1,0 +1,51 @@
+use std::sync::Arc;
+
+use catalog::{Change, IntentId, Pin, Snapshot};
+use model::{NodeId, SegmentKind, TableId};
+
+/// What a statement sees: the pinned snapshot, and its transaction's earlier changes.
+#[derive(Clone)]
+pub struct View {
+    pub snapshot: Arc<Snapshot>,
+    pub intent: Option<IntentId>,
+    pub(crate) uncommitted: Vec<Change>,
+    pub(crate) pin: Arc<Pin>,
+}
+
+impl View {
+    /// The nodes that were down when the snapshot was taken.
+    pub fn down(&self) -> &[NodeId] {
+        self.pin.down()
+    }
+
+    /// And those that were slow.
+    pub fn slow(&self) -> &[NodeId] {
+        self.pin.slow()
+    }
+
+    pub fn verdict(&self, node: NodeId) -> Option<&health::Verdict> {
+        self.pin.verdict(node)
+    }
+
+    /// The transaction's changes that a node must know of to read these tables.
+    ///
+    /// Every node gets them with every stage, from any number of coordinators, so the segments' bounds are left out.
+    pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
+        let matters = |change: &&Change| match change {
+            Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
+            Change::Location(_) => true,
+            Change::Inline { inlined, .. } => tables.contains(&inlined.table),
+            Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
+            Change::CommentOnSchema { .. } | Change::CreateCounter { .. } | Change::FollowRename(_) => false,
+            _ => !tables.is_empty(),
+        };
+        let mut changes: Vec<_> = self.uncommitted.iter().filter(matters).cloned().collect();
+        for change in &mut changes {
+            let Change::AddSegments(segments) = change else { continue };
+            for segment in segments.iter_mut().filter(|segment| segment.kind == SegmentKind::Loaded) {
+                segment.summary = shards::without_bounds(&segment.summary);
+            }
+        }
+        changes
+    }
+}
