@@ -150,7 +150,7 @@ class AllClients(Clients):
             self.commits_large.set()
             return "COMMIT"
 
-        stream, statements = self.new_stream(), [{"sql": "SET LOCAL shardline.inline = off"}]
+        stream, statements = self.new_stream(), [{"sql": workload.WRITE_FILES}]
         for step in range(rng.choice(LARGE_INSERTS)):
             orders, items = workload.orders_and_items(rng, stream, step // 2, LARGE_ROWS)
             statements.append(workload.insert("items", items) if step % 2 else workload.insert("orders", orders))

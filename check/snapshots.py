@@ -7,7 +7,7 @@ from collections import defaultdict
 
 import workload
 
-CONTROL = ("BEGIN", "COMMIT", "ROLLBACK")
+CONTROL = ("BEGIN", "COMMIT", "ROLLBACK", workload.WRITE_FILES)
 
 
 def may_have_committed(operation):

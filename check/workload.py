@@ -20,6 +20,8 @@ TABLES = {
     "countries": ("country_id integer, region integer", "REPLICATED"),
     "counters": ("id integer, n bigint", "BY (id)"),
 }
+WRITE_FILES = "SET LOCAL shardline.inline = off"
+
 FIRST_ROWS = {
     "customers": [(i, i * 7 % COUNTRIES) for i in range(CUSTOMERS)],
     "products": [(i, 1 + i * 37 % 997) for i in range(PRODUCTS)],

@@ -26,6 +26,7 @@ use futures::{
     StreamExt, TryFutureExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use health::Evidence;
 use memory::TheNode;
 use model::{ClusterVersion, Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use timeouts::Deadline;

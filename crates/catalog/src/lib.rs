@@ -21,6 +21,7 @@ mod startup;
 #[cfg(test)]
 mod tests;
 mod ticket;
+mod wellness;
 
 pub use admission::{appoint, write_off};
 pub use catalog::{Catalog, unknown_outcome};

@@ -1,5 +1,7 @@
 //! `shardline.added_rows` and `shardline.deleted_rows`: what a table has gained or lost since a bookmark.
 
+use std::sync::Arc;
+
 use model::{
     Error, Expr, Result, SqlState, Value, Version,
     logical::{Logical, Source},
@@ -15,7 +17,9 @@ impl Binder<'_> {
         if !(2..=3).contains(&args.len()) {
             return fail(SqlState::UNDEFINED_FUNCTION, format!("{function} takes a table, and one or two bookmarks"));
         }
-        let table = self.table(&self.name_given(&function, &args[..1])?)?;
+        let mut table = self.table(&self.name_given(&function, &args[..1])?)?;
+        // The rows may be older than the constraints.
+        Arc::make_mut(&mut table).columns.iter_mut().for_each(|column| column.not_null = false);
         let now = || self.schema.version().ok_or_else(|| Error::unsupported(format!("{function} here")));
         let (after, through) = (self.bookmark(&args[1])?, args.get(2).map_or_else(now, |name| self.bookmark(name))?);
         if through < after {
