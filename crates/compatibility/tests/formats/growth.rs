@@ -26,6 +26,9 @@ const STORED: [(&str, Fields); 4] = [
 /// Of the lines that are not declarations, these must stay. The others show what writers choose, which may change.
 const LASTING_LINES: [&str; 2] = ["key hashes of ", "library "];
 
+/// The feed's message, which is declared among stored types. A node takes it apart, and stores only what is in it.
+const ONLY_SENT: &str = "struct Update";
+
 /// A declaration, or one of the `LASTING_LINES`.
 #[derive(PartialEq)]
 struct Item<'a> {
@@ -83,7 +86,7 @@ fn complaints(released: &str, present: &str, fields: Fields) -> Vec<String> {
         let reasons: Vec<_> = namesakes.map(|new| complaint(&old, new, fields)).collect::<Option<_>>()?;
         Some(format!("`{}` {}", old.head, reasons.first().map_or("has changed or is gone", String::as_str)))
     };
-    items(released).into_iter().filter_map(check).collect()
+    items(released).into_iter().filter(|old| old.head != ONLY_SENT).filter_map(check).collect()
 }
 
 /// Applies each line `old => new` to the description, wherever `old` is not a part of a longer name.
