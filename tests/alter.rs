@@ -5,7 +5,10 @@ use std::cell::Cell;
 use futures::future::join_all;
 use nix::sys::signal::Signal;
 
-use crate::harness::{Client, Cluster, eventually, patiently, refusal};
+use crate::{
+    harness::{Client, Cluster, eventually, patiently, refusal},
+    writes::{Writes, test_both_ways},
+};
 
 const REDISTRIBUTE: &str = "ALTER TABLE t SET DISTRIBUTED BY (k)";
 const TOTALS: &str = "SELECT count(*), count(DISTINCT id), sum(k) FROM t";
@@ -29,9 +32,8 @@ async fn assert_placed(client: &Client) {
     assert_eq!(counts, [counts[0]; 3]);
 }
 
-#[tokio::test]
-async fn of_a_change_and_a_write_that_cannot_both_count_the_second_fails() {
-    let cluster = Cluster::on_files(3).await;
+async fn of_a_change_and_a_write_that_cannot_both_count_the_second_fails(writes: Writes) {
+    let cluster = writes.cluster(3).await;
     let (first, second) = (cluster.connect(1).await, cluster.connect(2).await);
     let writes = [
         "INSERT INTO t VALUES (5000, 7)",
@@ -76,10 +78,10 @@ async fn of_a_change_and_a_write_that_cannot_both_count_the_second_fails() {
     first.run("DROP SCHEMA b").await;
     assert_eq!(second.state("COMMIT").await, "3F000");
 }
+test_both_ways!(of_a_change_and_a_write_that_cannot_both_count_the_second_fails);
 
-#[tokio::test]
-async fn older_snapshots_read_and_write_the_old_shape() {
-    let cluster = Cluster::on_files(3).await;
+async fn older_snapshots_read_and_write_the_old_shape(writes: Writes) {
+    let cluster = writes.cluster(3).await;
     let (client, old, reader) = tokio::join!(cluster.connect(1), cluster.connect(2), cluster.connect(3));
     fill(&client, 1000, 1).await;
     old.run("BEGIN; INSERT INTO t VALUES (1001, 1)").await;
@@ -98,6 +100,7 @@ async fn older_snapshots_read_and_write_the_old_shape() {
     assert_eq!(reader.rows("SELECT * FROM t WHERE id <= 2 ORDER BY id").await, ["1|1", "2|2"]);
     assert_placed(&reader).await;
 }
+test_both_ways!(older_snapshots_read_and_write_the_old_shape);
 
 #[tokio::test]
 async fn the_definition_shown_for_a_view_makes_the_same_view_again() {
@@ -173,9 +176,8 @@ async fn compactions_and_splits_keep_new_columns_and_fail_no_change() {
     assert_placed(&other).await;
 }
 
-#[tokio::test]
-async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
-    let cluster = Cluster::on_files(3).await;
+async fn no_confirmed_row_is_lost_while_the_key_keeps_changing(writes: Writes) {
+    let cluster = writes.cluster(3).await;
     let client = cluster.connect(1).await;
     fill(&client, 1000, 1).await;
     let (changes, lost_in_a_row) = (Cell::new(0), Cell::new(0));
@@ -211,6 +213,7 @@ async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
     assert_eq!(client.row("SELECT count(*), count(DISTINCT id) FROM t").await, format!("{rows}|{rows}"));
     assert_placed(&client).await;
 }
+test_both_ways!(no_confirmed_row_is_lost_while_the_key_keeps_changing);
 
 #[tokio::test]
 async fn a_death_at_the_start_of_a_change_leaves_the_old_table_or_the_new() {

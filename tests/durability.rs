@@ -4,7 +4,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
 
-use crate::harness::{Cluster, eventually};
+use crate::{
+    harness::{Cluster, eventually},
+    writes::{Writes, test_both_ways},
+};
 
 #[tokio::test]
 async fn a_cluster_that_is_stopped_and_started_has_all_its_data() {
@@ -26,10 +29,9 @@ async fn a_cluster_that_is_stopped_and_started_has_all_its_data() {
     }
 }
 
-#[tokio::test]
-async fn killing_every_node_under_load_loses_no_acknowledged_write() {
+async fn killing_every_node_under_load_loses_no_acknowledged_write(writes: Writes) {
     const ROWS: usize = 100;
-    let cluster = Cluster::on_files(3).await;
+    let cluster = writes.cluster(3).await;
     cluster
         .connect(1)
         .await
@@ -65,6 +67,7 @@ async fn killing_every_node_under_load_loses_no_acknowledged_write() {
         }
     }
 }
+test_both_ways!(killing_every_node_under_load_loses_no_acknowledged_write);
 
 #[cfg(target_os = "linux")]
 #[tokio::test]

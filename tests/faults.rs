@@ -16,11 +16,11 @@ use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use crate::{
     harness::{Client, Cluster, eventually, patiently, refusal},
     shop::Shop,
+    writes::{Writes, test_both_ways},
 };
 
-#[tokio::test]
-async fn clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_turn() {
-    let cluster = Cluster::on_files(6).await;
+async fn clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_turn(writes: Writes) {
+    let cluster = writes.cluster(6).await;
     let (shop, reader, writer) = (Shop::open(&cluster).await, cluster.connect(3).await, cluster.connect(3).await);
     writer.run("CREATE TABLE marks (write bigint, id bigint) DISTRIBUTED BY (id)").await;
     let (done, reads, writes) = (AtomicBool::new(false), AtomicUsize::new(0), AtomicUsize::new(0));
@@ -61,6 +61,7 @@ async fn clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_
     let rows = cluster.connect(1).await.row("SELECT count(*) FROM marks").await;
     assert_eq!(rows, (50 * writes.load(Relaxed)).to_string());
 }
+test_both_ways!(clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_turn);
 
 #[tokio::test]
 async fn only_the_statement_that_meets_a_paused_node_runs_twice() {
@@ -96,9 +97,8 @@ async fn a_long_statement_outlives_two_failures_that_are_far_apart() {
     assert_eq!(client.row("SELECT count(*), count(DISTINCT n) FROM slowly").await, "480000|20000");
 }
 
-#[tokio::test]
-async fn a_leader_that_wakes_up_alone_says_so_instead_of_serving_its_old_snapshot() {
-    let cluster = Cluster::on_files(3).await;
+async fn a_leader_that_wakes_up_alone_says_so_instead_of_serving_its_old_snapshot(writes: Writes) {
+    let cluster = writes.cluster(3).await;
     let (shop, deposed, other) = (Shop::open(&cluster).await, cluster.connect(1).await, cluster.connect(2).await);
     cluster.signal(1, SIGSTOP);
     other.run("INSERT INTO regions VALUES (3)").await;
@@ -110,6 +110,7 @@ async fn a_leader_that_wakes_up_alone_says_so_instead_of_serving_its_old_snapsho
     assert_eq!(deposed.row("SELECT count(*) FROM regions").await, "4");
     shop.check(&deposed).await;
 }
+test_both_ways!(a_leader_that_wakes_up_alone_says_so_instead_of_serving_its_old_snapshot);
 
 #[tokio::test]
 async fn a_shard_whose_replicas_are_all_down_is_named() {
@@ -126,10 +127,9 @@ async fn a_shard_whose_replicas_are_all_down_is_named() {
     shop.check(&client).await;
 }
 
-#[tokio::test]
-async fn the_whole_cluster_restarts_with_one_voter_rolled_back_and_then_wiped() {
+async fn the_whole_cluster_restarts_with_one_voter_rolled_back_and_then_wiped(writes: Writes) {
     let restarts = [2, 3, 5].map(async |nodes| {
-        let cluster = Cluster::on_files(nodes).await;
+        let cluster = writes.cluster(nodes).await;
         let (shop, data, old) = (Shop::open(&cluster).await, cluster.node(1).data, cluster.dir().join("old"));
         cluster.kill([1]).await;
         copy_dir(&data, &old);
@@ -147,10 +147,10 @@ async fn the_whole_cluster_restarts_with_one_voter_rolled_back_and_then_wiped() 
     });
     futures::future::join_all(restarts).await;
 }
+test_both_ways!(the_whole_cluster_restarts_with_one_voter_rolled_back_and_then_wiped);
 
-#[tokio::test]
-async fn lost_voters_are_replaced_until_most_of_the_first_are_gone() {
-    let cluster = Cluster::on_files_with(7, "--memory 256MiB --threads 2 --lost-after 2").await;
+async fn lost_voters_are_replaced_until_most_of_the_first_are_gone(writes: Writes) {
+    let cluster = writes.cluster_with(7, "--memory 256MiB --threads 2 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let voters = async || client.rows("SELECT substr(node, 2) FROM shardline.nodes WHERE is_voter ORDER BY 1").await;
     let first = voters().await;
@@ -165,6 +165,7 @@ async fn lost_voters_are_replaced_until_most_of_the_first_are_gone() {
     shop.load(&client).await.unwrap();
     shop.check(&client).await;
 }
+test_both_ways!(lost_voters_are_replaced_until_most_of_the_first_are_gone);
 
 #[tokio::test]
 async fn a_directory_from_another_cluster_is_refused() {

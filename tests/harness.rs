@@ -26,7 +26,7 @@ use tokio_postgres::{NoTls, SimpleQueryMessage, error::DbError};
 /// No test asserts how long anything takes. This only keeps one that hangs from hanging for ever.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-const USUAL_OPTIONS: &str = "--memory 256MiB --threads 2";
+pub const USUAL_OPTIONS: &str = "--memory 256MiB --threads 2";
 
 /// A local cluster that is stopped and deleted when dropped. Nodes are numbered from 1, as in their names.
 pub struct Cluster {

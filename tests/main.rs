@@ -68,3 +68,4 @@ mod upgrades;
 mod users;
 mod versions;
 mod whole_loads;
+mod writes;

@@ -7,6 +7,7 @@ use nix::sys::signal::Signal;
 use crate::{
     harness::{Cluster, eventually, patiently},
     shop::{Errors, Shop, balanced},
+    writes::{Writes, test_both_ways},
 };
 
 /// The steps of a split and then of a move, in order.
@@ -24,9 +25,8 @@ async fn added_nodes_get_their_share_and_no_query_or_load_fails() {
     shop.check_placement(&client).await;
 }
 
-#[tokio::test]
-async fn destroying_a_whole_domain_under_load_loses_nothing() {
-    let cluster = Cluster::on_files_with(6, "--memory 256MiB --threads 2 --domains 3 --lost-after 2").await;
+async fn destroying_a_whole_domain_under_load_loses_nothing(writes: Writes) {
+    let cluster = writes.cluster_with(6, "--memory 256MiB --threads 2 --domains 3 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(2).await);
     let spread =
         "SELECT DISTINCT count(DISTINCT domain) FROM shardline.shards JOIN shardline.nodes USING (node) GROUP BY shard";
@@ -43,6 +43,7 @@ async fn destroying_a_whole_domain_under_load_loses_nothing() {
     shop.check_placement(&client).await;
     assert_eq!(client.row(spread).await, "2");
 }
+test_both_ways!(destroying_a_whole_domain_under_load_loses_nothing);
 
 #[tokio::test]
 async fn a_lost_domain_costs_a_query_one_attempt_and_not_one_for_each_node() {
@@ -143,9 +144,8 @@ async fn growing_fetches_little_more_than_the_new_nodes_share() {
     assert!((least * 9 / 10..least * 12 / 10).contains(&bytes(&made)), "{} against {least}", bytes(&made));
 }
 
-#[tokio::test]
-async fn a_drained_node_leaves_and_no_query_or_load_fails() {
-    let cluster = Cluster::on_files(4).await;
+async fn a_drained_node_leaves_and_no_query_or_load_fails(writes: Writes) {
+    let cluster = writes.cluster(4).await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(2).await);
     assert_eq!(client.state("DRAIN NODE nobody").await, "42704");
     let crowd = shop.crowd(&cluster, [2, 3], Errors::Forbidden).await;
@@ -159,6 +159,7 @@ async fn a_drained_node_leaves_and_no_query_or_load_fails() {
     cluster.launcher("add --nodes 1").await;
     assert_eq!(Vec::from_iter(cluster.nodes().into_iter().map(|node| node.name)), ["n2", "n3", "n4", "n5"]);
 }
+test_both_ways!(a_drained_node_leaves_and_no_query_or_load_fails);
 
 #[tokio::test]
 async fn shards_that_leave_a_paused_node_and_come_back_survive_the_late_delete() {

@@ -13,15 +13,15 @@ use crate::{
     monitoring::leader,
     raw_client::{BIND, EXECUTE, RawClient, SYNC, framed},
     shop::{Errors, Shop},
+    writes::{Writes, test_both_ways},
 };
 
 fn log(cluster: &Cluster, node: usize) -> String {
     fs::read_to_string(cluster.node(node).log).unwrap()
 }
 
-#[tokio::test]
-async fn a_rolling_restart_fails_no_statement_on_other_nodes() {
-    let cluster = Cluster::on_files(6).await;
+async fn a_rolling_restart_fails_no_statement_on_other_nodes(writes: Writes) {
+    let cluster = writes.cluster(6).await;
     let shop = Shop::open(&cluster).await;
     for (restarted, clients) in [([1, 2, 3], [5, 6]), ([4, 5, 6], [1, 2])] {
         let mut crowd = shop.crowd(&cluster, clients, Errors::Forbidden).await;
@@ -34,6 +34,7 @@ async fn a_rolling_restart_fails_no_statement_on_other_nodes() {
     }
     shop.check(&cluster.connect(3).await).await;
 }
+test_both_ways!(a_rolling_restart_fails_no_statement_on_other_nodes);
 
 #[tokio::test]
 async fn open_work_ends_while_new_work_goes_around_the_node() {
@@ -64,9 +65,8 @@ async fn open_work_ends_while_new_work_goes_around_the_node() {
 }
 
 /// Drivers report what they have read at ReadyForQuery, and an error before that as the statement's.
-#[tokio::test]
-async fn a_commit_that_succeeded_is_not_answered_with_an_error_when_the_grace_ends() {
-    let cluster = Cluster::on_files_with(1, "--memory 256MiB --threads 2 --grace 1").await;
+async fn a_commit_that_succeeded_is_not_answered_with_an_error_when_the_grace_ends(writes: Writes) {
+    let cluster = writes.cluster_with(1, "--memory 256MiB --threads 2 --grace 1").await;
     let (mut client, watcher) = (RawClient::connect(&cluster).await, cluster.connect(1).await);
     client.ask(&[b"QBEGIN; CREATE TABLE t (a int)\0"]).await;
     client.0.write_all(&[b"P\0COMMIT\0\0\0", BIND, EXECUTE].map(framed).concat()).await.unwrap();
@@ -78,6 +78,7 @@ async fn a_commit_that_succeeded_is_not_answered_with_an_error_when_the_grace_en
     let replies = client.ask(&[]).await;
     assert!(["1 2 C:COMMIT Z:I", ""].contains(&&*replies), "{replies}");
 }
+test_both_ways!(a_commit_that_succeeded_is_not_answered_with_an_error_when_the_grace_ends);
 
 #[tokio::test]
 async fn a_node_that_is_set_up_by_a_file_logs_json_and_ends_an_endless_query_after_its_grace() {

@@ -12,6 +12,7 @@ use tokio::io::AsyncWriteExt;
 use crate::{
     harness::{Client, Cluster, eventually, patiently, refusal},
     raw_client::{BIND, EXECUTE, RawClient, SYNC, framed},
+    writes::{Writes, test_both_ways},
 };
 
 const DISTRIBUTIONS: [&str; 2] = ["BY (id)", "REPLICATED"];
@@ -75,9 +76,8 @@ async fn the_second_of_two_that_change_one_row_fails_and_neighbours_both_succeed
     }
 }
 
-#[tokio::test]
-async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back() {
-    let cluster = Cluster::on_files(4).await;
+async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back(writes: Writes) {
+    let cluster = writes.cluster(4).await;
     let (update, insert) = ("UPDATE t SET v = 1 WHERE id < 100", "INSERT INTO t VALUES (0, 0)");
     // What commits second, what commits first, the second's error, and the rows that are left.
     let cases = [
@@ -110,6 +110,7 @@ async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back()
         }
     }
 }
+test_both_ways!(truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back);
 
 /// As pgJDBC does with `autosave=always`.
 #[tokio::test]
@@ -384,11 +385,10 @@ async fn a_cascade_passes_over_a_view_that_is_gone_and_spares_one_that_has_other
     assert_eq!(first.row("SELECT x FROM v").await, "2");
 }
 
-#[tokio::test]
-async fn concurrent_transfers_neither_make_nor_lose_money() {
+async fn concurrent_transfers_neither_make_nor_lose_money(writes: Writes) {
     const ACCOUNTS: usize = 12;
     const TRANSFERS_EACH: usize = 40;
-    let cluster = Cluster::on_files(4).await;
+    let cluster = writes.cluster(4).await;
     let client = cluster.connect(1).await;
     client
         .run(&format!(
@@ -432,10 +432,10 @@ async fn concurrent_transfers_neither_make_nor_lose_money() {
     assert_eq!(client.rows("SELECT balance FROM accounts ORDER BY id").await, balances.map(|it| it.to_string()));
     assert!(conflicts.into_inner() > 0, "the tellers never met");
 }
+test_both_ways!(concurrent_transfers_neither_make_nor_lose_money);
 
-#[tokio::test]
-async fn a_commit_that_gets_no_answer_says_so_and_is_not_applied_twice() {
-    let cluster = Cluster::on_files(3).await;
+async fn a_commit_that_gets_no_answer_says_so_and_is_not_applied_twice(writes: Writes) {
+    let cluster = writes.cluster(3).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT g AS id, 0 AS v FROM generate_series(1, 1000) g").await;
     client.run("BEGIN; UPDATE t SET v = v + 1; INSERT INTO t VALUES (0, 1)").await;
@@ -448,3 +448,4 @@ async fn a_commit_that_gets_no_answer_says_so_and_is_not_applied_twice() {
     let found = client.row("SELECT count(*), sum(v) FROM t").await;
     assert!(found == "1000|0" || found == "1001|1001", "{found}");
 }
+test_both_ways!(a_commit_that_gets_no_answer_says_so_and_is_not_applied_twice);
