@@ -58,5 +58,4 @@ impl Catalog {
     pub fn complain_of(&self, nodes: Vec<NodeId>, took: Duration) {
         self.node.tell(Request::Evidence(vec![Evidence::Late { nodes, took }]));
     }
-
 }
