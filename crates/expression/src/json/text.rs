@@ -55,6 +55,22 @@ impl<'a> Node<'a> for Written<'a> {
         })
     }
 
+    /// A path may lead through any value of a key that comes twice, and the last that it reaches counts.
+    fn follow(self, path: &[u8]) -> Result<Option<Self>> {
+        let mut reached = vec![self];
+        for step in crate::array::items(path) {
+            let Some(step) = step.text() else { return Ok(None) };
+            for node in std::mem::take(&mut reached) {
+                reached.extend(super::index(step).and_then(|index| node.element(index)));
+                for (key, value) in node.pairs() {
+                    reached.extend(key.text()?.is_some_and(|key| key == step).then_some(value));
+                }
+            }
+            memory::check()?;
+        }
+        Ok(reached.pop())
+    }
+
     fn push_to(self, out: &mut Draft, _: &mut Vec<u8>) {
         out.push_text(Some(self.0));
     }
