@@ -12,8 +12,6 @@ mod cluster;
 mod demo;
 mod fuzz;
 mod hostile;
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-mod huge_code;
 mod logging;
 mod long_turns;
 mod machine;

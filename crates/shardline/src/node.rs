@@ -103,8 +103,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tracing::warn!("this node's memory allows only {threads} threads, so it runs no more");
     }
     arguments.trace_steps.inspect(|size| memory::trace_steps_over(size.0));
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    crate::huge_code::map_in_huge_pages(memory_bytes);
     let runtimes = Runtimes::start(threads, memory_bytes)?;
     let config = Config {
         name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),

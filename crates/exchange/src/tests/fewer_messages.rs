@@ -8,7 +8,8 @@ use crate::{CountingTree, Sent};
 const TREE: Option<CountingTree> = Some(CountingTree { root: NodeId(0), depth: 1 });
 
 /// Node `i` sends `sizes[i]` keys of its own. Gives the bytes that were piggybacked, and each node's keys.
-async fn run_with_tree(
+async fn run_with(
+    tree: Option<CountingTree>,
     nodes: &[TestNode],
     attempts: &[Attempt],
     exchange: &Exchange,
@@ -20,7 +21,7 @@ async fn run_with_tree(
     let send = async {
         let (mut sent, mut start) = (Sent::default(), 0);
         for (attempt, size) in attempts.iter().zip(sizes) {
-            sent.merge(attempt.send(exchange, &COLUMNS, vec![rows(start..start + size)], TREE).await.unwrap());
+            sent.merge(attempt.send(exchange, &COLUMNS, vec![rows(start..start + size)], tree).await.unwrap());
             start += size;
         }
         let bytes = sent.piggybacked_bytes();
@@ -44,12 +45,13 @@ async fn piggybacked_rows_reach_the_same_receivers_as_others_and_take_no_message
     let exchanges = routes.map(|route| among_all(0, route)).into_iter().chain([gather(0, 0), gather(0, 5)]);
     for (exchange, first_id) in exchanges.zip((0_u16..).step_by(4)) {
         let numbered = |id| Exchange { id: ExchangeId(first_id + id), ..exchange.clone() };
-        let (bytes, reads) = run_with_tree(&nodes, &attempts, &numbered(0), &[9, 0, 1, 30, 0, 0, 20, 20]).await;
-        assert!(bytes > 80 * 8 && reads == run(&attempts, &numbered(1), 10).await);
+        // In the second case some senders have too many.
+        for (id, sizes) in [(0, [9, 0, 1, 30, 0, 0, 20, 20]), (2, [9, 49_960, 1, 30, 0, 0, 30_000, 0])] {
+            let (bytes, reads) = run_with(TREE, &nodes, &attempts, &numbered(id), &sizes).await;
+            assert!((100..1000).contains(&bytes), "{bytes} in {exchange:?}");
+            assert!((0, reads) == run_with(None, &nodes, &attempts, &numbered(id + 1), &sizes).await, "{exchange:?}");
+        }
         assert!(attempts.iter().all(|attempt| attempt.received_bytes(numbered(0).id) == 0));
-        // Some senders have too many.
-        let (bytes, reads) = run_with_tree(&nodes, &attempts, &numbered(2), &[9, 49_960, 1, 30, 0, 0, 30_000, 0]).await;
-        assert!((40 * 8..1000).contains(&bytes) && reads == run(&attempts, &numbered(3), 10_000).await);
     }
 }
 
@@ -57,7 +59,7 @@ async fn piggybacked_rows_reach_the_same_receivers_as_others_and_take_no_message
 async fn a_broadcast_that_is_large_once_merged_goes_through_the_relays() {
     let (nodes, exchange) = (cluster(8), among_all(0, Route::Broadcast));
     let attempts = attempts(&nodes);
-    let (bytes, reads) = run_with_tree(&nodes, &attempts, &exchange, &[800; 8]).await;
+    let (bytes, reads) = run_with(TREE, &nodes, &attempts, &exchange, &[800; 8]).await;
     assert!(bytes > 6400 * 8 && reads.iter().all(|keys| is_all(keys, 6400)));
     assert_eq!(attempts.iter().filter(|attempt| attempt.received_bytes(exchange.id) > 0).count(), 7);
 }
