@@ -8,7 +8,7 @@ A gather of one row a node took one more, and a shuffle of ten rows a node took 
 
 | a sender piggybacks if | because |
 |---|---|
-| the frame's bytes, times the further hops, are under 330 for each message saved | that is a message's packets, and its CPU time at the planner's price |
+| the frame's bytes, times the further hops, are under 330 for each message saved, or 160 in a shuffle | 160 is a message's packets, and the rest its CPU time at the planner's price |
 | the frame is under 8 KiB, and all senders' together under 256 KiB | they all cross the root's link |
 | all running attempts together stay under 4 MiB | these rows are sent without credit |
 | the exchange has no hot keys, no NULLs that stay, and drops no row | the root cannot tell where a row came from |
@@ -25,6 +25,8 @@ The proof is unchanged. Piggybacked rows are counted by their senders, the root 
 | all 22 at 6 GB, geometric mean, three runs on a quiet machine | 18.7 | 16.2 |
 
 The cluster's own count of bytes rose by 4%, since rows cross two links, and it leaves out the headers that were saved. The kernel's count rose by 3% on fresh connections and fell by 2% on warm ones.
+
+**What failed.** Shuffles at first had 330 too, and the figures above are from then. On eight nodes query 07's one shuffle, of 2.6 KB a sender, crossed two links, and `tests/bytes.rs` caught 45% more bytes.
 
 **Wrong guess.** That this would halve the mix's messages. Most of them are shuffles from 400 nodes to 8 or 32, at a few kilobytes a sender, which is too much for one root.
 

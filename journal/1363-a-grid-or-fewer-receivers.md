@@ -34,6 +34,6 @@ Few receivers and relays already cover such sizes. The grid is for shuffles of s
 ## What failed
 
 - With any grid allowed, query 01 gathered its 48 groups through a "grid" of one group of 32 nodes, for 2.5 times the bytes. The busiest node's share made that look cheaper. A grid now needs four groups, and may send at most a tenth more than the direct shuffle.
-- With every pair priced, query 07 on eight nodes moved 45% more of the cluster's counted bytes, and `tests/bytes.rs` failed. Hence the 16 free pairs.
+- When query 07 on eight nodes moved 45% more, we blamed the price of pairs, and made 16 a node free. The cause was in [1361](1361-rows-that-travel-with-their-count.md). The free pairs stayed, since they leave the plans of small clusters as they were.
 
 **Not built.** A shuffle of tens of millions of rows still goes directly, and pays about 9 core-seconds for its pairs. Perhaps a third of that is the receivers' wake-ups. Sockets that nobody polls until the total has come would save those.

@@ -31,6 +31,9 @@ use crate::{
 /// The packets of one message, and its CPU time at the planner's price. To save one, so many more bytes may be sent.
 const MESSAGE_WORTH_BYTES: usize = 330;
 
+/// Its packets alone. A shuffle can be most of a query's bytes, so it may add no more than it saves.
+const PACKETS_BYTES: usize = 160;
+
 /// All senders of an exchange together piggyback at most this much, since it all crosses the root's link.
 const EXCHANGE_BYTES: usize = 256 << 10;
 
@@ -90,12 +93,12 @@ pub(crate) fn limit_bytes(
         return 0;
     }
     let (rows, depth) = (batches.iter().map(RecordBatch::num_rows).sum::<usize>(), usize::from(tree.depth));
-    let (saved_messages, more_hops) = match exchange.route {
-        Route::Broadcast => (2 * receivers.len().div_ceil(senders.len()), depth - 1),
-        _ if receivers == [tree.root] => (1, depth - 1),
-        _ => (rows.min(receivers.len()), 2 * depth - 1),
+    let (saved_bytes, more_hops) = match exchange.route {
+        Route::Broadcast => (2 * receivers.len().div_ceil(senders.len()) * MESSAGE_WORTH_BYTES, depth - 1),
+        _ if receivers == [tree.root] => (MESSAGE_WORTH_BYTES, depth - 1),
+        _ => (rows.min(receivers.len()) * PACKETS_BYTES, 2 * depth - 1),
     };
-    let worth_bytes = (saved_messages * MESSAGE_WORTH_BYTES).checked_div(more_hops).unwrap_or(usize::MAX);
+    let worth_bytes = saved_bytes.checked_div(more_hops).unwrap_or(usize::MAX);
     let limit_bytes = worth_bytes.min(FRAME_BYTES).min(EXCHANGE_BYTES / senders.len());
     let memory_bytes = batches.iter().map(memory::batch_bytes).sum::<usize>().max(rows);
     if rows > 0 && memory_bytes <= MOST_COMPRESSION * limit_bytes { limit_bytes } else { 0 }
