@@ -7,9 +7,11 @@
 | Lower the probes' limits | They apply to all nodes, and an overload already brings too many verdicts ([1040](1040-a-verdict-is-advice.md)). |
 | Let followers time the leader, and call an election | A follower cannot tell its own slow link from the leader's, and an election costs more than a handover. |
 | Hand over whenever commits are slow | When all disks are slow, leadership would go round, and each change needs several syncs. |
-| **Hand over when commits are slow and a majority is clearly faster** | It needs a survey, which is made only after five slow commits in a row. |
+| **Hand over when commits are slow and a majority is clearly faster** | It needs a survey, which is made only after a slow commit. |
 
 The leader reads two figures that it has anyway: its disk's longest recent wait, and the age of the last acknowledgment by a majority. Only if one is high does it time empty commits.
 It then asks each voter for its disk's wait and the time of its link to the next voter, which leaves the leader's own link out. The heir is the fastest.
+
+The first version began the survey after five slow commits, and gave it 3 seconds. It runs over the very link that is slow, and timed out. It now runs beside the last four commits, and has 5 seconds.
 
 **Test.** `sluggish::a_leader_that_is_slow_is_replaced` in the simulation.

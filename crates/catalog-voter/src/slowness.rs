@@ -7,10 +7,10 @@ use std::{convert::Infallible, time::Duration};
 
 use catalog_copy::{node::CatalogNode, protocol::Request};
 use catalog_state::state::Command;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use health::{Monitor, Reading};
 use model::NodeId;
-use timeouts::{HAND_OVER_TIMEOUT, LINK_TEST_TIMEOUT, RAFT_HEARTBEAT, SLOW_COMMIT, VITALS_WINDOW, timeout_in_ticks};
+use timeouts::{HAND_OVER_TIMEOUT, PROMISED_DELAY, RAFT_HEARTBEAT, SLOW_COMMIT, VITALS_WINDOW, timeout_in_ticks};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{verdicts::call, voter::Voter};
@@ -35,23 +35,28 @@ impl Voter {
             // These two cost nothing to read, so a sound leader writes nothing to time itself.
             let has_symptom = own_disk_delay(node) >= SLOW_COMMIT / 2
                 || self.has_heard_no_majority_for(RAFT_HEARTBEAT + SLOW_COMMIT / 2);
-            if has_symptom && self.commits_are_slow().await {
-                if let Some(heir) = self.faster_voter(node).await {
-                    tracing::warn!(%heir, "this node is too slow to lead the catalog");
-                    timeout_in_ticks(HAND_OVER_TIMEOUT, self.hand_over_to(heir)).await;
-                }
-                sleep(VITALS_WINDOW / 2).await;
+            if !has_symptom || self.slow_commits(1).await.is_none() {
+                continue;
             }
+            // Over a slow link the survey takes seconds too, so it does not wait for the other commits.
+            let survey = self.faster_voter(node).map(Ok);
+            let Ok(((), heir)) = tokio::try_join!(self.slow_commits(SLOW_COMMITS - 1).map(|it| it.ok_or(())), survey) else {
+                continue;
+            };
+            if let Some(heir) = heir {
+                tracing::warn!(%heir, "this node is too slow to lead the catalog");
+                timeout_in_ticks(HAND_OVER_TIMEOUT, self.hand_over_to(heir)).await;
+            }
+            sleep(VITALS_WINDOW / 2).await;
         }
     }
 
-    async fn commits_are_slow(&self) -> bool {
-        for _ in 0..SLOW_COMMITS {
-            if timeout(SLOW_COMMIT, self.propose(Command::Abort(Vec::new()))).await.is_ok() {
-                return false;
-            }
+    /// Makes so many empty commits, and gives None as soon as one is prompt.
+    async fn slow_commits(&self, count: usize) -> Option<()> {
+        for _ in 0..count {
+            timeout(SLOW_COMMIT, self.propose(Command::Abort(Vec::new()))).await.err()?;
         }
-        true
+        Some(())
     }
 
     /// Each of the other voters times its link to the next.
@@ -60,10 +65,10 @@ impl Voter {
         let survey = async |(&voter, &next): (&NodeId, &NodeId)| {
             let (asked, time_link) = (Instant::now(), Request::TimeLink(next));
             let vitals = async {
-                let readings: Vec<Reading> = call(node, voter, &Request::Vitals, LINK_TEST_TIMEOUT).await?;
+                let readings: Vec<Reading> = call(node, voter, &Request::Vitals, PROMISED_DELAY).await?;
                 Some((disk_delay(&readings), asked.elapsed()))
             };
-            let (vitals, link) = tokio::join!(vitals, call(node, voter, &time_link, LINK_TEST_TIMEOUT));
+            let (vitals, link) = tokio::join!(vitals, call(node, voter, &time_link, PROMISED_DELAY));
             let (disk, round_trip) = vitals?;
             Some(((voter, Delays { disk, link: link? }), round_trip))
         };

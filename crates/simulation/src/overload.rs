@@ -29,9 +29,8 @@ fn fails_no_statement(seed: u64, root: &Path, machines: usize, waves: usize, cho
         .unwrap();
     let (stalled, mut sent, mut most_blamed) = (choose(&mut cluster), Vec::new(), 0);
     let sides = [stalled.clone(), cluster.machines_but(&stalled)];
-    let voters =
-        cluster.execute(1, "SELECT substr(node, 2)::int FROM shardline.nodes WHERE is_voter").unwrap().concat();
-    let stalled_voters = voters.iter().filter(|&it| stalled.contains(&crate::hung_disks::number(it.clone()))).count();
+    let voters = cluster.voters_known_to(1);
+    let stalled_voters = stalled.iter().filter(|&&machine| voters.contains(&cluster.transport(machine).me())).count();
     for _ in 0..waves {
         stalled.iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
         for turn in 0..STALL_SECONDS {
