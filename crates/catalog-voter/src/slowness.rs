@@ -40,7 +40,8 @@ impl Voter {
             }
             // Over a slow link the survey takes seconds too, so it does not wait for the other commits.
             let survey = self.faster_voter(node).map(Ok);
-            let Ok(((), heir)) = tokio::try_join!(self.slow_commits(SLOW_COMMITS - 1).map(|it| it.ok_or(())), survey) else {
+            let Ok(((), heir)) = tokio::try_join!(self.slow_commits(SLOW_COMMITS - 1).map(|it| it.ok_or(())), survey)
+            else {
                 continue;
             };
             if let Some(heir) = heir {
