@@ -9,6 +9,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from decimal import Decimal
@@ -363,3 +364,27 @@ def test_a_damaged_file_gives_an_error_or_rows_and_never_takes_a_node_past_its_b
                 except psycopg.Error as error:
                     assert error.sqlstate not in (None, "XX000"), (options, at, error)
                 assert_within_budgets(cluster)
+
+
+def test_wide_rows_and_many_statements_at_once_keep_to_the_budget(cluster: Cluster, tmp_path: Path) -> None:
+    pq.write_table(
+        pa.table({f"c{at}": range(at, at + 500) for at in range(800)}), tmp_path / "wide.parquet", compression="zstd"
+    )
+    (tmp_path / "narrow.csv").write_text("c1\n" + "1\n" * 10_000)
+    duckdb.from_arrow(numbered(0, 800_000)).write_parquet(str(tmp_path / "long.parquet"))
+    for sql in [
+        f"CREATE LOCATION wide URL '{tmp_path}'",
+        f"CREATE TABLE wide AS SELECT * FROM read_parquet('{tmp_path}/wide.parquet')",
+        f"COPY wide FROM '{tmp_path}/narrow.csv'",
+        f"COPY wide TO '{tmp_path}/wide'",
+        f"COPY (SELECT 'a'::char(4096) FROM generate_series(1, 30000)) TO '{tmp_path}/padded.csv'",
+    ]:
+        rows(cluster, sql)
+    assert rows(cluster, f"SELECT count(c1), max(c799) FROM read_parquet('{tmp_path}/wide')") == [(10_500, 1298)]
+    copies = [
+        f"COPY (SELECT * FROM read_parquet('{tmp_path}/long.parquet')) TO '{tmp_path}/out/{at}'" for at in range(9)
+    ]
+    with ThreadPoolExecutor(len(copies)) as pool:
+        list(pool.map(lambda sql: rows(cluster, sql), copies))
+    assert rows(cluster, f"SELECT count(note) FROM read_parquet('{tmp_path}/out')") == [(9 * 800_000,)]
+    assert_within_budgets(cluster)

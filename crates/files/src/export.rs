@@ -20,11 +20,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Encoded, Encoding, FILE_BYTES, FileWriter, Location, Place, WriteOptions,
-    blocking::{blocking, blocking_on, own_runtime, wait},
+    blocking::{blocking_on, own_runtime, wait},
     errors::for_sql,
     local, mark_unfinished,
     new_file::{self, Handover, NewFile},
-    writer::UNFINISHED_MARKER,
+    room::{Kind, Turns, on_spare_thread},
+    writer::{Encoder, UNFINISHED_MARKER},
 };
 
 /// With this option, an export fails with 55000 unless the node sees a file of this name in the location's own folder.
@@ -36,6 +37,9 @@ pub const MANIFEST: &str = "_manifest.json";
 
 /// The encoders of one node aim at this part of the statement's memory.
 const SHARE_DIVISOR: usize = 3;
+
+/// One encoder's rows take at most this part of the node's memory for work, and so do its compressors.
+const POOL_DIVISOR: usize = 16;
 
 /// An encoder takes this much even if it is refused, since row groups of a few rows would slow every reader.
 const LEAST_ENCODER_BYTES: usize = 4 << 20;
@@ -80,7 +84,7 @@ impl Destination {
                     bail!(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message));
                 }
             }
-            let (place, encoding) = (locate(&location, &export)?, encoding(&export)?);
+            let (place, encoding) = (locate(&location, &export)?, encoding(&export, 0)?);
             wait(place.check_unused())?;
             Ok(Self { export: Arc::new(export), place, encoding })
         };
@@ -162,6 +166,7 @@ pub struct Share {
     /// Those of the rows as they come.
     types: Vec<Type>,
     account: Account,
+    most_encoder_bytes: usize,
     files: Mutex<Files>,
 }
 
@@ -180,8 +185,9 @@ impl Share {
         account: Account,
     ) -> model::Result<Arc<Self>> {
         let files = Mutex::new(Files { open: None, closed: Vec::new(), memory: account.reservation() });
-        let encoding = encoding(&export).map_err(for_sql)?;
-        Ok(Arc::new(Self { export, location, encoding, label, types, account, files }))
+        let most_encoder_bytes = LEAST_ENCODER_BYTES.max(account.governor().pool_bytes() / POOL_DIVISOR);
+        let encoding = encoding(&export, most_encoder_bytes).map_err(for_sql)?;
+        Ok(Arc::new(Self { export, location, encoding, label, types, account, most_encoder_bytes, files }))
     }
 
     pub fn most_workers(&self) -> usize {
@@ -190,29 +196,36 @@ impl Share {
 
     /// Takes the rows of one worker.
     pub async fn write(self: &Arc<Self>, mut rows: Batches) -> model::Result<()> {
-        let (mut encoder, mut memory) = (self.encoding.encoder().map_err(for_sql)?, self.account.reservation());
-        let least_bytes = encoder.memory_bytes() + LEAST_ENCODER_BYTES;
-        loop {
-            let batch = rows.try_next().await?;
-            if let Some(batch) = &batch {
-                encoder.push(&self.as_declared(batch)?).map_err(for_sql)?;
+        let (mut turns, mut memory, mut open) = (Turns::of(Kind::Encoder), self.account.reservation(), None);
+        let fixed_bytes = self.encoding.encoder_bytes();
+        while let Some(batch) = rows.try_next().await? {
+            for batch in self.encoding.slices(&self.as_declared(&batch)?) {
+                if open.is_none() {
+                    turns.next(fixed_bytes + 2 * LEAST_ENCODER_BYTES).await;
+                }
+                let mut encoder = open.take().map_or_else(|| self.encoding.encoder(), Ok).map_err(for_sql)?;
+                encoder.push(&batch).map_err(for_sql)?;
+                // Appending it makes a copy.
+                let bytes = encoder.memory_bytes();
+                let has_room = memory.try_resize(fixed_bytes + 2 * bytes) || bytes < LEAST_ENCODER_BYTES;
+                memory.resize(fixed_bytes + 2 * bytes);
+                if has_room && bytes < self.most_encoder_bytes && !Encoding::is_full(encoder.rows, encoder.plain_bytes)
+                {
+                    open = Some(encoder);
+                } else {
+                    self.put(encoder).await?;
+                    memory.resize(0);
+                    turns.end();
+                }
+                tokio::task::yield_now().await;
             }
-            // Appending it makes a copy.
-            let bytes = encoder.memory_bytes();
-            let has_room = memory.try_resize(2 * bytes) || bytes < least_bytes;
-            memory.resize(2 * bytes);
-            if encoder.rows > 0
-                && (batch.is_none() || !has_room || Encoding::is_full(encoder.rows, encoder.plain_bytes))
-            {
-                let (share, encoded) = (self.clone(), encoder.finish().map_err(for_sql)?);
-                blocking(move || share.append(encoded)).await.map_err(for_sql)?;
-                encoder = self.encoding.encoder().map_err(for_sql)?;
-            }
-            if batch.is_none() {
-                return Ok(());
-            }
-            tokio::task::yield_now().await;
         }
+        if let Some(encoder) = open { self.put(encoder).await } else { Ok(()) }
+    }
+
+    async fn put(self: &Arc<Self>, encoder: Encoder) -> model::Result<()> {
+        let (share, encoded) = (self.clone(), encoder.finish().map_err(for_sql)?);
+        on_spare_thread(move || share.append(encoded)).await
     }
 
     /// To be called once every `write` has succeeded.
@@ -221,7 +234,7 @@ impl Share {
             let mut files = self.files.lock();
             self.end_file(&mut files).map(|()| std::mem::take(&mut files.closed))
         };
-        blocking(finish).await.map_err(for_sql)
+        on_spare_thread(finish).await
     }
 
     fn append(&self, encoded: Encoded) -> Result<()> {
@@ -265,8 +278,8 @@ fn locate(location: &DeclaredLocation, export: &Export) -> Result<Location> {
     Location::declared(location, 0)?.named(location, &export.path)
 }
 
-fn encoding(export: &Export) -> Result<Arc<Encoding>> {
-    Encoding::new(&export.columns, &export.path, &WriteOptions::parse(&export.options)?)
+fn encoding(export: &Export, room_bytes: usize) -> Result<Arc<Encoding>> {
+    Encoding::new(&export.columns, &export.path, &WriteOptions::parse(&export.options)?, room_bytes)
 }
 
 fn file_name(export: &Export, encoding: &Encoding, label: &str, number: usize) -> String {

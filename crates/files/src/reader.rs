@@ -144,7 +144,9 @@ impl OpenFile {
                     let TableColumn { name, ty, .. } = &file.columns[at];
                     return Err(within(&self.name, formats::in_column(exact::lost_nanoseconds(*ty), name)));
                 }
-                let mut batches = file.read(group.index, &own, buffer_bytes).with_context(|| unread(&self.name))?;
+                let mut batches = file
+                    .read(group.index, &own, most_rows(&self.shape, &self.wanted), buffer_bytes)
+                    .with_context(|| unread(&self.name))?;
                 let (mut first, end) = (group.first_row + 1, group.first_row + 1 + group.rows);
                 let mut next = move || {
                     let batch = batches.next().transpose().with_context(|| unread(&self.name))?;
@@ -240,6 +242,12 @@ fn read_from_file<'a>(origins: &[Origin], shape: &'a Shape, wanted: &[usize]) ->
     columns
 }
 
+/// Of a batch. A column takes its full width even if the file has nothing for it.
+fn most_rows(shape: &Shape, wanted: &[usize]) -> usize {
+    let row_bytes: usize = wanted.iter().map(|&at| memory::least_value_bytes(shape.columns[at].ty)).sum();
+    (model::BATCH_BYTES / row_bytes.max(1)).clamp(1, model::BATCH_ROWS)
+}
+
 type Opened = (Vec<Origin>, Decoder, Pieces);
 
 fn open_parquet(file: &File, shape: &Shape, wanted: &[usize], options: &ReadOptions) -> Result<Opened> {
@@ -267,7 +275,8 @@ fn open_csv(
 ) -> Result<Option<Opened>> {
     let in_file = shape.columns.len() - shape.from_folders.len();
     let (reading, conversion) = (options.reading.for_columns(in_file), options.conversion()?);
-    let Some(CsvFile { mut layout, blocks }) = CsvFile::open(file, &reading, progress)? else { return Ok(None) };
+    let Some(CsvFile { mut layout, mut blocks }) = CsvFile::open(file, &reading, progress)? else { return Ok(None) };
+    blocks.most_lines = most_rows(shape, wanted);
     let (width, origins) = if reading.dialect.no_header {
         layout.names.resize(in_file, String::new());
         (in_file, matching::by_position(file, shape, conversion)?)
@@ -302,6 +311,7 @@ fn open_json(
     progress: ProgressBar,
 ) -> Result<Option<Opened>> {
     let (mut blocks, conversion) = (json_lines::open(file, &options.reading, progress)?, options.conversion()?);
+    blocks.most_lines = most_rows(shape, &Vec::from_iter(0..shape.columns.len()));
     let Some(first) = blocks.next().transpose()? else { return Ok(None) };
     let (seen, folders) = (json_lines::survey(&first)?, folders::values(file)?);
     let mut seen = BTreeSet::from_iter(seen.into_iter().map(|(key, _)| key.to_lowercase()));

@@ -19,11 +19,11 @@ use parking_lot::Mutex;
 use storage::{Extremes, Groups, ScanRequest};
 
 use crate::{
-    File, Location, OpenFile, Piece, ReadOptions,
-    blocking::{self, blocking},
+    File, Location, OpenFile, Piece, ReadOptions, blocking,
     errors::for_sql,
     matching,
     reader::{Decoded, Pieces},
+    room::{Kind, Turns, on_spare_thread},
 };
 
 /// All readers of a scan aim at this part of the statement's memory.
@@ -52,9 +52,10 @@ pub fn scan(
     account: &Account,
 ) -> model::Result<(Vec<Batches>, Arc<Groups>)> {
     let (wanted, share_bytes) = (request.positions(), account.share_bytes() / SHARE_DIVISOR);
-    let workers = (share_bytes / (READER_BYTES + wanted.len() * COLUMN_BYTES)).clamp(1, most_workers);
-    let turns = turns(&set, splits, workers);
-    let (workers, progress) = (workers.min(turns.len()), Arc::new(Groups::new(turns.len())));
+    let reader_bytes = READER_BYTES + wanted.len() * COLUMN_BYTES;
+    let workers = (share_bytes / reader_bytes).clamp(1, most_workers);
+    let jobs = jobs(&set, splits, workers);
+    let (workers, progress) = (workers.min(jobs.len()), Arc::new(Groups::new(jobs.len())));
     let scan = Arc::new(Scan {
         options: ReadOptions::parse(&set.options).map_err(for_sql)?,
         shape: Arc::new(set.shape.clone()),
@@ -63,32 +64,33 @@ pub fn scan(
         request,
         wanted,
         buffer_bytes: share_bytes / 2 / workers.max(1),
-        all_turns: turns.len(),
-        queue: Mutex::new(Queue { turns, workers }),
+        all_jobs: jobs.len(),
+        queue: Mutex::new(Queue { jobs, workers }),
         progress: progress.clone(),
     });
     let stream = |_| {
         let (scan, memory) = (scan.clone(), account.reservation());
-        let worker = Worker { scan, has_ended: false, is_short: false, job: None, decoded: None, memory };
-        let steps = stream::try_unfold(worker, |worker| blocking(|| worker.step()));
-        steps.map_err(for_sql).map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed()
+        let (turns, piece_bytes) = (Turns::of(Kind::Reader), reader_bytes);
+        let worker =
+            Worker { scan, has_ended: false, is_short: false, job: None, decoded: None, memory, turns, piece_bytes };
+        stream::try_unfold(worker, Worker::next).map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed()
     };
     Ok(((0..workers).map(stream).collect(), progress))
 }
 
 /// Each file is listed once for each worker that could help with it.
-fn turns(set: &FileSet, mut splits: &[SplitId], workers: usize) -> VecDeque<Arc<Job>> {
-    let (mut turns, mut first) = (VecDeque::new(), 0);
+fn jobs(set: &FileSet, mut splits: &[SplitId], workers: usize) -> VecDeque<Arc<Job>> {
+    let (mut jobs, mut first) = (VecDeque::new(), 0);
     for (file, listed) in set.files.iter().enumerate() {
         let (own, later) = splits.split_at(splits.partition_point(|split| split.0 < first + listed.splits));
         if !own.is_empty() {
             let own_bytes = listed.bytes / u64::from(listed.splits) * own.len() as u64;
             let job = Job { file, splits: own.iter().map(|split| split.0 - first).collect(), state: Mutex::default() };
-            turns.extend(std::iter::repeat_n(Arc::new(job), ((own_bytes / WORKER_BYTES) as usize).clamp(1, workers)));
+            jobs.extend(std::iter::repeat_n(Arc::new(job), ((own_bytes / WORKER_BYTES) as usize).clamp(1, workers)));
         }
         (splits, first) = (later, first + listed.splits);
     }
-    turns
+    jobs
 }
 
 struct Scan {
@@ -101,12 +103,12 @@ struct Scan {
     /// For each worker.
     buffer_bytes: usize,
     queue: Mutex<Queue>,
-    all_turns: usize,
+    all_jobs: usize,
     progress: Arc<Groups>,
 }
 
 struct Queue {
-    turns: VecDeque<Arc<Job>>,
+    jobs: VecDeque<Arc<Job>>,
     /// Those that have not ended.
     workers: usize,
 }
@@ -142,20 +144,35 @@ struct Worker {
     job: Option<Arc<Job>>,
     decoded: Option<Decoded>,
     memory: Reservation,
+    turns: Turns,
+    /// What its last piece took, and so what the next is expected to.
+    piece_bytes: usize,
 }
 
 impl Worker {
-    fn step(mut self) -> Result<Option<(Vec<RecordBatch>, Self)>> {
+    async fn next(mut self) -> model::Result<Option<(Vec<RecordBatch>, Self)>> {
+        if self.has_ended {
+            return Ok(None);
+        } else if self.decoded.is_none() {
+            self.memory.resize(0);
+            self.turns.next(self.piece_bytes).await;
+        }
+        on_spare_thread(move || Ok(Some((self.step()?, self)))).await
+    }
+
+    /// Some rows of one piece.
+    fn step(&mut self) -> Result<Vec<RecordBatch>> {
+        if self.decoded.is_none() {
+            self.decoded =
+                self.next_piece()?.map(|(file, piece)| file.decode(piece, self.scan.buffer_bytes)).transpose()?;
+            self.has_ended = self.decoded.is_none();
+        }
         let (mut batches, mut bytes, mut seen) = (Vec::new(), 0, 0);
-        while !self.has_ended && bytes < STEP_BYTES && (batches.is_empty() || seen < STEP_BATCHES) {
+        while bytes < STEP_BYTES && (batches.is_empty() || seen < STEP_BATCHES) {
             blocking::check()?;
             let Some(rows) = self.decoded.as_mut().and_then(Iterator::next).transpose()? else {
                 self.decoded = None;
-                match self.next_piece()? {
-                    Some((file, piece)) => self.decoded = Some(file.decode(piece, self.scan.buffer_bytes)?),
-                    None => self.has_ended = true,
-                }
-                continue;
+                break;
             };
             let selected = self.scan.request.select(rows.span.rows, |position, picked| rows.column(position, picked));
             let checked = selected.and_then(|batch| {
@@ -165,13 +182,13 @@ impl Worker {
             bytes += batch.as_ref().map_or(0, memory::batch_bytes);
             batches.extend(batch);
             seen += 1;
-            let held_bytes = rows.held_bytes + READER_BYTES;
-            if held_bytes != self.memory.bytes() && !self.memory.try_resize(held_bytes) {
+            self.piece_bytes = rows.held_bytes + READER_BYTES;
+            if !self.memory.try_resize(self.piece_bytes) {
                 self.is_short = true;
-                self.memory.resize(held_bytes);
+                self.memory.resize(self.piece_bytes);
             }
         }
-        Ok((!batches.is_empty()).then_some((batches, self)))
+        Ok(batches)
     }
 
     fn next_piece(&mut self) -> Result<Option<(Arc<OpenFile>, Piece)>> {
@@ -179,10 +196,10 @@ impl Worker {
             let mut queue = self.scan.queue.lock();
             // When memory is short, all but the last leave the rest to the others.
             if self.is_short && queue.workers > 1 {
-                self.job.take().into_iter().for_each(|job| queue.turns.push_front(job));
+                self.job.take().into_iter().for_each(|job| queue.jobs.push_front(job));
             } else if self.job.is_none() {
-                self.scan.progress.set_taken(self.scan.all_turns.saturating_sub(queue.turns.len()));
-                self.job = queue.turns.pop_front();
+                self.scan.progress.set_taken(self.scan.all_jobs.saturating_sub(queue.jobs.len()));
+                self.job = queue.jobs.pop_front();
             }
             let Some(job) = &self.job else {
                 queue.workers -= 1;

@@ -50,9 +50,15 @@ pub struct FileWriter {
 }
 
 impl Encoding {
-    pub fn new(columns: &[TableColumn], destination: &str, options: &WriteOptions) -> Result<Arc<Self>> {
+    /// An encoder aims at `room_bytes` for what it needs apart from its rows.
+    pub fn new(
+        columns: &[TableColumn],
+        destination: &str,
+        options: &WriteOptions,
+        room_bytes: usize,
+    ) -> Result<Arc<Self>> {
         Ok(Arc::new(match options.format_of(destination) {
-            Format::Parquet => Self::Parquet(Arc::new(ParquetLayout::new(columns)?)),
+            Format::Parquet => Self::Parquet(Arc::new(ParquetLayout::new(columns, room_bytes)?)),
             Format::Json => return Err(model::Error::unsupported("writing JSON").into()),
             Format::Csv => Self::Csv {
                 options: options.dialect.options(destination),
@@ -66,7 +72,24 @@ impl Encoding {
         if matches!(self, Self::Csv { .. }) { "csv" } else { "parquet" }
     }
 
+    /// What an encoder takes apart from its rows.
+    pub(crate) fn encoder_bytes(&self) -> usize {
+        if let Self::Parquet(layout) = self { layout.encoder_bytes() } else { 0 }
+    }
+
+    /// Padding, or a long text for NULL, can make the rows of a batch far larger in a file.
+    pub(crate) fn slices(&self, batch: &RecordBatch) -> Vec<RecordBatch> {
+        let padding = |ty: &Type| if let Type::Char(length) = ty { *length as usize } else { 0 };
+        let row_bytes: usize = match self {
+            Self::Parquet(layout) => layout.types.iter().map(padding).sum(),
+            Self::Csv { options, columns, .. } => columns.iter().map(|(_, ty)| padding(ty) + options.null.len()).sum(),
+        };
+        let (rows, step) = (batch.num_rows(), (model::BATCH_BYTES / row_bytes.max(1)).max(1));
+        (0..rows).step_by(step).map(|first| batch.slice(first, step.min(rows - first))).collect()
+    }
+
     pub fn encoder(self: &Arc<Self>) -> Result<Encoder> {
+        memory::check_room(self.encoder_bytes())?;
         let group = if let Self::Parquet(layout) = &**self { Some(GroupEncoder::new(layout.clone())?) } else { None };
         Ok(Encoder { encoding: self.clone(), group, lines: Vec::new(), rows: 0, plain_bytes: 0 })
     }

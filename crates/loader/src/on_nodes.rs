@@ -80,7 +80,11 @@ pub async fn export(
     let copy = format!("COPY {} TO {} {}", rows.source, literal(&format!("{path}/")), listed(&options));
     let exported = interruptible(attempt(address, connection, &copy, "exporting".into())).await;
     new_file::delete_all(&made).await;
-    exported.with_context(|| format!("nothing was exported, unless {folder} has a _manifest.json"))
+    let rows = exported.with_context(|| format!("nothing was exported, unless {folder} has a _manifest.json"))?;
+    if rows.is_none() {
+        folder.check_unused().await?;
+    }
+    Ok(rows)
 }
 
 /// Whether the nodes see this file of a backup. It must be asked outside of a transaction, since a restore's has no savepoints.
@@ -131,6 +135,8 @@ async fn attempt(address: &Address, connection: &Connection, copy: &str, what: S
         SqlState::STATEMENT_TOO_COMPLEX,
         // This machine may have room for a page or a footer that a node has not.
         SqlState::OUT_OF_MEMORY,
+        // Some node may lack the folder, or its account the right to it.
+        SqlState::from_code(model::SqlState::FILE_UNAVAILABLE.as_str()),
     ];
     let answer = tokio::select! {
         answer = unless_refused(connection, &copy, &not_for_nodes) => answer?,

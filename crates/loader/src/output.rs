@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{connection::Connection, default_jobs, rows::Rows};
 
+/// What the compressors and dictionaries of each thread may take.
+const ENCODER_BYTES: usize = 128 << 20;
+
 /// One file, or a folder of them. None has its name until all are written.
 pub struct Output {
     pub location: Location,
@@ -44,7 +47,7 @@ impl Output {
         options: &WriteOptions,
         file_bytes: Option<u64>,
     ) -> Result<Self> {
-        let encoding = Encoding::new(columns, &location.to_string(), options)?;
+        let encoding = Encoding::new(columns, &location.to_string(), options, ENCODER_BYTES)?;
         let (open, unnamed, marker, is_naming, made, saved) = Default::default();
         Ok(Self { location, encoding, file_bytes, open, unnamed, marker, is_naming, made, saved })
     }

@@ -157,6 +157,8 @@ pub struct Blocks {
     text: Option<Box<dyn BufRead + Send>>,
     buffer: BytesMut,
     splitter: Splitter,
+    /// In one block.
+    pub most_lines: usize,
 }
 
 impl Blocks {
@@ -164,7 +166,7 @@ impl Blocks {
         let delimiter = reading.dialect.options(&name).delimiter;
         let syntax = Syntax { delimiter, is_padded: false, quoting: reading.quoting };
         let splitter = Splitter { syntax, line: 1, saw_enclosing_quotes: false, saw_literal_quotes: false };
-        Self { name, text: Some(text), buffer: BytesMut::new(), splitter }
+        Self { name, text: Some(text), buffer: BytesMut::new(), splitter, most_lines: BATCH_ROWS }
     }
 
     pub fn syntax(&mut self) -> &mut Syntax {
@@ -255,7 +257,7 @@ impl Iterator for Blocks {
     type Item = Result<Block>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.take_block(BATCH_ROWS).transpose()
+        self.take_block(self.most_lines).transpose()
     }
 }
 

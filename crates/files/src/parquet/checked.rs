@@ -3,7 +3,7 @@
 //! The library allocates for whatever a page claims to hold, so one damaged byte could take gigabytes. Here each claim is
 //! compared with the page, and the node is asked for room first (journal 1425).
 
-use std::{io::Read, sync::Arc};
+use std::{cell::RefCell, io::Read, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -27,6 +27,10 @@ use super::{
 /// The most that a decoder keeps for one value, apart from the bytes of a string.
 const VALUE_BYTES: usize = 16;
 
+thread_local! {
+    static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
 pub struct CheckedGroup {
     pub pages: Pages,
     pub footer: Arc<ParquetMetaData>,
@@ -43,8 +47,10 @@ impl RowGroups for CheckedGroup {
 
     fn column_chunks(&self, leaf: usize) -> ParquetResult<Box<dyn PageIterator>> {
         let mut chunk = self.footer.row_group(self.group).column(leaf).clone();
-        // The library would decompress these to their end, whatever size the header gives.
-        let codec = Some(chunk.compression()).filter(|it| matches!(it, Compression::GZIP(_) | Compression::BROTLI(_)));
+        // The library would decompress the first two to their end, whatever size the header gives. For the last it would keep
+        // a context for each column.
+        let codec = Some(chunk.compression())
+            .filter(|it| matches!(it, Compression::GZIP(_) | Compression::BROTLI(_) | Compression::ZSTD(_)));
         if codec.is_some() {
             chunk = chunk.into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
         }
@@ -52,6 +58,7 @@ impl RowGroups for CheckedGroup {
             reader: SerializedPageReader::new(Arc::new(self.pages.clone()), &chunk, self.num_rows(), None)?,
             pages: self.pages.clone(),
             column: chunk.column_descr_ptr(),
+            start: chunk.byte_range().0,
             codec,
             batch_rows: self.batch_rows,
             is_coded: self.coded_leaves.contains(&leaf),
@@ -83,6 +90,7 @@ struct Chunk {
     reader: SerializedPageReader<Pages>,
     pages: Pages,
     column: ColumnDescPtr,
+    start: u64,
     /// If the pages come from `reader` still compressed.
     codec: Option<Compression>,
     batch_rows: usize,
@@ -128,21 +136,18 @@ impl Chunk {
             Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. } => (buf, 0),
         };
         let (plain, packed) = buffer.split_at_checked(plain_bytes).context(DAMAGED)?;
-        let (mut whole, mut reader): (_, Box<dyn Read>) = match self.codec {
-            _ if packed.is_empty() => return Ok(()),
-            Some(Compression::GZIP(_)) => (plain.to_vec(), Box::new(flate2::bufread::MultiGzDecoder::new(packed))),
-            _ => (plain.to_vec(), Box::new(brotli::Decompressor::new(packed, 4 << 10))),
+        let bytes = self.pages.last_page_bytes(self.start).checked_sub(plain_bytes).context(DAMAGED)?;
+        let mut values = Vec::with_capacity(plain_bytes + bytes);
+        let mut read = |reader: &mut dyn Read| reader.take(bytes as u64 + 1).read_to_end(&mut values);
+        let found_bytes = match self.codec {
+            _ if bytes == 0 => 0,
+            Some(Compression::GZIP(_)) => read(&mut flate2::bufread::MultiGzDecoder::new(packed))?,
+            Some(Compression::BROTLI(_)) => read(&mut brotli::Decompressor::new(packed, 4 << 10))?,
+            _ => ZSTD.with_borrow_mut(|context| context.decompress_to_buffer(packed, &mut values))?,
         };
-        loop {
-            let step = whole.len().max(4 * packed.len());
-            memory::check_room(whole.len() + step)?;
-            whole.reserve_exact(step + 1);
-            if reader.by_ref().take(step as u64).read_to_end(&mut whole)? < step {
-                break;
-            }
-        }
-        drop(reader);
-        *buffer = Bytes::from(whole.into_boxed_slice());
+        ensure!(found_bytes == bytes, DAMAGED);
+        values.splice(..0, plain.iter().copied());
+        *buffer = Bytes::from(values);
         Ok(())
     }
 

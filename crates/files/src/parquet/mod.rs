@@ -167,7 +167,9 @@ impl ParquetFile {
         if suspects.is_empty() || spark::version(self.footer()).is_some() {
             return Ok(None);
         }
-        let read = |metadata| self.decoder(metadata, group, &suspects, buffer_bytes / 2).map(|(batches, _)| batches);
+        let read = |metadata| {
+            self.decoder(metadata, group, &suspects, BATCH_ROWS, buffer_bytes / 2).map(|(batches, _)| batches)
+        };
         for (micros, nanos) in read(&self.metadata)?.zip(read(&self.in_nanoseconds)?) {
             for ((micros, nanos), &at) in micros?.columns().iter().zip(nanos?.columns()).zip(&suspects) {
                 let kept =
@@ -217,8 +219,8 @@ impl ParquetFile {
     }
 
     /// The columns at `own`, which are in order. The file is fetched about `buffer_bytes` at a time.
-    pub fn read(&self, group: usize, own: &[usize], buffer_bytes: usize) -> Result<GroupReader> {
-        let (batches, pages) = self.decoder(&self.metadata, group, own, buffer_bytes)?;
+    pub fn read(&self, group: usize, own: &[usize], most_rows: usize, buffer_bytes: usize) -> Result<GroupReader> {
+        let (batches, pages) = self.decoder(&self.metadata, group, own, most_rows, buffer_bytes)?;
         Ok(GroupReader { batches, pages, slices: Vec::new().into_iter() })
     }
 
@@ -227,6 +229,7 @@ impl ParquetFile {
         metadata: &ArrowReaderMetadata,
         group: usize,
         own: &[usize],
+        most_rows: usize,
         buffer_bytes: usize,
     ) -> Result<(ParquetRecordBatchReader, Pages)> {
         let sizes = self.footer().row_group(group);
@@ -247,7 +250,7 @@ impl ParquetFile {
             pages,
             footer: metadata.metadata().clone(),
             group,
-            batch_rows: (BATCH_BYTES / row_bytes as usize).clamp(1, BATCH_ROWS),
+            batch_rows: (BATCH_BYTES / row_bytes as usize).clamp(1, most_rows),
             coded_leaves: coded.map(|&own| self.leaves[own].start).collect(),
         };
         Ok((

@@ -50,6 +50,7 @@ struct Window {
     fetched_bytes: usize,
     dictionary_bytes: usize,
     page_bytes: usize,
+    last_page_bytes: usize,
 }
 
 impl Pages {
@@ -84,6 +85,11 @@ impl Pages {
     pub fn held_bytes(&self) -> usize {
         let held = |window: &Window| window.fetched_bytes + 2 * window.dictionary_bytes + window.page_bytes;
         self.0.chunks.iter().map(|(_, window)| held(&window.lock())).sum()
+    }
+
+    /// The size that the last header gave for its page, once decompressed, in the chunk that begins at `start`.
+    pub fn last_page_bytes(&self, start: u64) -> usize {
+        self.chunk_at(start).map_or(0, |(_, window)| window.lock().last_page_bytes)
     }
 
     /// What lies behind an error of the library.
@@ -126,6 +132,7 @@ impl Pages {
         let window = &mut *self.chunk_at(start)?.1.lock();
         let most = if kind == DICTIONARY_PAGE { &mut window.dictionary_bytes } else { &mut window.page_bytes };
         *most = bytes.max(*most);
+        window.last_page_bytes = bytes;
         Ok(())
     }
 }

@@ -30,10 +30,16 @@ const PAGE_BYTES: usize = 256 << 10;
 /// What the footer and the index of pages take for each column of each row group, until the file ends.
 const CHUNK_BYTES: usize = 1 << 10;
 
+/// What the library's writer of one column takes: with Zstandard, with Snappy, and with Snappy and no dictionary. The first
+/// that there is room for is used.
+const COLUMN_BYTES: [usize; 3] = [768 << 10, 128 << 10, 8 << 10];
+
 pub struct ParquetLayout {
     schema: SchemaRef,
     root: Arc<Node>,
-    types: Vec<Type>,
+    pub types: Vec<Type>,
+    /// One of `COLUMN_BYTES`.
+    column_bytes: usize,
 }
 
 /// Makes one row group.
@@ -48,7 +54,7 @@ pub struct EncodedGroup(Vec<ArrowColumnChunk>);
 pub struct ParquetWriter(SerializedFileWriter<Vec<u8>>);
 
 impl ParquetLayout {
-    pub fn new(columns: &[TableColumn]) -> Result<Self> {
+    pub fn new(columns: &[TableColumn], room_bytes: usize) -> Result<Self> {
         let schema = Arc::new(Schema::new(columns.iter().map(field).collect::<Vec<_>>()));
         let plain = ArrowSchemaConverter::new().convert(&schema)?;
         let node = |(node, column): (&Arc<Node>, &TableColumn)| match column.ty {
@@ -60,12 +66,23 @@ impl ParquetLayout {
         };
         let nodes = plain.root_schema().get_fields().iter().zip(columns).map(node).collect::<Result<_, _>>()?;
         let root = Node::group_type_builder(ROOT_NAME).with_fields(nodes).build()?.into();
-        Ok(Self { schema, root, types: columns.iter().map(|column| column.ty).collect() })
+        let column_bytes =
+            COLUMN_BYTES.into_iter().find(|it| it * columns.len() <= room_bytes).unwrap_or(COLUMN_BYTES[2]);
+        Ok(Self { schema, root, types: columns.iter().map(|column| column.ty).collect(), column_bytes })
+    }
+
+    pub fn encoder_bytes(&self) -> usize {
+        self.column_bytes * self.types.len()
     }
 
     fn writers(&self) -> Result<(SerializedFileWriter<Vec<u8>>, ArrowRowGroupWriterFactory)> {
         let properties = WriterProperties::builder()
-            .set_compression(Compression::ZSTD(Default::default()))
+            .set_compression(if self.column_bytes == COLUMN_BYTES[0] {
+                Compression::ZSTD(Default::default())
+            } else {
+                Compression::SNAPPY
+            })
+            .set_dictionary_enabled(self.column_bytes >= COLUMN_BYTES[1])
             .set_data_page_size_limit(PAGE_BYTES)
             .set_dictionary_page_size_limit(PAGE_BYTES);
         let options = ArrowWriterOptions::new()
