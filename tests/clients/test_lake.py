@@ -6,11 +6,13 @@ import itertools
 import json
 import random
 import socket
+import socketserver
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
@@ -388,3 +390,28 @@ def test_wide_rows_and_many_statements_at_once_keep_to_the_budget(cluster: Clust
         list(pool.map(lambda sql: rows(cluster, sql), copies))
     assert rows(cluster, f"SELECT count(note) FROM read_parquet('{tmp_path}/out')") == [(9 * 800_000,)]
     assert_within_budgets(cluster)
+
+
+def test_an_upload_may_take_any_time_while_it_moves(cluster: Cluster, store: Store) -> None:
+    """One request of 4 MB takes 40 seconds, through a relay that passes 100 kB a second."""
+    host, port = store.url.removeprefix("http://").split(":")
+
+    def relay(source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            while piece := source.recv(10_000):
+                sink.sendall(piece)
+                time.sleep(len(piece) / 100_000)
+
+    class Slow(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with socket.create_connection((host, int(port))) as server:
+                threading.Thread(target=relay, args=(server, self.request), daemon=True).start()
+                relay(self.request, server)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Slow) as slow:
+        threading.Thread(target=slow.serve_forever, daemon=True).start()
+        variables = store.variables | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{slow.server_address[1]}"}
+        query = "SELECT repeat('x', 99) AS a FROM generate_series(1, 40000)"
+        shardline(cluster, "export", query, "s3://lake/slow.csv", **variables)
+        slow.shutdown()
+    assert store.client.head_object(Bucket="lake", Key="slow.csv")["ContentLength"] == 4_000_002

@@ -103,6 +103,6 @@ def test_every_row_arrives_once_or_there_is_an_error_and_nothing(
         if call.outcome == "failed":
             assert not named
         elif call.outcome == "done" or (named and folder / "export-is-unfinished.parquet" not in named):
-            batches = duckdb.sql(by_batch.format(f"'{folder}/*.parquet'")).fetchall()
+            batches = duckdb.connect().execute(by_batch.format(f"'{folder}/*.parquet'")).fetchall()
             check(batches, call.began)
             assert call.outcome == "unknown" or call.rows == [(ROWS * len(batches),)]

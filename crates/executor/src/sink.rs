@@ -91,6 +91,7 @@ pub async fn export(
     let Participant { terms, snapshot, account, .. } = &*participant;
     let (location, label) = (snapshot.location(&to.location)?, format!("{}-{}", terms.id.number, participant.me().0));
     let share = files::Share::new(to, location, label, columns.iter().map(|it| it.ty).collect(), account.clone())?;
+    let _turn = share.turn().await;
     fill(share.clone(), streams).await?;
     Ok(Report { exported: share.close().await?, ..Report::default() })
 }

@@ -24,7 +24,7 @@ use crate::{
     errors::for_sql,
     local, mark_unfinished,
     new_file::{self, Handover, NewFile},
-    room::{Kind, Turns, on_spare_thread},
+    room::{ENCODERS_DIVISOR, Kind, Turns, on_spare_thread},
     writer::{Encoder, UNFINISHED_MARKER},
 };
 
@@ -191,18 +191,24 @@ impl Share {
     }
 
     pub fn most_workers(&self) -> usize {
-        self.account.share_bytes() / SHARE_DIVISOR / (2 * LEAST_ENCODER_BYTES)
+        let all_bytes = self.account.governor().pool_bytes() / ENCODERS_DIVISOR;
+        (self.account.share_bytes() / SHARE_DIVISOR).min(all_bytes) / (2 * LEAST_ENCODER_BYTES)
+    }
+
+    /// It must be had before any row is asked for. An export that waited later would keep its scan's turn meanwhile, which
+    /// the export before it may need.
+    pub async fn turn(&self) -> impl Send + use<> {
+        let mut turns = Turns::of(Kind::Encoder);
+        turns.next(self.encoding.encoder_bytes() + 2 * LEAST_ENCODER_BYTES).await;
+        turns
     }
 
     /// Takes the rows of one worker.
     pub async fn write(self: &Arc<Self>, mut rows: Batches) -> model::Result<()> {
-        let (mut turns, mut memory, mut open) = (Turns::of(Kind::Encoder), self.account.reservation(), None);
+        let (mut memory, mut open) = (self.account.reservation(), None);
         let fixed_bytes = self.encoding.encoder_bytes();
         while let Some(batch) = rows.try_next().await? {
             for batch in self.encoding.slices(&self.as_declared(&batch)?) {
-                if open.is_none() {
-                    turns.next(fixed_bytes + 2 * LEAST_ENCODER_BYTES).await;
-                }
                 let mut encoder = open.take().map_or_else(|| self.encoding.encoder(), Ok).map_err(for_sql)?;
                 encoder.push(&batch).map_err(for_sql)?;
                 // Appending it makes a copy.
@@ -215,7 +221,6 @@ impl Share {
                 } else {
                     self.put(encoder).await?;
                     memory.resize(0);
-                    turns.end();
                 }
                 tokio::task::yield_now().await;
             }

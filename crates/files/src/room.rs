@@ -1,9 +1,17 @@
 //! How many of a node's readers and writers of files work at once.
 //!
-//! A reader's pages and an encoder's row group cannot spill. So when many statements use files, they take turns, each for
-//! one row group or block of lines (journal 1425).
+//! A reader's pages and an encoder's row group cannot spill. So when many statements use files, they take turns: a reader for
+//! one row group or block of lines, and an export for all of its rows (journal 1425).
 
-use std::{path::Path, sync::OnceLock, time::Duration};
+use std::{
+    path::Path,
+    pin::pin,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -11,9 +19,10 @@ use crate::{blocking::blocking, errors::for_sql, fence};
 
 /// The parts of the node's memory for work that all readers, and all encoders, aim at.
 const READERS_DIVISOR: usize = 3;
-const ENCODERS_DIVISOR: usize = 6;
+pub const ENCODERS_DIVISOR: usize = 6;
 
-/// Whoever has a turn may be waiting for rows from somebody who wants one. So after this long, work goes on without turns.
+/// Whoever has a turn may be waiting for rows from somebody who wants one. So when none has been given for this
+/// long, one waiter goes on without turns.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// For each of the node's threads. A folder that hangs keeps these for good, and the node's own disk needs the others.
@@ -22,17 +31,43 @@ const BLOCKED_THREADS: usize = 16;
 static ROOM: OnceLock<Room> = OnceLock::new();
 
 struct Room {
-    /// For readers and for encoders: the kibibytes that are free, and how many there are.
-    kib: [(Semaphore, usize); 2],
+    /// For readers and for encoders.
+    lines: [Line; 2],
     threads: Semaphore,
+}
+
+struct Line {
+    free_kib: Semaphore,
+    all_kib: usize,
+    /// How many have left it, with a turn or without.
+    departures: AtomicU64,
 }
 
 /// A node calls this before it reads or writes any file.
 pub fn prepare_node(data_directory: &Path, pool_bytes: usize, threads: usize) {
     fence::keep_out_of(data_directory);
-    let kib =
-        [READERS_DIVISOR, ENCODERS_DIVISOR].map(|it| (pool_bytes / it) >> 10).map(|kib| (Semaphore::new(kib), kib));
-    ROOM.get_or_init(|| Room { kib, threads: Semaphore::new(BLOCKED_THREADS * threads) });
+    let lines = [READERS_DIVISOR, ENCODERS_DIVISOR].map(|divisor| Line::new(pool_bytes / divisor));
+    ROOM.get_or_init(|| Room { lines, threads: Semaphore::new(BLOCKED_THREADS * threads) });
+}
+
+impl Line {
+    fn new(bytes: usize) -> Self {
+        Self { free_kib: Semaphore::new(bytes >> 10), all_kib: bytes >> 10, departures: AtomicU64::default() }
+    }
+
+    /// None if the line has stood still. Only one waiter leaves for that, and the others wait as long again.
+    async fn wait(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        let mut turn = pin!(self.free_kib.acquire_many((bytes >> 10).min(self.all_kib) as u32));
+        loop {
+            let seen = self.departures.load(Relaxed);
+            if let Ok(turn) = tokio::time::timeout(PATIENCE, &mut turn).await {
+                self.departures.fetch_add(1, Relaxed);
+                return turn.ok();
+            } else if self.departures.compare_exchange(seen, seen + 1, Relaxed, Relaxed).is_ok() {
+                return None;
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -55,17 +90,10 @@ impl Turns {
 
     /// Ends any turn that it has, and waits for one with this much memory.
     pub async fn next(&mut self, bytes: usize) {
-        self.end();
-        let Some((free, all_kib)) = ROOM.get().zip(self.kind).map(|(room, kind)| &room.kib[kind as usize]) else {
-            return;
-        };
-        let turn = tokio::time::timeout(PATIENCE, free.acquire_many((bytes >> 10).min(*all_kib) as u32)).await;
-        self.held = turn.ok().and_then(Result::ok);
-        self.kind.take_if(|_| self.held.is_none());
-    }
-
-    pub fn end(&mut self) {
         self.held = None;
+        let Some(line) = ROOM.get().zip(self.kind).map(|(room, kind)| &room.lines[kind as usize]) else { return };
+        self.held = line.wait(bytes).await;
+        self.kind.take_if(|_| self.held.is_none());
     }
 }
 
@@ -79,4 +107,24 @@ pub async fn on_spare_thread<T: Send + 'static>(
         work()
     };
     blocking(work).await.map_err(for_sql)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::join};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_one_waiter_leaves_a_line_that_stands_still() {
+        let line = Line::new(1 << 10);
+        let stuck = line.wait(1 << 10).await;
+        let (mut first, mut second) = (pin!(line.wait(1 << 20)), pin!(line.wait(1 << 20)));
+        assert!(join(&mut first, &mut second).now_or_never().is_none());
+        assert!(first.await.is_none());
+        tokio::time::sleep(PATIENCE / 10).await;
+        assert!((&mut second).now_or_never().is_none());
+        drop(stuck);
+        assert!(second.await.is_some());
+    }
 }
