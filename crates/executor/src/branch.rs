@@ -19,7 +19,9 @@ use model::{
 use transport::{Receiver, Sender};
 
 use crate::{
-    ExecutorState, fragments,
+    ExecutorState,
+    alarm::Polls,
+    fragments,
     local_run::LocalRun,
     message::{Down, Orders, Up},
     meter::Usage,
@@ -46,6 +48,7 @@ pub struct Branch {
     /// This node and its children, as far as they have not yet said that they are done or, after a stop, stopped.
     unfinished: usize,
     report: Report,
+    polls: Polls,
     /// To the children.
     sent_bytes: u64,
     /// Of rows, to and from the children.
@@ -100,6 +103,7 @@ impl Branch {
             running: None,
             unfinished: 0,
             report: Report::default(),
+            polls: Polls::default(),
             sent_bytes,
             piggybacked_bytes: BTreeMap::new(),
             keeps_little: false,
@@ -122,6 +126,7 @@ impl Branch {
         let stop = Some(watch.stop_on_drop());
         let fragments = fragments::run(run.clone(), orders, watch.clone()).map_err(move |error| own_up(me, error));
         let interrupted = async move { Err(watch.stopped().await) };
+        let fragments = stream::select(run.alarms.clone().overruns().map(|it| Ok(Up::Overrun(it))), fragments);
         let (events, fragments) = stream::abortable(stream::select(fragments, interrupted.into_stream()));
         self.events.push(events.map(move |up| (me, up)).boxed());
         self.running = Some(Running { run, fragments, stop });
@@ -135,6 +140,18 @@ impl Branch {
         (self.report, self.unfinished) = (Report::default(), self.children.len() + 1);
         for child in 0..self.children.len() {
             self.tell(child, &Down::Stop).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the meters here and on all nodes below. `next` will give their sum.
+    pub async fn poll(&mut self, operator: u32) -> Result<()> {
+        let running = self.running.as_ref().ok_or_else(|| Error::internal("a stopped run was polled"))?;
+        let readings = Up::Readings(running.run.alarms.read(operator));
+        self.events.push(stream::iter([(self.participant.me(), Ok(readings))]).boxed());
+        self.polls.begin(self.children.len() + 1);
+        for child in 0..self.children.len() {
+            self.tell(child, &Down::Poll { operator }).await?;
         }
         Ok(())
     }
@@ -155,13 +172,22 @@ impl Branch {
     /// What to tell the parent next. Nothing is lost if it is cancelled.
     pub async fn next(&mut self) -> Result<Up> {
         loop {
+            if let Some(overrun) = self.polls.news().filter(|_| self.running.is_some()) {
+                return Ok(Up::Overrun(overrun));
+            }
             let (part, up) =
                 self.events.next().await.ok_or_else(|| Error::internal("a stage went on after it failed"))?;
             let took = self.started.elapsed();
             match up? {
                 Up::Failed(error) => return Err(error),
                 // These crossed the order to stop.
-                Up::Sent(..) | Up::Done(_) if self.running.is_none() => {}
+                Up::Sent(..) | Up::Done(_) | Up::Readings(_) if self.running.is_none() => {}
+                Up::Overrun(overrun) => self.polls.hear(overrun),
+                Up::Readings(readings) => {
+                    if let Some(sum) = self.polls.answer(readings)? {
+                        return Ok(Up::Readings(sum));
+                    }
+                }
                 Up::Stopped(_) if self.running.is_some() => return Err(Error::internal("a node stopped unasked")),
                 Up::Stopped(usage) => {
                     self.report.usage.merge(*usage);

@@ -12,6 +12,7 @@ use crate::{
     Context, Technique,
     costing::{
         common::CommonValues,
+        corrections::Corrections,
         cost::encoded_row_bytes,
         estimate::{ColumnEstimate, Estimate},
     },
@@ -47,12 +48,14 @@ const CONFIRMED: f64 = 1.3;
 /// The size on the wire is measured on frames of this many rows.
 const MEASURED_FRAME_ROWS: f64 = 512.0;
 
+#[derive(Clone)]
 pub struct Knowledge {
     held: Vec<(Origin, Held)>,
     /// Results that reached their cap, and trials that found too few, with the rows that were seen.
     given_up: Vec<(Origin, f64)>,
     pub sampled: Vec<Sampled>,
     pub common: CommonValues,
+    pub corrections: Corrections,
     /// The joins of the last plan, if its stage found what it expected. Their order is not searched for again.
     pub order: Vec<Sides>,
     /// How many ids have been given out.
@@ -92,7 +95,15 @@ impl Pending {
 
 impl Knowledge {
     pub fn new(common: CommonValues) -> Self {
-        Self { held: vec![], given_up: vec![], sampled: vec![], common, order: vec![], holds: 0 }
+        Self {
+            held: vec![],
+            given_up: vec![],
+            sampled: vec![],
+            common,
+            corrections: Corrections::default(),
+            order: vec![],
+            holds: 0,
+        }
     }
 
     pub fn held(&self, origin: Origin) -> Option<&Held> {
@@ -249,12 +260,13 @@ fn measured(pending: &Pending, measurement: &Measurement) -> Estimate {
             // If its values hardly repeat, the rows that were filtered out had others.
             let domain =
                 if sketched.distinct * 2.0 > rows { it.domain.max(sketched.distinct) } else { sketched.distinct };
-            ColumnEstimate { domain, source_rows: it.source_rows.max(domain), ..sketched }
+            ColumnEstimate { domain, source: it.source, source_rows: it.source_rows.max(domain), ..sketched }
         }
         // More rows than expected bring more values, as far as the domain has them.
         None => {
-            let distinct = it.distinct * (rows / expected.rows.max(1.0)).max(1.0);
-            ColumnEstimate { distinct: distinct.min(it.domain).min(rows).max(1.0), ..it }
+            let growth = (rows / expected.rows.max(1.0)).max(1.0);
+            let distinct = (it.distinct * growth).min(it.domain).min(rows).max(1.0);
+            ColumnEstimate { distinct, carriers: (it.carriers * growth).min(it.source_rows), ..it }
         }
     };
     let mut estimate = Estimate { rows, most_rows: rows, columns: expected.columns.iter().map(column).collect() };
