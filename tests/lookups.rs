@@ -90,7 +90,7 @@ async fn a_point_plan_that_meets_many_rows_gives_way_to_an_ordinary_one() {
 
 #[tokio::test]
 async fn loads_and_compaction_store_a_clustered_table_in_order() {
-    let cluster = Cluster::start_with(1, "--threads 1").await;
+    let cluster = Cluster::on_files_with(1, "--threads 1").await;
     let client = cluster.connect(1).await;
     // One worker reads a replicated table in the order in which it is stored.
     let runs = async || {
@@ -107,4 +107,47 @@ async fn loads_and_compaction_store_a_clustered_table_in_order() {
         client.run(&insert(3000)).await;
     }
     crate::harness::eventually("the segments are merged in order", async || runs().await == (12_000, 1)).await;
+}
+
+#[tokio::test]
+async fn keys_of_every_type_are_looked_up_and_a_damaged_file_is_repaired() {
+    const KEYS: [&str; 14] = [
+        "@::smallint",
+        "@::bigint << 40",
+        "(@ / 4.0)::numeric(9,2)",
+        "(@ / 4.0)::numeric(30,3)",
+        "round(@ / 4.0, 2 + @ % 3)",
+        "(@ - 3)::real * -1",
+        "(@ - 3)::float8 * -1",
+        "repeat('é', 40) || @",
+        "(@::text)::char(9)",
+        "(@::text)::bytea",
+        "DATE '2020-01-01' + @",
+        "TIMESTAMP '2020-01-01' + @ * INTERVAL '1 hour'",
+        "md5(@::text)::uuid",
+        "@ * INTERVAL '36 hours'",
+    ];
+    let cluster = Cluster::on_files(3).await;
+    let client = cluster.connect(1).await;
+    let columns = KEYS.iter().enumerate().map(|(at, key)| format!("{} AS c{at}", key.replace('@', "nullif(i % 9000, 1)")));
+    let columns = columns.collect::<Vec<_>>().join(", ");
+    client.run(&format!("CREATE TABLE t AS SELECT i, {columns} FROM generate_series(1, 27000) i DISTRIBUTED REPLICATED")).await;
+    let check = async |at: usize, number: u32| {
+        let found = client.rows(&format!("SELECT * FROM t WHERE c{at} = {} ORDER BY i", KEYS[at].replace('@', &number.to_string()))).await;
+        assert_eq!(found, client.rows(&format!("SELECT * FROM t WHERE i % 9000 = {number} ORDER BY i")).await, "{}", KEYS[at]);
+        assert_eq!(found.len(), 3);
+    };
+    for at in 0..KEYS.len() {
+        for number in (2..18).rev() {
+            check(at, number).await;
+        }
+    }
+
+    // Rows that are in demand need their file no longer, and the first that does gets a sound one.
+    let sound = cluster.segments(1);
+    sound.iter().for_each(|(path, bytes)| std::fs::write(path, vec![0; bytes.len()]).unwrap());
+    assert_eq!(client.rows("SELECT i FROM t WHERE c0 = 5 ORDER BY i").await, ["5", "9005", "18005"]);
+    assert_ne!(cluster.segments(1), sound);
+    check(0, 5000).await;
+    assert_eq!(cluster.segments(1), sound);
 }
