@@ -129,12 +129,22 @@ async fn keys_of_every_type_are_looked_up_and_a_damaged_file_is_repaired() {
     ];
     let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;
-    let columns = KEYS.iter().enumerate().map(|(at, key)| format!("{} AS c{at}", key.replace('@', "nullif(i % 9000, 1)")));
+    let columns =
+        KEYS.iter().enumerate().map(|(at, key)| format!("{} AS c{at}", key.replace('@', "nullif(i % 9000, 1)")));
     let columns = columns.collect::<Vec<_>>().join(", ");
-    client.run(&format!("CREATE TABLE t AS SELECT i, {columns} FROM generate_series(1, 27000) i DISTRIBUTED REPLICATED")).await;
+    client
+        .run(&format!("CREATE TABLE t AS SELECT i, {columns} FROM generate_series(1, 27000) i DISTRIBUTED REPLICATED"))
+        .await;
     let check = async |at: usize, number: u32| {
-        let found = client.rows(&format!("SELECT * FROM t WHERE c{at} = {} ORDER BY i", KEYS[at].replace('@', &number.to_string()))).await;
-        assert_eq!(found, client.rows(&format!("SELECT * FROM t WHERE i % 9000 = {number} ORDER BY i")).await, "{}", KEYS[at]);
+        let found = client
+            .rows(&format!("SELECT * FROM t WHERE c{at} = {} ORDER BY i", KEYS[at].replace('@', &number.to_string())))
+            .await;
+        assert_eq!(
+            found,
+            client.rows(&format!("SELECT * FROM t WHERE i % 9000 = {number} ORDER BY i")).await,
+            "{}",
+            KEYS[at]
+        );
         assert_eq!(found.len(), 3);
     };
     for at in 0..KEYS.len() {
