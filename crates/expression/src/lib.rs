@@ -39,14 +39,16 @@ mod unicode;
 mod zone;
 
 pub use access_paths::{AccessPath, Link, access_paths};
-pub use builtins::{Constraint, checked, function_signatures, key_bucket, key_range, quote_ident, signatures};
+pub use builtins::{
+    Constraint, checked, function_signatures, key_bucket, key_range, plain_functions, quote_ident, signatures,
+};
 pub use comoments::CoMoments;
 pub use decimal::Decimal;
 pub use display::display;
 pub use environment::{Environment, LiteralClock};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::{fold, fold_around_marks};
-pub use formats::{ColumnBuilder, ColumnWriter, admit, exponent_bytes, parse_binary, parse_text};
+pub use formats::{ColumnBuilder, ColumnWriter, admit, catalog::named_oid, exponent_bytes, parse_binary, parse_text};
 pub use json::write::JsonWriter;
 pub use limit::{
     VALUES_PER_BUDGET, check_row_lengths, is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,
@@ -59,10 +61,10 @@ pub use run::{
     Compiled, as_numeric, as_scaled, canonical, compare_in_any_form, evaluate_constant, from_text, take, to_text,
 };
 pub use typing::{
-    Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, coalesce, common_type, common_type_of,
-    compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function, json_object_of_row,
-    json_record_field, number_literal, pair, paired_statistic, require_order, set_call, several_dimensions, slice,
-    spread, subscript, sum_type, summand_type,
+    Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, catalog_call, coalesce, common_type,
+    common_type_of, compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function,
+    json_object_of_row, json_record_field, least_coercion, number_literal, pair, paired_statistic, require_order,
+    retyped, set_call, several_dimensions, slice, spread, subscript, sum_type, summand_type,
 };
 pub use unicode::{UNICODE_VERSION, unicode_tables};
 pub use zone::{TimeZone, zone_rules_edition};
