@@ -80,12 +80,19 @@ async fn lookups_agree_with_scans_while_rows_change_and_a_node_is_lost() {
 #[tokio::test]
 async fn a_point_plan_that_meets_many_rows_gives_way_to_an_ordinary_one() {
     let (_cluster, client) = shop(4).await;
-    let sql = "SELECT count(*), max(o.note || c.name) FROM orders o JOIN customers c ON c.id = o.customer WHERE o.store < 200";
-    let expected = client.row(sql).await;
-    client.run("SET shardline.estimate_scale = 0.0001").await;
-    assert!(client.rows(&format!("EXPLAIN {sql}")).await.join("\n").contains("point_lookups"));
-    assert!(!client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.join("\n").contains("Fetch"));
-    assert_eq!(client.row(sql).await, expected);
+    // The first has too much to fetch. The second fetches little, and its join explodes.
+    for sql in [
+        "SELECT count(*), max(o.note || c.name) FROM orders o JOIN customers c ON c.id = o.customer WHERE o.store < 200",
+        "SELECT count(*), max(a.id * b.id) FROM orders a JOIN orders b ON a.store = b.store WHERE a.store = 5",
+    ] {
+        client.run("SET shardline.adaptive = off").await;
+        let expected = client.row(sql).await;
+        client.run("SET shardline.adaptive = on; SET shardline.estimate_scale = 0.0001").await;
+        assert!(client.rows(&format!("EXPLAIN {sql}")).await.join("\n").contains("point_lookups"));
+        let ran = client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.join("\n");
+        assert!(ran.contains("a point plan met too many rows") && !ran.contains("Fetch"), "{ran}");
+        assert_eq!(client.row(sql).await, expected);
+    }
 }
 
 #[tokio::test]

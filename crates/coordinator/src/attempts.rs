@@ -31,6 +31,7 @@ impl Run {
         self.use_later_replicas(&latest, &self.scope.node.catalog.silent());
         let (node, snapshot) = (self.scope.node.clone(), self.view.snapshot.clone());
         let mut retries = Retries::new(&snapshot, &self.view, &work, node.catalog.clone());
+        let mut has_left_point_plan = false;
         let mut clocks = Clocks::start(&self.scope.tracker);
         loop {
             let is_retried_write = work.writes() && retries.failover.has_failed();
@@ -43,6 +44,9 @@ impl Run {
             match outcome {
                 Ok(finished) => {
                     Deadline::current().set_left(clocks.time_for_catalog(&work, &retries).max(LEAST_TIME_FOR_COMMIT));
+                    if has_left_point_plan && self.explain {
+                        self.explanation.insert(0, "Planned again: a point plan met too many rows, and was given up".into());
+                    }
                     return Ok(finished);
                 }
                 // It was preempted. That is no failure, so the time that it ran counts against nobody.
@@ -57,6 +61,7 @@ impl Run {
                     clocks.attempt.restart();
                 }
                 Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
+                    has_left_point_plan = true;
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
                 Err(Setback::Failed(error)) => {

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use crate::{
     answer::{Arriving, Layout},
-    fetch,
+    fetch::{self, guards},
     local_run::LocalRun,
     message::Orders,
     meter::Meter,
@@ -37,7 +37,8 @@ pub struct Pipelines<'a> {
     pub coverage: Coverage,
     /// While `on_shards` runs: what its scans read instead of this node's own shards.
     instead: Option<Vec<SplitId>>,
-    /// Few rows are expected.
+    /// Whether it runs a point plan or a part of one, and whether on one worker.
+    is_point: bool,
     is_light: bool,
     /// By the operator's address.
     meters: HashMap<*const Plan, &'a Arc<Meter>>,
@@ -50,23 +51,24 @@ impl<'a> Pipelines<'a> {
         let participant = &run.participant;
         let context =
             operators::Context { account: participant.account.clone(), workers: participant.node.workers_per_operator };
-        Self {
+        let pipelines = Self {
             run,
             participant,
             orders,
             context,
             coverage: Coverage::default(),
             instead: None,
-            is_light: false,
+            is_point: false, is_light: false,
             meters,
         }
-        .on_one_worker(fetches)
+        ;
+        if fetches { pipelines.of_point_plan(true) } else { pipelines }
     }
 
-    /// For so few rows that sharing them among workers would cost more than it saves.
-    pub fn on_one_worker(mut self, is_enough: bool) -> Self {
-        self.is_light = is_enough;
-        self.context.workers = if is_enough { 1 } else { self.context.workers };
+    /// A light one has so few rows that sharing them among workers would cost more than it saves.
+    pub fn of_point_plan(mut self, is_light: bool) -> Self {
+        (self.is_point, self.is_light) = (true, is_light);
+        self.context.workers = if is_light { 1 } else { self.context.workers };
         self
     }
 
@@ -189,7 +191,8 @@ impl<'a> Pipelines<'a> {
         };
         let meter = self.meter(plan)?;
         let metered = |stream| meter.clone().watch(checked(stream), |batch| Ok(batch.num_rows())).boxed();
-        Ok(streams.into_iter().map(metered).collect())
+        let bounded = |stream| if self.is_point { guards::bounded(stream) } else { stream };
+        Ok(streams.into_iter().map(bounded).map(metered).collect())
     }
 
     /// A scan filters a whole batch without a pause, while a filter above it takes few rows at a time and can be stopped.
@@ -215,6 +218,8 @@ impl<'a> Pipelines<'a> {
             own
         });
         let started = source::open(self.participant, scan, splits, delivered, filters);
+        let is_light = self.is_light;
+        let started = started.map_ok(move |streams| if is_light { vec![guards::hurried(streams)] } else { streams });
         let started = started.map_ok(|streams| Arc::new(Mutex::new(streams))).boxed().shared();
         let worker = |_| {
             let claim =

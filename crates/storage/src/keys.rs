@@ -1,7 +1,20 @@
 //! The few values that a scan wants of one column: the literals of `=` and IN, or the keys of a join's small side.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, AsArray},
+    buffer::BooleanBuffer,
+    compute::cast,
+    datatypes::{DataType, Int32Type, Int64Type},
+};
+use hashbrown::HashSet;
 use model::{Column, Comparison, Expr, Function, Value, hash::key_hashes};
+
+use crate::RuntimeFilter;
+
+/// A sieve has this many bits for each key, so that few other values pass it.
+const SIEVE_BITS_PER_KEY: usize = 64;
 
 pub(crate) struct Keys {
     /// The column's index among those of the request.
@@ -18,10 +31,45 @@ impl Keys {
         Self { column, hashes }
     }
 
+    /// Passes the rows that have one of the keys, which were made from `values`.
+    pub fn filter(&self, values: &ArrayRef) -> RuntimeFilter {
+        let (hashes, integers) = (HashSet::<u64>::from_iter(self.hashes.iter().copied()), Integers::new(values));
+        Arc::new(move |key| match (&integers, key[0].data_type()) {
+            (Some(wanted), DataType::Int32) => wanted.among(key[0].as_primitive::<Int32Type>().values()),
+            (Some(wanted), DataType::Int64) => wanted.among(key[0].as_primitive::<Int64Type>().values()),
+            _ => key_hashes(key, key[0].len()).iter().map(|hash| hashes.contains(hash)).collect(),
+        })
+    }
+
     /// Those from the lowest hash to the highest.
     pub fn within(&self, (low, high): (u64, u64)) -> &[u64] {
         let from_low = &self.hashes[self.hashes.partition_point(|&hash| hash < low)..];
         &from_low[..from_low.partition_point(|&hash| hash <= high)]
+    }
+}
+
+/// Integer keys are tested by their low bits first, which is several times as fast as hashing each row.
+struct Integers {
+    sieve: Vec<u64>,
+    all: HashSet<i64>,
+}
+
+impl Integers {
+    fn new(values: &ArrayRef) -> Option<Self> {
+        let values = cast(Some(values).filter(|it| it.data_type().is_integer())?, &DataType::Int64).ok()?;
+        let all = HashSet::from_iter(values.as_primitive::<Int64Type>().iter().flatten());
+        let words = (all.len() * SIEVE_BITS_PER_KEY / 64).next_power_of_two();
+        let mut sieve = vec![0; words];
+        all.iter().for_each(|&key| sieve[(key >> 6) as usize & (words - 1)] |= 1 << (key & 63));
+        Some(Self { sieve, all })
+    }
+
+    fn among(&self, values: &[impl Copy + Into<i64>]) -> BooleanBuffer {
+        BooleanBuffer::collect_bool(values.len(), |row| {
+            let value = values[row].into();
+            let word = self.sieve[(value >> 6) as usize & (self.sieve.len() - 1)];
+            word >> (value & 63) & 1 == 1 && self.all.contains(&value)
+        })
     }
 }
 

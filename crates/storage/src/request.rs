@@ -5,7 +5,7 @@ use std::sync::{
 
 use arrow::{array::ArrayRef, buffer::BooleanBuffer, datatypes::SchemaRef};
 use expression::Compiled;
-use model::{Column, Error, Expr, Result, Type, hash::key_hashes, schema_of};
+use model::{Column, Error, Expr, Result, Type, schema_of};
 
 use crate::{
     index::Bounds,
@@ -128,15 +128,10 @@ impl ScanRequest {
         let Some(column) = self.columns.iter().position(|&(listed, _)| listed == position) else { return };
         let (keys, ty) = (Keys::new(column, values), self.columns[column].1);
         if must_drop {
-            let wanted = hashbrown::HashSet::<u64>::from_iter(keys.hashes.iter().copied());
-            let is_wanted = move |key: &[ArrayRef]| {
-                let hashes = key_hashes(key, key[0].len());
-                BooleanBuffer::collect_bool(hashes.len(), |row| wanted.contains(&hashes[row]))
-            };
             let reads_strings = ty.physical().varies_in_length();
             let after = self.conditions.partition_point(|it| !it.guarded && it.reads_strings <= reads_strings);
             let condition = Condition {
-                check: Check::RuntimeFilter(Arc::new(is_wanted), Backoff { is_never: true, ..Backoff::default() }),
+                check: Check::RuntimeFilter(keys.filter(values), Backoff { is_never: true, ..Backoff::default() }),
                 test: Test::among(position, ty, values),
                 inputs: vec![column],
                 schema: schema_of([ty]),

@@ -3,6 +3,7 @@
 //! Unlike an exchange, it starts only when its rows are asked for. By then the join above it knows its keys, which choose
 //! the shards, and which the scans there look up. No other node hears of the query.
 
+pub mod guards;
 mod route;
 mod serve;
 
@@ -16,7 +17,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use memory::Reservation;
 use model::{
-    AttemptId, Batches, Column, Error, NodeId, Result, RunId, SplitId, SqlState, Type,
+    AttemptId, Batches, Column, Error, NodeId, Result, RunId, SplitId, Type,
     plan::{Fetch, Job, Nodes, Plan, Sink, Stage},
     schema_of,
 };
@@ -152,13 +153,13 @@ async fn read(
     let job = orders.stage.jobs.first().ok_or_else(|| Error::internal("a fetch has no plan"))?;
     let run = LocalRun::new(participant.clone(), orders, None);
     let filters: Vec<_> = keys.into_iter().map(ProbeFilter::of_keys).collect();
-    let start = || Pipelines::new(&run, orders).on_one_worker(limits.is_light).on_shards(&job.plan, splits, &filters);
+    let start = || Pipelines::new(&run, orders).of_point_plan(limits.is_light).on_shards(&job.plan, splits, &filters);
     let mut rows = memory::interruptible(start)??;
     let (mut batches, mut reservation, mut bytes) = (Vec::new(), participant.account.reservation(), 0);
     while let Some(batch) = rows.try_next().await? {
         bytes += memory::batch_bytes(&batch).max(batch.num_rows());
         if bytes > limits.most_bytes || !reservation.try_grow(memory::held_bytes(&batch)) {
-            return Err(Error::new(SqlState::TOO_MUCH_TO_FETCH, "a fetch has found more rows than it may bring"));
+            return Err(guards::too_much());
         }
         batches.push(batch);
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Column, Comparison, ExchangeId, Expr, NodeId, SplitId,
+    Column, Comparison, ExchangeId, Expr, Function, NodeId, SplitId,
     logical::JoinKind,
     plan::{Fetch, Operator, Scan, Side, Source},
 };
@@ -50,8 +50,12 @@ const KEY: f64 = 3.0;
 /// The share of lookups that find no index yet, and scan.
 const UNINDEXED_SHARE: f64 = 0.05;
 
-/// A fetch whose input costs more than this, which is 20 ms, has every owner and every worker share the work.
-const LIGHT: f64 = 40_000.0;
+/// A condition on text costs this many times as much as one on a number.
+const TEXT_VALUES: f64 = 20.0;
+
+/// A fetch whose input costs more than both of these has every owner and every worker share the work.
+const LIGHT: f64 = 10_000.0;
+const LIGHT_PER_OWNER: f64 = 600.0;
 
 /// More nodes than this are better reached through a stage's tree.
 const MOST_CALLS: f64 = 64.0;
@@ -148,7 +152,7 @@ impl Point {
             splits: (homes.len() < shards).then(|| homes.iter().map(|home| SplitId(home.0)).collect()),
             key: (0..input.partitioning.parts()).map(part).collect(),
             most_bytes: (OVERRUN * self.bytes()) as u32,
-            is_light: input.cost <= LIGHT,
+            is_light: input.cost <= LIGHT.max(LIGHT_PER_OWNER * self.owners),
         })
     }
 
@@ -204,6 +208,22 @@ impl Search<'_> {
         self.narrowed(plan, None)
     }
 
+    /// About how many rows have the values that the scan's most selective `=` or IN lists.
+    fn listed_rows(&self, scan: &Scan) -> f64 {
+        let rows = |condition: &Expr| {
+            let Source::Table(table) = &scan.source else { return None };
+            let list = restriction(condition).filter(|it| it.comparison == Comparison::Equal)?;
+            let (stats, column) = (self.context.stats.get(table)?, list.subject.hashes_as()?);
+            let distinct = stats.columns.get(scan.columns.iter().find(|it| it.1 == column)?.0)?.distinct;
+            Some(stats.rows as f64 * list.values.len() as f64 / distinct.max(1.0))
+        };
+        let conditions = match &scan.filter {
+            Expr::Call { function: Function::And, args, .. } => &args[..],
+            only => std::slice::from_ref(only),
+        };
+        conditions.iter().filter_map(rows).fold(f64::INFINITY, f64::min)
+    }
+
     /// With `wanted`, the plan gets the rows and the price that it will have once a join has told it its keys.
     fn narrowed(&self, mut plan: Candidate, wanted: Option<&Wanted>) -> Candidate {
         let Some(point) = self.point else { return plan };
@@ -233,11 +253,10 @@ impl Search<'_> {
                 let probes = wanted.map_or(0.0, |wanted| wanted.keys * if is_routed { 1.0 } else { shards });
                 let stored = self.context.rows_in(&scan.source).unwrap_or(plan.rows());
                 let stored = stored * scan.share_read(&self.context.assignment) * shards / plan.nodes();
-                let scanning = stored * SCANNED_VALUE;
-                let finding = match wanted.is_some() || lists_keys(scan) {
-                    true => scanning.min(scanning * UNINDEXED_SHARE + probes * LOOKED_UP_VALUE),
-                    false => scanning,
-                };
+                let weight = |column: Column| if column.ty.physical().varies_in_length() { TEXT_VALUES } else { 1.0 };
+                let scanning = stored * SCANNED_VALUE * scan.filter.columns().into_iter().map(weight).sum::<f64>().max(1.0);
+                let found = (stored * share).min(self.listed_rows(scan));
+                let finding = scanning.min(stored * SCANNED_VALUE * UNINDEXED_SHARE + (probes + found) * LOOKED_UP_VALUE);
                 shards * SHARD + finding + plan.rows() * share * scan.columns.len() as f64 * LOOKED_UP_VALUE
             }
             Step::Exchange(route, exceptions, _) => {
@@ -333,14 +352,4 @@ fn expected_bytes(plan: &Candidate) -> f64 {
     let mut bytes = 0.0;
     plan.walk(&mut |it| bytes += if let Step::Exchange(.., wire_bytes) = it.step { wire_bytes } else { 0.0 });
     bytes
-}
-
-fn lists_keys(scan: &Scan) -> bool {
-    let is_list = |condition: &Expr| {
-        restriction(condition).is_some_and(|it| it.comparison == Comparison::Equal && it.subject.hashes_as().is_some())
-    };
-    match &scan.filter {
-        Expr::Call { function: model::Function::And, args, .. } => args.iter().any(is_list),
-        only => is_list(only),
-    }
 }
