@@ -190,6 +190,9 @@ impl<'a> Pipelines<'a> {
             })
         };
         let meter = self.meter(plan)?;
+        if let Operator::Scan(_) = plan.operator {
+            meter.follow_scan(self.participant.progress.latest());
+        }
         let metered = |stream| meter.clone().watch(checked(stream), |batch| Ok(batch.num_rows())).boxed();
         let bounded = |stream| if self.is_point { guards::bounded(stream) } else { stream };
         Ok(streams.into_iter().map(bounded).map(metered).collect())

@@ -49,21 +49,23 @@ pub struct Pair<'a> {
 impl<'a> Pair<'a> {
     pub fn new(search: &'a Search, graph: &'a Graph, left: &'a Group, right: &'a Group, rows: Option<f64>) -> Self {
         let edge = graph.edge(left.set, right.set);
-        let [a, b] = [left, right].map(|side| Estimate { rows: side.rows, ..side.choices.best().estimate.clone() });
-        let share = |conditions: &[Expr]| {
+        let [a, b] = [left, right].map(|side| search.whole(graph, side, side.choices.best()));
+        let share = |conditions: &[Expr], matched_share: f64| {
             if conditions.is_empty() {
                 return 1.0;
             }
-            let columns = a.columns.iter().chain(b.columns.iter()).copied().collect();
+            let padded = b.columns.iter().map(|it| it.padded(matched_share));
+            let columns = a.columns.iter().copied().chain(padded).collect();
             selectivity::share(&Estimate { rows: a.rows.max(b.rows), most_rows: f64::INFINITY, columns }, conditions)
         };
         let residual = Expr::all(edge.residual.clone());
-        let passing = share(&edge.residual).min(searched::share(&a, &b, &edge.keys, &residual).unwrap_or(1.0));
+        let passing = share(&edge.residual, 1.0).min(searched::share(&a, &b, &edge.keys, &residual).unwrap_or(1.0));
         let mut matching = Matching::new(&a, &b, &edge.keys, passing, &search.knowledge.common);
         if let Some(nearest) = graph.nearest {
             matching.pairs = matching.pairs.min(nearest.count as f64 / b.rows.max(1.0));
         }
-        let after_share = share(&edge.after).max(0.01);
+        let after_share = share(&edge.after, matching.left).max(0.01);
+        let matching = matching.raised(edge.kind, search.knowledge.corrections.of_join(graph, left.set, right.set));
         let rows = rows.unwrap_or_else(|| {
             let rows = (matching.rows(edge.kind, a.rows, b.rows) * after_share).max(1.0);
             let origin = Origin::Relations { graph: graph.id, set: left.set | right.set };
@@ -84,13 +86,14 @@ impl<'a> Pair<'a> {
 
     pub fn plan(&self, choices: &mut Choices) {
         let mut moves_nothing = false;
-        for (left, right) in self.left.choices.iter().cartesian_product(self.right.choices.iter().collect_vec()) {
+        let [lefts, rights] = [Side::Left, Side::Right].map(|side| self.stayers(side));
+        for (left, right) in lefts.iter().cartesian_product(&rights) {
             let done = self.offer(choices, Side::Left, left, right);
             moves_nothing |=
                 done && Arc::ptr_eq(left, self.left.choices.best()) && Arc::ptr_eq(right, self.right.choices.best());
         }
         // An exchange that a later operator wants can as well come then.
-        if moves_nothing {
+        if moves_nothing && !self.is_crowded() {
             return;
         }
         let (kind, has_keys) = (self.join.kind, !self.join.keys.is_empty());
@@ -101,7 +104,7 @@ impl<'a> Pair<'a> {
         };
         let movers = [Side::Left, Side::Right].map(|side| self.movers(side));
         for (side, movers) in [Side::Left, Side::Right].into_iter().zip(&movers) {
-            for stays in self.group(opposite(side)).choices.iter() {
+            for stays in if side == Side::Left { &rights } else { &lefts } {
                 if broadcasts && may_replicate(kind, side) {
                     self.broadcast(choices, side, movers, stays);
                 }
@@ -124,10 +127,16 @@ impl<'a> Pair<'a> {
         }
     }
 
+    /// Whether the join would be long work for the few nodes that its sides are on.
+    fn is_crowded(&self) -> bool {
+        let nodes = self.left.choices.best().nodes().max(self.right.choices.best().nodes());
+        cost::crowding(self.rows, 1.0 / nodes, self.search.owners.len() as f64) > 0.0
+    }
+
     fn broadcast(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
         let partners = partners(movers, stays, |mover| mover.broadcast_price(stays.nodes()));
         let stays = &self.search.pinned(stays);
-        for mover in partners {
+        for mover in partners.into_iter().filter(|it| !it.plan.partitioning.is_replicated()) {
             let moved = match stays.partitioning.only_node() {
                 Some(node) => self.search.gather(&self.measured(side, mover, 1.0), node),
                 None => self.search.broadcast_once(&self.measured(side, mover, stays.nodes()), stays.nodes()),
@@ -238,8 +247,8 @@ impl<'a> Pair<'a> {
 
     fn delivered(&self, left: &Candidate, right: &Candidate) -> Arc<[ColumnEstimate]> {
         let (set, summarized) = (self.left.set | self.right.set, left.summarized.or(right.summarized).is_some());
-        let [a, b] = [(left, self.left), (right, self.right)]
-            .map(|(it, group)| Estimate { rows: group.rows, ..it.estimate.clone() });
+        let [a, b] =
+            [(left, self.left), (right, self.right)].map(|(it, group)| self.search.whole(self.graph, group, it));
         let read_after = self.after.as_ref().map(|(condition, _)| condition.columns()).unwrap_or_default();
         let all = self.matching.columns(self.join.kind, &self.join.keys, &a, &b).into_iter();
         all.filter(|it| self.graph.keeps(set, summarized, it.column) || read_after.contains(&it.column)).collect()
@@ -276,6 +285,14 @@ fn cheapest<T>(
 }
 
 impl Search<'_> {
+    /// The estimate of a plan of `group` as if it were neither summarized nor reduced, or a join would drop rows twice.
+    fn whole(&self, graph: &Graph, group: &Group, plan: &Candidate) -> Estimate {
+        match self.knowledge.held(Origin::Relations { graph: graph.id, set: group.set }) {
+            Some(held) if held.reduced && group.rows > plan.rows() => plan.estimate.resized(group.rows),
+            _ => Estimate { rows: group.rows, ..plan.estimate.clone() },
+        }
+    }
+
     /// The join of two plans where their rows are, if that gives the right rows.
     pub fn join(
         &self,
@@ -322,6 +339,8 @@ impl Search<'_> {
         } else {
             estimate.rows
         };
+        let waiting = cost::crowding(tried, 1.0 / nodes, self.owners.len() as f64);
+        let copying = cost::copying(estimate.rows, estimate.columns.iter(), self.owners.len() as f64);
         // A replicated table is read, and what is made of it is computed, on every node.
         let total = |side: &Candidate| match side.step {
             Step::Exchange(..) | Step::Checkpoint(_) => side.cost,
@@ -332,7 +351,7 @@ impl Search<'_> {
             inputs: vec![left.clone(), right.clone()],
             partitioning: partitioning.map(|column| estimate.has(column).then_some(column)),
             estimate,
-            cost: total(left) + total(right) + on_left.min(on_right) + cost::work(tried, nodes),
+            cost: total(left) + total(right) + on_left.min(on_right) + cost::work(tried, nodes) + copying + waiting,
             summarized: left.summarized.or(right.summarized),
             technique: None,
         })
