@@ -57,6 +57,10 @@ async fn a_new_key_is_advised_only_when_it_saves_more_than_it_spoils() {
     let mut before = run(&cluster, &[(BY_ORDER, 1)]).await;
     assert_eq!(client.rows(ADVICE).await, [""; 0], "three local joins outweigh one that moves");
 
+    let unseen = cluster.connect(3).await;
+    unseen.run(&format!("SET shardline.reuse = off; {}", [BY_ORDER; 11].join("; "))).await;
+    assert_eq!(client.rows(ADVICE).await, [""; 0], "that session teaches nothing");
+
     before += run(&cluster, &[(BY_ORDER, 11)]).await;
     client.run("CREATE USER ann PASSWORD 'a'").await;
     let ann = crate::users::log_in(&cluster, 2, "ann", "a").await.unwrap();

@@ -51,7 +51,8 @@ impl Run {
                     }
                     Deadline::current().set_left(clocks.time_for_catalog(&work, &retries).max(LEAST_TIME_FOR_COMMIT));
                     if has_left_point_plan && self.explain {
-                        self.explanation.insert(0, "Planned again: a point plan met too many rows, and was given up".into());
+                        self.explanation
+                            .insert(0, "Planned again: a point plan met too many rows, and was given up".into());
                     }
                     return Ok(finished);
                 }

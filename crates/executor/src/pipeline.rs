@@ -58,10 +58,10 @@ impl<'a> Pipelines<'a> {
             context,
             coverage: Coverage::default(),
             instead: None,
-            is_point: false, is_light: false,
+            is_point: false,
+            is_light: false,
             meters,
-        }
-        ;
+        };
         if fetches { pipelines.of_point_plan(true) } else { pipelines }
     }
 

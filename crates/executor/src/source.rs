@@ -72,9 +72,9 @@ fn request(
         ScanRequest::new(read, &Expr::all([filter].into_iter().chain(conditions)), delivered, runtime_filters)?;
     for filter in filters {
         for Keys { column: key, values, .. } in filter.keys().into_iter().filter(|keys| are_ours(&[keys.column])) {
-            let must_drop = runtime_filter(filter).is_none();
+            let must_drop = filter.prefers_keys() && runtime_filter(filter).is_none();
             if let Some(&(position, _)) = read.iter().find(|(_, column)| *column == key)
-                && (values.len() <= MOST_LOCAL_KEYS || filter.runtime_filter().is_none())
+                && (values.len() <= MOST_LOCAL_KEYS || must_drop)
             {
                 request.among(position, &values, must_drop);
             }

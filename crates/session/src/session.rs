@@ -370,7 +370,7 @@ impl Session {
     fn request(&self) -> Request {
         let settings = self.settings.clone();
         Request {
-            allows_reuse: self.settings.reuse,
+            allows_reuse: !self.settings.forbids_reuse,
             engine: self.engine.clone(),
             login: self.login(),
             caller: Caller {

@@ -19,8 +19,8 @@ pub struct Settings {
     pub read_only: bool,
     /// See `Environment::decimals`.
     pub decimals: bool,
-    /// Whether later statements and the adviser may learn from this session.
-    pub reuse: bool,
+    /// Neither later statements nor the adviser may learn from this session.
+    pub forbids_reuse: bool,
     pub always_writes_files: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
@@ -69,7 +69,10 @@ const SETTINGS: &[Setting] = &[
         name: "shardline.reuse",
         default: "on",
         expected: "on or off",
-        apply: |settings, value| switch(&mut settings.reuse, value),
+        apply: |settings, value| {
+            let mut is_on = true;
+            switch(&mut is_on, value).inspect(|_| settings.forbids_reuse = !is_on)
+        },
     },
     // Gives computed numerics a fixed scale, so that Arrow and Parquet get decimals and not text. No speed was
     // measured. Off because it makes a quotient of 1e14 or more, and most below 1e-8, error 22003, and PostgreSQL's

@@ -55,6 +55,10 @@ fn items(description: &str) -> Vec<Item<'_>> {
 fn complaint(old: &Item, new: &Item, fields: Fields) -> Option<String> {
     let is_enum = old.head.split(' ').any(|word| word == "enum");
     let is_numbered = old.head.contains("#[repr") && old.members.iter().all(|variant| variant.contains('='));
+    // Its own fields are never stored. Its twin is, and is checked like any other type.
+    if old.head.contains("#[serde(from=") && old.head.contains(", into=") {
+        return None;
+    }
     if let Some(lost) = old.members.iter().find(|member| !new.members.contains(member)) {
         return Some(format!("no longer has `{lost}`"));
     }
@@ -205,4 +209,8 @@ fn a_frozen_struct_grows_through_a_twin() {
     let released = renamed(released, "struct TableColumn => struct StoredColumn\nnot_null:bool => rest:ColumnRest");
     let present = "model: struct StoredColumn {\n    ty:Type,\n    rest:ColumnRest\n}\n";
     assert_eq!(complaints(&released, present, Fields::ByPosition), [""; 0]);
+
+    let released = "m: #[serde(from=Twin, into=Twin)] struct Live {\n    a:u8\n}\nm: struct Twin {\n    b:u8\n}\n";
+    let refuses = |old, new| !complaints(released, &released.replace(old, new), Fields::ByPosition).is_empty();
+    assert!(!refuses("a:u8", "a:u8,\n    c:u8") && refuses("b:u8", "b:u8,\n    c:u8") && refuses("=Twin", "=Other"));
 }

@@ -62,7 +62,7 @@ impl ProbeFilter {
     /// That of a join on another node, which has sent its `keys`.
     pub fn of_keys(keys: Keys) -> Self {
         let filter = Self::on([keys.column]);
-        Self { keys: Arc::new(vec![keys].into()), ..filter }
+        Self { keys: Arc::new(vec![keys].into()), prefers_keys: true, ..filter }
     }
 
     /// The same filter below an operator. `source` gives the column of its input that hashes as one that it delivers.
@@ -77,6 +77,11 @@ impl ProbeFilter {
     pub fn keys(&self) -> Vec<Keys> {
         let keys = self.keys.get().into_iter().flatten();
         keys.filter_map(|keys| Some(Keys { column: self.stand_in(keys.column)?, ..keys.clone() })).collect()
+    }
+
+    /// Whether a scan that gets no runtime filter should drop rows by the keys instead.
+    pub fn prefers_keys(&self) -> bool {
+        self.prefers_keys
     }
 
     fn has_only_keys(&self) -> bool {

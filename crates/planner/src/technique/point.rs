@@ -254,9 +254,11 @@ impl Search<'_> {
                 let stored = self.context.rows_in(&scan.source).unwrap_or(plan.rows());
                 let stored = stored * scan.share_read(&self.context.assignment) * shards / plan.nodes();
                 let weight = |column: Column| if column.ty.physical().varies_in_length() { TEXT_VALUES } else { 1.0 };
-                let scanning = stored * SCANNED_VALUE * scan.filter.columns().into_iter().map(weight).sum::<f64>().max(1.0);
+                let scanning =
+                    stored * SCANNED_VALUE * scan.filter.columns().into_iter().map(weight).sum::<f64>().max(1.0);
                 let found = (stored * share).min(self.listed_rows(scan));
-                let finding = scanning.min(stored * SCANNED_VALUE * UNINDEXED_SHARE + (probes + found) * LOOKED_UP_VALUE);
+                let finding =
+                    scanning.min(stored * SCANNED_VALUE * UNINDEXED_SHARE + (probes + found) * LOOKED_UP_VALUE);
                 shards * SHARD + finding + plan.rows() * share * scan.columns.len() as f64 * LOOKED_UP_VALUE
             }
             Step::Exchange(route, exceptions, _) => {
