@@ -46,6 +46,7 @@ The early LIMIT and the indexes were not measured apart. Both act on customer_or
 - That a join's keys are always worth looking up. With 3,900 dense keys a node, probing and sorting took 6% of three_weeks and saved nothing. A local join now hands over at most 2,048.
 - That bounds are cheap. Testing each row group's before the probe was 5% of product_sales, all of it cache misses. A rare key is now probed first.
 - That every scan of a tiny segment may use cached pages. A plain scan then no longer noticed a damaged file, and a test of repair failed. Only scans with keys use them.
+- That a scan without a runtime filter may as well filter by the keys' hashes. In ordinary joins on columns of two tables that was a fifth of queries 16 and 20 on one node. Only point plans do it now, and integers pass a sieve first.
 
 ## Deletes
 

@@ -54,6 +54,10 @@ async fn lookups_agree_with_scans_while_rows_change_and_a_node_is_lost() {
     let (cluster, client) = shop(5).await;
     let plain = cluster.connect(2).await;
     plain.run("SET shardline.join_strategy = shuffle").await;
+    let plan = client.rows(&format!("EXPLAIN {}", SHAPES[1].replace('@', "12"))).await.join("\n");
+    assert!(plan.contains("point_lookups"), "{plan}");
+    // The table's sample is random, and with some an ordinary plan moves less for the self-join.
+    client.run("SET shardline.join_strategy = lookup").await;
     for shape in SHAPES {
         let plan = client.rows(&format!("EXPLAIN ANALYZE {}", shape.replace('@', "12"))).await.join("\n");
         assert!(plan.contains("point_lookups") && !plan.contains("Stage 2"), "{plan}");
