@@ -54,3 +54,32 @@ async fn what_cannot_be_done_twice_is_never_stopped() {
     assert_eq!(client.copy("COPY numbers FROM STDIN", lines).await.unwrap(), 100_000);
     assert_eq!(client.row("SELECT count(DISTINCT n) FROM numbers").await, "100000");
 }
+
+/// The rows that the top operator of the plan expects.
+async fn estimate(client: &Client, sql: &str) -> f64 {
+    let plan = client.rows(&format!("EXPLAIN {sql}")).await;
+    let figure = plan[0].split_once("  (").unwrap().1.split_once(" rows").unwrap().0;
+    figure.replace('K', "e3").replace('M', "e6").parse().unwrap()
+}
+
+#[tokio::test]
+async fn calendars_self_joins_and_alternatives_are_estimated_within_a_factor_of_five() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT n AS id, n % 10 AS g FROM generate_series(1, 1000) n").await;
+    client.run("CREATE TABLE days AS SELECT n AS k, n / 365 AS y FROM generate_series(0, 72999) n").await;
+    client.run("CREATE TABLE sales AS SELECT n AS id, 36500 + n % 1825 AS k FROM generate_series(1, 200000) n").await;
+    client.run("ANALYZE").await;
+    client.run("SET shardline.without = point_lookups").await;
+    for sql in [
+        "SELECT id FROM sales JOIN days USING (k) WHERE y = 102",
+        "SELECT id FROM sales JOIN days USING (k) WHERE y = 101 OR y = 102",
+        "SELECT a.id, b.id AS other FROM t a JOIN t b USING (g) GROUP BY 1, 2",
+        "SELECT DISTINCT y FROM days WHERE y = 1 OR y = 2",
+        "SELECT sales.id FROM sales LEFT JOIN t USING (id) WHERE t.g IS NULL",
+    ] {
+        let rows: f64 = client.row(&format!("SELECT count(*) FROM ({sql}) q")).await.parse().unwrap();
+        let expected = estimate(&client, sql).await;
+        assert!((0.2..5.0).contains(&(expected / rows)), "{sql}: {expected} were expected, and there are {rows}");
+    }
+}

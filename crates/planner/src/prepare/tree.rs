@@ -94,6 +94,8 @@ pub struct Scan {
     /// Those that are delivered or that the filter reads.
     pub columns: Vec<(usize, Column)>,
     pub filter: Vec<Expr>,
+    /// The query's own conditions, and the share of their rows that a trial's threshold keeps.
+    pub without_threshold: (Expr, f64),
     /// Made once, because it runs the filter on the table's sample.
     pub estimate: Estimate,
 }
@@ -145,6 +147,8 @@ pub struct Lowering<'a> {
     pub numbered: usize,
     /// A trial doubles what is below it, so there is none below another.
     pub may_try: bool,
+    /// That of the trial which is being lowered, with the share of its scan's rows that it keeps.
+    pub threshold: Option<(Expr, f64)>,
 }
 
 /// What is wanted of a shared result, in terms of its own columns.
@@ -250,9 +254,11 @@ impl Lowering<'_> {
         };
         let may_try = self.may_try;
         let threshold = order.first().zip(first).filter(|_| may_try);
-        if let Some(threshold) = threshold.and_then(|(&key, first)| self.threshold(&input, key, first)) {
+        if let Some((threshold, kept_share)) = threshold.and_then(|(&key, first)| self.threshold(&input, key, first)) {
             (self.numbered, self.may_try) = (self.numbered + 1, false);
+            self.threshold = Some((threshold.clone(), kept_share));
             limit.trial = Some((self.numbered, ways(self, push(input.clone(), vec![threshold]))));
+            self.threshold = None;
         }
         limit.inputs = ways(self, input);
         self.may_try = may_try;
@@ -317,8 +323,15 @@ impl Lowering<'_> {
             Source::Table(table) | Source::Changes(table, _) => self.stats.get(&table.id).map(Arc::as_ref),
             Source::Files(files) => Some(&files.stats),
         };
-        let estimate = selectivity::scan(stats, &columns, &filter, self.settings.estimate_scale);
-        Kind::Scan(Scan { source, alias, columns, filter, estimate })
+        let estimate_for = |filter: &[Expr]| selectivity::scan(stats, &columns, filter, self.settings.estimate_scale);
+        let (mut estimate, mut own, mut kept_share) = (estimate_for(&filter), filter.clone(), 1.0);
+        // A threshold was chosen by its rank, so its share is known even if the rest of the filter is misjudged.
+        if let Some((threshold, share)) = self.threshold.as_ref().filter(|it| filter.contains(&it.0)) {
+            own.retain(|condition| condition != threshold);
+            (estimate, kept_share) = (estimate.resized(estimate_for(&own).rows * share), *share);
+        }
+        let without_threshold = (Expr::all(own), kept_share);
+        Kind::Scan(Scan { source, alias, columns, filter, without_threshold, estimate })
     }
 
     fn aggregate(&mut self, mut input: Logical, mut grouping: Grouping) -> Kind {

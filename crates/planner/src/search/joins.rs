@@ -11,6 +11,7 @@ use crate::{
     search::{
         Search,
         candidate::{Candidate, Choices, Origin},
+        found_orders::Given,
         order::Units,
         strategy::Pair,
     },
@@ -33,12 +34,16 @@ impl Search<'_> {
         }
         let mut groups: HashMap<Set, Group> = self.units(graph).into_iter().map(|group| (group.set, group)).collect();
         let mut sets = groups.keys().copied().sorted().collect_vec();
-        let kept = self.knowledge.order.iter().filter(|it| it.graph == graph.id).unique();
+        let units = sets.iter().map(|set| (*set, groups[set].rows)).collect();
+        let given =
+            Given { graph: graph.id, units, samples: self.knowledge.sampled.len(), settings: self.context.settings };
+        let (found, rows) = self.knowledge.found_orders.get(&given);
+        let kept = self.knowledge.order.iter().filter(|it| it.graph == graph.id).chain(&found).unique();
         let kept =
             kept.map(|it| (it.left, it.right)).sorted_by_key(|(left, right)| (left | right).count_ones()).collect();
         for &(left, right) in if self.context.settings.keeps_join_order { &graph.written } else { &kept } {
             if groups.contains_key(&left) && groups.contains_key(&right) {
-                self.join_sets(graph, &mut groups, left, right);
+                self.join_sets(graph, &mut groups, left, right, rows.get(&(left | right)).copied());
             }
         }
         if let Some(all) = groups.remove(&graph.all()) {
@@ -51,9 +56,11 @@ impl Search<'_> {
                 // A set takes its estimate from its first pair, and small sides have had the least room for error.
                 for level in pairs.chunk_by_mut(|a, b| (a.0 | a.1).count_ones() == (b.0 | b.1).count_ones()) {
                     level.sort_by_cached_key(|(left, right)| (groups[left].rows + groups[right].rows) as u64);
-                    level.iter().for_each(|&(left, right)| self.join_sets(graph, &mut groups, left, right));
+                    level.iter().for_each(|&(left, right)| self.join_sets(graph, &mut groups, left, right, None));
                 }
-                return groups.remove(&graph.all()).expect("every graph has a legal order").choices;
+                let choices = groups.get(&graph.all()).expect("every graph has a legal order").choices.clone();
+                self.knowledge.found_orders.note(given, &choices, |set| groups[&set].rows);
+                return choices;
             }
             // Too many orders: settle the join with the fewest rows, and try again with one unit fewer.
             let mut rows = |&(left, right): &(Set, Set)| {
@@ -62,13 +69,13 @@ impl Search<'_> {
             };
             let smallest = units.adjacent().map(|pair| (pair, rows(&pair))).min_by(|a, b| a.1.total_cmp(&b.1));
             let ((left, right), _) = smallest.expect("there are many");
-            self.join_sets(graph, &mut groups, left, right);
+            self.join_sets(graph, &mut groups, left, right, None);
             sets.retain(|&set| set != left && set != right);
             sets.push(left | right);
         }
     }
 
-    fn join_sets(&self, graph: &Graph, groups: &mut HashMap<Set, Group>, left: Set, right: Set) {
+    fn join_sets(&self, graph: &Graph, groups: &mut HashMap<Set, Group>, left: Set, right: Set, rows: Option<f64>) {
         let set = left | right;
         // A partitioning is worth no more than the shuffle that would bring it about.
         let owners = self.owners.len() as f64;
@@ -79,7 +86,8 @@ impl Search<'_> {
             return;
         }
         let known = groups.remove(&set);
-        let pair = Pair::new(self, graph, &groups[&left], &groups[&right], known.as_ref().map(|group| group.rows));
+        let pair =
+            Pair::new(self, graph, &groups[&left], &groups[&right], known.as_ref().map(|group| group.rows).or(rows));
         let mut choices = known.map(|group| group.choices).unwrap_or_default();
         pair.plan(&mut choices);
         let (rows, left, right) = (pair.rows, &groups[&left], &groups[&right]);

@@ -3,6 +3,7 @@
 
 pub mod aggregate;
 pub mod candidate;
+pub mod found_orders;
 pub mod joins;
 pub mod limit;
 pub mod movement;
@@ -156,7 +157,10 @@ impl Search<'_> {
             }
         };
         let read = plan::Scan { source, columns: scan.columns.clone(), filter: Expr::all(filter), splits };
-        let mut estimate = selectivity::filter(&scan.estimate, learned).project(delivered, &[]);
+        let (own_filter, kept_share) = &scan.without_threshold;
+        let seen = self.knowledge.passing_rows(own_filter).map(|rows| scan.estimate.resized(rows * kept_share));
+        let mut estimate =
+            selectivity::filter(seen.as_ref().unwrap_or(&scan.estimate), learned).project(delivered, &[]);
         if let Some(rows) = self.knowledge.sampled_rows(&read) {
             estimate = estimate.resized(rows);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    HeldId,
+    Expr, HeldId,
     plan::{Hold, Measurement, Operator},
 };
 
@@ -20,6 +20,7 @@ use crate::{
     search::{
         Search,
         candidate::{Candidate, Checkpoint, Origin, Sides, Step},
+        found_orders::FoundOrders,
         values,
     },
     stages::sample::Sampled,
@@ -58,6 +59,9 @@ pub struct Knowledge {
     pub corrections: Corrections,
     /// The joins of the last plan, if its stage found what it expected. Their order is not searched for again.
     pub order: Vec<Sides>,
+    pub found_orders: FoundOrders,
+    /// The filters of scans that have been held or sampled, each with the rows that pass it.
+    pub passing: Vec<(Expr, f64)>,
     /// How many ids have been given out.
     pub holds: u16,
 }
@@ -102,6 +106,8 @@ impl Knowledge {
             common,
             corrections: Corrections::default(),
             order: vec![],
+            found_orders: FoundOrders::default(),
+            passing: vec![],
             holds: 0,
         }
     }
@@ -227,6 +233,7 @@ impl Knowledge {
         if !measurement.complete {
             return self.given_up.push((checkpoint.origin, full_rows));
         }
+        self.note_passing(candidate, rows);
         let columns = candidate.estimate.delivered();
         let mut leaf = match &measurement.inline {
             Some(inline) if hold.inline_rows > 0 => values(inline.clone(), &columns, name),

@@ -121,6 +121,7 @@ impl Planner {
             shared: Default::default(),
             counted_shared: Default::default(),
             numbered: 0,
+            threshold: None,
             may_try: context.settings.is_free() && context.settings.uses(Technique::Thresholds),
         };
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();

@@ -108,12 +108,22 @@ impl Knowledge {
             self.common.note(key, stats);
             shares.push((key, stats.frequent.first().map_or(0.0, |it| it.1), stats.null_share));
         }
+        sample.refuted_by(measurement).inspect(|&rows| self.note_passing(&sample.candidate, rows));
         self.sampled.push(Sampled { scan, rows: sample.refuted_by(measurement), shares });
     }
 
     pub fn sampled_rows(&self, scan: &Scan) -> Option<f64> {
         let sampled = self.sampled.iter().find(|it| it.scan == *scan).and_then(|it| it.rows);
         sampled.into_iter().chain(self.corrections.scan_rows(scan)).reduce(f64::max)
+    }
+
+    /// If `plan` is a filtered scan, its size also counts for the copies of that scan in a top-N's other plans.
+    pub fn note_passing(&mut self, plan: &Candidate, rows: f64) {
+        self.passing.extend(scan_below(plan).filter(|it| it.filter != Expr::TRUE).map(|it| (it.filter.clone(), rows)));
+    }
+
+    pub fn passing_rows(&self, filter: &Expr) -> Option<f64> {
+        self.passing.iter().rev().find(|it| it.0 == *filter).map(|it| it.1)
     }
 
     /// With what samples have shown of its columns.

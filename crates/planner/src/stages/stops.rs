@@ -65,7 +65,8 @@ impl Planner {
         }
 
         let mut if_stopped = self.knowledge.clone();
-        (if_stopped.corrections, if_stopped.order) = (corrections, vec![]);
+        if_stopped.corrections = corrections;
+        (if_stopped.order, if_stopped.found_orders) = Default::default();
         if !settings.stops_at_random {
             let (old, holds) = (round.plan.clone(), round.holds.clone());
             let new = self.search_with(&mut if_stopped);

@@ -37,8 +37,9 @@ const EXPECTED_SURPLUS: f64 = 3.0;
 const RISKED_SHARE: f64 = 0.5;
 
 impl Lowering<'_> {
-    /// A condition that holds for the first rows of `input` by `key`, and probably for at least `count`.
-    pub fn threshold(&self, input: &Logical, key: SortKey, count: u64) -> Option<Expr> {
+    /// A condition that holds for the first rows of `input` by `key`, and probably for at least `count`. With it comes the
+    /// share of its scan's rows that it keeps.
+    pub fn threshold(&self, input: &Logical, key: SortKey, count: u64) -> Option<(Expr, f64)> {
         let Stored { table, columns, filter, may_be_null } = Stored::of(input, key.column)?;
         let stats = self.stats.get(&table.id)?;
         let filter = filter.into_iter().filter(is_movable).collect_vec();
@@ -60,7 +61,8 @@ impl Lowering<'_> {
         let comparison = if key.descending { Comparison::GreaterOrEqual } else { Comparison::LessOrEqual };
         let is_early = Expr::from(key.column).compare(comparison, Expr::Literal(threshold.clone(), key.column.ty));
         let is_null = Expr::call(Function::IsNull, [key.column.into()], Type::Boolean);
-        Some(if key.nulls_first && may_be_null { any(vec![is_null, is_early]) } else { is_early })
+        let condition = if key.nulls_first && may_be_null { any(vec![is_null, is_early]) } else { is_early };
+        Some((condition, (ahead + 1) as f64 / passed.len() as f64))
     }
 }
 
