@@ -25,7 +25,15 @@ Only the choices in bold were built.
 
 TPC-H at scale 1, on DuckDB's own Snappy files, with one node and DuckDB on four threads each. Each query ran three times in turn with DuckDB's, and its median CPU counts. All answers were compared.
 
-TPCH
+| Step | Our CPU over DuckDB's, as a geometric mean | Sum in seconds: ours, DuckDB's | Worst query |
+|---|---|---|---|
+| flat columns, converted after the filter | 1.36 | 9.7, 6.8 | 17: 4.2 |
+| decimals in 64 bits and dictionaries within the scan; dates checked without a copy | 1.22 | 8.6, 6.7 | 17: 3.9 |
+| those forms passed on to the operators, which had just learned them | 1.10 | 7.5, 6.6 | 17: 3.2 |
+| changes elsewhere in the engine, above all runtime filters below aggregations | 0.99 | 7.2, 7.2 | 18: 1.5 |
+| the same build on four nodes of one thread | 1.15 | 8.8, 6.8 | 18: 3.7 |
+
+Files are not partitioned by any key, so several nodes must shuffle what colocated tables would not.
 
 **The roofline.** Both engines must fetch and decompress the same pages. At first that was about a quarter of our time: Snappy 15%, and the copies and the zeroing around it 11%.
 

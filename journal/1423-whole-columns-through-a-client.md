@@ -21,7 +21,8 @@ CPU seconds for `lineitem`, 6 million rows, on four nodes of 8 threads:
 | and blocks, with routing and packing on several tasks | 22.9 | 12.6 | 2.5 | 16.7 | 2.9 | 8.8 |
 | in a location instead | 17.2 | 4.2 | 0 | 7.9 | 2.0 | 0 |
 
-WALL
+**The aims of 3 and 2 times DuckDB's time are not shown.** No 32 idle cores were to be had. With everything on four busy cores, a load took 3.0 times DuckDB's time in one run and 3.9 in another, and an export 2.0 times.
+In a location they took 1.2 and 0.8 times. The coordinator's 12.6 s, and 14.6 s in the second run, are above the roofline's 9 s, so a load through a client probably still misses its aim.
 
 **Writers.** A task for each worker would make a segment for each worker in every shard, and lose the rows' order. Each range of hashes belongs to one task instead, so a node has as many writers as shards at most, and makes the same segments as before.
 

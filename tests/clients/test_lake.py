@@ -415,3 +415,23 @@ def test_an_upload_may_take_any_time_while_it_moves(cluster: Cluster, store: Sto
         shardline(cluster, "export", query, "s3://lake/slow.csv", **variables)
         slow.shutdown()
     assert store.client.head_object(Bucket="lake", Key="slow.csv")["ContentLength"] == 4_000_002
+
+
+def test_large_nodes_keep_every_row_and_its_order_on_all_cores(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    large, table = start_cluster("--memory", "1GiB", "--threads", "4"), numbered(0, 400_000)
+    pq.write_table(table, tmp_path / "in.parquet", row_group_size=50_000)
+    shardline(large, "load", "t", tmp_path / "in.parquet", "--create")
+    # The last block of an answer may be short enough to share a message with the one before it.
+    for count in [400_000, 8_200, 24_600]:
+        path = tmp_path / f"{count}.parquet"
+        shardline(large, "export", f"SELECT * FROM t WHERE id < {count}", path)
+        assert pq.read_table(path).sort_by("id").equals(table[:count])
+    query, expected = "SELECT * FROM t ORDER BY id", [tuple(row.values()) for row in table.to_pylist()]
+    assert rows(large, query) == expected
+    with psycopg.connect(large.dsn) as connection:
+        for form in ["text", "binary"]:
+            with connection.cursor().copy(f"COPY ({query}) TO STDOUT (FORMAT {form})") as copy:
+                copy.set_types(["int8", "text"])
+                assert list(copy.rows()) == expected
