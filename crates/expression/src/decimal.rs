@@ -65,6 +65,9 @@ pub fn shape(ty: Type) -> Option<Numeric> {
 pub fn checked_mul(a: i128, b: i128) -> Option<i128> {
     match (i64::try_from(a), i64::try_from(b)) {
         (Ok(a), Ok(b)) => Some(i128::from(a) * i128::from(b)),
+        _ if a.unsigned_abs().leading_zeros() + b.unsigned_abs().leading_zeros() > i128::BITS => {
+            Some(a.wrapping_mul(b))
+        }
         _ => a.checked_mul(b),
     }
 }
@@ -103,10 +106,13 @@ impl Decimal {
         }
     }
 
-    /// `at_scale` for a scale that is no less than its own. It has no branch on whether the two are equal.
+    /// `at_scale` for a scale that is no less than its own. A small value takes no branch on whether the two are equal.
     #[inline(always)]
     pub fn raised_to(self, scale: u8) -> Option<i128> {
-        checked_mul(self.digits, pow10(scale - self.scale))
+        match i64::try_from(self.digits) {
+            Ok(_) => checked_mul(self.digits, pow10(scale - self.scale)),
+            Err(_) => self.at_scale(scale),
+        }
     }
 
     #[inline]
@@ -161,18 +167,23 @@ impl Decimal {
     /// The power of 10,000 of its first group of digits, and that group.
     #[inline(always)]
     fn first_group(self) -> (i64, u64) {
-        let size = self.digits.unsigned_abs();
-        if size == 0 {
-            return (0, 0);
+        let (size, scale) = (self.digits.unsigned_abs(), i64::from(self.scale));
+        // With whole groups after the point, the first group is a quotient by a power of 10,000.
+        if size < 1 << 53 {
+            let padding = -scale & (GROUP_DIGITS - 1);
+            let padded = size as u64 * POWERS[padding as usize] as u64;
+            let groups = [
+                padded,
+                padded / 10_u64.pow(4),
+                padded / 10_u64.pow(8),
+                padded / 10_u64.pow(12),
+                padded / 10_u64.pow(16),
+            ];
+            let first = groups[1..].iter().map(|&group| usize::from(group > 0)).sum::<usize>();
+            return (if size == 0 { 0 } else { first as i64 - (scale + padding) / GROUP_DIGITS }, groups[first]);
         }
-        // Its bits leave two possibilities.
-        let most = ((u128::BITS - size.leading_zeros()) as usize * 1233) >> 12;
-        let last = most as i64 - i64::from(size < POWERS[most] as u128);
-        let weight = (last - i64::from(self.scale)).div_euclid(GROUP_DIGITS);
-        let dropped = i64::from(self.scale) + weight * GROUP_DIGITS;
-        let (down, up) = (POWERS[dropped.max(0) as usize], POWERS[(-dropped).max(0) as usize]);
-        let kept = u64::try_from(size).map_or_else(|_| (size / down as u128) as u64, |size| size / down as u64);
-        (weight, kept * up as u64)
+        let weight = (i64::from(size.ilog10()) - scale).div_euclid(GROUP_DIGITS);
+        (weight, (size / POWERS[(scale + weight * GROUP_DIGITS) as usize] as u128) as u64)
     }
 
     fn wide_at(self, scale: u8) -> Option<i256> {

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Physical,
-    form::flatten,
+    form::{as_dictionary, flatten},
     long_numeric::{self, Parts},
 };
 
@@ -50,12 +50,19 @@ pub fn interval_nanos(interval: IntervalMonthDayNano) -> i128 {
 }
 
 fn add_column(key: &ArrayRef, hashes: &mut [u64]) {
+    if let Some((codes, entries)) = as_dictionary(key)
+        && let Some(texts) = entries.as_string_opt::<i32>().filter(|texts| (1..codes.len()).contains(&texts.len()))
+    {
+        let words: Vec<_> = texts.iter().map(|text| text.map_or(NULL_HASH, |text| xxh3_64(text.as_bytes()))).collect();
+        let words = vectors::Clamped::new(&words);
+        return add_numbers(codes, hashes, move |code| words.at(code));
+    }
     let key = &flatten(key);
     match Physical::of(key.data_type()) {
         Physical::Boolean => add(key.as_boolean(), hashes, u64::from),
         Physical::Int16 => add(key.as_primitive::<Int16Type>(), hashes, |v| v as u64),
-        Physical::Int32 => add(key.as_primitive::<Int32Type>(), hashes, |v| v as u64),
-        Physical::Int64 => add(key.as_primitive::<Int64Type>(), hashes, |v| v as u64),
+        Physical::Int32 => add_numbers(key.as_primitive::<Int32Type>(), hashes, |v| v as u64),
+        Physical::Int64 => add_numbers(key.as_primitive::<Int64Type>(), hashes, |v| v as u64),
         Physical::Decimal(numeric) => {
             add(key.as_primitive::<Decimal128Type>(), hashes, |v| decimal(v, numeric.scale as i8))
         }
@@ -63,7 +70,7 @@ fn add_column(key: &ArrayRef, hashes: &mut [u64]) {
         Physical::Float32 => add(key.as_primitive::<Float32Type>(), hashes, |v| canonical_float(v.into()).to_bits()),
         Physical::Float64 => add(key.as_primitive::<Float64Type>(), hashes, |v| canonical_float(v).to_bits()),
         Physical::Days => {
-            add(key.as_primitive::<Date32Type>(), hashes, |v| i64::from(v).wrapping_mul(MICROS_PER_DAY) as u64)
+            add_numbers(key.as_primitive::<Date32Type>(), hashes, |v| i64::from(v).wrapping_mul(MICROS_PER_DAY) as u64)
         }
         Physical::Timestamp { .. } => add(key.as_primitive::<TimestampMicrosecondType>(), hashes, |v| v as u64),
         Physical::Interval => {
@@ -80,8 +87,23 @@ fn add<A: ArrayAccessor>(key: A, hashes: &mut [u64], word: impl Fn(A::Item) -> u
     let nulls = key.nulls().filter(|nulls| nulls.null_count() > 0);
     for (row, hash) in hashes.iter_mut().enumerate() {
         let word = if nulls.is_some_and(|nulls| nulls.is_null(row)) { NULL_HASH } else { word(key.value(row)) };
-        *hash = mix(hash.rotate_left(23).wrapping_add(0x2545_f491_4f6c_dd1d) ^ word);
+        *hash = with_word(*hash, word);
     }
+}
+
+/// As `add`, a vector at a time.
+#[inline]
+fn add_numbers<T: ArrowPrimitiveType>(key: &PrimitiveArray<T>, hashes: &mut [u64], word: impl Fn(T::Native) -> u64) {
+    let mut words = vectors::map(key.values(), word);
+    for row in key.nulls().map(|nulls| crate::form::positions(&!nulls.inner())).unwrap_or_default() {
+        words[row as usize] = NULL_HASH;
+    }
+    vectors::update(hashes, &words, with_word);
+}
+
+#[inline(always)]
+fn with_word(hash: u64, word: u64) -> u64 {
+    mix(hash.rotate_left(23).wrapping_add(0x2545_f491_4f6c_dd1d) ^ word)
 }
 
 /// Trailing zeros go first, so that 1, 1.0 and 1.00 agree.

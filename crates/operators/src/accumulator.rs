@@ -52,8 +52,12 @@ pub trait Accumulator: Clone + Default + Send + Sync + 'static {
                 Self::each(arg, 0..groups.len(), |_, one| copy.merge(&one));
                 *only = copy;
             }
-            None => Self::each(arg, groups.iter(), |&group, one| accumulators[group as usize].merge(&one)),
-            Some(nulls) => Self::each(arg, groups.iter().zip(nulls), |(&group, valid), one| {
+            None => Self::each(arg, groups.iter().enumerate(), |(row, &group), one| {
+                prefetch_ahead(accumulators, groups, row);
+                accumulators[group as usize].merge(&one);
+            }),
+            Some(nulls) => Self::each(arg, groups.iter().enumerate().zip(nulls), |((row, &group), valid), one| {
+                prefetch_ahead(accumulators, groups, row);
                 if valid {
                     accumulators[group as usize].merge(&one);
                 }
@@ -61,6 +65,13 @@ pub trait Accumulator: Clone + Default + Send + Sync + 'static {
         }
         0
     }
+}
+
+/// A processor overlaps loads that miss its cache by itself, but few loads that are each followed by stores.
+#[inline(always)]
+fn prefetch_ahead<A>(accumulators: &[A], groups: &[u32], row: usize) {
+    const AHEAD_ROWS: usize = 32;
+    vectors::prefetch(accumulators, groups.get(row + AHEAD_ROWS).map_or(0, |&group| group as usize));
 }
 
 /// Makes something that is generic over the accumulator.

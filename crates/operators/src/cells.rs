@@ -1,9 +1,9 @@
 //! Values of any type as plain bytes, so that hashing, comparing and storing them is written once.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayData, ArrayRef, AsArray, make_array},
+    array::{Array, ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array},
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
@@ -191,25 +191,24 @@ impl CellStore {
         }
     }
 
-    /// Pushes these rows of `array`.
-    pub fn extend(&mut self, array: &dyn Array, rows: &[u32]) {
-        fn copy<const WIDTH: usize>(from: &[u8], rows: &[u32], to: &mut Vec<u8>) {
-            let from = from.as_chunks::<WIDTH>().0;
-            to.extend(rows.iter().flat_map(|&row| from[row as usize]));
-        }
-        let (cells, nulls) = (Cells::new(array), nulls_of(array));
-        match (&cells, nulls) {
-            (Cells::Fixed { bytes, width: 4 }, None) => copy::<4>(bytes, rows, &mut self.bytes),
-            (Cells::Fixed { bytes, width: 8 }, None) => copy::<8>(bytes, rows, &mut self.bytes),
-            _ => {
-                self.reserve_varying(cells.varying_bytes());
-                let cell = |&row: &u32| {
-                    nulls.is_none_or(|nulls| nulls.is_valid(row as usize)).then(|| cells.get(row as usize))
-                };
-                return rows.iter().for_each(|row| self.push(cell(row)));
+    /// Pushes these rows of a flat array.
+    pub fn extend(&mut self, array: &ArrayRef, rows: &UInt32Array) {
+        let array = model::take(array, rows).expect("they are no larger than the array");
+        match Cells::new(&array) {
+            Cells::Bits(bits) => self.bytes.extend(bits.iter().map(u8::from)),
+            Cells::Fixed { bytes, .. } => self.bytes.extend_from_slice(&bytes),
+            Cells::Varying { bytes, offsets } => {
+                let (first, start) = (offsets[0] as usize, self.bytes.len());
+                let bytes = &bytes[first..offsets[array.len()] as usize];
+                self.reserve_varying(bytes.len());
+                self.bytes.extend_from_slice(bytes);
+                self.ends.extend(offsets[1..].iter().map(|&end| start + (end as usize - first)));
             }
         }
-        self.valid.resize(self.valid.len() + rows.len(), true);
+        match nulls_of(&array) {
+            Some(nulls) => self.valid.extend(nulls),
+            None => self.valid.resize(self.valid.len() + array.len(), true),
+        }
     }
 
     #[inline]
@@ -218,7 +217,7 @@ impl CellStore {
     }
 
     #[inline]
-    fn start(&self, row: usize) -> usize {
+    pub fn start(&self, row: usize) -> usize {
         self.width.map_or_else(|| row.checked_sub(1).map_or(0, |before| self.ends[before]), |width| row * width)
     }
 
@@ -267,6 +266,14 @@ impl CellStore {
         };
         let valid = &self.valid[rows];
         let nulls = valid.contains(&false).then(|| NullBuffer::from(valid));
+        if let (DataType::Utf8, [offsets, bytes]) = (&self.ty, &buffers[..]) {
+            // This checks them several times faster than `ArrayData` does.
+            return Ok(Arc::new(StringArray::try_new(
+                OffsetBuffer::new(offsets.clone().into()),
+                bytes.clone(),
+                nulls,
+            )?));
+        }
         Ok(make_array(ArrayData::builder(self.ty.clone()).len(valid.len()).nulls(nulls).buffers(buffers).build()?))
     }
 }

@@ -1,6 +1,6 @@
 //! The accumulators of numerics that each have their own scale.
 
-use std::sync::Arc;
+use std::{mem::replace, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BinaryBuilder, LargeBinaryBuilder},
@@ -14,7 +14,10 @@ use model::{
     scaled,
 };
 
-use crate::accumulator::{ALLOCATION_BYTES, Accumulator, add_cells};
+use crate::{
+    accumulator::{ALLOCATION_BYTES, Accumulator, add_cells},
+    cells::nulls_of,
+};
 
 /// It has the greatest scale of its terms. They are added in 128 bits, and only what does not fit there goes into `rest`.
 #[derive(Clone, Default)]
@@ -111,7 +114,18 @@ impl Accumulator for LongSum {
         let Some(terms) = arg.as_primitive_opt::<Decimal256Type>() else {
             return add_cells(accumulators, groups, arg, Self::add_flat);
         };
-        let (mut grown_bytes, nulls) = (0, terms.nulls());
+        let (mut grown_bytes, nulls) = (0, nulls_of(terms));
+        if let ([only], None) = (&mut *accumulators, nulls) {
+            // Terms of one scale are added up in registers first.
+            let (mut sum, mut sum_scale) = (0_i128, terms.values().first().map_or(0, |&term| scaled::parts(term).1));
+            for (digits, scale) in terms.values().iter().copied().map(scaled::parts) {
+                match sum.checked_add(digits) {
+                    Some(more) if (scale == sum_scale) | ((digits == 0) & (scale < sum_scale)) => sum = more,
+                    _ => grown_bytes += only.add_short((replace(&mut sum, digits), replace(&mut sum_scale, scale))),
+                }
+            }
+            return grown_bytes + if terms.is_empty() { 0 } else { only.add_short((sum, sum_scale)) };
+        }
         for (row, (&group, &term)) in groups.iter().zip(terms.values()).enumerate() {
             if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
                 grown_bytes += accumulators[group as usize].add_short(scaled::parts(term));

@@ -110,6 +110,20 @@ impl<'a, T: Copy> Clamped<'a, T> {
     }
 }
 
+/// Asks for the cache line of `values[at]`, which need not exist, without waiting for it.
+#[inline(always)]
+pub fn prefetch<T>(values: &[T], at: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has this instruction, and it reads nothing.
+    #[expect(unsafe_code, reason = "it has no safe interface")]
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().wrapping_add(at).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (values, at);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

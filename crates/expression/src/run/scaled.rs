@@ -94,7 +94,7 @@ pub fn compare(comparison: Comparison, call: &Call) -> Option<ArrayRef> {
     let bits = BooleanBuffer::collect_bool(call.rows, |row| {
         let (a, b) = operands.at(row);
         // Only one of them is scaled up. If that overflows, it is beyond the other.
-        let raised = |it: Decimal| it.raised_to(a.scale.max(b.scale)).unwrap_or(it.digits.signum() * i128::MAX);
+        let raised = |it: Decimal| it.at_scale(a.scale.max(b.scale)).unwrap_or(it.digits.signum() * i128::MAX);
         answers[(raised(a).cmp(&raised(b)) as i8 + 1) as usize]
     });
     Some(Arc::new(BooleanArray::new(bits, operands.nulls)))

@@ -6,7 +6,7 @@
 
 use std::{borrow::Cow, hash::BuildHasher, ops::Range};
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, UInt32Array};
 use hashbrown::DefaultHashBuilder;
 use model::{Result, Type, form, long_numeric};
 
@@ -87,7 +87,7 @@ impl Keys {
         loop {
             let (groups, added) = self.buckets.find_or_add(&codes(&words, rows));
             self.store(keys, &words, &added);
-            if self.words.iter().all(Option::is_none) && long_strings.is_empty() {
+            if added.len() == rows || self.words.iter().all(Option::is_none) && long_strings.is_empty() {
                 return groups;
             }
             let mut differences = self.compare_words(&words, &groups);
@@ -153,6 +153,7 @@ impl Keys {
             }
         }
         self.groups += added.len();
+        let added = &UInt32Array::from(added.to_vec());
         for (column, key) in self.columns.iter_mut().zip(keys).filter(|_| !added.is_empty()) {
             column.values.extend(key, added);
         }
@@ -209,12 +210,9 @@ impl Keys {
         (self.buckets, self.words) = (Buckets::empty(), Vec::new());
     }
 
-    pub fn varies(&self) -> bool {
-        self.columns.iter().any(|column| column.varies)
-    }
-
-    pub fn varying_bytes(&self, group: usize) -> usize {
-        self.columns.iter().filter(|column| column.varies).map(|column| column.values.get(group).len()).sum()
+    pub fn varying_bytes(&self, groups: Range<usize>) -> usize {
+        let varying = self.columns.iter().filter(|column| column.varies);
+        varying.map(|column| column.values.start(groups.end) - column.values.start(groups.start)).sum()
     }
 
     pub fn arrays(&self, groups: Range<usize>) -> impl Iterator<Item = Result<ArrayRef>> {

@@ -69,11 +69,12 @@ impl<'a> Table<'a> {
     }
 
     /// Room is made for the worst case, in which every row starts a group. Rows are added this many at a time, so that
-    /// even the floor holds a few such steps.
+    /// even the floor holds a few such steps, or else so that one is a tiny part of what could be had.
     pub fn step_rows(&self) -> usize {
+        let step_bytes = (self.limits.floor_bytes / 4).max(self.budget.most_bytes() / 16);
         match self.spec.keys.is_empty() {
             true => self.limits.batch_rows,
-            false => (self.limits.floor_bytes / 4 / (self.group_bytes() + SCRATCH_BYTES_PER_ROW)).max(1),
+            false => (step_bytes / (self.group_bytes() + SCRATCH_BYTES_PER_ROW)).max(1),
         }
     }
 
@@ -219,12 +220,19 @@ impl<'a> Table<'a> {
 
     fn fitting_groups(&self, start: usize) -> usize {
         let fixed_bytes = self.group_bytes() - Buckets::ENTRY_BYTES;
-        let varies = self.keys.varies() || self.accumulators.iter().any(|accumulators| accumulators.uses_heap());
+        let most = start..self.groups().min(start + self.limits.batch_rows);
+        if !self.accumulators.iter().any(|accumulators| accumulators.uses_heap()) {
+            let fits = |&count: &usize| {
+                count * fixed_bytes + self.keys.varying_bytes(start..start + count) <= self.limits.batch_bytes
+            };
+            let counts = std::iter::successors(Some(most.len()), |&count| (count > 1).then_some(count / 2));
+            return counts.into_iter().find(fits).unwrap_or(1);
+        }
         let bytes_of = |group| {
             let heap_bytes = self.accumulators.iter().map(|accumulators| accumulators.heap_bytes(group));
-            fixed_bytes + self.keys.varying_bytes(group) + heap_bytes.sum::<usize>()
+            fixed_bytes + self.keys.varying_bytes(group..group + 1) + heap_bytes.sum::<usize>()
         };
-        fitting_rows(start..self.groups(), if varies { usize::MAX } else { fixed_bytes }, bytes_of, self.limits)
+        fitting_rows(most, usize::MAX, bytes_of, self.limits)
     }
 
     fn states(&self, schema: &SchemaRef, groups: Range<usize>) -> Result<RecordBatch> {

@@ -6,10 +6,11 @@ use arrow::{
     array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array},
     buffer::{BooleanBuffer, NullBuffer},
     compute::FilterBuilder,
+    datatypes::DataType,
 };
 use expression::take;
 use memory::Reservation;
-use model::Result;
+use model::{Result, form};
 
 use super::{
     index::Pairs,
@@ -28,6 +29,9 @@ const SCRATCH_BYTES_PER_ROW: usize = 40;
 
 /// So many chains are walked side by side, which needs no branch at their ends. Fewer are walked one after another.
 const LEAST_CURSORS_IN_STEP: usize = 16;
+
+/// So few texts are copied, since codes would keep all the others alive.
+const COPIED_BELOW_ONE_IN: usize = 4;
 
 /// Works in rounds. Each round moves every probe row a few steps along its chain of build rows, so the loads of one
 /// round do not depend on one another, and a row that needs only one match leaves as soon as it has it.
@@ -188,7 +192,8 @@ impl<'a> Probe<'a> {
             }
             pairs.probe.extend(&cursors.probe);
             pairs.build.extend(&cursors.build);
-            cursors.build.iter_mut().for_each(|row| *row = table.after(*row));
+            let next = vectors::Clamped::new(&table.next);
+            cursors.build = vectors::map(&cursors.build, move |row| if row == NONE { NONE } else { next.at(row) });
             cursors.drop_unmatched();
             steps -= 1;
         }
@@ -220,7 +225,7 @@ impl<'a> Probe<'a> {
                 Some((search, _)) => search.test(&tested)?,
                 None => residual.select(&tested)?,
             };
-            pairs.keep(&model::form::positions(selected.values()));
+            pairs.keep(&form::positions(selected.values()));
             if shape.probe.role.tracks_matches() {
                 pairs.probe.iter().for_each(|&row| self.matched[row as usize] = true);
             }
@@ -251,6 +256,12 @@ impl<'a> Probe<'a> {
         Pairs { probe: probe[range.clone()].to_vec(), build: build[range].to_vec() }
     }
 
+    /// Whether so many rows of a probe column leave as codes that point into it, instead of as a copy.
+    fn is_selected(&self, at: usize, rows: usize) -> bool {
+        let column = self.batch.column(at);
+        *column.data_type() == DataType::Utf8 && rows * COPIED_BELOW_ONE_IN >= column.len() && form::are_even(column)
+    }
+
     fn gather(&self, layout: &Layout, Pairs { probe, build }: Pairs) -> Result<RecordBatch> {
         let rows = probe.len();
         // When each of a run of probe rows has one match, their columns are passed on as they are.
@@ -270,6 +281,9 @@ impl<'a> Probe<'a> {
         let array = |source: &Source| -> Result<ArrayRef> {
             Ok(match *source {
                 Source::Probe(at) if in_one_piece => self.batch.column(at).slice(first as usize, rows),
+                Source::Probe(at) if self.is_selected(at, rows) => {
+                    form::dictionary(probe_rows.clone(), self.batch.column(at).clone())
+                }
                 Source::Probe(at) => take(self.batch.column(at), &probe_rows)?,
                 Source::Build(at) if self.table.rows() == 0 => {
                     new_null_array(self.table.batch.column(at).data_type(), rows)
