@@ -47,14 +47,6 @@ impl Cells {
             Self::Varying { bytes, offsets } => &bytes[offsets[row] as usize..offsets[row + 1] as usize],
         }
     }
-
-    /// The bytes of all values, if their lengths vary.
-    pub fn varying_bytes(&self) -> usize {
-        match self {
-            Self::Varying { offsets, .. } => (offsets[offsets.len() - 1] - offsets[0]) as usize,
-            _ => 0,
-        }
-    }
 }
 
 /// None if lengths vary.

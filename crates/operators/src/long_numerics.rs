@@ -3,7 +3,7 @@
 use std::{mem::replace, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BinaryBuilder, LargeBinaryBuilder},
+    array::{ArrayRef, AsArray, BinaryBuilder, LargeBinaryBuilder},
     datatypes::Decimal256Type,
 };
 use expression::{Decimal, Long, LongPowerSums};
