@@ -12,6 +12,7 @@ mod descriptors;
 mod disk_space;
 mod file_calls;
 mod governor;
+mod hot_cache;
 mod in_place;
 mod loan;
 mod long_steps;
@@ -31,6 +32,7 @@ pub use file_calls::{
     FileCalls, file_call, oldest_sync, read_at_or_stop, set_disk_hangs, sync_call, use_helper_for_files,
 };
 pub use governor::{Account, Governor, Reservation};
+pub use hot_cache::HotCache;
 pub use in_place::check_in_place;
 pub use loan::Loan;
 pub use long_steps::trace_steps_over;

@@ -211,6 +211,8 @@ states! {
     STALE_HOLDERS = b"40S01",
     /// Others have deleted rows near the writer's. It compares their vectors with its own, and commits again.
     UNCHECKED_DELETIONS = b"40S02",
+    /// The catalog takes no more inlined rows for now. The writer puts them in files, and commits again.
+    TOO_MUCH_INLINED = b"40S03",
     /// The write may have happened.
     COMPLETION_UNKNOWN = b"40003",
     INSUFFICIENT_PRIVILEGE = b"42501",
@@ -248,6 +250,8 @@ states! {
     OUT_OF_MEMORY = b"53200",
     TOO_MANY_CONNECTIONS = b"53300",
     PROGRAM_LIMIT_EXCEEDED = b"54000",
+    /// A query was planned for few rows, and has met many. Its coordinator plans it again, so no client sees this.
+    TOO_MUCH_TO_FETCH = b"54S01",
     STATEMENT_TOO_COMPLEX = b"54001",
     TOO_MANY_COLUMNS = b"54011",
     TOO_MANY_ARGUMENTS = b"54023",

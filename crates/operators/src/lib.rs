@@ -30,13 +30,13 @@ mod workers;
 
 use memory::Account;
 use model::{
-    Batches, Error, Result,
+    Batches, Column, Error, Result, SortKey,
     plan::{Operator, Plan},
 };
 
 use crate::limits::Limits;
 pub use crate::{
-    join::{ProbeFilter, RuntimeFilter},
+    join::{Keys, ProbeFilter, RuntimeFilter},
     workers::{merge, spread},
 };
 
@@ -72,6 +72,11 @@ pub fn run_in_any_form(
 /// The same rows in the same order, in batches of the usual size.
 pub fn even_out(stream: Batches, context: &Context) -> Batches {
     batch::even_out(stream, &Limits::new(context))
+}
+
+/// The rows of a stream that has these columns, in this order.
+pub fn sorted(stream: Batches, columns: &[Column], order: &[SortKey], context: &Context) -> Result<Batches> {
+    sort::sorted(columns, order, None, vec![model::form::flatten_stream(stream)], &Limits::new(context))
 }
 
 fn run_within(

@@ -5,6 +5,7 @@
 //! from another holder (`transfer`), and is never taken for empty.
 //!
 //! A DELETE writes deletion vectors in the same way, and `compact` later drops their rows and merges small segments.
+//! A write that is too small for files is `inlined` in its commit's record instead.
 //!
 //! The `rebalancer`, on the catalog's leader, says where replicas should be. On each node, `repair` fetches
 //! what its replicas lack, `cut` divides the segments of shards that are to be split, and `scrub` finds what the disk
@@ -14,18 +15,22 @@
 //! It must never know what a query does with the rows, or how a segment is laid out.
 
 mod behind;
+mod changes;
 mod commit;
 mod compact;
 mod cut;
 mod damage;
 mod duty;
 mod gate;
+mod inlined;
 #[cfg(test)]
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
+mod listings;
 mod load;
 mod node;
+mod order;
 mod pacing;
 mod piece;
 mod place;
@@ -46,6 +51,7 @@ mod windows;
 mod write;
 mod writers;
 
+pub use inlined::{Kept, gather, keep};
 pub use node::Shards;
 pub use storage::{Groups, ScanRequest, without_bounds};
 pub use upkeep::Policy;
