@@ -132,7 +132,9 @@ impl<'a> Pipelines<'a> {
             Operator::Exchange(exchange) if exchange.exceptions.holders_read => {
                 self.with_own_replicas(exchange, &plan.inputs[0])?
             }
-            Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
+            Operator::Exchange(exchange) => {
+                self.participant.exchanges.receive_in(exchange, &plan.columns, self.context.workers)
+            }
             Operator::Fetch(it) => {
                 let own =
                     self.orders.stage.operators().into_iter().take_while(|&other| !std::ptr::eq(other, plan)).count();

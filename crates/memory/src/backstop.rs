@@ -6,10 +6,7 @@
 use std::{
     fs::File,
     os::unix::fs::FileExt,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -36,8 +33,6 @@ const MARGIN_PERCENT: usize = 5;
 pub struct Backstop {
     pub(crate) budget_bytes: usize,
     pub(crate) resident_bytes: Box<dyn FnMut() -> usize + Send>,
-    /// To other processes. It counts as resident.
-    pub(crate) lent_bytes: Arc<AtomicUsize>,
     release_free_pages: fn(),
     looked_at: Instant,
     canceled_at: Option<Instant>,
@@ -67,8 +62,7 @@ impl Backstop {
         let resident = Arc::new(move || pages().unwrap_or(0) * page_bytes);
         let own = resident.clone();
         let backstop = Self::new(budget_bytes, move || own(), release_free_pages);
-        let (most_bytes, lent_bytes) = (budget_bytes / 100 * CEILING_PERCENT, backstop.lent_bytes.clone());
-        Ceiling::new(most_bytes, move || resident() + lent_bytes.load(Relaxed), release_free_pages).install();
+        Ceiling::new(budget_bytes / 100 * CEILING_PERCENT, move || resident(), release_free_pages).install();
         Some(backstop)
     }
 
@@ -78,15 +72,7 @@ impl Backstop {
         release_free_pages: fn(),
     ) -> Self {
         let (resident_bytes, looked_at) = (Box::new(resident_bytes), Instant::now() - LOOK_EVERY);
-        Self {
-            budget_bytes,
-            resident_bytes,
-            lent_bytes: Arc::default(),
-            release_free_pages,
-            looked_at,
-            canceled_at: None,
-            withheld_bytes: 0,
-        }
+        Self { budget_bytes, resident_bytes, release_free_pages, looked_at, canceled_at: None, withheld_bytes: 0 }
     }
 
     pub(crate) fn is_due(&self) -> bool {
@@ -95,8 +81,7 @@ impl Backstop {
 
     /// Whether the process could grow by this much before a query would be canceled.
     pub(crate) fn has_headroom(&mut self, bytes: usize) -> bool {
-        let needed_bytes = self.lent_bytes.load(Relaxed) + bytes;
-        let mut fits = || (self.resident_bytes)() + needed_bytes <= self.budget_bytes / 100 * CANCEL_PERCENT;
+        let mut fits = || (self.resident_bytes)() + bytes <= self.budget_bytes / 100 * CANCEL_PERCENT;
         fits() || {
             (self.release_free_pages)();
             fits()
@@ -109,12 +94,12 @@ impl Backstop {
             (part(SPILL_PERCENT), part(CANCEL_PERCENT), part(MARGIN_PERCENT));
         // What the process would hold if the whole pool were reserved.
         let at_worst = |resident: usize| resident.saturating_sub(reserved_bytes) + pool_bytes;
-        let mut resident_bytes = (self.resident_bytes)() + self.lent_bytes.load(Relaxed);
+        let mut resident_bytes = (self.resident_bytes)();
         let has_risen = at_worst(resident_bytes) > spill_bytes + self.withheld_bytes || resident_bytes > cancel_bytes;
         if has_risen {
             // Free pages that the allocator keeps are no reason to spill.
             (self.release_free_pages)();
-            resident_bytes = (self.resident_bytes)() + self.lent_bytes.load(Relaxed);
+            resident_bytes = (self.resident_bytes)();
         }
         let excess_bytes = (at_worst(resident_bytes) + margin_bytes).saturating_sub(spill_bytes);
         self.withheld_bytes = if has_risen { excess_bytes } else { excess_bytes.min(self.withheld_bytes) };

@@ -30,7 +30,9 @@ mod naming;
 mod ordered_set;
 mod origins;
 mod parameters;
+mod pg_catalog;
 mod query;
+mod recursion;
 mod relations;
 mod row_order;
 mod sample;
@@ -100,6 +102,7 @@ struct Binder<'a> {
     listed_sources: Vec<ListedSource>,
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
     is_outlining: bool,
+    catalog: pg_catalog::State<'a>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
@@ -130,6 +133,7 @@ impl<'a> Binder<'a> {
             column_uses: None,
             listed_sources: Vec::new(),
             is_outlining: false,
+            catalog: Default::default(),
             deferred: HashMap::new(),
             written_out_bytes: 0,
         }
