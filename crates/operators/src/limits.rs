@@ -53,6 +53,11 @@ impl Limits {
     }
 }
 
+/// Whether the query uses so little of its share that an operator may spend memory to save time.
+pub fn is_ample(account: &Account) -> bool {
+    account.used_bytes() < account.share_bytes() / 4
+}
+
 /// A reservation that leaves room for the query's other operators.
 ///
 /// Nothing can take memory back from a finished hash table. So each operator stops at three quarters of what it could

@@ -26,7 +26,7 @@ use model::{
 use self::{string_agg::Entries, table::Table};
 use crate::{
     batch::{Projection, even_out, new_batch, position, positions},
-    limits::Limits,
+    limits::{Limits, is_ample},
     partitions::{Level, MOST_LEVELS, Partitions},
     streaming::each_batch,
     workers::{Ticket, yield_if_due},
@@ -35,6 +35,10 @@ use crate::{
 /// A partial aggregation gives up on a table with this many groups if it has hardly reduced its rows. It waits this
 /// long because rows that it passes on cross the network.
 const TRIAL_GROUPS: usize = 1 << 21;
+
+/// Workers' own tables are only a first step, whose groups are all hashed again when they are merged. When one has the
+/// groups of this many batches, and whenever they have doubled, its worker asks whether it pays.
+const OWN_TRIAL_BATCHES: usize = 2;
 
 /// After a table that hardly reduced its rows, this many times as many are set aside unhashed. Then it tries again.
 const PASSED_PER_TRIED_ROW: usize = 8;
@@ -128,7 +132,7 @@ struct Task {
     /// States that wait to be merged: spilled ones, and those that the workers hand in at the end.
     partitions: Partitions,
     spills: AtomicUsize,
-    /// Of the tables that the workers end with.
+    /// Of the tables that the workers end with, and the rows that they have kept for the merge.
     final_groups: AtomicUsize,
     next_to_merge: AtomicUsize,
 }
@@ -151,8 +155,18 @@ impl Task {
             let Self { spec, limits, level, partitions, .. } = &*self;
             let new_table = || Table::new(spec, limits, self.sharers);
             let (mut input, mut table, mut rows_to_pass) = (even_out(input, limits), new_table(), 0_usize);
+            let is_first_step = !self.partial && level.depth == 0 && self.sharers > 1;
+            let (mut next_trial_groups, mut rows_to_keep) = (OWN_TRIAL_BATCHES * limits.batch_rows, 0_usize);
             while let Some(batch) = input.next().await {
                 let batch = batch?;
+                if is_first_step && table.groups() >= next_trial_groups {
+                    next_trial_groups = 2 * table.groups();
+                    rows_to_keep = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
+                }
+                if rows_to_keep > 0 && self.try_keep_for_merge(&batch, table.group_bytes())? {
+                    rows_to_keep = rows_to_keep.saturating_sub(batch.num_rows());
+                    continue;
+                }
                 if rows_to_pass > 0 {
                     rows_to_pass = rows_to_pass.saturating_sub(batch.num_rows());
                     // A row's states may be far wider than the row.
@@ -165,8 +179,7 @@ impl Task {
                     }
                     continue;
                 }
-                let is_futile = |table: &Table| table.groups() > table.rows() / 10 * 9;
-                let has_tried_enough = |table: &Table| self.partial && is_futile(table) && table.groups() >= TRIAL_GROUPS;
+                let has_tried_enough = |table: &Table| self.partial && table.is_futile() && table.groups() >= TRIAL_GROUPS;
                 if !has_tried_enough(&table) && table.try_add_dense(&batch)? {
                     continue;
                 }
@@ -175,7 +188,7 @@ impl Task {
                     let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
                     let full = has_tried_enough(&table) || !table.try_make_room(&rows)?;
                     if full && table.groups() > 1 && level.depth < MOST_LEVELS {
-                        rows_to_pass = if is_futile(&table) { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
+                        rows_to_pass = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
                         for states in std::mem::replace(&mut table, new_table()).into_states() {
                             if let Some(states) = self.set_aside(states?)? {
                                 yield states;
@@ -227,6 +240,18 @@ impl Task {
                 }
             }
         })
+    }
+
+    /// Hands rows straight to the merge, each as a group of its own, if there is ample memory for them.
+    fn try_keep_for_merge(&self, batch: &RecordBatch, group_bytes: usize) -> Result<bool> {
+        // A row's states may be far wider than the row.
+        if !is_ample(&self.limits.account) || batch.num_rows() * group_bytes > 4 * self.limits.batch_bytes {
+            return Ok(false);
+        }
+        let states = table::states_of_single_rows(&self.spec, batch)?;
+        let is_kept = self.partitions.try_keep(&states, &self.assign(&states))?;
+        self.final_groups.fetch_add(if is_kept { states.num_rows() } else { 0 }, Relaxed);
+        Ok(is_kept)
     }
 
     /// Gets states out of memory: by spilling them, or in a partial aggregation by returning them for delivery.

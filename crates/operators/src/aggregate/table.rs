@@ -14,7 +14,7 @@ use crate::{
     batch::{fitting_rows, new_batch},
     buckets::{Buckets, has_none},
     few_groups::FewGroups,
-    limits::{Budget, Limits},
+    limits::{Budget, Limits, is_ample},
 };
 
 /// A table is between half full and full.
@@ -22,6 +22,9 @@ pub const INDEX_BYTES_PER_GROUP: usize = 2 * Buckets::ENTRY_BYTES;
 
 /// Groups are numbered by 32 bits.
 const MOST_GROUPS: usize = 1 << 31;
+
+/// A smaller table grows fourfold, so that its groups are moved less often.
+const QUICK_GROWTH_GROUPS: usize = 1 << 18;
 
 /// While a list is moved to a larger one both exist. No list takes more than this for each group.
 const MOVING_BYTES_PER_GROUP: usize = 24;
@@ -66,6 +69,11 @@ impl<'a> Table<'a> {
     /// That were added.
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    /// Whether it has hardly reduced its rows.
+    pub fn is_futile(&self) -> bool {
+        self.groups() > self.rows / 10 * 9
     }
 
     /// Room is made for the worst case, in which every row starts a group. Rows are added this many at a time, so that
@@ -120,7 +128,8 @@ impl<'a> Table<'a> {
         if needed <= self.capacity {
             return Ok(self.budget.try_resize(bytes));
         }
-        for capacity in [self.capacity * 2, self.capacity / 4 * 5].map(|capacity| capacity.max(needed)) {
+        let factor = if self.capacity < QUICK_GROWTH_GROUPS && is_ample(&self.limits.account) { 4 } else { 2 };
+        for capacity in [self.capacity * factor, self.capacity / 4 * 5].map(|capacity| capacity.max(needed)) {
             let more_bytes = (capacity - self.capacity) * self.group_bytes() + self.capacity * MOVING_BYTES_PER_GROUP;
             if capacity <= MOST_GROUPS && self.budget.try_resize(bytes + more_bytes) {
                 self.grow(capacity)?;

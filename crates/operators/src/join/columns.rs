@@ -24,7 +24,7 @@ use super::shape::Shape;
 use crate::{
     batch::{is_sparse_dictionary, new_batch},
     cells::Cells,
-    limits::Budget,
+    limits::{Budget, is_ample},
     workers::{side_by_side, yield_if_due},
 };
 
@@ -35,9 +35,9 @@ const COPIED_BYTES_PER_CHECK: usize = 64 << 20;
 const MOST_ENTRIES: usize = 2048;
 const MOST_ENTRIES_BYTES: usize = 48 << 10;
 
-const AMPLE_SHARE_DIVISOR: usize = 4;
-
 /// A batch of build rows, with only such forms as a table can use. Its keys are flat.
+///
+/// With ample memory a table may point into that of an earlier join. That saves copying texts, and keeps all of it alive.
 pub fn admitted(shape: &Shape, batch: RecordBatch, account: &Account) -> RecordBatch {
     let mut positions = 0..;
     form::map_columns(&batch, |array| {
@@ -50,11 +50,6 @@ pub fn admitted(shape: &Shape, batch: RecordBatch, account: &Account) -> RecordB
         };
         if is_useful && !is_key { array.clone() } else { flatten(array) }
     })
-}
-
-/// Whether a table may point into the table of an earlier join, and so keep all of that alive, to save copying its texts.
-pub fn is_ample(account: &Account) -> bool {
-    account.used_bytes() < account.share_bytes() / AMPLE_SHARE_DIVISOR
 }
 
 pub fn have_same_entries(left: &ArrayRef, right: &ArrayRef) -> bool {
@@ -94,6 +89,11 @@ async fn whole_column(mut pieces: Vec<ArrayRef>, rows: usize, is_key: bool, work
     let unite = || Ok(dictionary::unite(&pieces, MOST_ENTRIES.min(rows / 2), MOST_ENTRIES_BYTES));
     if !is_key && let Some(united) = watched(memory::check, unite)? {
         return Ok(united);
+    }
+    for piece in pieces.iter_mut().filter(|_| !is_key) {
+        memory::check()?;
+        let Some(narrow) = form::narrowed(piece) else { break };
+        *piece = Arc::new(narrow);
     }
     if !pieces.iter().all(|piece| Form::of(piece) == Form::Narrow) {
         for piece in &mut pieces {
