@@ -74,9 +74,9 @@ impl Attempt {
         batcher::batches(self.reader(exchange, columns), &schema(columns), workers, &self.account)
     }
 
-    /// The same in one stream.
+    /// The same in one stream, and flat.
     pub fn receive(&self, exchange: &Exchange, columns: &[Column]) -> Batches {
-        self.receive_in(exchange, columns, 1).remove(0)
+        model::form::flatten_stream(self.receive_in(exchange, columns, 1).remove(0))
     }
 
     /// Instead of `receive`, for a consumer that will decode the frames later.

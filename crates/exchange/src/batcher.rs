@@ -2,10 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::{StreamExt, stream};
 use memory::{Account, Reservation};
-use model::{BATCH_BYTES, BATCH_ROWS, Batches, Result};
+use model::{BATCH_BYTES, BATCH_ROWS, Batches, Result, form};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -31,7 +31,7 @@ pub fn batches(reader: Reader, schema: &SchemaRef, workers: usize, account: &Acc
     (0..workers.max(1)).map(worker).collect()
 }
 
-/// Joins small frames and cuts large ones.
+/// Joins small frames and cuts large ones. Its batches may have any form.
 pub struct Batcher {
     /// They are decoded one at a time, since a few bytes may stand for a megabyte.
     taken: VecDeque<Payload>,
@@ -80,13 +80,13 @@ impl Batcher {
             bytes += memory::batch_bytes(&piece);
             pieces.push(piece);
         }
-        Ok(Some(concat_batches(pieces[0].schema_ref(), &pieces)?))
+        Ok(Some(form::concat(&pieces)?))
     }
 
     fn next_piece(&mut self) -> Result<Option<RecordBatch>> {
         let is_rest = self.rest.is_some();
         let batch = match self.rest.take().map(Payload::Rows).or_else(|| self.taken.pop_front()) {
-            Some(Payload::Frame(frame)) => codec::decode(&frame, &self.schema)?,
+            Some(Payload::Frame(frame)) => codec::decode_in_any_form(&frame, &self.schema)?,
             Some(Payload::Rows(batch)) => batch,
             None => return Ok(None),
         };
@@ -98,6 +98,6 @@ impl Batcher {
         self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
         self.reservation.resize(self.rest.as_ref().map_or(0, memory::held_bytes));
         // A copy, because whoever keeps a slice keeps, and is charged for, the whole frame.
-        Ok(Some(concat_batches(batch.schema_ref(), &[batch.slice(0, rows), batch.slice(0, 0)])?))
+        Ok(Some(form::concat(&[batch.slice(0, rows), batch.slice(0, 0)])?))
     }
 }

@@ -16,6 +16,7 @@ mod inbox;
 mod message;
 mod node;
 mod outbox;
+mod picking;
 mod piggyback;
 mod relay;
 mod route;

@@ -5,15 +5,13 @@
 
 use std::{ops::Range, sync::Arc};
 
-use arrow::{
-    array::{Array, RecordBatch, RecordBatchOptions},
-    compute::{concat_batches, interleave},
-};
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use memory::{Account, Caller, Reservation, Tasks};
 use model::{
     Assignment, Batches, Column, Error, NodeId, Result,
+    form,
     plan::{Exceptions, Exchange, Hop, Hot},
 };
 use parking_lot::Mutex;
@@ -24,6 +22,7 @@ use crate::{
     codec,
     message::{Payload, ReaderKind, StreamId},
     outbox::Outbox,
+    picking,
     piggyback,
     relay::Tree,
     rule::{self, DROPPED, Rule},
@@ -56,7 +55,7 @@ pub async fn send(
 ) -> Result<Sent> {
     let router = Arc::new(Router::new(traffic, account, assignment, exchange, columns)?);
     let worker_count = streams.len();
-    run_all(streams.into_iter().map(|stream| router.clone().drain(model::form::flatten_stream(stream)))).await?;
+    run_all(streams.into_iter().map(|stream| router.clone().drain(stream))).await?;
 
     let last = std::mem::replace(&mut *router.buffer.lock(), Buffer::new(account));
     let sent = || Sent { counts: std::mem::take(&mut *router.sent.lock()), ..Sent::default() };
@@ -64,7 +63,7 @@ pub async fn send(
     let tree = tree.filter(|_| !last.groups.iter().any(|groups| groups.contains(&DROPPED)));
     if let Some(limit_bytes @ 1..) = tree.map(|tree| piggyback::limit_bytes(exchange, assignment, tree, &last.batches))
     {
-        let rows = concat_batches(last.batches[0].schema_ref(), &last.batches)?;
+        let rows = form::concat(&last.batches)?;
         let frame = codec::encode_in_any_order(&rows)?;
         if frame.len() <= limit_bytes && traffic.try_spend_on_piggyback(frame.len(), router.senders) {
             memory::transferred(-(frame.len() as isize));
@@ -193,7 +192,9 @@ impl Router {
     /// Returns the buffer if it is full.
     fn add(&self, batch: RecordBatch) -> Option<Buffer> {
         let groups = self.groups_of(&batch);
-        let bytes = memory::held_bytes(&batch) + batch.num_rows() * ROW_OVERHEAD_BYTES;
+        let batch = form::map_columns(&batch, codec::writable);
+        // It is flattened if other batches of the buffer are flat.
+        let bytes = memory::held_bytes(&batch).max(memory::batch_bytes(&batch)) + batch.num_rows() * ROW_OVERHEAD_BYTES;
 
         let mut buffer = self.buffer.lock();
         buffer.batches.push(batch);
@@ -206,7 +207,7 @@ impl Router {
     }
 
     fn groups_of(&self, batch: &RecordBatch) -> Vec<u32> {
-        let keys: Vec<_> = self.keys.iter().map(|&key| batch.column(key).clone()).collect();
+        let keys: Vec<_> = self.keys.iter().map(|&key| form::flatten(batch.column(key))).collect();
         let group_of = |node: NodeId| self.receivers.binary_search(&node).ok().map(|at| at as u32);
         if let Rule::Everyone = self.rule {
             return vec![0; batch.num_rows()];
@@ -244,7 +245,7 @@ impl Router {
             let frames = (rows.len() * sorted.row_bytes / FRAME_ROWS_BYTES).max(1);
             for rows in rows.chunks(rows.len().div_ceil(frames)) {
                 memory::check_room(rows.len() * sorted.row_bytes)?;
-                self.push(sorted.take(rows)?, None, group).await?;
+                self.push(picking::pick(&sorted.buffer.batches, rows)?, None, group).await?;
                 let_others_run().await;
             }
         }
@@ -270,7 +271,7 @@ impl Router {
             self.outbox.push(Payload::Frame(frame), remote).await?;
         }
         if !local.is_empty() {
-            self.outbox.push(Payload::Rows(batch), local).await?;
+            self.outbox.push(Payload::Rows(form::flatten_batch(batch)), local).await?;
         }
         self.sent.lock().merge(&sent);
         Ok(())
@@ -300,7 +301,8 @@ impl Buffer {
     }
 
     /// A counting sort. It keeps the order within a group, which often compresses well.
-    fn sort(self, group_count: usize) -> Sorted {
+    fn sort(mut self, group_count: usize) -> Sorted {
+        picking::make_alike(&mut self.batches);
         let mut starts = vec![0; group_count + 1];
         self.groups
             .iter()
@@ -318,17 +320,5 @@ impl Buffer {
         let bytes: usize = self.batches.iter().map(memory::batch_bytes).sum();
         let row_bytes = bytes.div_ceil(self.groups.iter().map(Vec::len).sum::<usize>().max(1)).max(LEAST_ROW_BYTES);
         Sorted { buffer: self, rows, starts, row_bytes }
-    }
-}
-
-impl Sorted {
-    fn take(&self, rows: &[(u32, u32)]) -> Result<RecordBatch> {
-        let batches = &self.buffer.batches;
-        let rows: Vec<_> = rows.iter().map(|&(batch, row)| (batch as usize, row as usize)).collect();
-        let column =
-            |at| interleave(&batches.iter().map(|batch| &**batch.column(at)).collect::<Vec<&dyn Array>>(), &rows);
-        let columns = (0..batches[0].num_columns()).map(column).collect::<Result<_, _>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
-        Ok(RecordBatch::try_new_with_options(batches[0].schema(), columns, &options)?)
     }
 }

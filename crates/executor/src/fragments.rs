@@ -106,7 +106,7 @@ fn into_exchange(
 ) -> Result<impl Future<Output = Result<Up>> + use<>> {
     let streams = match exchange.exceptions.holders_read {
         true => pipelines.for_those_without_replicas(exchange, input)?,
-        false => pipelines.fragment(input)?,
+        false => pipelines.fragment_in_any_form(input)?,
     };
     let (exchange, columns) = as_sent(exchange, input);
     let participant = pipelines.participant.clone();

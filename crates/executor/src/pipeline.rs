@@ -78,8 +78,12 @@ impl<'a> Pipelines<'a> {
 
     /// The streams of the fragment whose top operator is `plan`.
     pub fn fragment(&mut self, plan: &Plan) -> Result<Vec<Batches>> {
+        Ok(self.fragment_in_any_form(plan)?.into_iter().map(model::form::flatten_stream).collect())
+    }
+
+    pub fn fragment_in_any_form(&mut self, plan: &Plan) -> Result<Vec<Batches>> {
         self.coverage.fragments += 1;
-        self.streams(plan, &[])
+        self.streams_in_any_form(plan, &[])
     }
 
     /// The same for the fragment that gives the answer. If it only gathers rows and chooses columns, it decodes none.
@@ -109,9 +113,11 @@ impl<'a> Pipelines<'a> {
     }
 
     /// The rows of a plan whose scans read only these shards. The caller answers for their coverage.
+    ///
+    /// They may have any form.
     pub fn on_shards(&mut self, plan: &Plan, shards: Vec<SplitId>, filters: &[ProbeFilter]) -> Result<Batches> {
         self.instead = Some(shards);
-        let streams = self.streams(plan, filters);
+        let streams = self.streams_in_any_form(plan, filters);
         self.instead = None;
         Ok(operators::merge(streams?))
     }

@@ -14,13 +14,13 @@ use std::sync::Arc;
 use arrow::{
     array::*,
     buffer::{BooleanBuffer, NullBuffer},
-    compute::{filter, take_record_batch},
+    compute::filter,
     datatypes::*,
 };
 use bytes::Bytes;
 use model::{
     Error, Result, SqlState,
-    form::{flatten, flatten_batch},
+    form::{self, Form, flatten, flatten_batch},
 };
 
 use bits::{Input, write_varint};
@@ -36,17 +36,28 @@ const SAMPLE_ROWS: usize = 512;
 pub fn encode(batch: &RecordBatch) -> Bytes {
     let mut out = Vec::new();
     write_varint(batch.num_rows() as u64, &mut out);
-    batch.columns().iter().for_each(|column| write_column(&flatten(column), &mut out));
+    batch.columns().iter().for_each(|column| write_column(&writable(column), &mut out));
     out.into_boxed_slice().into()
 }
 
 /// Encodes the rows in whichever order is likely to take the fewest bytes.
 pub fn encode_in_any_order(batch: &RecordBatch) -> Result<Bytes> {
-    let batch = &flatten_batch(batch.clone());
+    let batch = &form::map_columns(batch, writable);
     Ok(match order::best(batch) {
-        Some(order) => encode(&take_record_batch(batch, &order)?),
+        Some(order) => {
+ let columns = batch.columns().iter().map(|column| model::take(column, &order));
+ encode(&form::batch(batch.schema_ref(), columns.collect::<Result<_>>()?, order.len())?) },
         None => encode(batch),
     })
+}
+
+/// The column in a form that is encoded as it is, and that keeps little more alive than its own rows.
+pub fn writable(column: &ArrayRef) -> ArrayRef {
+    let is_writable = match form::as_dictionary(column) {
+        Some((codes, entries)) => *entries.data_type() == DataType::Utf8 && entries.len() <= codes.len() / 2,
+        None => Form::of(column) == Form::Narrow,
+    };
+    if is_writable { column.clone() } else { flatten(column) }
 }
 
 /// About what `batch` takes on the wire, judged by its first rows.
@@ -57,6 +68,12 @@ pub fn estimate_bytes(batch: &RecordBatch) -> usize {
 }
 
 pub fn decode(frame: &[u8], schema: &SchemaRef) -> Result<RecordBatch> {
+    let batch = decode_in_any_form(frame, schema)?;
+    memory::check_room(memory::batch_bytes(&batch))?;
+    Ok(flatten_batch(batch))
+}
+
+pub fn decode_in_any_form(frame: &[u8], schema: &SchemaRef) -> Result<RecordBatch> {
     let mut input = Input(frame);
     let rows = input.count(MAX_ROWS)?;
     let columns = schema.fields().iter().map(|field| read_column(&mut input, field.data_type().clone(), rows));
@@ -64,8 +81,7 @@ pub fn decode(frame: &[u8], schema: &SchemaRef) -> Result<RecordBatch> {
     if !input.0.is_empty() {
         return Err(garbled("it has bytes left over"));
     }
-    let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+    form::batch(schema, columns, rows)
 }
 
 pub fn rows(frame: &[u8]) -> Result<usize> {
@@ -78,7 +94,7 @@ fn garbled(why: impl std::fmt::Display) -> Error {
 
 /// Which rows are not NULL, and then the values of only those.
 fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
-    let column = match column.nulls().filter(|nulls| nulls.null_count() > 0) {
+    let column = match column.logical_nulls().filter(|nulls| nulls.null_count() > 0) {
         Some(nulls) => {
             write_flags(nulls.inner(), out);
             filter(column, &BooleanArray::new(nulls.inner().clone(), None)).expect("the lengths are equal")
@@ -99,6 +115,10 @@ fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
         DataType::Float64 => {
             integers::write_floats(column.as_primitive::<Float64Type>().values(), f64::to_le_bytes, out)
         }
+        DataType::Decimal64(..) => {
+            integers::write(column.as_primitive::<Decimal64Type>().values(), out);
+            integers::write(&[0][..column.len().min(1)], out);
+        }
         DataType::Decimal128(..) => write_wide(column.as_primitive::<Decimal128Type>().values(), out),
         DataType::FixedSizeBinary(16) => {
             let uuids = column.as_fixed_size_binary().iter().flatten();
@@ -111,9 +131,7 @@ fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
                 [|v| v.months.into(), |v| v.days.into(), |v| v.nanoseconds];
             parts.iter().for_each(|part| integers::write(&intervals.iter().map(part).collect::<Vec<_>>(), out));
         }
-        DataType::Utf8 => strings::write(&BinaryArray::from(column.as_string::<i32>().clone()), out),
-        DataType::Binary => strings::write(column.as_binary(), out),
-        DataType::LargeBinary => strings::write(&model::long_numeric::to_bytes(column.as_binary()), out),
+        DataType::Utf8 | DataType::Binary | DataType::LargeBinary | DataType::Dictionary(..) => strings::write(&column, out),
         other => panic!("{other} is not the Arrow form of any SQL type"),
     }
 }
@@ -140,19 +158,22 @@ fn read_column(input: &mut Input, ty: DataType, rows: usize) -> Result<ArrayRef>
         DataType::Float64 => {
             primitive::<Float64Type>(integers::read_floats(input, count, f64::from_le_bytes)?, nulls, ty)
         }
-        DataType::Decimal128(..) => primitive::<Decimal128Type>(read_wide(input, count)?, nulls, ty),
+        DataType::Decimal128(precision, scale) => match (series()?, series()?) {
+            (low, high) if vectors::fold(&high, 0, |any, word| any | word) == 0 => {
+                primitive::<Decimal64Type>(low, nulls, DataType::Decimal64(precision, scale))
+            }
+            (low, high) => primitive::<Decimal128Type>(wide(low, high), nulls, ty),
+        },
         DataType::Boolean => {
             let values = spread(read_flags(input, count)?.iter().collect(), nulls.as_ref());
             Arc::new(BooleanArray::new(values.into(), nulls))
         }
         DataType::FixedSizeBinary(16) => {
-            let words = spread(read_wide(input, count)?, nulls.as_ref());
+            let words = spread(wide(series()?, series()?), nulls.as_ref());
             let bytes: Vec<_> = words.into_iter().flat_map(i128::to_be_bytes).collect();
             Arc::new(FixedSizeBinaryArray::try_new(16, bytes.into(), nulls)?)
         }
-        DataType::Utf8 => Arc::new(StringArray::try_from_binary(strings::read(input, count, nulls)?)?),
-        DataType::Binary => Arc::new(strings::read(input, count, nulls)?),
-        DataType::LargeBinary => model::long_numeric::from_bytes(strings::read(input, count, nulls)?),
+        DataType::Utf8 | DataType::Binary | DataType::LargeBinary => strings::read(input, &ty, count, nulls)?,
         other => return Err(Error::internal(format!("{other} is not the Arrow form of any SQL type"))),
     })
 }
@@ -191,9 +212,8 @@ fn write_wide(values: &[i128], out: &mut Vec<u8>) {
     integers::write(&values.iter().map(high).collect::<Vec<_>>(), out);
 }
 
-fn read_wide(input: &mut Input, count: usize) -> Result<Vec<i128>> {
-    let (low, high) = (integers::read(input, count)?, integers::read(input, count)?);
-    Ok(low.into_iter().zip(high).map(|(low, high)| (i128::from(high) << 64).wrapping_add(low.into())).collect())
+fn wide(low: Vec<i64>, high: Vec<i64>) -> Vec<i128> {
+    low.into_iter().zip(high).map(|(low, high)| (i128::from(high) << 64).wrapping_add(low.into())).collect()
 }
 
 /// How many are false, and then where the rarer kind is: as positions if it is rare enough, or else as a bitmap.

@@ -5,7 +5,7 @@
 
 use arrow::{
     array::{Array, AsArray, RecordBatch, UInt32Array},
-    datatypes::Decimal128Type,
+    datatypes::{Decimal64Type, Decimal128Type},
 };
 
 use super::{as_integers, integers::significant_bits};
@@ -49,7 +49,8 @@ impl Numbers {
     fn new(column: &arrow::array::ArrayRef) -> Option<Self> {
         let decimals =
             || Some(column.as_primitive_opt::<Decimal128Type>()?.values().iter().map(|&v| v as i64).collect());
-        let mut values = as_integers(column).or_else(decimals)?;
+        let narrow = || Some(column.as_primitive_opt::<Decimal64Type>()?.values().to_vec());
+        let mut values = as_integers(column).or_else(narrow).or_else(decimals)?;
         if let Some(nulls) = column.nulls() {
             let min = nulls.valid_indices().map(|row| values[row]).min()?;
             (!nulls.inner()).set_indices().for_each(|row| values[row] = min);

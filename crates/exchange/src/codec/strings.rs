@@ -1,13 +1,13 @@
 //! Strings: a dictionary if they repeat, and then their lengths as integers and their bytes through zstd.
 
-use std::{cell::RefCell, cmp::Reverse};
+use std::{cell::RefCell, cmp::Reverse, sync::Arc};
 
 use arrow::{
-    array::{Array, BinaryArray},
+    array::{Array, ArrayRef, AsArray, BinaryArray, StringArray, UInt32Array}, datatypes::DataType,
     buffer::{NullBuffer, OffsetBuffer},
 };
 use hashbrown::HashMap;
-use model::Result;
+use model::{Result, form, long_numeric};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::{
@@ -26,15 +26,21 @@ const DICTIONARY_TRIAL_ROWS: usize = 1024;
 /// Copying this fixed size is one instruction, where copying a word's own length is a call.
 const SHORT_WORD_BYTES: usize = 16;
 
+/// A column that might take more once it is flat is made flat at once, where there is a check that it has room.
+const MOST_CODED_BYTES: usize = 2 << 20;
+
 thread_local! {
     /// Setting zstd up takes longer than compressing a small frame. The pair holds under 1 MiB.
     static ZSTD: RefCell<(Compressor<'static>, Decompressor<'static>)> =
         RefCell::new((Compressor::new(ZSTD_LEVEL).expect("the level is valid"), Decompressor::default()));
 }
 
-/// `strings` has no NULLs. It starts with the size of the dictionary, or zero.
-pub fn write(strings: &BinaryArray, out: &mut Vec<u8>) {
-    let Some((words, codes)) = dictionary(strings) else {
+/// `column` has no NULLs, and may be a dictionary. It starts with the size of the frame's own dictionary, or zero.
+pub fn write(column: &ArrayRef, out: &mut Vec<u8>) {
+    let (own_codes, values) = form::as_dictionary(column).map_or((None, column), |(codes, all)| (Some(codes), all));
+    let values = as_bytes(values);
+    let Some((words, codes)) = dictionary(&values, own_codes) else {
+        let strings = as_bytes(&form::flatten(column));
         write_varint(0, out);
         let offsets = strings.offsets();
         let bytes = &strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize];
@@ -45,23 +51,46 @@ pub fn write(strings: &BinaryArray, out: &mut Vec<u8>) {
     integers::write(&codes, out);
 }
 
-/// Reads `count` strings, and puts them at the rows that are not NULL.
-pub fn read(input: &mut Input, count: usize, nulls: Option<NullBuffer>) -> Result<BinaryArray> {
-    let (lengths, bytes) = match input.count(count)? {
-        0 => read_plain(input, count)?,
-        word_count => {
-            let (lengths, bytes) = read_plain(input, word_count)?;
-            look_up(&lengths, bytes, &integers::read(input, count)?)?
-        }
+fn as_bytes(flat: &ArrayRef) -> BinaryArray {
+    match flat.data_type() {
+        DataType::Utf8 => flat.as_string::<i32>().clone().into(),
+        DataType::LargeBinary => long_numeric::to_bytes(flat.as_binary()),
+        _ => flat.as_binary().clone(),
+    }
+}
+
+/// Reads `count` strings, and puts them at the rows that are not NULL. Texts may stay a dictionary.
+pub fn read(input: &mut Input, ty: &DataType, count: usize, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    let array = |lengths: Vec<usize>, bytes: Vec<u8>, nulls: Option<NullBuffer>| -> Result<ArrayRef> {
+        let all = BinaryArray::try_new(OffsetBuffer::from_lengths(spread(lengths, nulls.as_ref())), bytes.into(), nulls)?;
+        Ok(match ty {
+            DataType::Utf8 => Arc::new(StringArray::try_from_binary(all)?),
+            DataType::LargeBinary => long_numeric::from_bytes(all),
+            _ => Arc::new(all),
+        })
     };
-    Ok(BinaryArray::try_new(OffsetBuffer::from_lengths(spread(lengths, nulls.as_ref())), bytes.into(), nulls)?)
+    let word_count = input.count(count)?;
+    let (lengths, bytes) = read_plain(input, if word_count == 0 { count } else { word_count })?;
+    if word_count == 0 {
+        return array(lengths, bytes, nulls);
+    }
+    let codes = integers::read(input, count)?;
+    if vectors::fold(&codes, 0, |most, code| (code as usize).max(most)) >= word_count {
+        return Err(garbled("a code has no string"));
+    }
+    if *ty == DataType::Utf8 && lengths.iter().all(|length| length * count <= MOST_CODED_BYTES) {
+        let entries = array(lengths.clone(), bytes.clone(), None)?;
+        if form::are_even(&entries) {
+            let codes = spread(vectors::map(&codes, |code| code as u32), nulls.as_ref());
+            return Ok(form::dictionary(UInt32Array::new(codes.into(), nulls), entries));
+        }
+    }
+    let (lengths, bytes) = look_up(&lengths, bytes, &codes)?;
+    array(lengths, bytes, nulls)
 }
 
 /// The lengths and the bytes of the words that `codes` name.
 fn look_up(word_lengths: &[usize], mut words: Vec<u8>, codes: &[i64]) -> Result<(Vec<usize>, Vec<u8>)> {
-    if codes.iter().any(|&code| code as usize >= word_lengths.len()) {
-        return Err(garbled("a code has no string"));
-    }
     let starts = word_lengths.iter().scan(0, |start, length| Some(std::mem::replace(start, *start + length)));
     let starts: Vec<_> = starts.collect();
     let lengths: Vec<_> = codes.iter().map(|&code| word_lengths[code as usize]).collect();
@@ -81,17 +110,25 @@ fn look_up(word_lengths: &[usize], mut words: Vec<u8>, codes: &[i64]) -> Result<
 }
 
 /// The distinct strings and each row's code, unless most are distinct. Frequent strings get the small codes.
-fn dictionary(strings: &BinaryArray) -> Option<(Vec<&[u8]>, Vec<i64>)> {
-    let (mut ids, mut words) = (HashMap::new(), Vec::new());
-    let mut codes = Vec::with_capacity(strings.len());
-    for string in (0..strings.len()).map(|row| strings.value(row)) {
-        let id = *ids.entry(string).or_insert_with(|| {
-            words.push((Reverse(0), string, words.len()));
-            words.len() - 1
-        });
+///
+/// With `own_codes`, the `strings` are their entries, and each is hashed only once.
+fn dictionary<'a>(strings: &'a BinaryArray, own_codes: Option<&UInt32Array>) -> Option<(Vec<&'a [u8]>, Vec<i64>)> {
+    let (mut ids, mut words, rows) = (HashMap::new(), Vec::new(), own_codes.map_or(strings.len(), Array::len));
+    let (mut codes, mut id_of_entry) = (Vec::with_capacity(rows), vec![None; own_codes.map_or(0, |_| strings.len())]);
+    for row in 0..rows {
+        let mut id_of = |at: usize| {
+            *ids.entry(strings.value(at)).or_insert_with(|| {
+                words.push((Reverse(0), strings.value(at), words.len()));
+                words.len() - 1
+            })
+        };
+        let id = match own_codes.map(|codes| codes.value(row) as usize) {
+            Some(entry) => *id_of_entry[entry].get_or_insert_with(|| id_of(entry)),
+            None => id_of(row),
+        };
         words[id].0.0 += 1;
         codes.push(id as i64);
-        if words.len() > strings.len() * 2 / 3 || words.len() == DICTIONARY_TRIAL_ROWS && codes.len() == words.len() {
+        if words.len() > rows * 2 / 3 || words.len() == DICTIONARY_TRIAL_ROWS && codes.len() == words.len() {
             return None;
         }
     }

@@ -153,7 +153,7 @@ async fn read(
     let run = LocalRun::new(participant.clone(), orders, None);
     let filters: Vec<_> = keys.into_iter().map(ProbeFilter::of_keys).collect();
     let start = || Pipelines::new(&run, orders).on_one_worker(limits.is_light).on_shards(&job.plan, splits, &filters);
-    let mut rows = memory::interruptible(start)??;
+    let mut rows = model::form::flatten_stream(memory::interruptible(start)??);
     let (mut batches, mut reservation, mut bytes) = (Vec::new(), participant.account.reservation(), 0);
     while let Some(batch) = rows.try_next().await? {
         bytes += memory::batch_bytes(&batch).max(batch.num_rows());
