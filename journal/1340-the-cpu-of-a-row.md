@@ -32,4 +32,24 @@ Query 01 at 1.5 GB reads four columns of 3.7 million lines and three of 1.2 mill
 
 That is 8 ns for each input row, where the kernel by hand has 3, since it keeps every value in a register and knows that the orders are sorted.
 
-RESULTS
+## Where we ended
+
+CPU ms, as the geometric mean of each query's best of three runs. TPC-DS had one or two runs. Every answer was equal to the first build's, which had been checked against DuckDB.
+The builds did not take turns, but for one pair on four nodes. The last two columns also have other work of the same days: rewrites, which matter for TPC-DS and for TPC-H 17, 19 and 20, and in the last, lookups and cheaper stages.
+
+| | DuckDB | before | [forms](1342-forms-from-the-scan-to-the-wire.md) | and [vectors](1344-vectors-chosen-at-run-time.md) | the last build | against DuckDB |
+|---|---|---|---|---|---|---|
+| Larkspur, 1.5 GB on one node | 80 to 104 | 69 | 50 | 41 to 45 | 42 | 0.4 to 0.5 |
+| the same on four nodes | 80 to 104 | 93 to 107 | 89 | 90 to 96 | 82 | 0.8 to 1.0 |
+| TPC-H, scale factor 1, one node | 136 | 167 | 145 | 121 | 88 | 0.64 |
+| TPC-DS, scale factor 1, one node | 120 | 139 | 126 | 85 | 80 | 0.67 |
+
+**The aim of a third of DuckDB's CPU on a few nodes is missed.** Query 01 went from 211 to 119 ms, which is three times the roofline above and eight times the kernel by hand.
+
+At this size, four nodes spend about half of their CPU outside scans, joins and groups, and each builds its own table of a broadcast. Shares of all queries after the first step:
+
+| scans, with reading | joins | aggregation | codecs | routing | tasks and the kernel | allocator and page faults | planning | the rest |
+|---|---|---|---|---|---|---|---|---|
+| 19 | 16 | 11 | 9 | 5 | 15 | 10 | 4 | 11 |
+
+No function has over 5% now. The next limits are aggregations of many groups, which hash each twice; wide texts, whose pages are uncompressed whole for a few rows; and fresh memory for every table and batch.

@@ -23,7 +23,7 @@ still worth it.
 | With few groups, a batch is summed in four 64-bit totals for each group, and all counts share one pass | TPC-H 1 went from 639 to 385 ms with forms and the array, and to 254 with this and the vector unpacking |
 | Only the first row of a run of equal keys is looked up | TPC-H 18, from 678 to 490, with the same unpacking |
 | The accumulator of the row 32 ahead is prefetched | By itself: 6.2 to 5.6 ns for 200,000 groups, and 19 to 14.6 for four million |
-| A worker whose own table reduces nothing hands its rows straight to the merge, while memory is ample. It tries again whenever its groups have doubled | OWNTABLE |
+| A worker whose own table reduces nothing hands its rows straight to the merge, while memory is ample. It tries again whenever its groups have doubled | Larkspur 09 went from 345 to 273 ms, and TPC-H 18 from 547 to 445, together with fourfold growth of small tables and the arenas of large nodes |
 | Steps are as large as memory allows, and not only as its floor does. Keys are stored a column at a time | Not measured apart |
 
 A partial aggregation already gave up on a table that reduces nothing. It still waits for two million groups, since the rows that it passes on cross the network.

@@ -9,9 +9,10 @@
 | Each worker reads all keys, and inserts those of its own range | Not built. The CPU grows with the workers. |
 | **Workers take rows, sort them by region of the index, and lock a region at a time** | Chosen: `join/linking.rs`. Keys that come in order need no sort. |
 
-Each column is one allocation that is cut into the places of its pieces, filled side by side and joined again, so the peak of memory is as it was. A worker is used for every 131,072 rows. Smaller tables
+Each column is one allocation that is cut into the places of its pieces, filled side by side and joined again, so the peak of memory is as it was. A worker is used for every 131,072 rows, if that makes at least three. Smaller tables
 take the old loop, which needs no sort and no second pass.
 
-PARALLEL
+**Its gain in waiting has not been measured**, since no machine had idle cores. Its cost has, roughly: Larkspur 14, whose table has repeated keys, went from 59 to about 70 ms of CPU with four workers,
+and 01, whose keys are unique and in order, stayed at 144. The first thing to run is a large join on 4 and on 32 threads.
 
 **Still on one worker:** receiving the batches, uniting dictionaries, the bits of an array's filter, the check for collisions of hashed keys, and the first fill of the chains.

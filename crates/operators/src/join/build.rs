@@ -102,6 +102,8 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
         Arc::new(Spilled { build: spiller, probe, build_rows: build_rows + resident.rows, next_to_join: 0.into() })
     });
     let workers = (limits.workers / sharers).min(resident.rows / (BATCHES_WORTH_A_WORKER * limits.batch_rows));
+    // Sharing the work adds to it, and two workers would gain too little.
+    let workers = if workers > 2 { workers } else { 1 };
     let table = Arc::new(resident.into_table(shape, workers).await?);
     if spilled.is_none() {
         filter.publish_runtime_filter(shape, &table);
