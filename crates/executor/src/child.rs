@@ -113,6 +113,7 @@ async fn obey(node: &ExecutorState, branch: &mut Branch, down: Down) -> Result<(
             move_to(&node.control).await;
             branch.stop().await
         }
+        Down::Poll { operator } => branch.poll(operator).await,
         Down::Start { .. } => Err(Error::internal("a stage began twice")),
     }
 }

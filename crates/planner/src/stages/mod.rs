@@ -2,8 +2,10 @@
 
 pub mod held;
 pub mod learned;
+mod projection;
 mod recursion;
 pub mod sample;
+pub mod stops;
 
 use std::sync::Arc;
 
@@ -19,6 +21,7 @@ use self::{
     learned::Learned,
     recursion::Parts,
     sample::Sample,
+    stops::Stop,
 };
 use crate::{
     Context, Forecast, Goal, JoinStrategy, Outline, Technique, Techniques,
@@ -79,12 +82,19 @@ pub struct Round {
     pub samples: Vec<Sample>,
     pub measurements: Vec<Measurement>,
     pub profile: Profile,
+    /// If it was stopped, it has measured nothing, and the next round plans all of its work again.
+    pub stop: Option<Stop>,
 }
 
 impl Round {
     /// Whether the stage runs all of the plan.
     pub fn is_last(&self) -> bool {
         self.holds.is_empty() && self.samples.is_empty()
+    }
+
+    /// Whether no stage follows it.
+    pub fn ends_query(&self) -> bool {
+        self.is_last() && self.stop.is_none()
     }
 }
 
@@ -169,7 +179,7 @@ impl Planner {
     /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
     pub fn next_stage(&mut self) -> Result<Option<Stage>> {
         self.turn_to_next_part()?;
-        if self.rounds.last().is_some_and(Round::is_last) {
+        if self.rounds.last().is_some_and(Round::ends_query) {
             return Ok(None);
         }
         let plan = self.search();
@@ -196,7 +206,7 @@ impl Planner {
         model::interrupt::limit_depth(|| jobs.iter().any(|job| job.plan.depth() > model::plan::Plan::MAX_DEPTH));
         let stage = Stage { jobs };
         self.validator.check(&stage)?;
-        self.rounds.push(Round { plan, holds, samples, measurements: vec![], profile: Profile::default() });
+        self.rounds.push(Round { plan, holds, samples, measurements: vec![], profile: Profile::default(), stop: None });
         Ok(Some(stage))
     }
 
