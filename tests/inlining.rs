@@ -173,6 +173,13 @@ async fn an_inlined_write_breaks_premises_even_once_it_is_flushed_and_a_flush_br
     let cluster = Cluster::start(1).await;
     let (client, other) = (cluster.connect(1).await, cluster.connect(1).await);
     let changes = ["SELECT count(*) FROM t; TRUNCATE t", "ALTER TABLE t SET DISTRIBUTED BY (v)"];
+    cluster.close_gate("flush");
+    for change in changes {
+        small_table(&client).await;
+        other.run(&format!("BEGIN; {change}")).await;
+        client.run("INSERT INTO t VALUES (10, 0)").await;
+        assert_eq!(other.state("COMMIT").await, "40001");
+    }
     for (change, is_written) in changes.into_iter().cartesian_product([true, false]) {
         small_table(&client).await;
         cluster.close_gate("flush");

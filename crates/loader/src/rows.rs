@@ -143,11 +143,13 @@ impl Rows {
         });
         let cut = |(mut messages, tuples): (Pin<Box<CopyOutStream>>, Option<Tuples>)| async {
             let Some(mut tuples) = tuples else { return anyhow::Ok(None) };
-            while let Some(message) = messages.try_next().await.map_err(refusal)? {
-                tuples.push(&message);
+            loop {
+                // One message may complete several chunks.
                 if let Some(chunk) = tuples.next_chunk()? {
                     return Ok(Some((chunk, (messages, Some(tuples)))));
                 }
+                let Some(message) = messages.try_next().await.map_err(refusal)? else { break };
+                tuples.push(&message);
             }
             Ok(Some((tuples.finish()?, (messages, None))))
         };
