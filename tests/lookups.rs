@@ -54,6 +54,10 @@ async fn lookups_agree_with_scans_while_rows_change_and_a_node_is_lost() {
     let (cluster, client) = shop(5).await;
     let plain = cluster.connect(2).await;
     plain.run("SET shardline.join_strategy = shuffle").await;
+    let plan = client.rows(&format!("EXPLAIN {}", SHAPES[1].replace('@', "12"))).await.join("\n");
+    assert!(plan.contains("point_lookups"), "{plan}");
+    // The table's sample is random, and with some an ordinary plan moves less for the self-join.
+    client.run("SET shardline.join_strategy = lookup").await;
     for shape in SHAPES {
         let plan = client.rows(&format!("EXPLAIN ANALYZE {}", shape.replace('@', "12"))).await.join("\n");
         assert!(plan.contains("point_lookups") && !plan.contains("Stage 2"), "{plan}");
@@ -80,17 +84,24 @@ async fn lookups_agree_with_scans_while_rows_change_and_a_node_is_lost() {
 #[tokio::test]
 async fn a_point_plan_that_meets_many_rows_gives_way_to_an_ordinary_one() {
     let (_cluster, client) = shop(4).await;
-    let sql = "SELECT count(*), max(o.note || c.name) FROM orders o JOIN customers c ON c.id = o.customer WHERE o.store < 200";
-    let expected = client.row(sql).await;
-    client.run("SET shardline.estimate_scale = 0.0001").await;
-    assert!(client.rows(&format!("EXPLAIN {sql}")).await.join("\n").contains("point_lookups"));
-    assert!(!client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.join("\n").contains("Fetch"));
-    assert_eq!(client.row(sql).await, expected);
+    // The first has too much to fetch. The second fetches little, and its join explodes.
+    for sql in [
+        "SELECT count(*), max(o.note || c.name) FROM orders o JOIN customers c ON c.id = o.customer WHERE o.store < 200",
+        "SELECT count(*), max(a.id * b.id) FROM orders a JOIN orders b ON a.store = b.store WHERE a.store = 5",
+    ] {
+        client.run("SET shardline.adaptive = off").await;
+        let expected = client.row(sql).await;
+        client.run("SET shardline.adaptive = on; SET shardline.estimate_scale = 0.0001").await;
+        assert!(client.rows(&format!("EXPLAIN {sql}")).await.join("\n").contains("point_lookups"));
+        let ran = client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.join("\n");
+        assert!(ran.contains("a point plan met too many rows") && !ran.contains("Fetch"), "{ran}");
+        assert_eq!(client.row(sql).await, expected);
+    }
 }
 
 #[tokio::test]
 async fn loads_and_compaction_store_a_clustered_table_in_order() {
-    let cluster = Cluster::start_with(1, "--threads 1").await;
+    let cluster = Cluster::on_files_with(1, "--threads 1").await;
     let client = cluster.connect(1).await;
     // One worker reads a replicated table in the order in which it is stored.
     let runs = async || {
@@ -107,4 +118,57 @@ async fn loads_and_compaction_store_a_clustered_table_in_order() {
         client.run(&insert(3000)).await;
     }
     crate::harness::eventually("the segments are merged in order", async || runs().await == (12_000, 1)).await;
+}
+
+#[tokio::test]
+async fn keys_of_every_type_are_looked_up_and_a_damaged_file_is_repaired() {
+    const KEYS: [&str; 14] = [
+        "@::smallint",
+        "@::bigint << 40",
+        "(@ / 4.0)::numeric(9,2)",
+        "(@ / 4.0)::numeric(30,3)",
+        "round(@ / 4.0, 2 + @ % 3)",
+        "(@ - 3)::real * -1",
+        "(@ - 3)::float8 * -1",
+        "repeat('é', 40) || @",
+        "(@::text)::char(9)",
+        "(@::text)::bytea",
+        "DATE '2020-01-01' + @",
+        "TIMESTAMP '2020-01-01' + @ * INTERVAL '1 hour'",
+        "md5(@::text)::uuid",
+        "@ * INTERVAL '36 hours'",
+    ];
+    let cluster = Cluster::on_files(3).await;
+    let client = cluster.connect(1).await;
+    let columns =
+        KEYS.iter().enumerate().map(|(at, key)| format!("{} AS c{at}", key.replace('@', "nullif(i % 9000, 1)")));
+    let columns = columns.collect::<Vec<_>>().join(", ");
+    client
+        .run(&format!("CREATE TABLE t AS SELECT i, {columns} FROM generate_series(1, 27000) i DISTRIBUTED REPLICATED"))
+        .await;
+    let check = async |at: usize, number: u32| {
+        let found = client
+            .rows(&format!("SELECT * FROM t WHERE c{at} = {} ORDER BY i", KEYS[at].replace('@', &number.to_string())))
+            .await;
+        assert_eq!(
+            found,
+            client.rows(&format!("SELECT * FROM t WHERE i % 9000 = {number} ORDER BY i")).await,
+            "{}",
+            KEYS[at]
+        );
+        assert_eq!(found.len(), 3);
+    };
+    for at in 0..KEYS.len() {
+        for number in (2..18).rev() {
+            check(at, number).await;
+        }
+    }
+
+    // Rows that are in demand need their file no longer, and the first that does gets a sound one.
+    let sound = cluster.segments(1);
+    sound.iter().for_each(|(path, bytes)| std::fs::write(path, vec![0; bytes.len()]).unwrap());
+    assert_eq!(client.rows("SELECT i FROM t WHERE c0 = 5 ORDER BY i").await, ["5", "9005", "18005"]);
+    assert_ne!(cluster.segments(1), sound);
+    check(0, 5000).await;
+    assert_eq!(cluster.segments(1), sound);
 }
