@@ -96,6 +96,7 @@ pub(crate) fn limit_bytes(
     let (saved_bytes, more_hops) = match exchange.route {
         Route::Broadcast => (2 * receivers.len().div_ceil(senders.len()) * MESSAGE_WORTH_BYTES, depth - 1),
         _ if receivers == [tree.root] => (MESSAGE_WORTH_BYTES, depth - 1),
+        Route::Gather => (MESSAGE_WORTH_BYTES, 2 * depth - 1),
         _ => (rows.min(receivers.len()) * PACKETS_BYTES, 2 * depth - 1),
     };
     let worth_bytes = saved_bytes.checked_div(more_hops).unwrap_or(usize::MAX);
