@@ -26,6 +26,9 @@ const STORED: [(&str, Fields); 4] = [
 /// Of the lines that are not declarations, these must stay. The others show what writers choose, which may change.
 const LASTING_LINES: [&str; 2] = ["key hashes of ", "library "];
 
+/// The feed's message, which is declared among stored types. A node takes it apart, and stores only what is in it.
+const ONLY_SENT: &str = "struct Update";
+
 /// A declaration, or one of the `LASTING_LINES`.
 #[derive(PartialEq)]
 struct Item<'a> {
@@ -55,6 +58,10 @@ fn items(description: &str) -> Vec<Item<'_>> {
 fn complaint(old: &Item, new: &Item, fields: Fields) -> Option<String> {
     let is_enum = old.head.split(' ').any(|word| word == "enum");
     let is_numbered = old.head.contains("#[repr") && old.members.iter().all(|variant| variant.contains('='));
+    // Its own fields are never stored. Its twin is, and is checked like any other type.
+    if old.head.contains("#[serde(from=") && old.head.contains(", into=") {
+        return None;
+    }
     if let Some(lost) = old.members.iter().find(|member| !new.members.contains(member)) {
         return Some(format!("no longer has `{lost}`"));
     }
@@ -83,7 +90,7 @@ fn complaints(released: &str, present: &str, fields: Fields) -> Vec<String> {
         let reasons: Vec<_> = namesakes.map(|new| complaint(&old, new, fields)).collect::<Option<_>>()?;
         Some(format!("`{}` {}", old.head, reasons.first().map_or("has changed or is gone", String::as_str)))
     };
-    items(released).into_iter().filter_map(check).collect()
+    items(released).into_iter().filter(|old| old.head != ONLY_SENT).filter_map(check).collect()
 }
 
 /// Applies each line `old => new` to the description, wherever `old` is not a part of a longer name.
@@ -205,4 +212,8 @@ fn a_frozen_struct_grows_through_a_twin() {
     let released = renamed(released, "struct TableColumn => struct StoredColumn\nnot_null:bool => rest:ColumnRest");
     let present = "model: struct StoredColumn {\n    ty:Type,\n    rest:ColumnRest\n}\n";
     assert_eq!(complaints(&released, present, Fields::ByPosition), [""; 0]);
+
+    let released = "m: #[serde(from=Twin, into=Twin)] struct Live {\n    a:u8\n}\nm: struct Twin {\n    b:u8\n}\n";
+    let refuses = |old, new| !complaints(released, &released.replace(old, new), Fields::ByPosition).is_empty();
+    assert!(!refuses("a:u8", "a:u8,\n    c:u8") && refuses("b:u8", "b:u8,\n    c:u8") && refuses("=Twin", "=Other"));
 }
