@@ -84,6 +84,7 @@ pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
         (_, Some(ty)) if ty.is_numeric() => decimal::shape(own).map_or(compared, Type::Numeric),
         (_, Some(Type::Double)) if is_exact(own) => Type::Double,
         (Type::Unknown | Type::Varchar(_), _) if is_text(compared) => Type::Text,
+        _ if own.unrounded() == Type::Time && compared.unrounded() == Type::Interval => Type::Interval,
         (Type::Char(_) | Type::Bpchar, Some(Type::Text)) => Type::Text,
         (Type::Unknown | Type::Varchar(_), _) => compared,
         _ => own,
