@@ -10,8 +10,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use memory::{Account, Caller, Reservation, Tasks};
 use model::{
-    Assignment, Batches, Column, Error, NodeId, Result,
-    form,
+    Assignment, Batches, Column, Error, NodeId, Result, form,
     plan::{Exceptions, Exchange, Hop, Hot},
 };
 use parking_lot::Mutex;
@@ -22,8 +21,7 @@ use crate::{
     codec,
     message::{Payload, ReaderKind, StreamId},
     outbox::Outbox,
-    picking,
-    piggyback,
+    picking, piggyback,
     relay::Tree,
     rule::{self, DROPPED, Rule},
 };

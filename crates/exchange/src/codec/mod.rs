@@ -45,8 +45,9 @@ pub fn encode_in_any_order(batch: &RecordBatch) -> Result<Bytes> {
     let batch = &form::map_columns(batch, writable);
     Ok(match order::best(batch) {
         Some(order) => {
- let columns = batch.columns().iter().map(|column| model::take(column, &order));
- encode(&form::batch(batch.schema_ref(), columns.collect::<Result<_>>()?, order.len())?) },
+            let columns = batch.columns().iter().map(|column| model::take(column, &order));
+            encode(&form::batch(batch.schema_ref(), columns.collect::<Result<_>>()?, order.len())?)
+        }
         None => encode(batch),
     })
 }
@@ -131,7 +132,9 @@ fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
                 [|v| v.months.into(), |v| v.days.into(), |v| v.nanoseconds];
             parts.iter().for_each(|part| integers::write(&intervals.iter().map(part).collect::<Vec<_>>(), out));
         }
-        DataType::Utf8 | DataType::Binary | DataType::LargeBinary | DataType::Dictionary(..) => strings::write(&column, out),
+        DataType::Utf8 | DataType::Binary | DataType::LargeBinary | DataType::Dictionary(..) => {
+            strings::write(&column, out)
+        }
         other => panic!("{other} is not the Arrow form of any SQL type"),
     }
 }

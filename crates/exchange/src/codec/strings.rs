@@ -3,8 +3,9 @@
 use std::{cell::RefCell, cmp::Reverse, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BinaryArray, StringArray, UInt32Array}, datatypes::DataType,
+    array::{Array, ArrayRef, AsArray, BinaryArray, StringArray, UInt32Array},
     buffer::{NullBuffer, OffsetBuffer},
+    datatypes::DataType,
 };
 use hashbrown::HashMap;
 use model::{Result, form, long_numeric};
@@ -62,7 +63,8 @@ fn as_bytes(flat: &ArrayRef) -> BinaryArray {
 /// Reads `count` strings, and puts them at the rows that are not NULL. Texts may stay a dictionary.
 pub fn read(input: &mut Input, ty: &DataType, count: usize, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
     let array = |lengths: Vec<usize>, bytes: Vec<u8>, nulls: Option<NullBuffer>| -> Result<ArrayRef> {
-        let all = BinaryArray::try_new(OffsetBuffer::from_lengths(spread(lengths, nulls.as_ref())), bytes.into(), nulls)?;
+        let all =
+            BinaryArray::try_new(OffsetBuffer::from_lengths(spread(lengths, nulls.as_ref())), bytes.into(), nulls)?;
         Ok(match ty {
             DataType::Utf8 => Arc::new(StringArray::try_from_binary(all)?),
             DataType::LargeBinary => long_numeric::from_bytes(all),
