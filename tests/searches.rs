@@ -35,12 +35,16 @@ async fn searched_joins_spill_within_the_budget_and_show_in_explain() {
         ("SELECT count(*) FROM t WHERE (later, k) NOT IN (SELECT n, k FROM t)", "searches", "500000"),
         ("SELECT count(*) FROM t a WHERE later NOT IN (SELECT n FROM t b WHERE b.k = a.k)", "searches", "500000"),
     ] {
+        // The arms of an OR are shuffled, and then each node's part would fit.
+        if shown == "Union all" {
+            client.run("SET shardline.query_memory = '2MB'").await;
+        }
         let plan = client.rows(&format!("EXPLAIN {query}")).await.join("\n");
         assert!(plan.contains(shown), "{query}\n{plan}");
         assert_eq!(client.row(query).await, answer, "{query}");
         let spilled = format!("SELECT bytes_spilled > 0 FROM shardline.queries WHERE query = '{query}'");
-        // The arms of an OR are shuffled, and then each node's part fits.
-        assert!(client.row(&spilled).await == "t" || shown == "Union all", "{query}");
+        assert_eq!(client.row(&spilled).await, "t", "{query}");
+        client.run("RESET shardline.query_memory").await;
     }
     gauge.assert_within(64);
 }
