@@ -20,7 +20,7 @@ One core, on 8,192 values in its cache, in ns a value, the best of 300:
 
 A gather from 1.6 MB takes 2.2 ns, and from 32 MB 8. Updating one of 200,000 sums takes 6 ns, and one of four million 19.
 
-Query 01 at 1.5 GB reads four columns of 3.7 million lines and three of 1.2 million orders, which is 18 million values. With this format, and a column at a time:
+Query 01 at 1.5 GB reads four columns of 3.7 million lines and three of 1.2 million orders, which is 18 million values. With this format, and a column at a time, we estimate:
 
 | step | ms |
 |---|---|
@@ -52,4 +52,4 @@ At this size, four nodes spend about half of their CPU outside scans, joins and 
 |---|---|---|---|---|---|---|---|---|
 | 19 | 16 | 11 | 9 | 5 | 15 | 10 | 4 | 11 |
 
-No function has over 5% now. The next limits are aggregations of many groups, which hash each twice; wide texts, whose pages are uncompressed whole for a few rows; and fresh memory for every table and batch.
+No function has over 5% there. The next limits are aggregations of many groups, which hash each twice; wide texts, whose pages are uncompressed whole for a few rows; and fresh memory for every table and batch.

@@ -32,7 +32,7 @@ machine as it did there, but for the last query.
 | the sum of a plain `numeric` column | 30 | 351 | 109 | 68 |
 | grouping by one | 130 | 109 | 89 | 79 |
 
-The aim was twice the first column. Five queries meet it as the figures stand. Divided by each query's own factor between the machines, eight do, and the sum of quotients takes 2.2 times.
+The aim was twice the first column. Five queries meet it as the figures stand. Divided by each query's own factor between the machines, seven do. The sum of quotients takes 2.2 times, and the top 10 takes 2.1.
 
 **A mistake that measured something.** In the first build, maps still flattened their results, so each value was written as bytes between the expression and the sum. That is the column
 "bytes between operators", and shows what the first option would have given at best.

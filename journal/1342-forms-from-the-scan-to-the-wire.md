@@ -1,7 +1,7 @@
 # Dictionaries and narrow decimals, from the scan to the wire
 
 **Problem.** A scan expanded its dictionaries to texts and its decimals to 128 bits. Each join copied the texts again, and checked that they were UTF-8, and a grouping then
-turned them back into numbers. On one node, picking and copying were 15% of Larkspur's CPU, and most of query 03.
+turned them back into numbers. On one node, picking and copying were about 15% of Larkspur's CPU.
 
 ## Who sees which form
 
@@ -42,4 +42,4 @@ CPU ms on one node. The first step has the scan, the expressions, the table's di
 | 13, wide rows under a top 100 | 235 | 240 | 156 |
 
 **Wrong guesses.** We expected the first step to help query 09. Its second join flattened all that the first had not copied. And `map_columns` was made to insist on the same type, which broke
-Flight's conversion of long numerics for twenty minutes: no test of Rust reaches that caller.
+Flight's conversion of long numerics. Only the tests of clients showed that.
