@@ -14,7 +14,7 @@ use crate::{
     batch::{fitting_rows, new_batch},
     buckets::{Buckets, has_none},
     few_groups::FewGroups,
-    limits::{Budget, Limits},
+    limits::{Budget, Limits, is_ample},
 };
 
 /// A table is between half full and full.
@@ -22,6 +22,9 @@ pub const INDEX_BYTES_PER_GROUP: usize = 2 * Buckets::ENTRY_BYTES;
 
 /// Groups are numbered by 32 bits.
 const MOST_GROUPS: usize = 1 << 31;
+
+/// A smaller table grows fourfold, so that its groups are moved less often.
+const QUICK_GROWTH_GROUPS: usize = 1 << 18;
 
 /// While a list is moved to a larger one both exist. No list takes more than this for each group.
 const MOVING_BYTES_PER_GROUP: usize = 24;
@@ -68,12 +71,18 @@ impl<'a> Table<'a> {
         self.rows
     }
 
+    /// Whether it has hardly reduced its rows.
+    pub fn is_futile(&self) -> bool {
+        self.groups() > self.rows / 10 * 9
+    }
+
     /// Room is made for the worst case, in which every row starts a group. Rows are added this many at a time, so that
-    /// even the floor holds a few such steps.
+    /// even the floor holds a few such steps, or else so that one is a tiny part of what could be had.
     pub fn step_rows(&self) -> usize {
+        let step_bytes = (self.limits.floor_bytes / 4).max(self.budget.most_bytes() / 16);
         match self.spec.keys.is_empty() {
             true => self.limits.batch_rows,
-            false => (self.limits.floor_bytes / 4 / (self.group_bytes() + SCRATCH_BYTES_PER_ROW)).max(1),
+            false => (step_bytes / (self.group_bytes() + SCRATCH_BYTES_PER_ROW)).max(1),
         }
     }
 
@@ -119,7 +128,8 @@ impl<'a> Table<'a> {
         if needed <= self.capacity {
             return Ok(self.budget.try_resize(bytes));
         }
-        for capacity in [self.capacity * 2, self.capacity / 4 * 5].map(|capacity| capacity.max(needed)) {
+        let factor = if self.capacity < QUICK_GROWTH_GROUPS && is_ample(&self.limits.account) { 4 } else { 2 };
+        for capacity in [self.capacity * factor, self.capacity / 4 * 5].map(|capacity| capacity.max(needed)) {
             let more_bytes = (capacity - self.capacity) * self.group_bytes() + self.capacity * MOVING_BYTES_PER_GROUP;
             if capacity <= MOST_GROUPS && self.budget.try_resize(bytes + more_bytes) {
                 self.grow(capacity)?;
@@ -219,12 +229,19 @@ impl<'a> Table<'a> {
 
     fn fitting_groups(&self, start: usize) -> usize {
         let fixed_bytes = self.group_bytes() - Buckets::ENTRY_BYTES;
-        let varies = self.keys.varies() || self.accumulators.iter().any(|accumulators| accumulators.uses_heap());
+        let most = start..self.groups().min(start + self.limits.batch_rows);
+        if !self.accumulators.iter().any(|accumulators| accumulators.uses_heap()) {
+            let fits = |&count: &usize| {
+                count * fixed_bytes + self.keys.varying_bytes(start..start + count) <= self.limits.batch_bytes
+            };
+            let counts = std::iter::successors(Some(most.len()), |&count| (count > 1).then_some(count / 2));
+            return counts.into_iter().find(fits).unwrap_or(1);
+        }
         let bytes_of = |group| {
             let heap_bytes = self.accumulators.iter().map(|accumulators| accumulators.heap_bytes(group));
-            fixed_bytes + self.keys.varying_bytes(group) + heap_bytes.sum::<usize>()
+            fixed_bytes + self.keys.varying_bytes(group..group + 1) + heap_bytes.sum::<usize>()
         };
-        fitting_rows(start..self.groups(), if varies { usize::MAX } else { fixed_bytes }, bytes_of, self.limits)
+        fitting_rows(most, usize::MAX, bytes_of, self.limits)
     }
 
     fn states(&self, schema: &SchemaRef, groups: Range<usize>) -> Result<RecordBatch> {
