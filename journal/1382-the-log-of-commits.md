@@ -22,4 +22,5 @@ It holds the GC watermark back, for at most an hour or 100,000 versions, or unti
 **What was easy to get wrong.**
 
 - Compaction's merged vectors were recorded like a client's. They would have shown old deletions as new, so upkeep's vectors no longer enter the removals.
-- After a split, the earlier snapshot has the parent shard. Both children would give all of its deleted rows, so each keeps those whose key's hash is its own.
+- A snapshot from before a split has the parent shard. Every child would give all of its changed rows, so each keeps those whose key's hash is its own.
+- A deleted row may be older than `SET NOT NULL`. The planner trusted the constraint and gave a wrong answer to NOT IN, as an independent tester found. Both functions' columns are now nullable.
