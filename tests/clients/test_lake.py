@@ -6,10 +6,13 @@ import itertools
 import json
 import random
 import socket
+import socketserver
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
@@ -363,3 +366,72 @@ def test_a_damaged_file_gives_an_error_or_rows_and_never_takes_a_node_past_its_b
                 except psycopg.Error as error:
                     assert error.sqlstate not in (None, "XX000"), (options, at, error)
                 assert_within_budgets(cluster)
+
+
+def test_wide_rows_and_many_statements_at_once_keep_to_the_budget(cluster: Cluster, tmp_path: Path) -> None:
+    pq.write_table(
+        pa.table({f"c{at}": range(at, at + 500) for at in range(800)}), tmp_path / "wide.parquet", compression="zstd"
+    )
+    (tmp_path / "narrow.csv").write_text("c1\n" + "1\n" * 10_000)
+    duckdb.from_arrow(numbered(0, 800_000)).write_parquet(str(tmp_path / "long.parquet"))
+    for sql in [
+        f"CREATE LOCATION wide URL '{tmp_path}'",
+        f"CREATE TABLE wide AS SELECT * FROM read_parquet('{tmp_path}/wide.parquet')",
+        f"COPY wide FROM '{tmp_path}/narrow.csv'",
+        f"COPY wide TO '{tmp_path}/wide'",
+        f"COPY (SELECT 'a'::char(4096) FROM generate_series(1, 30000)) TO '{tmp_path}/padded.csv'",
+    ]:
+        rows(cluster, sql)
+    assert rows(cluster, f"SELECT count(c1), max(c799) FROM read_parquet('{tmp_path}/wide')") == [(10_500, 1298)]
+    copies = [
+        f"COPY (SELECT * FROM read_parquet('{tmp_path}/long.parquet')) TO '{tmp_path}/out/{at}'" for at in range(9)
+    ]
+    with ThreadPoolExecutor(len(copies)) as pool:
+        list(pool.map(lambda sql: rows(cluster, sql), copies))
+    assert rows(cluster, f"SELECT count(note) FROM read_parquet('{tmp_path}/out')") == [(9 * 800_000,)]
+    assert_within_budgets(cluster)
+
+
+def test_an_upload_may_take_any_time_while_it_moves(cluster: Cluster, store: Store) -> None:
+    """One request of 4 MB takes 40 seconds, through a relay that passes 100 kB a second."""
+    host, port = store.url.removeprefix("http://").split(":")
+
+    def relay(source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            while piece := source.recv(10_000):
+                sink.sendall(piece)
+                time.sleep(len(piece) / 100_000)
+
+    class Slow(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with socket.create_connection((host, int(port))) as server:
+                threading.Thread(target=relay, args=(server, self.request), daemon=True).start()
+                relay(self.request, server)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Slow) as slow:
+        threading.Thread(target=slow.serve_forever, daemon=True).start()
+        variables = store.variables | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{slow.server_address[1]}"}
+        query = "SELECT repeat('x', 99) AS a FROM generate_series(1, 40000)"
+        shardline(cluster, "export", query, "s3://lake/slow.csv", **variables)
+        slow.shutdown()
+    assert store.client.head_object(Bucket="lake", Key="slow.csv")["ContentLength"] == 4_000_002
+
+
+def test_large_nodes_keep_every_row_and_its_order_on_all_cores(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    large, table = start_cluster("--memory", "1GiB", "--threads", "4"), numbered(0, 400_000)
+    pq.write_table(table, tmp_path / "in.parquet", row_group_size=50_000)
+    shardline(large, "load", "t", tmp_path / "in.parquet", "--create")
+    # The last block of an answer may be short enough to share a message with the one before it.
+    for count in [400_000, 8_200, 24_600]:
+        path = tmp_path / f"{count}.parquet"
+        shardline(large, "export", f"SELECT * FROM t WHERE id < {count}", path)
+        assert pq.read_table(path).sort_by("id").equals(table[:count])
+    query, expected = "SELECT * FROM t ORDER BY id", [tuple(row.values()) for row in table.to_pylist()]
+    assert rows(large, query) == expected
+    with psycopg.connect(large.dsn) as connection:
+        for form in ["text", "binary"]:
+            with connection.cursor().copy(f"COPY ({query}) TO STDOUT (FORMAT {form})") as copy:
+                copy.set_types(["int8", "text"])
+                assert list(copy.rows()) == expected
