@@ -73,18 +73,20 @@ async fn changes_are_the_differences_of_snapshots_through_flushes_compactions_sp
 }
 
 #[tokio::test]
-async fn a_row_that_was_deleted_from_a_shard_which_has_split_is_given_once() {
+async fn a_row_that_was_changed_in_a_shard_which_has_split_is_given_once() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT k FROM generate_series(1, 100000) k DISTRIBUTED BY (k)").await;
     client.run("CREATE BOOKMARK b").await;
-    client.run("DELETE FROM t WHERE k <= 100").await;
+    client.run("UPDATE t SET k = k WHERE k <= 100").await;
+    client.run("CREATE BOOKMARK c").await;
     let shards = "SELECT count(DISTINCT shard) FROM shardline.shards";
     let before = client.row(shards).await;
     cluster.launcher("add --nodes 8").await;
     balanced(&client, 9).await;
     assert_ne!(client.row(shards).await, before);
     assert_eq!(client.row("SELECT count(*), sum(k) FROM shardline.deleted_rows('t', 'b')").await, "100|5050");
+    assert_eq!(client.row("SELECT count(*), sum(k) FROM shardline.added_rows('t', 'b', 'c')").await, "100|5050");
 }
 
 #[tokio::test]

@@ -467,11 +467,13 @@ async fn a_check_fails_if_the_cluster_that_it_names_does_not_answer() {
     tool(&cluster, &["restore", "saved", "--check", "--dsn", ""]).await.unwrap();
 }
 
-/// The rows are a little more than a block, so the last two blocks end in one message.
 #[tokio::test]
 async fn a_backup_takes_every_block_that_a_message_completes() {
-    let cluster = Cluster::start(1).await;
-    let create = "CREATE TABLE t AS SELECT lpad(n::text, 1000) FROM generate_series(1, 265) n DISTRIBUTED REPLICATED";
-    cluster.connect(1).await.run(create).await;
+    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 2").await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE a (tx bigint, n bigint) DISTRIBUTED BY (n)").await;
+    for _ in 0..3 {
+        client.run("INSERT INTO a SELECT n, n % 1500 FROM generate_series(1, 9000) n").await;
+    }
     tool(&cluster, &["backup", "saved"]).await.unwrap();
 }
