@@ -12,6 +12,7 @@
 The leader reads two figures that it has anyway: its disk's longest recent wait, and the age of the last acknowledgment by a majority. Only if one is high does it time empty commits.
 It then asks each voter for its disk's wait and the time of its link to the next voter, which leaves the leader's own link out. The heir is the fastest.
 
-The first version began the survey after five slow commits, and gave it 3 seconds. It runs over the very link that is slow, and timed out. It now runs beside the last four commits, and has 5 seconds.
+The first version missed the slow link once other changes had shifted the simulation's timing. We guessed that the survey timed out on that link, and made it run beside the last four commits. That was not the cause.
+Raft refuses a write at once while the majority's last acknowledgment is old, and the leader had counted such a refusal as a prompt commit.
 
 **Test.** `sluggish::a_leader_that_is_slow_is_replaced` in the simulation.

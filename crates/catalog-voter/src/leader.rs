@@ -360,15 +360,13 @@ impl Voter {
         wanted
     }
 
-    /// For upkeep, which is simply tried again on a later tick if it fails.
-    pub(super) async fn propose(&self, command: Command) {
+    /// For upkeep, which is simply tried again on a later tick if it fails. Says whether it was committed.
+    pub(super) async fn propose(&self, command: Command) -> bool {
         let write = async {
             command.check_allowed_in(self.machine.applied().borrow().cluster_version)?;
             self.raft.client_write(Proposal { draw: self.draw, command }).await.map_err(Error::internal)
         };
-        if let Err(error) = write.await {
-            tracing::debug!("the catalog's upkeep must wait: {error}");
-        }
+        write.await.inspect_err(|error| tracing::debug!("the catalog's upkeep must wait: {error}")).is_ok()
     }
 }
 

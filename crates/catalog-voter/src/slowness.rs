@@ -55,7 +55,12 @@ impl Voter {
     /// Makes so many empty commits, and gives None as soon as one is prompt.
     async fn slow_commits(&self, count: usize) -> Option<()> {
         for _ in 0..count {
-            timeout(SLOW_COMMIT, self.propose(Command::Abort(Vec::new()))).await.err()?;
+            // Raft refuses at once while the majority's last acknowledgment is too old, which is no sign of speed.
+            let (_, committed) =
+                tokio::join!(sleep(SLOW_COMMIT), timeout(SLOW_COMMIT, self.propose(Command::Abort(Vec::new()))));
+            if committed == Ok(true) {
+                return None;
+            }
         }
         Some(())
     }
