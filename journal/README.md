@@ -230,3 +230,63 @@ One entry for each key decision: the problem, the options with their numbers, th
 **Builds and CI**
 - [1240](1240-a-short-loop.md) A short loop
 - [1241](1241-ci-side-by-side.md) CI runs its stages side by side
+
+**Stops, estimates and costs**
+- [1300](1300-stopping-a-stage-that-overruns.md) When to stop a stage that is over its estimates
+- [1301](1301-estimates.md) Estimates that were far off for a reason
+- [1302](1302-cpu-in-the-costs.md) Pricing the work on rows, and grouping where nothing moves
+- [1303](1303-trials-under-wrong-estimates.md) A top-N under wrong estimates, and the cost of planning it
+
+**Joins that are not quadratic, and rewrites**
+- [1320](1320-searched-joins.md) One mechanism for ranges, ORs and NOT IN
+- [1321](1321-as-of-lookups.md) As-of lookups as a permission to leave out matches
+- [1322](1322-rewrites-for-reports.md) Six rewrites for reports
+- [1323](1323-sliding-sums-of-floats.md) Sliding sums of floats
+
+**Small values and fast loops**
+- [1340](1340-the-cpu-of-a-row.md) The CPU of a row: the roofline, and where we ended
+- [1341](1341-numerics-as-integers.md) Numerics are integers until they overflow
+- [1342](1342-forms-from-the-scan-to-the-wire.md) Dictionaries and narrow decimals, from the scan to the wire
+- [1343](1343-groups-by-codes.md) Groups by codes, and cheaper sums
+- [1344](1344-vectors-chosen-at-run-time.md) Vector instructions chosen at run time, and one bit packer
+- [1345](1345-a-table-built-by-all-workers.md) A join's table is made by all workers
+
+**Cheap stages and shuffles**
+- [1360](1360-a-stage-in-two-messages.md) A stage in two messages and two wake-ups
+- [1361](1361-rows-that-travel-with-their-count.md) Rows that travel with their count
+- [1362](1362-arenas-and-huge-pages.md) Arenas and huge pages
+- [1363](1363-a-grid-or-fewer-receivers.md) A grid, relays, or fewer receivers
+- [1364](1364-workers-decode-side-by-side.md) Workers decode an exchange side by side
+
+**Small commits**
+- [1380](1380-a-small-commit-writes-no-file.md) A small commit writes no file
+- [1381](1381-where-inlined-rows-live.md) Where inlined rows live, and how scans read them
+- [1382](1382-the-log-of-commits.md) The log of commits, and bookmarks
+- [1383](1383-what-a-small-commit-costs.md) What a small commit costs without files
+- [1384](1384-planted-bugs-in-inlining.md) Do the tests of inlined rows find bugs?
+
+**Selective joins**
+- [1400](1400-point-plans.md) Point plans: a selective join is one stage, and fetches by key
+- [1401](1401-indexes-that-build-themselves.md) Finding rows by any key
+- [1402](1402-cluster-by.md) CLUSTER BY is an order that nobody trusts
+- [1403](1403-shared-snapshots-and-no-plan-cache.md) What a short statement need not do again
+
+**Files on all nodes**
+- [1420](1420-files-are-a-source-of-the-nodes.md) Files are a source of the nodes
+- [1421](1421-scans-of-files.md) Scans of files
+- [1422](1422-an-export-names-its-files-last.md) An export names its files last
+- [1423](1423-whole-columns-through-a-client.md) Whole columns through a client
+- [1424](1424-backups-on-all-nodes.md) Backups on all nodes
+- [1425](1425-files-within-a-small-node.md) Files within a small node
+
+**Arrays, JSON and one SQL engine**
+- [1440](1440-arrays-and-jsonb-as-ordered-bytes.md) Arrays and jsonb are bytes that sort as the values do
+- [1441](1441-functions-that-return-sets.md) One operator for all functions that return sets
+- [1442](1442-arrays-and-json-against-duckdb.md) Arrays, sets and JSON against DuckDB
+- [1443](1443-one-sql-engine.md) pg_catalog is answered by our own engine
+- [1444](1444-recursive-queries.md) Recursion is a loop of the planner, not an operator
+
+**Ordinary faults**
+- [1460](1460-a-node-that-is-behind.md) A node that returns is read only once it has caught up
+- [1461](1461-compaction-without-a-replica.md) Compaction while a replica is down or full
+- [1462](1462-a-slow-leader.md) A leader that is slow hands over

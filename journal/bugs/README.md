@@ -430,3 +430,11 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [1083](1083-four-unsafe-defaults.md) Any database name, others' statements, old options and the host's memory
 - [1102](1102-doubles-rounded-at-other-steps.md) Doubles were rounded at other steps than PostgreSQL's
 - [1201](1201-a-list-without-a-header.md) A list without a header lost a row, or was refused
+- [1385](1385-inlined-rows-ate-the-reserve.md) Inlined rows ate the disks' reserve
+- [1386](1386-two-blocks-in-one-message.md) A backup failed when one message completed two blocks
+- [1426](1426-a-file-s-fault-was-blamed-on-the-node.md) A file's fault was blamed on the node
+- [1427](1427-s3-requests-had-a-total-timeout.md) S3 requests had a total timeout
+- [1428](1428-blocks-that-shared-a-message.md) Blocks that shared a message
+- [1445](1445-a-type-that-grew.md) A type that grew by four bytes
+- [1463](1463-a-stand-in-that-the-commit-had-not-heard-of.md) A commit took a new stand-in for one that was dropped
+- [1464](1464-a-change-of-voters-that-the-witnesses-had-missed.md) A change of voters that the witnesses had missed
