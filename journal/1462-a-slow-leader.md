@@ -15,4 +15,9 @@ It then asks each voter for its disk's wait and the time of its link to the next
 The first version missed the slow link once other changes had shifted the simulation's timing. We guessed that the survey timed out on that link, and made it run beside the last four commits. That was not the cause.
 Raft refuses a write at once while the majority's last acknowledgment is old, and the leader had counted such a refusal as a prompt commit.
 
+Statements then still waited for the former leader as an owner, until the new judge had found it slow. So it tells its heir, which quarantines it.
+
+**Still open.** Of eight seeds with a slow disk, seven keep the promised 10 seconds. Of eight with a slow link, two do. In the other six the handover comes after 12 to 21 seconds.
+Probably the first survey fails while the transport changes to detours, and the leader then rests for five seconds. That is not confirmed.
+
 **Test.** `sluggish::a_leader_that_is_slow_is_replaced` in the simulation.

@@ -11,4 +11,4 @@ With a leader whose disk took 1.5 seconds for any work, they took up to 14, for 
 
 **Cost.** None.
 
-**Mended later,** by [1462](../1462-a-slow-leader.md).
+**Partly mended later,** by [1462](../1462-a-slow-leader.md).

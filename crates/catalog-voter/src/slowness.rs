@@ -5,12 +5,17 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use catalog_copy::{node::CatalogNode, protocol::Request};
+use catalog_copy::{
+    node::CatalogNode,
+    protocol::{Answer, Request},
+};
 use catalog_state::state::Command;
 use futures::{FutureExt, future::join_all};
-use health::{Monitor, Reading};
+use health::{Evidence, Monitor, Reading};
 use model::NodeId;
-use timeouts::{HAND_OVER_TIMEOUT, PROMISED_DELAY, RAFT_HEARTBEAT, SLOW_COMMIT, VITALS_WINDOW, timeout_in_ticks};
+use timeouts::{
+    HAND_OVER_TIMEOUT, NOTICE_EVERY, PROMISED_DELAY, RAFT_HEARTBEAT, SLOW_COMMIT, VITALS_WINDOW, timeout_in_ticks,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{verdicts::call, voter::Voter};
@@ -46,6 +51,7 @@ impl Voter {
             };
             if let Some(heir) = heir {
                 tracing::warn!(%heir, "this node is too slow to lead the catalog");
+                own_up(node, heir);
                 timeout_in_ticks(HAND_OVER_TIMEOUT, self.hand_over_to(heir)).await;
             }
             sleep(VITALS_WINDOW / 2).await;
@@ -82,6 +88,18 @@ impl Voter {
         let (voters, round_trips): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
         let own = Delays { disk: own_disk_delay(node), link: round_trips.into_iter().min()? };
         choose_heir(own, voters, self.raft.voter_ids().count())
+    }
+}
+
+/// Tells the heir that this node is slow, or statements would wait for it until the new judge had found that out again.
+/// The heir listens only once it leads, and an answer takes long, so the word is repeated without waiting for one.
+fn own_up(node: &CatalogNode, heir: NodeId) {
+    for turn in 0..timeouts::ticks(HAND_OVER_TIMEOUT, NOTICE_EVERY) {
+        let (transport, request) = (node.transport.clone(), Request::Evidence(vec![Evidence::Slow]));
+        memory::spawn(memory::TheNode, async move {
+            sleep(NOTICE_EVERY * turn as u32).await;
+            let _ = timeout(HAND_OVER_TIMEOUT, transport.call::<_, Answer>(heir, request.service(), &request)).await;
+        });
     }
 }
 

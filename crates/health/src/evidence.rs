@@ -26,4 +26,6 @@ pub enum Evidence {
     Stopping,
     /// The sender's replicas lack files that others have, so its scans would wait for them.
     Behind,
+    /// The sender has just given up the leadership, because its disk or its link is slow.
+    Slow,
 }

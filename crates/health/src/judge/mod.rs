@@ -77,6 +77,9 @@ impl Judge {
             }
             Evidence::Serving => self.notices.retain(|node, notice| (*node, &notice.0) != (from, &Verdict::Starting)),
             Evidence::Stopping => drop(self.notices.insert(from, (Verdict::Stopping, now + NOTICE_LASTS))),
+            Evidence::Slow => {
+                drop(self.notices.insert(from, (Verdict::Straggler, now + timeouts::STRAGGLER_QUARANTINE)))
+            }
             Evidence::Behind => drop(self.behind.insert(from, now + BEHIND_LASTS)),
         }
     }
