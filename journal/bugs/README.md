@@ -438,3 +438,6 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [1445](1445-a-type-that-grew.md) A type that grew by four bytes
 - [1463](1463-a-stand-in-that-the-commit-had-not-heard-of.md) A commit took a new stand-in for one that was dropped
 - [1464](1464-a-change-of-voters-that-the-witnesses-had-missed.md) A change of voters that the witnesses had missed
+- [1465](1465-a-removed-node-was-called-a-clone.md) A removed node was told that it had a clone
+- [1466](1466-a-test-that-waited-for-ever-on-a-refusal.md) A test of Flight waited for ever on a right refusal
+- [1480](1480-small-commits-and-lookups-checked.md) Small commits, lookups and stopped stages, checked against the promises

@@ -474,7 +474,8 @@ def write_without_a_commit(connection):
         try:
             return connection.cursor().execute("SELECT 1").fetchall()
         except Error as error:
-            return "25P02" in str(error)
+            # The second comes if the delayed call has begun a transaction before its reset arrived.
+            return "25P02" in str(error) or "cannot tell which transaction" in str(error)
 
     eventually(is_connected)
     with contextlib.suppress(Error):

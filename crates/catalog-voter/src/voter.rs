@@ -218,7 +218,7 @@ impl Voter {
             }
             Request::LatestIncarnation => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
-                Answer::done(&self.machine.read(move |state, _| Ok(state.incarnation(from))).await.ok()?)
+                Answer::of(self.machine.read(move |state, _| Ok(state.incarnation_to_pass(from))).await.ok()?)
             }
             Request::Contains(mark) => Answer::done(&self.leads_history_with(mark).await?),
             Request::CheckLeases { version, intent } => {

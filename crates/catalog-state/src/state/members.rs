@@ -57,11 +57,7 @@ impl State {
         profile: Profile,
     ) -> Result<(), Fault> {
         let mut draft = Draft::default();
-        let Some(old) = draft.member(&self.records, node) else {
-            let removed =
-                Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("node {node} was removed from the cluster"));
-            return Err(removed.with_hint("Start it with an empty directory to add it as a new node.").into());
-        };
+        let old = draft.member(&self.records, node).ok_or_else(|| removed(node))?;
         let state = match old.state {
             state @ (MemberState::Draining | MemberState::Drained) => state,
             MemberState::Superseded if rows.contains(&drain_key(node))? => MemberState::Draining,
@@ -101,6 +97,12 @@ impl State {
 
     pub fn incarnation(&self, node: NodeId) -> Incarnation {
         Draft::default().started(&self.records, node).map(|started| started.incarnation).unwrap_or_default()
+    }
+
+    /// What a starting process must pass. That of a removed member is forgotten, so its process is turned away instead.
+    pub fn incarnation_to_pass(&self, node: NodeId) -> Result<Incarnation> {
+        let is_removed = node.0 <= self.ledger.last_node && Draft::default().member(&self.records, node).is_none();
+        if is_removed { Err(removed(node)) } else { Ok(self.incarnation(node)) }
     }
 
     /// The member's state alone would not do, since a join at its address overwrites that with `Superseded`.
@@ -216,4 +218,9 @@ fn token_key(token: u128) -> Vec<u8> {
 
 pub(super) fn no_such_node(node: NodeId) -> Error {
     Error::new(SqlState::UNDEFINED_OBJECT, format!("node {node} is not a member of the cluster"))
+}
+
+fn removed(node: NodeId) -> Error {
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("node {node} was removed from the cluster"))
+        .with_hint("Start it with an empty directory to add it as a new node.")
 }
