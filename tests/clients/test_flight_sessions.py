@@ -467,15 +467,14 @@ class Proxy:
                     (node if sender is client else client).sendall(data)
 
 
-def write_without_a_commit(connection):
-    """Any of it may be refused."""
+def write_without_a_commit(connection, may_have_begun=False):
+    """Any of it may be refused. A delayed call `may_have_begun` a transaction before its reset arrived."""
 
     def is_connected():
         try:
             return connection.cursor().execute("SELECT 1").fetchall()
         except Error as error:
-            # The second comes if the delayed call has begun a transaction before its reset arrived.
-            return "25P02" in str(error) or "cannot tell which transaction" in str(error)
+            return "25P02" in str(error) or may_have_begun and "the reply that began the open transaction" in str(error)
 
     eventually(is_connected)
     with contextlib.suppress(Error):
@@ -493,7 +492,7 @@ def test_no_write_commits_by_itself_when_the_next_transaction_could_not_begin(cl
     with pytest.raises(Error):
         getattr(connection, end)()
     proxy.mend()
-    write_without_a_commit(connection)
+    write_without_a_commit(connection, may_have_begun=fault == "delay")
     assert ids() == []
 
 
