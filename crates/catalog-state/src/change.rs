@@ -121,6 +121,7 @@ pub enum Change {
         old: Option<Version>,
         new: Option<Version>,
     },
+    Derived(Box<crate::DerivedChange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

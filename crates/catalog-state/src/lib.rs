@@ -8,6 +8,7 @@
 //! Most of its tests are in `catalog-copy`, since they look at the state as a node that follows it would.
 
 pub mod change;
+mod derived;
 pub mod inlined;
 mod limits;
 mod location;
@@ -22,6 +23,7 @@ pub mod state;
 pub mod user;
 
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
+pub use derived::{Churn, DERIVED_SCHEMA, DerivedChange, Freshness};
 pub use inlined::{Deleted, Inlined, KeyHash, KeyRows, Page, Tally, Unflushed};
 pub use limits::Limits;
 pub use location::{LocationAlteration, LocationChange, no_such_location};

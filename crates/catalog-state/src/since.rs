@@ -76,6 +76,7 @@ impl Change {
             | Self::FollowRename(_)
             | Self::DropDependent { .. } => V2,
             Self::Location(_) | Self::Inline { .. } | Self::Flush { .. } | Self::Bookmark { .. } => V3,
+            Self::Derived(_) => V3,
         }
     }
 }

@@ -34,9 +34,14 @@ impl Catalog {
 
     /// Keeps a version that something else, such as a bookmark, has kept so far.
     pub async fn pin_earlier(&self, version: Version) -> Result<Pin> {
-        let pin = Pin::new(self.node.clone(), self.at(version).await?, Default::default());
+        let pin = self.hold_earlier(version).await?;
         self.node.client.ask::<()>(Request::Renew { oldest_pin: Some(version), intents: Vec::new() }).await?;
         self.check_leases(version, None).await.map(|()| pin)
+    }
+
+    /// As `pin_earlier`, without a call. If the version has been collected already, reading it fails later.
+    pub async fn hold_earlier(&self, version: Version) -> Result<Pin> {
+        Ok(Pin::new(self.node.clone(), self.at(version).await?, Default::default()))
     }
 
     /// The first page of the table's commits after one version and through another. The files of their vectors stay for

@@ -32,6 +32,7 @@ pub use catalog_state::{
     Shortfall, Size, Step, Tally, Task, TextDigest, Unflushed, User, UserChange, Verifier, Wanted, concurrent_update,
     no_such_user, wanted_copies,
 };
+pub use catalog_state::{Churn, DERIVED_SCHEMA, DerivedChange, Freshness};
 pub use config::{Config, Start};
 pub use holdings::{Intent, Pin};
 pub use ticket::Ticket;

@@ -29,6 +29,11 @@ impl Catalog {
         self.node.until_unfit(patience, needs).await
     }
 
+    /// The node that last answered as the leader.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.node.client.leader()
+    }
+
     /// For how long this node's calls have found no leader. A statement that is running renews its lease, and so calls.
     pub fn leaderless_for(&self) -> Duration {
         self.node.client.leaderless_for()

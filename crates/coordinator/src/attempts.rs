@@ -26,6 +26,10 @@ const PLAN_KEPT: Duration = Duration::from_millis(20);
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
         let _pins = if let Work::Query(query, _) = &work { self.pin_changes(query).await? } else { Vec::new() };
+        // Only a query is sure to be able to start again without them.
+        if !matches!(work, Work::Query(..)) {
+            self.derived.tables.clear();
+        }
         // A replica that is made while the statement waits for a shard has had nobody to get the files from.
         let latest = self.scope.node.catalog.latest();
         self.use_later_replicas(&latest, &self.scope.node.catalog.silent());
@@ -36,6 +40,8 @@ impl Run {
         loop {
             let is_retried_write = work.writes() && retries.failover.has_failed();
             retries.time_for_catalog = is_retried_write.then(|| clocks.time_for_catalog(&work, &retries));
+            let cost_before = self.totals.cost_seconds;
+            self.derived.used = None;
             let outcome = tokio::select! {
                 biased;
                 outcome = Box::pin(self.try_once(&work, &retries)) => outcome,
@@ -54,6 +60,9 @@ impl Run {
                         self.explanation
                             .insert(0, "Planned again: a point plan met too many rows, and was given up".into());
                     }
+                    if let Work::Query(query, _) = &work {
+                        self.tell_adviser(query, self.totals.cost_seconds - cost_before);
+                    }
                     return Ok(finished);
                 }
                 // It was preempted. That is no failure, so the time that it ran counts against nobody.
@@ -71,6 +80,7 @@ impl Run {
                     has_left_point_plan = true;
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
+                Err(Setback::Failed(error)) if self.gives_up_derived(&error) => {}
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;
                     if self.use_later_replicas(&latest, &[retries.avoided(), &[culprit]].concat()) {

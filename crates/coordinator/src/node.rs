@@ -7,12 +7,15 @@ use memory::{Account, Governor};
 use model::{Error, Result};
 use shards::Shards;
 
+use crate::Reuse;
+
 /// What all statements that one node coordinates have in common.
 pub struct Coordinator {
     pub catalog: Catalog,
     pub shards: Shards,
     pub executor: Executor,
     pub governor: Arc<Governor>,
+    pub reuse: Reuse,
     /// For what transactions keep until they commit.
     pub(crate) uncommitted: Account,
     pub(crate) uncommitted_statistics: Account,
@@ -23,7 +26,22 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(catalog: Catalog, shards: Shards, executor: Executor, governor: Arc<Governor>, workers: usize) -> Self {
         let (uncommitted, uncommitted_statistics) = (governor.account(), governor.account());
-        Self { catalog, shards, executor, governor, uncommitted, uncommitted_statistics, workers }
+        let reuse = Reuse::new(&governor.account());
+        Self { catalog, shards, executor, governor, reuse, uncommitted, uncommitted_statistics, workers }
+    }
+
+    /// For planning that is of no statement. It knows no table yet.
+    pub fn context(&self, assignment: Arc<model::Assignment>) -> planner::Context {
+        planner::Context {
+            assignment,
+            coordinator: self.catalog.me(),
+            replicated_from: None,
+            stats: Default::default(),
+            derived: Vec::new(),
+            settings: Default::default(),
+            memory_bytes: self.governor.account().share_bytes() as u64,
+            seed: 0,
+        }
     }
 
     /// Gives `work` up if this node has stopped in a way that no statement can avoid: in its CPU, its link, or its disk,

@@ -34,6 +34,7 @@ pub struct Run {
     pub(crate) account: Account,
     /// This node has failed an attempt, because it could not get a file that it lacks.
     pub(crate) lacks_files: bool,
+    pub(crate) derived: crate::reuse::Offered,
 }
 
 impl Run {
@@ -58,6 +59,7 @@ impl Run {
             id,
             account,
             lacks_files: false,
+            derived: Default::default(),
         }
     }
 
@@ -83,7 +85,7 @@ impl Run {
     }
 
     /// Makes the rows durable, or keeps them if they are few. Nobody sees them before the transaction commits.
-    pub(crate) async fn write(
+    pub async fn write(
         &mut self,
         query: Query,
         table: Arc<Table>,
@@ -179,7 +181,10 @@ impl Run {
     }
 
     async fn fetch_statistics(&mut self, query: &Query) {
-        self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables_read(query)).await
+        let mut tables = tables_read(query);
+        self.offer_derived(&tables);
+        tables.extend(self.derived.tables.iter().map(|derived| derived.table.id));
+        self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables).await
     }
 }
 

@@ -27,6 +27,19 @@ pub struct Scope {
 }
 
 impl Scope {
+    /// For work that no client has asked for.
+    pub fn of_upkeep(node: Arc<Coordinator>, user: &str, deadline: Instant) -> Self {
+        let (settings, canceller, tracker) = Default::default();
+        let (user, began, deadline) = (user.into(), Instant::now(), Some(deadline));
+        Self { node, user, settings, memory_kib: None, may_inline: true, canceller, began, deadline, tracker }
+    }
+
+    /// As `watched`, for planning that no answer needs. A bug in it is an error like any other.
+    pub fn watched_aside<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let caught = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.watched(work)));
+        caught.unwrap_or_else(|_| Err(Error::internal("the planner panicked")))
+    }
+
     /// Runs a statement until it ends, it is canceled, its deadline passes, or the node is unfit or has no memory for it.
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let mut client = self.canceller.watch(self.deadline);

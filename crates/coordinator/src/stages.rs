@@ -60,6 +60,7 @@ impl Run {
         avoided: &[NodeId],
     ) -> Result<Finished> {
         let Planned { mut planner, first_stage: mut next, tables, target } = planned;
+        let _pins = self.hold_derived(&mut planner).await?;
         // A load's first ticket is a short one, however many rows may follow.
         let class = if self.ticket.holds(Class::Short) && input.is_none() { Class::Short } else { Class::Heavy };
         let mut attempt = self.start_attempt(class, avoided, target.as_deref(), &tables)?;
@@ -99,6 +100,7 @@ impl Run {
     fn stage_ends(&mut self, measurements: &[Measurement], profile: &Profile, is_stopped: bool) {
         self.totals.nodes = self.totals.nodes.max(profile.nodes);
         self.totals.wire_bytes += profile.wire_bytes();
+        self.totals.cost_seconds += crate::reuse::cost_seconds(profile);
         self.totals.spilled_bytes += profile.spilled_bytes;
         self.scope
             .tracker
@@ -150,7 +152,7 @@ impl Run {
             replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && spares_disk),
             assignment,
             coordinator: me,
-            stats: tables_read(&query).into_iter().map(stats).collect::<HashMap<_, _>>(),
+            stats: tables_read(&query).into_iter().chain(self.derived.tables.iter().map(|it| it.table.id)).map(stats).collect::<HashMap<_, _>>(),
             settings: self.scope.settings,
             memory_bytes: self.account.share_bytes() as u64,
             seed: self.id.0,

@@ -34,6 +34,8 @@ pub struct Totals {
     /// The most that took part in one stage.
     pub nodes: usize,
     pub wire_bytes: u64,
+    /// In core-seconds: the CPU of its operators, and an allowance for its bytes and for the nodes that it woke.
+    pub cost_seconds: f64,
     pub spilled_bytes: u64,
 }
 

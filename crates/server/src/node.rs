@@ -123,6 +123,7 @@ impl Server {
         let http = http.transpose()?;
         let transport = Transport::bind(address, config.secret.clone())?;
         let (engine, governor) = assemble(config, transport).await?;
+        engine.start_deriving(&session_threads);
         if engine.authenticator().lets_nobody_in() {
             tracing::info!("nobody can log in until `shardline admin` has made the first user");
         }

@@ -38,6 +38,11 @@ impl Engine {
         })
     }
 
+    /// From now on the node takes part in choosing derived tables and in keeping them up.
+    pub fn start_deriving(&self, threads: &crate::SessionThreads) {
+        derived::start(self.coordinator.clone(), &self.system, &threads.0);
+    }
+
     pub fn authenticator(&self) -> &Authenticator {
         &self.authenticator
     }

@@ -71,7 +71,7 @@ const SETTINGS: &[Setting] = &[
         expected: "on or off",
         apply: |settings, value| {
             let mut is_on = true;
-            switch(&mut is_on, value).inspect(|_| settings.forbids_reuse = !is_on)
+            switch(&mut is_on, value).inspect(|_| (settings.forbids_reuse, settings.planner.reuse) = (!is_on, is_on))
         },
     },
     // Gives computed numerics a fixed scale, so that Arrow and Parquet get decimals and not text. No speed was

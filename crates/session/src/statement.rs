@@ -139,6 +139,7 @@ impl Request {
                 transaction.work.is_interactive = true;
                 Ok(Outcome::Done { tag: "COPY", rows: Some(rows?) })
             }
+            Statement::Derived(command) => Box::pin(derived::perform(run, &mut transaction.work, command)).await,
             // Anybody may cancel their own statements, and an administrator anybody's.
             Statement::CancelQuery(id) => engine
                 .system

@@ -92,6 +92,7 @@ pub enum Statement {
         id: Option<NodeId>,
     },
     CancelQuery(QueryId),
+    Derived(DerivedCommand),
     /// Unless it is dropped, it comes to name the snapshot of the transaction.
     Bookmark {
         name: String,
@@ -354,4 +355,21 @@ pub enum Parameters<'a> {
 
 impl Parameters<'_> {
     pub const NONE: Self = Self::Values(&[]);
+}
+
+#[derive(Clone, Debug)]
+pub enum DerivedCommand {
+    Create(Box<NewDerived>),
+    Refresh(String),
+    Drop { name: String, if_exists: bool },
+    Pause(bool),
+}
+
+/// Columns go by their positions among the query's outputs. What is not said is for the planner to choose.
+#[derive(Clone, Debug)]
+pub struct NewDerived {
+    pub name: String,
+    pub query: Query,
+    pub distribution: Option<model::Distribution>,
+    pub order: Vec<usize>,
 }

@@ -67,6 +67,9 @@ pub async fn bind(
                     let limit_bytes = share_bytes(nodes.len());
                     heard.transactions = peers.gather(&nodes, || Question::Transactions { limit_bytes }).await;
                 }
+                "derived" => {
+                    heard.savings = peers.gather(&Vec::from_iter(node.catalog.leader()), || Question::Savings).await
+                }
                 "memory" => heard.vitals = peers.gather(&nodes, || Question::Vitals).await,
                 "tables" if skew => heard.skews = skew::measure(peers, view).await,
                 "advice" => heard.advice = advice::advise(caller, viewer, peers, view, &nodes).await?,
@@ -202,7 +205,10 @@ impl Schema for Visible<'_> {
         if name.name == "locations" {
             return Some(crate::views::locations(&self.facts.view.snapshot, self.viewer));
         }
-        let table = self.facts.view_named(&name.name);
+        let table = match name.name.as_str() {
+            "derived" => Some(self.facts.derived(&self.caller.scope.node.reuse)),
+            other => self.facts.view_named(other),
+        };
         self.named.lock().extend(table.is_some().then(|| name.name.clone()));
         table
     }

@@ -29,4 +29,5 @@ pub use naming::with_node_names;
 pub use node::System;
 pub use open_transactions::{Listing, OpenTransactions};
 pub use tally::{BUCKET_SECONDS, Counts, Tally};
+pub use views::Savings;
 pub use vitals::Vitals;

@@ -4,10 +4,11 @@ use catalog::{Catalog, Replication, Snapshot};
 use memory::Governor;
 use model::{QueryId, Result};
 use scheduler::RequestLimiter;
+use tokio::sync::watch;
 use transport::{Service, Transport};
 
 use crate::{
-    History, OpenTransactions, Viewer, Vitals,
+    History, OpenTransactions, Savings, Viewer, Vitals,
     history::{coordinator_of, not_running},
     peers::{Peers, Question},
     replication::LatestReport,
@@ -18,6 +19,8 @@ use crate::{
 pub struct System {
     pub history: Arc<History>,
     pub transactions: Arc<OpenTransactions>,
+    /// The adviser keeps it current, on the catalog's leader.
+    pub savings: watch::Sender<Vec<Savings>>,
     pub(crate) peers: Peers,
     pub(crate) limiter: Arc<RequestLimiter>,
     catalog: Catalog,
@@ -33,13 +36,18 @@ impl System {
         limiter: Arc<RequestLimiter>,
     ) -> Self {
         let (history, transactions) = (History::new(catalog.me()), Arc::<OpenTransactions>::default());
-        serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor);
-        Self { history, transactions, peers: Peers(transport), limiter, catalog, replication: LatestReport::default() }
+        let savings = watch::Sender::default();
+        serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor, savings.subscribe());
+        Self { history, transactions, savings, peers: Peers(transport), limiter, catalog, replication: LatestReport::default() }
     }
 
     /// None unless this node leads the catalog, so that a cluster reports its figures once.
     pub async fn replication(&self) -> Option<Arc<Replication>> {
         self.replication.get(&self.catalog).await
+    }
+
+    pub fn transport(&self) -> &Transport {
+        &self.peers.0
     }
 
     /// Cancels a statement of any node.
@@ -55,6 +63,7 @@ fn serve(
     transactions: Arc<OpenTransactions>,
     catalog: Catalog,
     governor: Arc<Governor>,
+    savings: watch::Receiver<Vec<Savings>>,
 ) {
     transport.serve_calls(Service::History, move |_, question| {
         std::future::ready(match question {
@@ -63,6 +72,7 @@ fn serve(
                 Ok(model::encode(&history.fingerprints.latest(viewer, limit_bytes)))
             }
             Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
+            Question::Savings => Ok(model::encode(&*savings.borrow())),
             Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
             Question::Transactions { limit_bytes } => Ok(model::encode(&transactions.entries(&catalog, limit_bytes))),
             Question::Cancel { id, viewer } => history.cancel(id, viewer).map(|()| model::encode(&())),

@@ -26,6 +26,7 @@ pub enum Question {
     Vitals,
     Cancel { id: QueryId, viewer: Viewer },
     Transactions { limit_bytes: usize },
+    Savings,
 }
 
 /// Each node's part of what the answers may take.

@@ -77,10 +77,12 @@ pub enum Service {
     Relay,
     /// The calls by which a selective query fetches its rows.
     Fetch,
+    /// What nodes tell the adviser, and the jobs on derived tables that it gives them.
+    Derived,
 }
 
 impl Service {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Raft,
         Self::Catalog,
         Self::Join,
@@ -91,6 +93,7 @@ impl Service {
         Self::Tickets,
         Self::Relay,
         Self::Fetch,
+        Self::Derived,
     ];
 
     fn is_urgent(self) -> bool {

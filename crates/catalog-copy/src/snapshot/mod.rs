@@ -1,3 +1,4 @@
+mod derived;
 mod later_replicas;
 mod uncommitted;
 
@@ -137,7 +138,7 @@ impl Snapshot {
     }
 
     fn shows(&self, name: &FullName) -> bool {
-        !self.is_of_another_session(&name.schema) && !self.is_hidden(&ObjectKey::staged_relation(name))
+        name.schema != catalog_state::DERIVED_SCHEMA && !self.is_of_another_session(&name.schema) && !self.is_hidden(&ObjectKey::staged_relation(name))
     }
 
     fn shows_schema(&self, name: &str) -> bool {
@@ -187,7 +188,7 @@ impl Snapshot {
             .filter(|_| self.shows(name))
     }
 
-    /// It also finds the tables of stages and of other sessions, whose files need the same upkeep as any.
+    /// It also finds derived tables, and those of stages and of other sessions, whose files need the same upkeep as any.
     pub fn table_by_id(&self, id: TableId) -> Option<Arc<Table>> {
         self.read(|objects| objects.table(id))
     }

@@ -113,6 +113,13 @@ impl Snapshot {
                 self.uncommitted.entry(inlined.table).or_default().inlined.push(inlined.clone())
             }
             Change::SetStatistics { .. } | Change::PublishStage | Change::Flush { .. } => {}
+            // It gives the table no freshness, so no statement reads it before its commit.
+            Change::Derived(change) => {
+                if let catalog_state::DerivedChange::Create { table, .. } = &**change {
+                    self.overlay.create_table(table.clone());
+                    self.clear(table.id)?;
+                }
+            }
             Change::Location(change) => {
                 let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
                 let others = self.locations().iter().filter(|other| other.name != change.name());

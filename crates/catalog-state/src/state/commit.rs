@@ -9,7 +9,7 @@ use model::{
 };
 
 use super::{
-    Changes, Fault, counters, definitions,
+    Changes, Fault, counters, definitions, derived,
     draft::Draft,
     feed::too_old,
     inlined,
@@ -21,7 +21,7 @@ use super::{
     stages,
 };
 use crate::{
-    Change, Inlined, IntentId, Limits, Overlaps, Segment, SegmentId, TextDigest,
+    Change, Churn, Inlined, IntentId, Limits, Overlaps, Segment, SegmentId, TextDigest,
     change::{concurrent_update, conflict, dropped_meanwhile, table_dropped},
     quorum,
     records::{Records, Size},
@@ -200,9 +200,11 @@ impl<'base> Commit<'base> {
             }
             Change::Inline { inlined, checked } => self.inline(rows, inlined, checked)?,
             Change::Flush { table, after, through, tally } => {
-                inlined::flush(rows, &mut self.draft, table, (after, through), tally)?
+                inlined::flush(rows, &mut self.draft, table, (after, through), tally)?;
+                derived::count(rows, &mut self.draft.objects, table, tally.into())?
             }
             Change::Bookmark { name, old, new } => log::set_bookmark(rows, &mut self.draft.objects, name, old, new)?,
+            Change::Derived(change) => derived::apply(rows, &mut self.draft.objects, *change)?,
             Change::SetStatistics { table, statistics } => {
                 if self.objects(rows).table(table)?.is_some() {
                     self.draft.objects.put(ObjectKey::Statistics(table), Object::Statistics(statistics));
@@ -225,6 +227,7 @@ impl<'base> Commit<'base> {
         let table = self.table(rows, id)?;
         self.clear(rows, &table)?;
         self.draft.objects.drop_table(&table);
+        derived::forget(rows, &mut self.draft.objects, &table)?;
         Ok(())
     }
 
@@ -283,8 +286,12 @@ impl<'base> Commit<'base> {
         !self.has_passed && !self.is_upkeep && !self.cleared.contains(&table)
     }
 
+    fn is_logged(&self) -> bool {
+        !self.is_upkeep && self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V3)
+    }
+
     fn log(&mut self, table: TableId, note: impl FnOnce(&mut Logged)) {
-        if !self.is_upkeep && self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V3) {
+        if self.is_logged() {
             note(self.draft.logged.entry(table).or_default());
         }
     }
@@ -296,6 +303,10 @@ impl<'base> Commit<'base> {
         self.count(rows, &segment, 1)?;
         if segment.kind != SegmentKind::Deletions {
             self.log(segment.table, |logged| logged.write = Some(segment.id.intent.0));
+        }
+        if self.is_logged() {
+            let (added, deleted) = if segment.kind == SegmentKind::Deletions { (0, segment.rows) } else { (segment.rows, 0) };
+            derived::count(rows, &mut self.draft.objects, segment.table, Churn { added, deleted })?;
         }
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())

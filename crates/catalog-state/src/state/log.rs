@@ -141,10 +141,13 @@ fn key(table: TableId, version: Version) -> Vec<u8> {
 }
 
 impl State {
-    /// The versions that bookmarks name.
+    /// The versions that bookmarks name, and those through which derived tables are complete.
     pub fn bookmarks(&self, rows: &impl ReadRows) -> io::Result<Vec<Version>> {
         let version = |(_, object)| if let Object::Version(version) = object { Some(version) } else { None };
-        Overlay::default().over(rows, NEWEST).all(Kind::Bookmark).filter_map_ok(version).collect()
+        let unchanged = Overlay::default();
+        let objects = unchanged.over(rows, NEWEST);
+        let derived = objects.derived_tables()?.into_iter().map(|(_, freshness)| Ok(freshness.through));
+        objects.all(Kind::Bookmark).filter_map_ok(version).chain(derived).collect()
     }
 
     /// A page of the table's commits after one version, through another that the state must have reached.

@@ -6,6 +6,7 @@ pub mod builds;
 mod commit;
 mod counters;
 mod definitions;
+mod derived;
 mod draft;
 pub mod ended;
 mod fault;

@@ -38,6 +38,11 @@ pub enum ObjectKey {
     Counter(CounterId),
     Unflushed(TableId),
     Bookmark(String),
+    Churn(TableId),
+    /// These two are of derived tables.
+    Freshness(TableId),
+    Definition(TableId),
+    DerivingPaused,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +60,10 @@ pub enum Object {
     Count(u64),
     Unflushed(Unflushed),
     Version(Version),
+    Churn(crate::Churn),
+    Freshness(crate::Freshness),
+    Definition(Bytes),
+    Flag,
 }
 
 /// From this version on, the key has this object, or none.
@@ -77,6 +86,10 @@ pub enum Kind {
     Counter = 10,
     Unflushed = 16,
     Bookmark = 17,
+    Churn = 40,
+    Freshness = 41,
+    Definition = 42,
+    DerivingPaused = 43,
 }
 
 impl ObjectKey {
@@ -92,6 +105,10 @@ impl ObjectKey {
             Self::Table(id) => with_id(Kind::Table, id),
             Self::Size(id) => with_id(Kind::Size, id),
             Self::Unflushed(id) => with_id(Kind::Unflushed, id),
+            Self::Churn(id) => with_id(Kind::Churn, id),
+            Self::Freshness(id) => with_id(Kind::Freshness, id),
+            Self::Definition(id) => with_id(Kind::Definition, id),
+            Self::DerivingPaused => vec![Kind::DerivingPaused as u8],
             Self::Statistics(id) => with_id(Kind::Statistics, id),
             Self::View(name) => with_names(Kind::View, &[&name.schema, &name.name]),
             Self::Schema(name) => with_names(Kind::Schema, &[name]),

@@ -51,7 +51,9 @@ impl Usage {
     }
 
     fn count(&mut self, key: &ObjectKey, object: Option<&Object>, sign: i64) {
-        if let Some(object) = object {
+        // Derived tables are few, and must not take the room of a user's.
+        let is_derived = |object: &Object| matches!(object, Object::Table(it) if it.schema == crate::DERIVED_SCHEMA);
+        if let Some(object) = object.filter(|object| !is_derived(object)) {
             self.definitions += sign;
             self.bytes += sign * model::encoded_len(&(key, object)) as i64;
         }

@@ -9,7 +9,7 @@ use model::{NodeId, Replica, ShardId, TableId};
 use placement::REPLICAS;
 use serde::{Deserialize, Serialize};
 
-use super::{inventory::Inventory, manifests, rows::ReadRows};
+use super::{inventory::Inventory, manifests, objects::{NEWEST, Overlay}, rows::ReadRows};
 
 /// It lists only what falls short, so on a sound cluster it is empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Replication {
     pub incomplete: BTreeSet<(ShardId, NodeId)>,
     /// Shards with a segment that has fewer holders than it should, be they up or down. A stand-in counts only on an active node.
     pub short: BTreeSet<ShardId>,
+    /// Derived tables with a segment that no replica has. They are to be dropped, and no data is lost with them.
+    pub broken_derived: BTreeSet<TableId>,
 }
 
 /// Counts of one table's segments. Each segment is in at most one.
@@ -38,10 +40,16 @@ impl Inventory {
     pub fn replication(&self, rows: &impl ReadRows, down: &[NodeId]) -> io::Result<Replication> {
         let mut report = Replication::default();
         let has_its_disk = |replica: &&Replica| self.nodes_with_disks.contains(&replica.node);
+        let derived = BTreeMap::from_iter(Overlay::default().over(rows, NEWEST).derived_tables()?);
         for placed in &self.shards {
             let (shard, wanted) = (placed.shard.id, placed.shard.replicas.len().min(REPLICAS));
             for listing in manifests::present(rows, shard)? {
                 let segment = listing?.1.segment;
+                let is_derived = derived.contains_key(&segment.table);
+                if is_derived && !segment.holders.iter().any(|holder| has_its_disk(&holder)) {
+                    report.broken_derived.insert(segment.table);
+                    continue;
+                }
                 let lacking = placed.shard.replicas.iter().filter(|replica| !segment.holders.contains(replica));
                 report.incomplete.extend(lacking.map(|replica| (shard, replica.node)));
                 let holders = segment.holders.iter().filter(has_its_disk);
@@ -50,7 +58,7 @@ impl Inventory {
                     report.short.insert(shard);
                 }
                 let up = holders.clone().filter(|holder| !down.contains(&holder.node)).count();
-                if up >= wanted {
+                if up >= wanted || is_derived {
                     continue;
                 }
                 let shortfall = report.tables.entry(segment.table).or_default();

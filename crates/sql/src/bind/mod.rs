@@ -14,6 +14,7 @@ mod create_table;
 mod decimals;
 mod deferred;
 mod definition;
+mod derived;
 mod drop;
 mod expr;
 mod files;

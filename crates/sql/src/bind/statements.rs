@@ -69,6 +69,7 @@ impl Binder<'_> {
             }
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
+            Syntax::Derived(command) => self.derived_command(command).map(Statement::Derived),
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
             Syntax::Explain { analyze, statement } => {
@@ -79,7 +80,7 @@ impl Binder<'_> {
         }
     }
 
-    fn finish(&mut self, Rows { mut plan, outputs, order }: Rows) -> Result<(Query, Vec<String>)> {
+    pub(super) fn finish(&mut self, Rows { mut plan, outputs, order }: Rows) -> Result<(Query, Vec<String>)> {
         let (names, exprs) = outputs.into_iter().unzip();
         let output = self.compute(&mut plan, exprs)?;
         Ok((self.builder.finish(plan, output, order.shown_keys())?, names))

@@ -6,6 +6,7 @@ mod annotations;
 mod copy;
 mod cursors;
 mod depth;
+mod derived;
 mod dialect;
 mod escapes;
 mod files;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 
 pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
+pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 use itertools::Itertools;
 use model::{Error, NodeId, Result, Right, files::FileOptions};
@@ -174,6 +176,7 @@ impl Parsed {
     /// The least that its user must have. What a change of users takes depends on whose they are.
     pub fn right(&self) -> Right {
         match self.syntax() {
+            Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
             Syntax::User(_) => Right::Read,
             _ if self.writes() => Right::Write,
@@ -213,6 +216,7 @@ pub enum Syntax {
     CancelQuery(Box<ast::Expr>),
     Bookmark { name: String, is_dropped: bool, is_lenient: bool },
     Analyze(Vec<Name>),
+    Derived(DerivedSyntax),
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),
     User(UserCommand),

@@ -70,6 +70,8 @@ impl Reader<'_> {
             Ok(Syntax::User(command))
         } else if let Some(command) = self.location_command()? {
             Ok(Syntax::Location(command))
+        } else if let Some(command) = self.derived_command()? {
+            Ok(Syntax::Derived(command))
         } else if self.eat("insert") {
             self.insert()
         } else if self.eat("copy") {

@@ -23,6 +23,7 @@ pub struct Heard {
     pub queries: Vec<Entry>,
     pub skews: BTreeMap<TableId, Skew>,
     pub advice: Vec<Advice>,
+    pub savings: Vec<super::Savings>,
 }
 
 impl Facts<'_> {

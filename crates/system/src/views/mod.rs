@@ -3,11 +3,13 @@
 mod activity;
 mod cluster;
 mod definitions;
+mod derived;
 mod facts;
 mod locations;
 
 pub use activity::Reads;
 pub use definitions::objects;
+pub use derived::Savings;
 pub use facts::{Facts, Heard};
 pub use locations::locations;
 use sql::SystemTable;

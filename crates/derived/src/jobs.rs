@@ -1,0 +1,182 @@
+//! Building, refreshing and dropping, each as statements of an ordinary transaction.
+//!
+//! Rows and the version through which they are complete are committed together. So a job that fails, dies or loses a race
+//! leaves nothing but files for the sweep.
+
+use std::sync::Arc;
+
+use catalog::{Change, DERIVED_SCHEMA, DerivedChange, Snapshot};
+use coordinator::{Derivation, Run, Transaction};
+use model::{
+    Error, FullName, Result, SqlState, Table, TableId,
+    derived::{Available, Definition},
+    logical::Query,
+};
+use serde::{Deserialize, Serialize};
+
+/// Once one in this many of the base tables' rows has changed, the difference costs more than building anew.
+const REBUILD_ONE_IN: u64 = 3;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Job {
+    Build { name: String, derivation: Derivation, limit: Limit },
+    /// A rollup that then has more rows than `most_rows` is consolidated.
+    Refresh { table: TableId, most_rows: u64 },
+    /// Moves on the versions of those whose base tables have not changed, so that they hold back no collection.
+    Advance(Vec<TableId>),
+    Drop(TableId),
+}
+
+/// A build that turns out larger is abandoned, with 54000.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Limit {
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Done {
+    pub seconds: f64,
+    /// If it has written a table whole, that and its rows.
+    pub whole: Option<(TableId, u64)>,
+}
+
+impl Job {
+    pub async fn run(self, run: &mut Run, transaction: &mut Transaction) -> Result<Done> {
+        if transaction.is_staged() {
+            return Err(Error::unsupported("a derived table in a staged transaction"));
+        }
+        run.scope.settings.reuse = false;
+        let mut work = Work { run, transaction, whole: None };
+        match self {
+            Self::Build { name, derivation, limit } => work.build(&name, &derivation, limit).await?,
+            Self::Refresh { table, most_rows } => work.refresh(table, most_rows).await?,
+            Self::Advance(tables) => {
+                for table in tables {
+                    if let Some(it) = work.available(table).ok().filter(|it| it.lag.changed.is_empty()) {
+                        work.advance(&it);
+                    }
+                }
+            }
+            Self::Drop(table) => work.transaction.change(Change::DropTable(table)),
+        }
+        Ok(Done { seconds: work.run.totals.cost_seconds, whole: work.whole })
+    }
+
+    /// As `shardline.queries` shows it.
+    pub fn text(&self, snapshot: &Snapshot) -> String {
+        let name = |&id: &TableId| snapshot.table_by_id(id).map_or_else(|| id.to_string(), |it| it.name.clone());
+        match self {
+            Self::Build { name, .. } => format!("CREATE DERIVED TABLE {name}"),
+            Self::Refresh { table, .. } => format!("REFRESH DERIVED TABLE {}", name(table)),
+            Self::Advance(all) => format!("REFRESH DERIVED TABLE {}", Vec::from_iter(all.iter().map(name)).join(", ")),
+            Self::Drop(table) => format!("DROP DERIVED TABLE {}", name(table)),
+        }
+    }
+}
+
+struct Work<'a> {
+    run: &'a mut Run,
+    transaction: &'a mut Transaction,
+    whole: Option<(TableId, u64)>,
+}
+
+impl Work<'_> {
+    async fn build(&mut self, name: &str, derivation: &Derivation, limit: Limit) -> Result<()> {
+        let (snapshot, definition) = (self.run.view.snapshot.clone(), &derivation.definition);
+        if snapshot.derived_named(name).is_some() {
+            return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("derived table \"{name}\" already exists")));
+        }
+        let freshness = snapshot.freshness_over(definition.bases());
+        let bases = bases(&snapshot, definition).filter(|_| snapshot.churn_since(&freshness).is_some());
+        let bases = bases.ok_or_else(unfit_bases)?;
+        let id = self.run.scope.node.catalog.reserve_table_id().await?;
+        let table = Arc::new(definition.table(id, FullName::new(DERIVED_SCHEMA, name)));
+        self.change(DerivedChange::Create { table: table.clone(), definition: derivation.stored(&snapshot), freshness });
+        self.look_again().await?;
+        self.append(&table, planner::derived::build(definition, &bases, &table)).await?;
+        let size = self.look_again().await?.size(id);
+        if size.stored_rows > limit.rows || size.bytes > limit.bytes {
+            let message = format!("the derived table is too large, with {} rows", size.stored_rows);
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.whole = Some((id, size.stored_rows));
+        Ok(())
+    }
+
+    async fn refresh(&mut self, id: TableId, most_rows: u64) -> Result<()> {
+        let (snapshot, available) = (self.run.view.snapshot.clone(), self.available(id)?);
+        let Available { definition, table, lag } = &available;
+        let bases = bases(&snapshot, definition).ok_or_else(unfit_bases)?;
+        let changed_rows: u64 = lag.changed.iter().map(|changed| changed.rows()).sum();
+        let is_small = changed_rows * REBUILD_ONE_IN <= bases.iter().map(|base| snapshot.rows(base.id)).sum();
+        let mut is_complete = changed_rows == 0;
+        if !is_complete
+            && is_small
+            && let Some(difference) = planner::derived::upkeep(definition, &bases, table, lag)
+        {
+            is_complete = match self.append(table, difference).await {
+                Ok(()) => true,
+                Err(error) if is_passing(&error) => return Err(error),
+                // The earlier version may have been collected, or rows of two versions may raise an error together.
+                Err(_) => false,
+            };
+        }
+        if !is_complete {
+            self.replace(table, planner::derived::build(definition, &bases, table)).await?;
+        } else if !definition.is_copy() && self.look_again().await?.rows(id) > most_rows {
+            self.replace(table, planner::derived::consolidate(definition, table)).await?;
+        }
+        self.advance(&available);
+        Ok(())
+    }
+
+    fn available(&self, id: TableId) -> Result<Available> {
+        let (reuse, snapshot) = (&self.run.scope.node.reuse, &self.run.view.snapshot);
+        snapshot.freshness(id).and_then(|freshness| reuse.available(snapshot, id, &freshness)).ok_or_else(unfit_bases)
+    }
+
+    fn advance(&mut self, Available { definition, table, lag }: &Available) {
+        let to = self.run.view.snapshot.freshness_over(definition.bases());
+        self.change(DerivedChange::Advance { table: table.id, from: lag.after, to });
+    }
+
+    async fn append(&mut self, table: &Arc<Table>, query: Query) -> Result<()> {
+        let written = Box::pin(self.run.write(query, table.clone(), None)).await?;
+        self.transaction.add_rows(&self.run.scope.node, table.clone(), written).map(drop)
+    }
+
+    async fn replace(&mut self, table: &Arc<Table>, query: Query) -> Result<()> {
+        let written = Box::pin(self.run.write(query, table.clone(), None)).await?;
+        self.transaction.change(Change::Truncate(table.id));
+        self.whole = Some((table.id, self.transaction.add_rows(&self.run.scope.node, table.clone(), written)?));
+        Ok(())
+    }
+
+    fn change(&mut self, change: DerivedChange) {
+        self.transaction.change(Change::Derived(Box::new(change)));
+    }
+
+    /// Lets the next plan see what the transaction has done so far.
+    async fn look_again(&mut self) -> Result<&Snapshot> {
+        self.run.view = self.transaction.peek(&self.run.scope.node).await?;
+        Ok(&self.run.view.snapshot)
+    }
+}
+
+/// None unless all are there for everybody to see, with the columns that the definition reads.
+pub fn bases(snapshot: &Snapshot, definition: &Definition) -> Option<Vec<Arc<Table>>> {
+    let is_permanent = |table: &Arc<Table>| !model::temporary::is_temporary(&table.schema);
+    let base = |id| snapshot.table(&snapshot.table_by_id(id)?.full_name()).filter(is_permanent);
+    definition.bases().into_iter().map(base).collect::<Option<_>>().filter(|_| definition.fits(base))
+}
+
+/// Whether the error says nothing about the job, which may well succeed later.
+pub fn is_passing(error: &Error) -> bool {
+    [SqlState::NODE_UNAVAILABLE, SqlState::SERIALIZATION_FAILURE, SqlState::COMPLETION_UNKNOWN].contains(&error.state)
+}
+
+fn unfit_bases() -> Error {
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the derived table cannot be computed from these base tables")
+        .with_detail("One is temporary, has been altered or emptied, or has been written to by this transaction.")
+}

@@ -1,0 +1,248 @@
+//! The adviser's I/O, on the catalog's leader: it reads the catalog and the nodes' notes, and sends out jobs.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+
+use catalog::{MemberState, Snapshot};
+use coordinator::{Derivation, Notes, Scope};
+use memory::{Tasks, TheNode};
+use model::{
+    ClusterVersion, Result, TableId,
+    derived::{Available, Demand},
+    interrupt,
+};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    jobs::{Done, Job, Limit, is_passing},
+    ledger::{Conditions, Ledger, Seen, State},
+    node::Node,
+    review::{Proposed, Review, review},
+    shapes::Shapes,
+};
+
+/// The rest between rounds while there are derived tables or jobs, and otherwise.
+const BUSY_REST: Duration = Duration::from_millis(100);
+const IDLE_REST: Duration = Duration::from_secs(1);
+
+/// Jobs at a time, and the builds among them. So a refresh never waits for a build.
+const MOST_JOBS: usize = 6;
+const MOST_BUILDS: usize = 2;
+
+/// The adviser's tables take at most one byte for so many of the users' tables.
+const ROOM_ONE_IN: u64 = 2;
+
+/// Adding up the sizes of all tables takes a read for each.
+const MEASURE_EVERY: Duration = Duration::from_secs(10);
+
+/// A voter reads all listings to find lost files. They hold up a drain, and otherwise only wait for their next reader.
+const INSPECT_EVERY: Duration = Duration::from_secs(120);
+const INSPECT_EVERY_WHILE_NODES_LEAVE: Duration = Duration::from_secs(5);
+
+const LONGEST_REVIEW: Duration = Duration::from_secs(10);
+
+struct Keeper {
+    node: Arc<Node>,
+    began: Instant,
+    shapes: Shapes<Demand>,
+    ledger: Ledger,
+    jobs: Tasks<(Job, Purpose, Result<Done>)>,
+    /// The estimated bytes of the tables that are being built, by their shapes.
+    building: BTreeMap<u64, u64>,
+    /// The latest that it has looked at, and the derived tables in that.
+    snapshot: Arc<Snapshot>,
+    seen: Vec<Seen>,
+    available: Vec<Available>,
+    is_paused: bool,
+    base_bytes: Option<(u64, Instant)>,
+    inspected: Instant,
+}
+
+enum Purpose {
+    Build { shape: u64, digest: u64 },
+    Upkeep(Vec<TableId>),
+}
+
+pub async fn keep_when_leading(node: Arc<Node>, mut unread: mpsc::Receiver<Notes>) -> Infallible {
+    let mut keeper: Option<Keeper> = None;
+    loop {
+        let is_busy = keeper.as_ref().is_some_and(|it| !it.seen.is_empty() || !it.jobs.is_empty());
+        let mut rest = std::pin::pin!(sleep(if is_busy { BUSY_REST } else { IDLE_REST }));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut rest => break,
+                Some(notes) = unread.recv() => _ = keeper.as_mut().map(|keeper| keeper.hear(notes)),
+            }
+        }
+        if !node.coordinator.catalog.is_leader() {
+            keeper.take().inspect(|_| drop(node.savings.send_replace(Vec::new())));
+        } else if let Err(error) = keeper.get_or_insert_with(|| Keeper::new(node.clone())).round().await {
+            tracing::debug!(%error, "the upkeep of derived tables is put off");
+        }
+    }
+}
+
+impl Keeper {
+    fn new(node: Arc<Node>) -> Self {
+        let (shapes, ledger, jobs, building, snapshot, seen, available, is_paused, base_bytes) = Default::default();
+        let (began, inspected) = (Instant::now(), Instant::now());
+        Self { node, began, shapes, ledger, jobs, building, snapshot, seen, available, is_paused, base_bytes, inspected }
+    }
+
+    fn hear(&mut self, Notes { demands, uses, broken }: Notes) {
+        for (demand, seconds) in demands {
+            let (shape, share) = (demand.shape(), demand.share);
+            self.ledger.wanted_for(shape);
+            self.shapes.hear(self.began.elapsed(), shape, demand, seconds, share);
+        }
+        uses.into_iter().for_each(|used| self.ledger.used(used));
+        broken.into_iter().for_each(|table| self.ledger.doom(table));
+    }
+
+    async fn round(&mut self) -> Result<()> {
+        // A job ends only once this node's catalog shows its commit, so the look that follows sees what these have done.
+        let ended = Vec::from_iter(std::iter::from_fn(|| self.jobs.try_join_next()).flatten());
+        let looked = interrupt::caught(|| self.look());
+        ended.into_iter().for_each(|(job, purpose, outcome)| self.ended(&job, purpose, &outcome));
+        looked?;
+        self.node.savings.send_replace(self.ledger.savings());
+        if self.seen.is_empty() && self.shapes.due().is_none() || self.snapshot.cluster_version() < ClusterVersion::V3 {
+            return Ok(());
+        }
+        let conditions = Conditions { is_paused: self.is_paused, room_bytes: interrupt::caught(|| self.room_bytes())? };
+        while self.jobs.len() < MOST_JOBS
+            && let Some((job, tables)) = self.ledger.next_job(self.began.elapsed(), conditions)
+        {
+            self.send(job, Purpose::Upkeep(tables));
+        }
+        if !self.is_paused && self.jobs.len() < MOST_JOBS && self.building.len() < MOST_BUILDS {
+            self.consider_building(conditions.room_bytes.saturating_sub(self.building.values().sum())).await?;
+        }
+        self.inspect_files().await
+    }
+
+    fn look(&mut self) {
+        let (reuse, latest) = (&self.node.coordinator.reuse, self.node.coordinator.catalog.latest());
+        if latest.version() != self.snapshot.version() {
+            let (mut seen, mut available) = (Vec::new(), Vec::new());
+            for (table, freshness) in latest.derived_tables() {
+                let usable = reuse.available(&latest, table, &freshness);
+                let state = match &usable {
+                    None => State::Ended,
+                    Some(it) if !it.lag.changed.is_empty() => State::Stale,
+                    // The commit that moves it on is itself a version.
+                    Some(_) if freshness.through.0 + 1 < latest.version().0 => State::Behind,
+                    Some(_) => State::Fresh,
+                };
+                let reason = reuse.derivation(&latest, table).and_then(|(derivation, _)| derivation.reason);
+                seen.push(Seen { table, reason, state, rows: latest.rows(table), bytes: latest.bytes(table) });
+                available.extend(usable);
+            }
+            self.is_paused = latest.is_deriving_paused();
+            (self.snapshot, self.seen, self.available) = (latest, seen, available);
+        }
+        for shape in self.ledger.see(self.began.elapsed(), &self.seen) {
+            self.shapes.raise_price(shape);
+        }
+    }
+
+    fn room_bytes(&mut self) -> u64 {
+        let snapshot = &self.snapshot;
+        self.base_bytes.take_if(|(_, measured)| measured.elapsed() >= MEASURE_EVERY);
+        let (base_bytes, _) = *self.base_bytes.get_or_insert_with(|| {
+            let bases = snapshot.loaded_tables().filter(|&id| self.seen.iter().all(|seen| seen.table != id));
+            (bases.map(|table| snapshot.bytes(table)).sum(), Instant::now())
+        });
+        let is_full = snapshot.members().iter().any(|member| member.is_full && member.state == MemberState::Active);
+        if is_full { 0 } else { base_bytes / ROOM_ONE_IN }
+    }
+
+    async fn consider_building(&mut self, room_bytes: u64) -> Result<()> {
+        let Some((shape, samples)) = self.shapes.due() else { return Ok(()) };
+        let node = &self.node.coordinator;
+        node.shards.fetch_statistics(&self.snapshot, samples[0].definition.bases()).await;
+        let scope = Scope::of_upkeep(node.clone(), "", Instant::now() + LONGEST_REVIEW);
+        let reviewed = scope.watched_aside(|| review(node, &self.snapshot, &self.available, samples));
+        let mut options = match reviewed.inspect_err(|_| self.shapes.put_off(shape))? {
+            Review::Options(options) => options,
+            Review::ServedBy(table) => {
+                self.ledger.wanted(table);
+                self.shapes.served(shape);
+                return Ok(());
+            }
+        };
+        options.retain(|option| option.bytes <= room_bytes);
+        let candidates = Vec::from_iter(options.iter().map(|option| option.candidate));
+        let Some((chosen, reason)) = self.shapes.choose(shape, &candidates) else { return Ok(()) };
+        let Proposed { candidate, definition, bytes, most_rows } = options.swap_remove(chosen);
+        if !self.ledger.make_room(room_bytes, bytes, reason.build_seconds) {
+            self.shapes.put_off(shape);
+            return Ok(());
+        }
+        self.shapes.building(shape);
+        self.building.insert(shape, bytes);
+        // Two leaders give one definition the same name, so only one of them builds it.
+        let (digest, limit) = (candidate.digest, Limit { rows: most_rows, bytes: room_bytes });
+        let name = format!("{}_{:08x}", if definition.is_copy() { "copy" } else { "rollup" }, digest >> 32);
+        let derivation = Derivation { definition: Arc::new(definition), reason: Some(reason) };
+        self.send(Job::Build { name, derivation, limit }, Purpose::Build { shape, digest });
+        Ok(())
+    }
+
+    fn send(&mut self, job: Job, purpose: Purpose) {
+        let node = self.node.clone();
+        let choice = match &purpose {
+            Purpose::Build { digest, .. } => *digest as usize,
+            Purpose::Upkeep(tables) => tables[0].0 as usize,
+        };
+        self.jobs.spawn(TheNode, async move {
+            let catalog = &node.coordinator.catalog;
+            let work = async {
+                let worker = catalog.pin().await.map(|pin| {
+                    let active = pin.snapshot().members().iter().filter(|it| it.state == MemberState::Active);
+                    let is_well = |node: &_| !pin.down().contains(node) && !pin.slow().contains(node);
+                    let well = Vec::from_iter(active.map(|member| member.id).filter(is_well));
+                    if well.is_empty() { catalog.me() } else { well[choice % well.len()] }
+                })?;
+                let done = node.run_on(worker, job.clone()).await?;
+                catalog.pin().await.map(|_| done)
+            };
+            let outcome = work.await;
+            (job, purpose, outcome)
+        });
+    }
+
+    fn ended(&mut self, job: &Job, purpose: Purpose, outcome: &Result<Done>) {
+        if let Err(error) = outcome {
+            tracing::info!(%error, "a job on a derived table failed");
+        }
+        match purpose {
+            Purpose::Upkeep(tables) => {
+                tables.into_iter().for_each(|table| self.ledger.done(self.began.elapsed(), job, table, outcome))
+            }
+            Purpose::Build { shape, digest } => {
+                self.building.remove(&shape);
+                self.shapes.served(shape);
+                match outcome {
+                    Ok(Done { seconds, whole: Some((table, _)) }) => self.ledger.built(*table, shape, *seconds),
+                    Err(error) if !is_passing(error) => self.shapes.refuse(shape, digest),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    async fn inspect_files(&mut self) -> Result<()> {
+        let do_nodes_leave = self.snapshot.members().iter().any(|member| member.state != MemberState::Active);
+        let every = if do_nodes_leave { INSPECT_EVERY_WHILE_NODES_LEAVE } else { INSPECT_EVERY };
+        if !self.seen.is_empty() && self.inspected.elapsed() >= every {
+            self.inspected = Instant::now();
+            let report = self.node.coordinator.catalog.replication(&[]).await?;
+            report.broken_derived.into_iter().for_each(|table| self.ledger.doom(table));
+        }
+        Ok(())
+    }
+}

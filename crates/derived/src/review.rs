@@ -1,0 +1,85 @@
+//! What the planner would build for a shape of query, and whether a table that exists does as well.
+
+use std::sync::Arc;
+
+use catalog::Snapshot;
+use coordinator::Coordinator;
+use model::{
+    Assignment, Result, TableId,
+    derived::{Available, Definition, Demand},
+};
+use planner::Context;
+
+use crate::shapes::Candidate;
+
+/// A guess at what building costs, in core-seconds: for each row of the base tables, and each byte that is stored.
+const ROW_SECONDS: f64 = 50e-9;
+const BYTE_SECONDS: f64 = 50e-9;
+
+/// A table that covers a shape makes another needless, unless that would be so many times smaller.
+const SMALLER_TIMES: u64 = 16;
+
+/// A table of so few rows is read in no time.
+const FEW_ROWS: u64 = 1 << 16;
+
+/// A build is abandoned if it has so many times its estimated rows, and is no small share of its base tables either.
+const OVER_ESTIMATE_TIMES: u64 = 4;
+const SMALL_ONE_IN: u64 = 20;
+
+pub enum Review {
+    ServedBy(TableId),
+    /// The best comes first.
+    Options(Vec<Proposed>),
+}
+
+pub struct Proposed {
+    pub candidate: Candidate,
+    pub definition: Definition,
+    pub bytes: u64,
+    pub most_rows: u64,
+}
+
+/// `samples` are of one shape. Their tables' statistics must have been fetched.
+pub fn review(node: &Coordinator, snapshot: &Snapshot, existing: &[Available], samples: &[Demand]) -> Result<Review> {
+    let are_current = samples.iter().all(|sample| sample.definition.fits(|id| snapshot.table_by_id(id)));
+    let Some(bases) = crate::jobs::bases(snapshot, &samples[0].definition).filter(|_| are_current) else {
+        return Ok(Review::Options(Vec::new()));
+    };
+    let context = Context {
+        stats: bases.iter().map(|base| (base.id, node.shards.table_stats(snapshot, base.id))).collect(),
+        ..node.context(Arc::new(Assignment::new(snapshot.shard_map(), &[])?))
+    };
+    let mut options = Vec::new();
+    for proposal in planner::derived::propose(samples, &bases, &context) {
+        let (definition, rows, bytes) = (proposal.definition, proposal.rows as u64, proposal.bytes as u64);
+        let does_as_well = |it: &&Available| {
+            let is_alike = match definition.is_copy() {
+                true => !it.definition.is_copy() || arrangement(&it.definition) == arrangement(&definition),
+                false => snapshot.rows(it.table.id) <= (SMALLER_TIMES * rows).max(FEW_ROWS),
+            };
+            let is_within = it.definition.bases().iter().all(|id| bases.iter().any(|base| base.id == *id));
+            let covers = |sample| planner::derived::covers(&it.definition, sample, &bases);
+            *it.definition == definition || is_alike && is_within && samples.iter().all(covers)
+        };
+        match existing.iter().find(does_as_well) {
+            Some(table) if options.is_empty() => return Ok(Review::ServedBy(table.table.id)),
+            Some(_) => break,
+            None => {}
+        }
+        let base_rows: u64 = definition.relations.iter().map(|relation| snapshot.rows(relation.table)).sum();
+        let candidate = Candidate {
+            digest: xxhash_rust::xxh3::xxh3_64(&model::encode(&definition)),
+            saved_share: proposal.saved_share,
+            build_seconds: base_rows as f64 * ROW_SECONDS + bytes as f64 * BYTE_SECONDS,
+        };
+        let most_rows = (OVER_ESTIMATE_TIMES * rows).max(base_rows / SMALL_ONE_IN);
+        options.push(Proposed { candidate, definition, bytes, most_rows });
+    }
+    Ok(Review::Options(options))
+}
+
+/// What a copy is distributed and sorted by, which is all that it gains.
+fn arrangement(definition: &Definition) -> [Vec<&model::Expr>; 2] {
+    let key = if let model::derived::Layout::Hashed(key) = &definition.layout { &key[..] } else { &[] };
+    [key, &definition.order].map(|positions| positions.iter().map(|&at| &definition.keys[at]).collect())
+}

@@ -1,0 +1,198 @@
+//! Which recurring queries have paid for a derived table. It knows no clock and does no I/O.
+//!
+//! This is the ski rental rule: build once the savings that were forgone equal the price of building. Whatever comes next,
+//! that costs at most twice the best choice in hindsight. All costs are in core-seconds.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use coordinator::{LEAST_COST_SECONDS, Reason};
+
+/// The shape that was seen longest ago makes room for a new one.
+const MOST_SHAPES: usize = 128;
+
+/// The latest statements of a shape show which of its literals vary. With fewer, some would agree by chance.
+const LEAST_SAMPLES: usize = 4;
+const MOST_SAMPLES: usize = 6;
+
+/// Without it, a query that is cheap and rare would pay for a table in the end, and never for its upkeep.
+const HALF_LIFE: Duration = Duration::from_secs(3600);
+
+/// The price of the smallest table: its files, its commits, and its place in every statement's planning.
+pub const LEAST_BUILD_SECONDS: f64 = 2.0;
+
+/// Each table that fails or does not pay multiplies the price of the shape's next by this.
+const SETBACK_TIMES: f64 = 4.0;
+
+const MOST_REFUSED: usize = 8;
+
+/// `Sample` is what a statement asked for.
+pub struct Shapes<Sample>(BTreeMap<u64, Shape<Sample>>);
+
+struct Shape<Sample> {
+    samples: Vec<Sample>,
+    seen: Duration,
+    /// These three are since it last had a table.
+    statements: u64,
+    spent_seconds: f64,
+    /// What a perfect table would have saved, fading with its age.
+    forgone_seconds: f64,
+    review_at_seconds: f64,
+    price_times: f64,
+    /// Definitions that could not be built.
+    refused: Vec<u64>,
+    is_building: bool,
+}
+
+/// A table that would serve a shape.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub digest: u64,
+    pub saved_share: f64,
+    pub build_seconds: f64,
+}
+
+impl<Sample> Default for Shapes<Sample> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Sample> Shapes<Sample> {
+    /// The statement cost `seconds`, of which `share` went to what the sample describes.
+    pub fn hear(&mut self, now: Duration, key: u64, sample: Sample, seconds: f64, share: f64) {
+        if self.0.len() >= MOST_SHAPES && !self.0.contains_key(&key) {
+            let oldest = self.0.iter().min_by_key(|(_, shape)| (shape.is_building, shape.seen)).map(|(&key, _)| key);
+            oldest.map(|key| self.0.remove(&key));
+        }
+        let shape = self.0.entry(key).or_insert_with(|| Shape {
+            samples: Vec::new(),
+            seen: now,
+            statements: 0,
+            spent_seconds: 0.0,
+            forgone_seconds: 0.0,
+            review_at_seconds: LEAST_BUILD_SECONDS,
+            price_times: 1.0,
+            refused: Vec::new(),
+            is_building: false,
+        });
+        shape.forgone_seconds *= 0.5_f64.powf((now - shape.seen).div_duration_f64(HALF_LIFE));
+        shape.forgone_seconds += (seconds - LEAST_COST_SECONDS).max(0.0) * share;
+        (shape.seen, shape.statements, shape.spent_seconds) = (now, shape.statements + 1, shape.spent_seconds + seconds);
+        if shape.samples.len() == MOST_SAMPLES {
+            shape.samples.remove(0);
+        }
+        shape.samples.push(sample);
+    }
+
+    /// The costliest of those that may have paid for a table by now. Answer with `served` or `choose`.
+    pub fn due(&self) -> Option<(u64, &[Sample])> {
+        let is_due = |it: &Shape<_>| {
+            !it.is_building && it.samples.len() >= LEAST_SAMPLES && it.forgone_seconds >= it.review_at_seconds
+        };
+        let due = self.0.iter().filter(|(_, shape)| is_due(shape));
+        let costliest = due.max_by(|(_, one), (_, other)| one.forgone_seconds.total_cmp(&other.forgone_seconds));
+        costliest.map(|(&key, shape)| (key, &shape.samples[..]))
+    }
+
+    /// A table that exists serves the shape.
+    pub fn served(&mut self, key: u64) {
+        if let Some(shape) = self.0.get_mut(&key) {
+            (shape.statements, shape.spent_seconds, shape.forgone_seconds) = (0, 0.0, 0.0);
+            (shape.review_at_seconds, shape.is_building) = (LEAST_BUILD_SECONDS, false);
+        }
+    }
+
+    /// The position of the candidate that is to be built now, if the best is paid for. Then say `building` or `put_off`.
+    pub fn choose(&mut self, key: u64, best_first: &[Candidate]) -> Option<(usize, Reason)> {
+        let shape = self.0.get_mut(&key)?;
+        let is_possible = |it: &Candidate| it.saved_share > 0.0 && !shape.refused.contains(&it.digest);
+        let Some(best) = best_first.iter().position(is_possible) else {
+            self.put_off(key);
+            return None;
+        };
+        let seconds_each = shape.spent_seconds / shape.statements as f64;
+        // A build does what one statement does, and more.
+        let build_seconds = LEAST_BUILD_SECONDS + best_first[best].build_seconds.max(seconds_each);
+        shape.review_at_seconds = build_seconds * shape.price_times / best_first[best].saved_share;
+        let reason = Reason { statements: shape.statements, seconds_each, build_seconds };
+        (shape.forgone_seconds >= shape.review_at_seconds).then_some((best, reason))
+    }
+
+    /// Nothing can be built for it now. It is due again once it has cost as much again.
+    pub fn put_off(&mut self, key: u64) {
+        self.0.entry(key).and_modify(|shape| shape.review_at_seconds = 2.0 * shape.forgone_seconds);
+    }
+
+    /// Until it is `served`.
+    pub fn building(&mut self, key: u64) {
+        self.0.entry(key).and_modify(|shape| shape.is_building = true);
+    }
+
+    /// The definition raised an error, or turned out far larger than its estimate.
+    pub fn refuse(&mut self, key: u64, digest: u64) {
+        match self.0.get_mut(&key) {
+            Some(shape) if shape.refused.len() < MOST_REFUSED => shape.refused.push(digest),
+            _ => self.raise_price(key),
+        }
+    }
+
+    pub fn raise_price(&mut self, key: u64) {
+        self.0.entry(key).and_modify(|shape| shape.price_times *= SETBACK_TIMES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROLLUP: Candidate = Candidate { digest: 1, saved_share: 1.0, build_seconds: 8.0 };
+    const COPY: Candidate = Candidate { digest: 2, saved_share: 0.5, build_seconds: 8.0 };
+
+    /// After how many statements, this far apart and at this cost, which candidate is built.
+    fn until_built(shapes: &mut Shapes<()>, apart_seconds: u64, seconds: f64) -> Option<(u64, usize)> {
+        (1..10_000).find_map(|count| {
+            shapes.hear(Duration::from_secs(count * apart_seconds), 7, (), seconds, 1.0);
+            let (key, _) = shapes.due()?;
+            let chosen = shapes.choose(key, &[ROLLUP, COPY]).inspect(|_| shapes.building(key));
+            assert!(shapes.due().is_none(), "it would be reviewed without end");
+            Some((count, chosen?.0))
+        })
+    }
+
+    #[test]
+    fn a_table_is_built_once_the_savings_forgone_have_paid_for_it() {
+        assert_eq!(until_built(&mut Shapes::default(), 0, 1.0), Some((11, 0)));
+    }
+
+    #[test]
+    fn however_costly_a_statement_is_it_must_recur() {
+        assert_eq!(until_built(&mut Shapes::default(), 0, 1000.0), Some((4, 0)));
+    }
+
+    #[test]
+    fn cheap_statements_and_rare_ones_never_pay() {
+        assert_eq!(until_built(&mut Shapes::default(), 0, LEAST_COST_SECONDS), None);
+        assert_eq!(until_built(&mut Shapes::default(), 3600, 1.0), None);
+    }
+
+    #[test]
+    fn what_was_refused_is_not_tried_again_and_a_table_that_did_not_pay_raises_the_price() {
+        let mut shapes = Shapes::default();
+        until_built(&mut shapes, 0, 1.0);
+        shapes.refuse(7, ROLLUP.digest);
+        shapes.served(7);
+        assert_eq!(until_built(&mut shapes, 0, 1.0), Some((21, 1)));
+        shapes.served(7);
+        shapes.raise_price(7);
+        assert_eq!(until_built(&mut shapes, 0, 1.0), Some((82, 1)));
+    }
+
+    #[test]
+    fn shapes_that_never_recur_push_out_only_each_other() {
+        let mut shapes = Shapes::default();
+        for count in 0..10_000 {
+            shapes.hear(Duration::from_secs(count), if count % 100 == 0 { 0 } else { count }, (), 5.0, 1.0);
+        }
+        assert_eq!((shapes.0.len(), shapes.due().unwrap().0, shapes.0[&0].statements), (MOST_SHAPES, 0, 100));
+    }
+}
