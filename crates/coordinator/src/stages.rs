@@ -151,6 +151,7 @@ impl Run {
             assignment,
             coordinator: me,
             stats: tables_read(&query).into_iter().map(stats).collect::<HashMap<_, _>>(),
+            derived: vec![],
             settings: self.scope.settings,
             memory_bytes: self.account.share_bytes() as u64,
             seed: self.id.0,

@@ -6,6 +6,7 @@
 
 pub mod alarm;
 mod cluster_version;
+pub mod derived;
 pub mod dictionary;
 mod element;
 mod error;

@@ -212,13 +212,24 @@ pub enum Source {
     Changes(TableId, Changes),
 }
 
-/// The committed rows that a table has at one of two versions, and not at the other.
+/// Committed rows that a table has at one of two versions.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Changes {
     pub after: Version,
     pub through: Version,
-    /// Those of the earlier version, or else of the later.
-    pub are_deleted: bool,
+    pub rows: ChangedRows,
+    /// How many they are at most, if that is known. It decides only costs.
+    pub most_rows: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChangedRows {
+    /// Those that only the later version has.
+    Added,
+    /// Those that only the earlier version has.
+    Deleted,
+    /// All of the earlier version, with which the changes of other tables are joined.
+    Earlier,
 }
 
 impl Source {

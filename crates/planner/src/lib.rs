@@ -27,7 +27,7 @@ mod validate;
 
 use std::{collections::HashMap, sync::Arc};
 
-use model::{Assignment, NodeId, Table, TableId, TableStats, plan::Source};
+use model::{Assignment, NodeId, Table, TableId, TableStats, derived::Available, plan::Source};
 pub use report::{forecast::Forecast, outline::Outline};
 pub use stages::Planner;
 pub use technique::{Technique, Techniques};
@@ -49,6 +49,8 @@ pub struct Context {
     pub replicated_from: Option<NodeId>,
     /// A table that is missing here is planned on defaults.
     pub stats: HashMap<TableId, Arc<TableStats>>,
+    /// The derived tables that may be read. `stats` must know their sizes.
+    pub derived: Vec<Available>,
     pub settings: Settings,
     /// What one query can expect to use on one node before it spills.
     pub memory_bytes: u64,
@@ -60,6 +62,7 @@ impl Context {
     /// The rows in all of a source's splits, if that is known.
     fn rows_in(&self, source: &Source) -> Option<f64> {
         match source {
+            Source::Changes(_, changes) if let Some(rows) = changes.most_rows => Some(rows as f64),
             Source::Table(table) | Source::Changes(table, _) => self.stats.get(table).map(|stats| stats.rows as f64),
             Source::Files(files) => Some(files.estimated_rows as f64),
         }
@@ -83,6 +86,8 @@ pub struct Settings {
     pub size_scale: f64,
     /// The ways to send less that are switched off.
     pub without: Techniques,
+    /// Whether derived tables are read, and the adviser hears of the statement.
+    pub reuse: bool,
 }
 
 impl Default for Settings {
@@ -95,6 +100,7 @@ impl Default for Settings {
             estimate_scale: 1.0,
             size_scale: 1.0,
             without: Techniques::default(),
+            reuse: true,
         }
     }
 }

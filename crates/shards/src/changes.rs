@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use memory::Account;
 use model::{
     Batches, Distribution, Error, Result, RowId, RowIds, SegmentKind, ShardId, SqlState, Table, TableId,
-    hash::key_hashes, plan::Changes,
+    hash::key_hashes, plan::{ChangedRows, Changes},
 };
 use storage::{IdFilter, ScanRequest, row_ids};
 
@@ -69,7 +69,8 @@ impl Shards {
         mut shards: Vec<ShardId>,
         account: &Account,
     ) -> Result<Batches> {
-        let read = self.0.catalog.at(if changes.are_deleted { changes.after } else { changes.through }).await?;
+        let version = if changes.rows == ChangedRows::Added { changes.through } else { changes.after };
+        let read = self.0.catalog.at(version).await?;
         let (table, then) = (snapshot.table_by_id(table).zip(read.table_by_id(table)))
             .ok_or_else(|| Error::internal(format!("version {} has no table {table}", read.version())))?;
         let widened = Table { columns: table.columns.clone(), ..Table::clone(&then) };
@@ -84,10 +85,14 @@ impl Shards {
         let ours = Vec::from_iter(ours.map(|shard| shard.id));
         let was_split = table.distribution != Distribution::Replicated && ours.iter().any(|it| !shards.contains(it));
 
+        if changes.rows == ChangedRows::Earlier && !was_split {
+            let (streams, _) = self.scan(&read, table.id, request()?, ours, 1, account).await?;
+            return Ok(futures::stream::iter(streams).flatten().boxed());
+        }
         let (node, account) = (self.clone(), account.clone());
         let reader = Arc::new(Reader { node, table, snapshot: read, hashes, shards: ours, account });
         let mut ids = reader.clone().logged(changes);
-        if was_split && !changes.are_deleted {
+        if was_split && changes.rows != ChangedRows::Deleted {
             ids = reader.clone().with_our_hashes(ids);
         }
         Ok(reader.rows(ids, request))
@@ -96,13 +101,17 @@ impl Shards {
 
 impl Reader {
     /// Those of the deleted rows with our hashes, or else all that the writes of added rows may have given out.
-    fn logged(self: Arc<Self>, Changes { mut after, through, are_deleted }: Changes) -> Ids {
+    fn logged(self: Arc<Self>, Changes { mut after, through, rows, .. }: Changes) -> Ids {
         Box::pin(try_stream! {
+            if rows == ChangedRows::Earlier {
+                yield Vec::from_iter(RowIds::of([RowId::default(), RowId { write: i64::MAX as u64, number: u64::MAX }]));
+                return;
+            }
             while after < through {
                 let page = self.node.0.catalog.log(self.table.id, after, through).await?;
                 after = page.through;
                 for (_, (logged, vectors)) in page.commits {
-                    if !are_deleted {
+                    if rows == ChangedRows::Added {
                         let ends = |write| RowIds::of([0, u64::MAX].map(|number| RowId { write, number }));
                         yield Vec::from_iter(logged.write.and_then(ends));
                         continue;

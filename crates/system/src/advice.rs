@@ -193,6 +193,7 @@ impl Adviser<'_> {
         let (query, goal) = query_of(bound.statement)?;
         let (node, tables) = (&self.scope.node, tables_read(&query));
         let context = Context {
+            derived: vec![],
             assignment: self.assignment.clone(),
             coordinator: node.catalog.me(),
             replicated_from: None,

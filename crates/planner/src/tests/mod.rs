@@ -21,6 +21,7 @@ fn context(nodes: u32, stats: HashMap<TableId, Arc<TableStats>>, memory_bytes: u
         coordinator: NodeId(1),
         replicated_from: None,
         stats,
+        derived: vec![],
         settings: Settings::default(),
         memory_bytes,
         seed: 0,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use model::{
     Error, Expr, Result, SqlState, Value, Version,
     logical::{Logical, Source},
-    plan::Changes,
+    plan::{ChangedRows, Changes},
 };
 
 use super::{Binder, fail, scope::Field};
@@ -32,7 +32,8 @@ impl Binder<'_> {
             fields.push(Field { name: own.name.clone(), column });
         }
         self.note_declared(fields.iter().map(|field| field.column));
-        let source = Source::Changes(table, Changes { after, through, are_deleted });
+        let rows = if are_deleted { ChangedRows::Deleted } else { ChangedRows::Added };
+        let source = Source::Changes(table, Changes { after, through, rows, most_rows: None });
         Ok((Logical::Scan { source, alias: label.into(), columns }, fields))
     }
 

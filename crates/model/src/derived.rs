@@ -1,0 +1,183 @@
+//! Derived tables: stored queries over base tables, which the planner reads in their place.
+//!
+//! A *rollup* holds groups of a join. It is a Z-set: one group may have several rows, whose measures add up, and some of
+//! which may be negative. So upkeep only appends, and a reader adds the rows up and drops the groups whose count is zero.
+//!
+//! A *copy* holds some rows and columns of one table, each with the id of its base row.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Aggregate, Column, ColumnId, Distribution, Expr, FullName, Table, TableColumn, TableId, Type, Version};
+
+/// What a derived table holds, and where. The planner makes them in one spelling, so that equal ones compare equal.
+///
+/// Its expressions read the columns that `Definition::column` names.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Definition {
+    /// Those of inner joins come first.
+    pub relations: Vec<Relation>,
+    /// On the result of all joins.
+    pub conditions: Vec<Expr>,
+    pub keys: Vec<Expr>,
+    /// A rollup's first is `count(*)`. A copy has none.
+    pub measures: Vec<Measure>,
+    pub layout: Layout,
+    /// The keys that its rows are sorted by.
+    pub order: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Relation {
+    pub table: TableId,
+    /// If it is the right side of a left join with the relations before it, the conditions of that join.
+    pub left_join: Option<Vec<Expr>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Measure {
+    pub function: Aggregate,
+    pub argument: Option<Expr>,
+    pub ty: Type,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Layout {
+    /// By these of its keys.
+    Hashed(Vec<usize>),
+    Replicated,
+    /// In at most this many shards, so that a reader wakes few nodes. A last column names each row's part.
+    Parts(u8),
+}
+
+/// A derived table that one statement may read.
+#[derive(Clone, Debug)]
+pub struct Available {
+    pub definition: Arc<Definition>,
+    pub table: Arc<Table>,
+    pub lag: Lag,
+}
+
+/// What has happened to base tables since the version through which a derived table is complete.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Lag {
+    pub after: Version,
+    /// The version that the statement reads.
+    pub through: Version,
+    /// A table that is missing here has not changed.
+    pub changed: Vec<Changed>,
+}
+
+/// The counts may be too high, but are zero only if there is no such row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Changed {
+    pub table: TableId,
+    pub added: u64,
+    pub deleted: u64,
+}
+
+/// One aggregation or scan of a query, as the derived table that would answer exactly that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Demand {
+    /// Its layout and order mean nothing.
+    pub definition: Definition,
+    /// Those of its keys by which the rest of the query joins it.
+    pub joined_by: Vec<usize>,
+    /// About its part of the query's cost.
+    pub share: f64,
+}
+
+/// More than any table has.
+const COLUMNS_PER_RELATION: usize = 1 << 12;
+
+impl Definition {
+    /// The column at `position` in the table of `relations[relation]`.
+    pub fn column(relation: usize, position: usize, ty: Type) -> Column {
+        assert!(position < COLUMNS_PER_RELATION);
+        Column { id: ColumnId((relation * COLUMNS_PER_RELATION + position) as u32), ty }
+    }
+
+    /// The relation and the position of such a column.
+    pub fn place(column: Column) -> (usize, usize) {
+        (column.id.0 as usize / COLUMNS_PER_RELATION, column.id.0 as usize % COLUMNS_PER_RELATION)
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.measures.is_empty()
+    }
+
+    /// In order, and each once.
+    pub fn bases(&self) -> Vec<TableId> {
+        std::collections::BTreeSet::from_iter(self.relations.iter().map(|it| it.table)).into_iter().collect()
+    }
+
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let joins = self.relations.iter().flat_map(|it| it.left_join.iter().flatten());
+        joins.chain(&self.conditions).chain(&self.keys).chain(self.measures.iter().flat_map(|it| &it.argument))
+    }
+
+    /// Whether all of its base tables still exist, with every column that it reads.
+    pub fn fits(&self, table: impl Fn(TableId) -> Option<Arc<Table>>) -> bool {
+        let Some(tables) = self.relations.iter().map(|it| table(it.table)).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        self.exprs().flat_map(Expr::columns).all(|column| {
+            let (relation, position) = Self::place(column);
+            tables[relation].visible().any(|(at, own)| at == position && own.ty == column.ty)
+        })
+    }
+
+    /// The table that stores it: the keys, the measures or else the base row's id, and the part if it has any.
+    pub fn table(&self, id: TableId, name: FullName) -> Table {
+        let keys = self.keys.iter().enumerate().map(|(at, key)| (format!("key_{}", at + 1), key.ty()));
+        let measures = self.measures.iter().enumerate().map(|(at, it)| (format!("measure_{}", at + 1), it.ty));
+        let mut columns = Vec::from_iter(keys.chain(measures));
+        if self.is_copy() {
+            columns.extend(["base_write", "base_number"].map(|name| (name.into(), Type::BigInt)));
+        }
+        let distribution = match &self.layout {
+            Layout::Hashed(key) => Distribution::Hashed(key.clone()),
+            Layout::Replicated => Distribution::Replicated,
+            Layout::Parts(_) => {
+                columns.push(("part".into(), Type::BigInt));
+                Distribution::Hashed(vec![columns.len() - 1])
+            }
+        };
+        let columns = columns.into_iter().map(|(name, ty)| TableColumn { name, ty, not_null: false });
+        let mut table = Table::new(id, name, columns.collect(), distribution);
+        table.properties.cluster_by.clone_from(&self.order);
+        table
+    }
+}
+
+impl Measure {
+    pub const ROWS: Self = Self { function: Aggregate::Count, argument: None, ty: Type::BigInt };
+
+    /// Whether a deleted row can be taken out of it. A sum of long numerics would keep that row's scale.
+    pub fn is_subtractable(&self) -> bool {
+        matches!((self.function, self.ty), (Aggregate::Count | Aggregate::Sum, Type::BigInt | Type::Numeric(_)))
+    }
+}
+
+impl Lag {
+    pub fn of(&self, table: TableId) -> Changed {
+        self.changed.iter().copied().find(|it| it.table == table).unwrap_or(Changed { table, added: 0, deleted: 0 })
+    }
+}
+
+impl Changed {
+    pub fn rows(self) -> u64 {
+        self.added + self.deleted
+    }
+}
+
+impl Demand {
+    /// Equal for two that differ only in the literals of their conditions.
+    pub fn shape(&self) -> u64 {
+        let Definition { relations, conditions, keys, measures, .. } = &self.definition;
+        let read = conditions.iter().map(|it| Vec::from_iter(it.columns().iter().map(|column| column.id)));
+        let read = std::collections::BTreeSet::from_iter(read);
+        xxhash_rust::xxh3::xxh3_64(&crate::encode(&(relations, read, keys, measures, &self.joined_by)))
+    }
+}
