@@ -11,7 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use memory::Account;
 use model::{
     Batches, Distribution, Error, Result, RowId, RowIds, SegmentKind, ShardId, SqlState, Table, TableId,
-    hash::key_hashes, plan::{ChangedRows, Changes},
+    hash::key_hashes,
+    plan::{ChangedRows, Changes},
 };
 use storage::{IdFilter, ScanRequest, row_ids};
 
