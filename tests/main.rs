@@ -21,6 +21,7 @@ mod copy;
 mod damage;
 mod deadlocks;
 mod definitions;
+mod derived;
 mod durability;
 mod faults;
 mod files;

@@ -30,18 +30,18 @@ impl Coordinator {
         Self { catalog, shards, executor, governor, reuse, uncommitted, uncommitted_statistics, workers }
     }
 
-    /// For planning that is of no statement. It knows no table yet.
-    pub fn context(&self, assignment: Arc<model::Assignment>) -> planner::Context {
-        planner::Context {
-            assignment,
+    /// For planning that is of no statement. The statistics of `tables` should have been fetched.
+    pub fn context(&self, snapshot: &catalog::Snapshot, tables: &[model::TableId]) -> Result<planner::Context> {
+        Ok(planner::Context {
+            assignment: Arc::new(model::Assignment::new(snapshot.shard_map(), &[])?),
             coordinator: self.catalog.me(),
             replicated_from: None,
-            stats: Default::default(),
+            stats: tables.iter().map(|&table| (table, self.shards.table_stats(snapshot, table))).collect(),
             derived: Vec::new(),
             settings: Default::default(),
             memory_bytes: self.governor.account().share_bytes() as u64,
             seed: 0,
-        }
+        })
     }
 
     /// Gives `work` up if this node has stopped in a way that no statement can avoid: in its CPU, its link, or its disk,

@@ -12,7 +12,7 @@ use model::{
     plan::Profile,
 };
 use parking_lot::Mutex;
-use planner::{Planner, Settings};
+use planner::Settings;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -155,8 +155,7 @@ impl Run {
     }
 
     /// Notes which of them the plan reads, and keeps the versions from which it reads their differences.
-    pub(crate) async fn hold_derived(&mut self, planner: &mut Planner) -> Result<Vec<Pin>> {
-        let used = planner.derived_used().to_vec();
+    pub(crate) async fn hold_derived(&mut self, used: Vec<Available>) -> Result<Vec<Pin>> {
         self.derived.used = Some(used.iter().map(|it| it.table.id).collect());
         let mut pins = Vec::new();
         for lag in used.iter().map(|it| &it.lag).filter(|lag| !lag.changed.is_empty()) {
@@ -191,7 +190,7 @@ impl Run {
         if !is_natural || seconds <= LEAST_COST_SECONDS || reuse.notes.lock().demands.len() >= NOTED_DEMANDS {
             return;
         }
-        let demands = self.scope.watched(|| {
+        let demands = self.scope.watched_aside(|| {
             let stats = |table| (table, self.scope.node.shards.table_stats(snapshot, table));
             Ok(planner::derived::demands(query, &tables_read(query).into_iter().map(stats).collect()))
         });

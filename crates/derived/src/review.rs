@@ -5,10 +5,10 @@ use std::sync::Arc;
 use catalog::Snapshot;
 use coordinator::Coordinator;
 use model::{
-    Assignment, Result, TableId,
+    Result, TableId,
     derived::{Available, Definition, Demand},
 };
-use planner::Context;
+use planner::derived::Proposal;
 
 use crate::shapes::Candidate;
 
@@ -45,13 +45,9 @@ pub fn review(node: &Coordinator, snapshot: &Snapshot, existing: &[Available], s
     let Some(bases) = crate::jobs::bases(snapshot, &samples[0].definition).filter(|_| are_current) else {
         return Ok(Review::Options(Vec::new()));
     };
-    let context = Context {
-        stats: bases.iter().map(|base| (base.id, node.shards.table_stats(snapshot, base.id))).collect(),
-        ..node.context(Arc::new(Assignment::new(snapshot.shard_map(), &[])?))
-    };
+    let context = node.context(snapshot, &samples[0].definition.bases())?;
     let mut options = Vec::new();
-    for proposal in planner::derived::propose(samples, &bases, &context) {
-        let (definition, rows, bytes) = (proposal.definition, proposal.rows as u64, proposal.bytes as u64);
+    for Proposal { definition, rows, bytes, saved_share, .. } in planner::derived::propose(samples, &bases, &context) {
         let does_as_well = |it: &&Available| {
             let is_alike = match definition.is_copy() {
                 true => !it.definition.is_copy() || arrangement(&it.definition) == arrangement(&definition),
@@ -69,7 +65,7 @@ pub fn review(node: &Coordinator, snapshot: &Snapshot, existing: &[Available], s
         let base_rows: u64 = definition.relations.iter().map(|relation| snapshot.rows(relation.table)).sum();
         let candidate = Candidate {
             digest: xxhash_rust::xxh3::xxh3_64(&model::encode(&definition)),
-            saved_share: proposal.saved_share,
+            saved_share,
             build_seconds: base_rows as f64 * ROW_SECONDS + bytes as f64 * BYTE_SECONDS,
         };
         let most_rows = (OVER_ESTIMATE_TIMES * rows).max(base_rows / SMALL_ONE_IN);

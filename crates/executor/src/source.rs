@@ -44,8 +44,8 @@ pub fn open(
             }
             Source::Changes(table, changes) => {
                 let (shards, request) = (splits.into_iter().map(ShardId::from), move || request(scan.filter.clone()));
-                let rows = node.shards.scan_changes(snapshot, (table, changes), request, shards.collect(), account);
-                return Ok(vec![rows.await?]);
+                let (shards, workers) = (shards.collect(), node.workers_per_operator);
+                return node.shards.scan_changes(snapshot, (table, changes), request, shards, workers, account).await;
             }
             Source::Files(files) => {
                 let location = snapshot.location(&files.location)?;

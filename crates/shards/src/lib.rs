@@ -29,6 +29,7 @@ mod inlined;
 mod known_bug;
 mod listings;
 mod load;
+mod log_pages;
 mod node;
 mod order;
 mod pacing;

@@ -78,6 +78,7 @@ pub(crate) struct StorageNode {
     pub account: Account,
     pub scanner: Scanner,
     pub listings: Listings,
+    pub log_pages: crate::log_pages::LogPages,
     /// For the files that a commit must read or fetch.
     pub workers: Handle,
 }
@@ -103,6 +104,7 @@ impl Shards {
             in_doubt: Default::default(),
             scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
             listings: Listings::new((governor.pool_bytes() / LISTINGS_ONE_IN).min(MOST_LISTINGS_BYTES), &account),
+            log_pages: crate::log_pages::LogPages::new(&account),
             throttle: Throttle::default(),
             cutting: Default::default(),
             verifying: Default::default(),

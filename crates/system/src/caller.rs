@@ -15,6 +15,14 @@ pub struct Caller {
     pub cursors: Vec<(String, bool)>,
 }
 
+impl Caller {
+    /// For work that no client has asked for. Only admins see it.
+    pub fn of_upkeep(scope: Scope, is_hidden: bool) -> Self {
+        let environment = Environment { user: scope.user.to_string(), ..Environment::default() };
+        Self { scope, environment, user_id: None, is_hidden, settings: Box::new(Vec::new), cursors: Vec::new() }
+    }
+}
+
 /// Who asks about statements. It goes with each question to other nodes, which send nothing that it may not see.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Viewer {
