@@ -13,9 +13,10 @@
 //! 3. `validate` proves the stage right, without trusting any of the above.
 //! 4. While it runs, `stages::stops` hears of operators that are far over their estimates, and may have it stopped.
 //!
-//! `report` turns plans into EXPLAIN's text, profiles and forecasts.
+//! Before all that, `derived` may rewrite the query to read derived tables. `report` turns plans into EXPLAIN's text, profiles and forecasts.
 
 mod costing;
+pub mod derived;
 mod prepare;
 mod report;
 mod search;
@@ -88,6 +89,9 @@ pub struct Settings {
     pub without: Techniques,
     /// Whether derived tables are read, and the adviser hears of the statement.
     pub reuse: bool,
+    /// Reads a derived table that matches, whatever that costs. It only loses time, so it is off. Turn it on to test that they
+    /// change no answer on small data (journal 1500).
+    pub prefers_derived: bool,
 }
 
 impl Default for Settings {
@@ -101,6 +105,7 @@ impl Default for Settings {
             size_scale: 1.0,
             without: Techniques::default(),
             reuse: true,
+            prefers_derived: false,
         }
     }
 }

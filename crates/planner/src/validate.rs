@@ -195,7 +195,15 @@ impl Validator {
             Operator::Union if inputs.iter().all(|input| input.homes.is_none()) => true,
             Operator::Union => {
                 let homes = inputs.iter().map(|input| input.homes.clone()).collect::<Option<Vec<_>>>()?;
-                return Some(Rows::on(homes.into_iter().flatten(), &[]));
+                let all = || inputs.iter().zip(&plan.inputs);
+                let is_alike = inputs.iter().all(|it| it.key.len() == rows.key.len() && it.spread.is_none());
+                let part = |part: usize| {
+                    let tells =
+                        |&at: &usize| all().all(|(rows, plan)| rows.key[part].contains(&(plan.columns[at], true)));
+                    (0..plan.columns.len()).filter(tells).map(|at| (plan.columns[at], true)).collect()
+                };
+                let key = (0..rows.key.len()).filter(|_| is_alike).map(part).collect();
+                return Some(Rows { key, ..Rows::on(homes.into_iter().flatten(), &[]) });
             }
             Operator::Values(_) | Operator::Series(_) | Operator::Sort { count: None, .. } => true,
             Operator::Unnest(_) => true,
@@ -453,7 +461,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
     missing.map_or(Ok(()), |column| Err(invalid(format!("{column:?} is missing at {:?}", plan.operator))))
 }
 
-fn require(holds: bool, otherwise: &str) -> Result<()> {
+pub fn require(holds: bool, otherwise: &str) -> Result<()> {
     if holds { Ok(()) } else { Err(invalid(otherwise.into())) }
 }
 

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use model::{
     AggregateCall, Column, Expr, SortKey, TableId, TableStats, Value,
     logical::{Bound, JoinKind, Logical, Names, Series, Source, Unnest, Window},
-    plan::TopOfEach,
+    plan::{Changes, TopOfEach},
 };
 
 use crate::{
@@ -323,7 +323,12 @@ impl Lowering<'_> {
             Source::Table(table) | Source::Changes(table, _) => self.stats.get(&table.id).map(Arc::as_ref),
             Source::Files(files) => Some(&files.stats),
         };
-        let estimate_for = |filter: &[Expr]| selectivity::scan(stats, &columns, filter, self.settings.estimate_scale);
+        let estimate_for = |filter: &[Expr]| {
+            let whole = selectivity::scan(stats, &columns, filter, self.settings.estimate_scale);
+            let Source::Changes(_, Changes { most_rows: Some(rows), .. }) = source else { return whole };
+            // Changed rows are mostly recent, as are those that queries ask for. So the filter is taken to keep them all.
+            Estimate { most_rows: rows as f64, ..whole.resized(whole.rows.min(rows as f64)) }
+        };
         let (mut estimate, mut own, mut kept_share) = (estimate_for(&filter), filter.clone(), 1.0);
         // A threshold was chosen by its rank, so its share is known even if the rest of the filter is misjudged.
         if let Some((threshold, share)) = self.threshold.as_ref().filter(|it| filter.contains(&it.0)) {

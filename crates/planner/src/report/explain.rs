@@ -6,7 +6,7 @@ use itertools::Itertools;
 use model::{
     AggregateCall, Column, Expr, NodeId, SortKey,
     logical::{JoinKind, Names},
-    plan::{Hot, Join, Measurement, Operator, OperatorProfile, Route, Side},
+    plan::{ChangedRows, Changes, Hot, Join, Measurement, Operator, OperatorProfile, Route, Side, Source},
 };
 
 use crate::{
@@ -279,7 +279,13 @@ impl<'a> Explainer<'a> {
                 let all = scan.source.splits(&self.context.assignment).len();
                 let shards = scan.splits.as_ref().map(|shards| format!(", {} of {all} shards", shards.len()));
                 let filter = (scan.filter != Expr::TRUE).then(|| format!(" where {}", self.expr(&scan.filter)));
-                format!("Scan {name}{}{}", filter.unwrap_or_default(), shards.unwrap_or_default())
+                let rows = match scan.source {
+                    Source::Changes(_, Changes { rows: ChangedRows::Added, .. }) => "the added rows of ",
+                    Source::Changes(_, Changes { rows: ChangedRows::Deleted, .. }) => "the deleted rows of ",
+                    Source::Changes(_, Changes { rows: ChangedRows::Earlier, .. }) => "the earlier version of ",
+                    Source::Table(_) | Source::Files(_) => "",
+                };
+                format!("Scan {rows}{name}{}{}", filter.unwrap_or_default(), shards.unwrap_or_default())
             }
             Operator::Held { id, .. } => format!("Held #{id}: {}", briefly(name)),
             Operator::Series(series) => format!("Series from {} to {}", series.start, series.stop),
@@ -451,7 +457,7 @@ fn time(time: Duration) -> String {
     format!("{:.1} ms", time.as_secs_f64() * 1e3)
 }
 
-fn count(rows: f64) -> String {
+pub fn count(rows: f64) -> String {
     scaled(rows, ["", "K", "M", "G", "T"])
 }
 

@@ -11,6 +11,7 @@ pub mod order;
 pub mod partitioning;
 pub mod prune;
 pub mod strategy;
+pub mod union;
 
 use std::{cell::Cell, sync::Arc};
 
@@ -28,11 +29,7 @@ use self::{
 };
 use crate::{
     Context, Technique,
-    costing::{
-        cost,
-        estimate::{ColumnEstimate, Estimate},
-        selectivity,
-    },
+    costing::{cost, estimate::Estimate, selectivity},
     prepare::tree::{Kind, LogicalNode, Scan},
     stages::{held::Knowledge, learned::Learned},
     technique::{once::Twin, point::Point},
@@ -249,42 +246,6 @@ impl Search<'_> {
             Arc::new(Candidate { cost: result.cost + keeping, ..result })
         };
         inputs.iter().map(finish).collect()
-    }
-
-    /// Inputs that rest on the owners stay there, and the others join them.
-    fn union(&self, inputs: &[(LogicalNode, Vec<Column>)], columns: &[Column]) -> Candidate {
-        let best =
-            |(node, own): &(LogicalNode, Vec<Column>)| self.plan(node, &Learned::default()).best().project(own, vec![]);
-        let mut inputs = inputs.iter().map(best).collect_vec();
-        let on_owners = |input: &Arc<Candidate>| matches!(input.partitioning.place, Place::Owners(_));
-        let everywhere = Place::Owners(self.owners.clone());
-        let place = if inputs.iter().all(|input| input.partitioning.is_replicated()) {
-            Place::Anywhere
-        } else if self.point.is_none() && inputs.iter().any(|input| on_owners(input) && input.nodes() > 1.0) {
-            for input in inputs.iter_mut().filter(|input| !on_owners(input)) {
-                *input = self.shuffle(input, &input.estimate.delivered(), &everywhere);
-            }
-            Place::Owners(inputs.iter().flat_map(|it| it.partitioning.nodes()).copied().sorted().dedup().collect())
-        } else {
-            inputs = inputs.iter().map(|input| self.gather(input, self.context.coordinator)).collect();
-            Partitioning::single(self.context.coordinator).place
-        };
-        let total = |of: fn(&Candidate) -> f64| inputs.iter().map(|input| of(input)).sum::<f64>();
-        let mut estimate = Estimate::guess(columns, total(Candidate::rows), total(|it| it.estimate.most_rows));
-        if let Some(largest) = inputs.iter().max_by(|a, b| a.rows().total_cmp(&b.rows())) {
-            let like = largest.estimate.columns.iter().zip(columns);
-            estimate.columns = like.map(|(&it, &column)| ColumnEstimate { column, ..it }).collect();
-        }
-        let (step, cost) = (Step::Local(Arc::new(Operator::Union)), total(|it| it.cost));
-        Candidate {
-            step,
-            inputs,
-            estimate,
-            partitioning: Partitioning::hashed(place, &[]),
-            cost,
-            summarized: None,
-            technique: None,
-        }
     }
 
     /// The query's rows on the coordinator, in order.

@@ -26,6 +26,7 @@ use self::{
 use crate::{
     Context, Forecast, Goal, JoinStrategy, Outline, Technique, Techniques,
     costing::common::CommonValues,
+    derived::choose::{self, Reuse},
     prepare::{
         conditions::any,
         normalize::normalize,
@@ -71,6 +72,7 @@ pub struct Planner {
     rounds: Vec<Round>,
     /// Of a recursive query. All other fields are then about its current part.
     parts: Option<Box<Parts>>,
+    pub(crate) reuse: Reuse,
 }
 
 /// One turn of the loop.
@@ -99,10 +101,14 @@ impl Round {
 }
 
 impl Planner {
-    pub fn new(query: Query, goal: Goal, mut context: Context) -> Result<Self> {
+    pub fn new(query: Query, goal: Goal, context: Context) -> Result<Self> {
         if !query.recursions.is_empty() {
-            return Parts::first_planner(query, goal, context);
+            return Parts::first_planner(query, goal, Context { derived: vec![], ..context });
         }
+        choose::cheapest(query, goal, context)
+    }
+
+    pub(crate) fn as_written(query: Query, goal: Goal, mut context: Context) -> Result<Self> {
         let insists_on_point = context.settings.join_strategy == JoinStrategy::Lookup;
         if insists_on_point {
             context.settings.join_strategy = JoinStrategy::Auto;
@@ -174,6 +180,7 @@ impl Planner {
             exchanges: 0,
             rounds: vec![],
             parts: None,
+            reuse: Reuse::default(),
         })
     }
 
@@ -272,7 +279,7 @@ impl Planner {
         let explainer = Explainer::new(&self.names, &self.context, node_name, self.techniques);
         let own =
             if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) };
-        self.parts.iter().flat_map(|parts| parts.explain()).chain(own).collect()
+        self.parts.iter().flat_map(|parts| parts.explain()).chain(own).chain(self.reuse.lines.clone()).collect()
     }
 
     /// Of the stage last given out. None if the plan is too large to keep.
@@ -292,7 +299,7 @@ impl Planner {
     }
 
     /// The cheapest plan for all that has not been computed yet.
-    fn search(&self) -> Arc<Candidate> {
+    pub(crate) fn search(&self) -> Arc<Candidate> {
         match self.point_plan() {
             Some(plan) if self.insists_on_point => plan,
             Some(plan) => Point::new(&self.context).cheaper(plan, || self.ordinary_plan()),
@@ -409,7 +416,7 @@ impl Planner {
     }
 }
 
-fn tables(logical: &Logical) -> Vec<&Arc<Table>> {
+pub fn tables(logical: &Logical) -> Vec<&Arc<Table>> {
     match logical {
         Logical::Scan { source: Source::Table(table) | Source::Changes(table, _), .. } => vec![table],
         _ => logical.inputs().into_iter().flat_map(tables).collect(),

@@ -15,11 +15,11 @@ use sql::{MemorySchema, Parameters, Statement};
 use super::context;
 use crate::{Context, Goal, JoinStrategy, Planner};
 
-const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads/larkspur");
+pub const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads/larkspur");
 
-struct Warehouse {
-    schema: MemorySchema,
-    context: Context,
+pub struct Warehouse {
+    pub schema: MemorySchema,
+    pub context: Context,
 }
 
 impl Warehouse {
@@ -39,7 +39,7 @@ impl Warehouse {
     }
 
     /// At 69 GB, with a sample of orders in which ids rise with dates, and amounts with neither.
-    fn sampled() -> Self {
+    pub fn sampled() -> Self {
         let mut warehouse = Self::new(400, 25.0, 1.0, 32 << 20);
         let table = warehouse.schema.tables["orders"].clone();
         let column = |column: &TableColumn| {
@@ -57,17 +57,21 @@ impl Warehouse {
         warehouse
     }
 
-    fn planner(&self, text: &str) -> Planner {
-        let bound = sql::bind(&sql::parse(text).unwrap()[0], &self.schema, &Environment::default(), Parameters::NONE);
-        let (query, goal) = match bound.unwrap().statement {
-            Statement::Query { query, .. } => (query, Goal::Answer),
-            Statement::Insert { query, table, .. } => (query, Goal::Write(table)),
-            other => panic!("{other:?} needs no plan"),
-        };
+    pub fn planner(&self, text: &str) -> Planner {
+        let (query, goal) = self.bind(text);
         Planner::new(query, goal, self.context.clone()).unwrap()
     }
 
-    fn explain(&self, text: &str) -> String {
+    pub fn bind(&self, text: &str) -> (model::logical::Query, Goal) {
+        let bound = sql::bind(&sql::parse(text).unwrap()[0], &self.schema, &Environment::default(), Parameters::NONE);
+        match bound.unwrap().statement {
+            Statement::Query { query, .. } => (query, Goal::Answer),
+            Statement::Insert { query, table, .. } => (query, Goal::Write(table)),
+            other => panic!("{other:?} needs no plan"),
+        }
+    }
+
+    pub fn explain(&self, text: &str) -> String {
         self.planner(text).explain(&|node| node.to_string()).join("\n")
     }
 

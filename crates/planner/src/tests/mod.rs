@@ -1,5 +1,6 @@
 //! The planner is tested without a cluster: plans are read as text, or run on `simulator`'s imaginary nodes.
 
+mod derived;
 mod invalid;
 mod larkspur;
 mod random;

@@ -23,7 +23,7 @@ use super::{
     context,
     simulator::{Row, Rows, Simulator, copied_side},
 };
-use crate::{Goal, JoinStrategy, Planner, Technique, stages::stops::MAX_STOPS};
+use crate::{Context, Goal, JoinStrategy, Planner, Technique, stages::stops::MAX_STOPS};
 
 const TABLES: u32 = 4;
 const COLUMNS: usize = 3;
@@ -61,6 +61,13 @@ fn so_do_queries_that_keep_their_join_order() {
 }
 
 fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) {
+    let (mut rng, mut context, simulator) = cluster(seed);
+    context.settings.keeps_join_order = keeps_join_order;
+    let query = Generator::new(&mut rng, &simulator).query();
+    compare((seed, rng), context, simulator, query, seen);
+}
+
+pub fn cluster(seed: u64) -> (StdRng, Context, Simulator) {
     let mut rng = StdRng::seed_from_u64(seed);
     let tables: HashMap<_, _> = (0..TABLES).map(|id| (TableId(id), table(&mut rng, id))).collect();
     let stats = (0..TABLES).map(TableId).filter_map(|id| Some((id, false_stats(&mut rng, &tables[&id].0)?))).collect();
@@ -71,7 +78,6 @@ fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) 
     context.coordinator = NodeId(rng.random_range(1..4));
     context.seed = rng.random();
     context.replicated_from = context.assignment.owners().last().copied().filter(|_| context.seed.is_multiple_of(8));
-    context.settings.keeps_join_order = keeps_join_order;
     context.settings.adaptive = rng.random_bool(0.7);
     let forced = *[JoinStrategy::Broadcast, JoinStrategy::Shuffle].choose(&mut rng).unwrap();
     context.settings.join_strategy = if rng.random_bool(0.25) { forced } else { JoinStrategy::Auto };
@@ -83,11 +89,22 @@ fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) 
         context.settings.without = Technique::all().filter(|_| rng.random_bool(0.3)).collect();
     }
     let assignment = context.assignment.clone();
-    let mut simulator =
-        Simulator { assignment: assignment.clone(), tables, held: HashMap::new(), sent: HashMap::new() };
+    (
+        rng,
+        context,
+        Simulator { assignment, tables, earlier: HashMap::new(), held: HashMap::new(), sent: HashMap::new() },
+    )
+}
 
-    let (query, mut expected) =
-        Generator { rng: &mut rng, simulator: &simulator, names: Names::default(), shared: vec![] }.query();
+/// Runs the query's stages, whose rows must be the `expected` ones.
+pub fn compare(
+    (seed, mut rng): (u64, StdRng),
+    context: Context,
+    mut simulator: Simulator,
+    (query, mut expected): (Query, Vec<Row>),
+    seen: &mut BTreeMap<String, usize>,
+) -> Planner {
+    let assignment = context.assignment.clone();
     let target = rng.random_bool(0.15).then(|| {
         let columns = query.output.iter().map(|it| TableColumn { name: "c".into(), ty: it.ty, not_null: false });
         let distribution = distribution(&mut rng, query.output.len());
@@ -151,6 +168,7 @@ fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) 
     assert!(got == expected, "seed {seed}\n{query:?}\n{story}\n{got:?}\n{expected:?}");
     let techniques = story.lines().filter_map(|line| line.strip_prefix("Techniques: "));
     techniques.flat_map(|list| list.split(", ")).for_each(|name| *seen.entry(name.into()).or_default() += 1);
+    planner
 }
 
 fn note_features(plan: &Plan, seen: &mut BTreeMap<String, usize>) {
@@ -184,7 +202,7 @@ fn distribution(rng: &mut StdRng, columns: usize) -> Distribution {
     }
 }
 
-fn value(rng: &mut StdRng) -> Value {
+pub fn value(rng: &mut StdRng) -> Value {
     if rng.random_bool(0.12) { Value::Null } else { Value::Int(rng.random_range(0..5)) }
 }
 
@@ -247,16 +265,21 @@ fn false_measurement(rng: &mut StdRng, hold: &Hold, rows: Vec<Row>, must_count: 
     }
 }
 
-struct Generator<'a> {
+pub struct Generator<'a> {
     rng: &'a mut StdRng,
     simulator: &'a Simulator,
     names: Names,
     shared: Vec<Rows>,
+    pub has_cases: bool,
 }
 
-impl Generator<'_> {
+impl<'a> Generator<'a> {
+    pub fn new(rng: &'a mut StdRng, simulator: &'a Simulator) -> Self {
+        Self { rng, simulator, names: Names::default(), shared: vec![], has_cases: false }
+    }
+
     /// With its answer.
-    fn query(mut self) -> (Query, Vec<Row>) {
+    pub fn query(mut self) -> (Query, Vec<Row>) {
         let mut shared = vec![];
         while self.rng.random_bool(0.25) {
             shared.push(self.relation(2));
@@ -444,6 +467,9 @@ impl Generator<'_> {
         match self.rng.random_range(0..20) {
             0 => Expr::call(Function::Add, [number, self.literal()], Type::BigInt),
             1 => Expr::call(Function::Coalesce, [number, self.number(columns)], Type::BigInt),
+            2 | 3 if self.has_cases => {
+                Expr::call(Function::Case, [self.condition(columns), number, self.literal()], Type::BigInt)
+            }
             _ => number,
         }
     }

@@ -14,7 +14,7 @@ use model::{
     ShardId, SortKey, SplitId, Table, TableId, Type, Value,
     hash::{key_hashes, range_of},
     logical::{JoinKind, Logical, Window, WindowFunction},
-    plan::{Exchange, Hot, Operator, Plan, Route, Source},
+    plan::{ChangedRows, Exchange, Hot, Operator, Plan, Route, Source},
     schema_of,
 };
 
@@ -29,6 +29,8 @@ pub struct Rows {
 pub struct Simulator {
     pub assignment: Arc<Assignment>,
     pub tables: HashMap<TableId, (Arc<Table>, Vec<Row>)>,
+    /// The rows that tables had at an earlier version. All of their rows, then and now, end with their ids.
+    pub earlier: HashMap<TableId, Vec<Row>>,
     pub held: HashMap<(HeldId, NodeId), Vec<Row>>,
     pub sent: HashMap<ExchangeId, Vec<(NodeId, Rows)>>,
 }
@@ -39,6 +41,9 @@ impl Simulator {
         match node {
             Logical::Scan { source: model::logical::Source::Table(table), columns, .. } => {
                 pick(&self.tables[&table.id].1, columns)
+            }
+            Logical::Scan { source: model::logical::Source::Changes(table, changes), columns, .. } => {
+                pick(&self.changes(table.id, changes.rows), columns)
             }
             Logical::Shared { index, columns } => {
                 let (sources, columns): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
@@ -61,14 +66,29 @@ impl Simulator {
         }
     }
 
+    pub fn changes(&self, table: TableId, rows: ChangedRows) -> Vec<Row> {
+        let (now, then) = (&self.tables[&table].1[..], &self.earlier[&table][..]);
+        let (ours, theirs) = match rows {
+            ChangedRows::Added => (now, then),
+            ChangedRows::Deleted => (then, now),
+            ChangedRows::Earlier => (then, &[][..]),
+        };
+        ours.iter().filter(|row| !theirs.contains(row)).cloned().collect()
+    }
+
     /// What `plan` delivers on `node`.
     pub fn plan(&mut self, plan: &Plan, node: NodeId) -> Rows {
         let literal = |rows| Rows { columns: plan.columns.clone(), rows };
         let mut input = |at: usize| self.plan(&plan.inputs[at], node);
         let rows = match &plan.operator {
             Operator::Scan(scan) => {
-                let Source::Table(table) = &scan.source else { unimplemented!() };
-                let (table, rows) = &self.tables[table];
+                let (table, rows) = &match scan.source {
+                    Source::Table(table) => self.tables[&table].clone(),
+                    Source::Changes(table, changes) => {
+                        (self.tables[&table].0.clone(), self.changes(table, changes.rows))
+                    }
+                    Source::Files(_) => unimplemented!(),
+                };
                 let is_read = |(shard, owner)| {
                     owner == node && scan.splits.as_ref().is_none_or(|it| it.contains(&SplitId::from(shard)))
                 };

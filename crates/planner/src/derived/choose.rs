@@ -1,0 +1,199 @@
+//! Which derived tables a query reads. Each rewrite is planned in full, with its difference, and is kept if it costs less.
+
+use std::collections::{BTreeMap, HashSet};
+
+use itertools::Itertools;
+use model::{
+    Result,
+    derived::Available,
+    logical::{Logical, Names, Query},
+};
+
+use super::{
+    block::{Block, table_scan},
+    check::check,
+    copy::Selection,
+    propose::expected_stats,
+    rollup::Match,
+};
+use crate::{
+    Context, Goal, Planner,
+    prepare::normalize::normalize,
+    report::explain::count,
+    search::candidate::{Checkpoint, Origin, Step},
+    stages::tables,
+};
+
+/// Each trial plans the whole query once more.
+const MOST_TRIALS: usize = 8;
+const MOST_TRIALS_PER_PLACE: usize = 2;
+
+/// Planning again would take longer than a plan of this cost does.
+const NEGLIGIBLE_COST: f64 = 2_000.0;
+
+/// The derived tables that a plan reads.
+#[derive(Clone, Default)]
+pub struct Reuse {
+    pub tables: Vec<Available>,
+    /// Of the estimated cost without them.
+    pub saved_share: f64,
+    /// For EXPLAIN.
+    pub lines: Vec<String>,
+}
+
+/// One of a query's trees, and then one input at each level.
+pub type Path = Vec<usize>;
+
+pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planner> {
+    let bases = query.shared.iter().chain([&query.root]).flat_map(tables).cloned().collect_vec();
+    let read: HashSet<_> = bases.iter().map(|table| table.id).collect();
+    let mut available = std::mem::take(&mut context.derived);
+    available.retain(|it| context.settings.reuse && it.definition.relations.iter().all(|it| read.contains(&it.table)));
+    if available.is_empty() {
+        return Planner::as_written(query, goal, context);
+    }
+    for Available { definition, table, .. } in &available {
+        if let Some(rows) = context.stats.get(&table.id).filter(|it| it.columns.is_empty()).map(|it| it.rows) {
+            context.stats.insert(table.id, expected_stats(definition, rows, &context).into());
+        }
+    }
+    available.sort_by_key(|it| context.stats.get(&it.table.id).map_or(u64::MAX, |it| it.rows));
+
+    let planned = |query: &Query| -> Result<_> {
+        let planner = Planner::as_written(query.clone(), goal.clone(), context.clone())?;
+        Ok((planner.cost(), planner))
+    };
+    let mut current = normalized(&query);
+    let (mut best, mut first_cost, mut used, mut trials) = (None, 0.0, vec![], 0);
+    // Rollups go first, since none would match a table whose scan has been replaced.
+    for is_copy in [false, true] {
+        for path in places(&current, is_copy) {
+            let rivals = available.iter().filter(|it| it.definition.is_copy() == is_copy);
+            let mut winner = None;
+            for (rewritten, table) in
+                rewrites(&current, &path, rivals, MOST_TRIALS_PER_PLACE.min(MOST_TRIALS - trials))?
+            {
+                let least = match &mut best {
+                    Some(least) => least,
+                    none => none.insert(planned(&query).inspect(|it| first_cost = it.0)?),
+                };
+                let insists = context.settings.prefers_derived && winner.is_none();
+                trials += 1;
+                if insists || least.0 > NEGLIGIBLE_COST {
+                    let trial = planned(&rewritten)?;
+                    if insists || trial.0 < least.0 {
+                        (*least, winner) = (trial, Some((rewritten, table)));
+                    }
+                }
+            }
+            if let Some((rewritten, table)) = winner {
+                current = rewritten;
+                used.push(table.clone());
+            }
+        }
+    }
+    let Some((cost, mut planner)) = best else { return Planner::as_written(query, goal, context) };
+    let tables = used.into_iter().unique_by(|it| it.table.id).collect_vec();
+    let line = |Available { definition, table, lag }: &Available| {
+        let changed = bases.iter().unique_by(|it| it.id).filter(|it| definition.bases().contains(&it.id));
+        let changed = changed.map(|it| (it, lag.of(it.id))).filter(|it| it.1.rows() > 0);
+        let mut changed = changed.map(|(base, it)| {
+            format!("{} added to and {} deleted from {}", count(it.added as f64), count(it.deleted as f64), base.name)
+        });
+        match changed.join(", ") {
+            none if none.is_empty() => format!("Derived table {}: up to date", table.name),
+            some => format!("Derived table {}: with the rows changed since, at most {some}", table.name),
+        }
+    };
+    let saved_share = if cost < first_cost { 1.0 - cost / first_cost } else { 0.0 };
+    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables, saved_share };
+    Ok(planner)
+}
+
+impl Planner {
+    /// Its stages read these, and the changes of their base tables, beside the query's own tables.
+    pub fn derived_used(&self) -> &[Available] {
+        &self.reuse.tables
+    }
+
+    /// The share of its estimated cost that derived tables save.
+    pub fn saved_share(&self) -> f64 {
+        self.reuse.saved_share
+    }
+
+    /// With that of the shared results, which their readers do not pay for.
+    fn cost(&self) -> f64 {
+        let (plan, mut shared) = (self.search(), BTreeMap::new());
+        plan.walk(&mut |it| {
+            if let Step::Checkpoint(Checkpoint { origin: Origin::Shared(index), .. }) = it.step {
+                shared.insert(index, it.inputs[0].cost);
+            }
+        });
+        plan.cost + shared.values().sum::<f64>()
+    }
+}
+
+/// The query with each of the first few `rivals` that match at `path`.
+fn rewrites<'a>(
+    query: &Query,
+    path: &Path,
+    rivals: impl Iterator<Item = &'a Available>,
+    most: usize,
+) -> Result<Vec<(Query, &'a Available)>> {
+    let (node, mut rivals, mut found) = (at(query, path), rivals.peekable(), vec![]);
+    if most == 0 || rivals.peek().is_none() {
+        return Ok(found);
+    }
+    let (block, selection, mut names) = (Block::of(node), Selection::of(node, query), query.names.clone());
+    for available in rivals {
+        let rewritten = match (&block, &selection) {
+            (Some(block), _) => rolled_up(block, available, &mut names)?,
+            (_, Some(selection)) => selection.rewrite(available, &mut names),
+            _ => None,
+        };
+        let Some(rewritten) = rewritten else { continue };
+        let mut query = Query { names: names.clone(), ..query.clone() };
+        let tree = query.shared.get_mut(path[0]).unwrap_or(&mut query.root);
+        *path[1..].iter().fold(tree, |node, &input| node.inputs_mut().swap_remove(input)) = rewritten;
+        found.push((query, available));
+        if found.len() == most {
+            break;
+        }
+    }
+    Ok(found)
+}
+
+fn rolled_up(block: &Block, available: &Available, names: &mut Names) -> Result<Option<Logical>> {
+    let Some(found) = Match::find(block, &available.definition, names) else { return Ok(None) };
+    check(block, &available.definition, &found)?;
+    Ok(found.rewrite(block, available, names))
+}
+
+/// The aggregations, or else the scans with their filters. Inner ones come first, so no rewrite moves one that is still to come.
+pub fn places(query: &Query, of_scans: bool) -> Vec<Path> {
+    fn visit(node: &Logical, of_scans: bool, path: &mut Path, found: &mut Vec<Path>) {
+        let is_scan = table_scan(if let Logical::Filter { input, .. } = node { input } else { node }).is_some();
+        for (at, input) in node.inputs().into_iter().enumerate().filter(|_| !is_scan) {
+            path.push(at);
+            visit(input, of_scans, path, found);
+            path.pop();
+        }
+        if if of_scans { is_scan } else { matches!(node, Logical::Aggregate { .. }) } {
+            found.push(path.clone());
+        }
+    }
+    let mut found = vec![];
+    for (at, tree) in query.shared.iter().chain([&query.root]).enumerate() {
+        visit(tree, of_scans, &mut vec![at], &mut found);
+    }
+    found
+}
+
+pub fn at<'a>(query: &'a Query, path: &Path) -> &'a Logical {
+    path[1..].iter().fold(query.shared.get(path[0]).unwrap_or(&query.root), |node, &input| node.inputs()[input])
+}
+
+pub fn normalized(query: &Query) -> Query {
+    let query = query.clone();
+    Query { shared: query.shared.into_iter().map(normalize).collect(), root: normalize(query.root), ..query }
+}

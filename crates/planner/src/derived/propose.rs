@@ -1,0 +1,153 @@
+//! The derived tables that would serve a shape of query whatever its literals, with their sizes and what they would save.
+
+use std::{collections::HashSet, sync::Arc};
+
+use itertools::Itertools;
+use model::{
+    ColumnStats, Expr, FullName, Result, SortKey, Table, TableId, TableStats,
+    derived::{Available, Definition, Demand, Lag, Layout},
+    logical::{Logical, Names, Query},
+};
+
+use super::{
+    algebra::{Algebra, build},
+    block::Block,
+    rollup::own_conditions,
+};
+use crate::{
+    Context, Goal, Planner,
+    costing::{cost::encoded_row_bytes, estimate::ColumnEstimate},
+    prepare::conditions::substitute,
+};
+
+/// One core scans and groups this many rows in about ten milliseconds.
+const ROWS_PER_PART: f64 = 500_000.0;
+
+/// With more parts than this share of the nodes, it might as well be on all, and have a key that joins can use.
+const MOST_PARTS_SHARE: f64 = 0.25;
+const MOST_PARTS: f64 = 64.0;
+
+/// A table with at least this share of the largest one's rows counts as a fact.
+const FACT_SHARE: f64 = 0.05;
+
+/// Row groups are too large for a third sort key to rule any out.
+const MOST_SORT_KEYS: usize = 2;
+
+/// A key with fewer values than this for each node would spread rows unevenly.
+const VALUES_PER_NODE: f64 = 20.0;
+
+/// About how many rows are encoded together on disk.
+const PAGE_ROWS: f64 = 4096.0;
+
+#[derive(Clone, Debug)]
+pub struct Proposal {
+    pub definition: Definition,
+    pub rows: u64,
+    /// Of one replica.
+    pub bytes: u64,
+    /// Of the demand's cost, by the planner's estimates.
+    pub saved_share: f64,
+}
+
+/// `demands` have one shape, and `bases` has their tables. The proposal that saves most comes first.
+///
+/// What is the same in all of them may stay a condition. The columns under the other conditions become keys.
+pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> Vec<Proposal> {
+    let Some(latest) = demands.last().filter(|it| !it.definition.is_copy()) else { return vec![] };
+    let mut algebra = Algebra { definition: &latest.definition, bases, names: &mut Names::default() };
+    let (rows, binding) = algebra.rolled_up();
+    let query = algebra.query(rows);
+    let Some(block) = Block::of(&query.root) else { return vec![] };
+    // Bringing all groups to the client is no part of the demand.
+    let order = vec![SortKey { column: query.output[block.keys.len()], descending: true, nulls_first: false }];
+    let root = Logical::Limit { input: Box::new(query.root.clone()), order, offset: 0, count: Some(1) };
+    let top = Query { root, ..query.clone() };
+
+    let everywhere = demands.iter().map(|it| parts(&it.definition)).reduce(|a, b| &a & &b).unwrap_or_default();
+    let everywhere: HashSet<_> = everywhere.into_iter().map(|it| substitute(it, &binding)).collect();
+    let is_fixed = |expr: &Expr| matches!(expr, Expr::Column(_)) || everywhere.contains(expr);
+    // A filter that has not varied yet may still do so. Where that costs little, it becomes a key too.
+    let is_no_filter = |expr: &Expr| {
+        is_fixed(expr) && !(block.conditions.contains(expr) && crate::prepare::conditions::restriction(expr).is_some())
+    };
+
+    let rows = |table: TableId| context.stats.get(&table).map_or(0, |it| it.rows);
+    let rows_at = |at: usize| block.leaves[at].scan().map_or(0.0, |it| rows(it.0.id) as f64);
+    let Some(largest) = block.largest(&rows) else { return vec![] };
+    let with_share = |share: f64| {
+        let is_wanted = |at| rows_at(at) >= share * rows_at(largest) && own_conditions(&block, at).iter().all(is_fixed);
+        block.joined_with(largest, &is_wanted)
+    };
+    let proposal = |leaves: Vec<usize>| {
+        let sized = |is_fixed: &dyn Fn(&Expr) -> bool| {
+            let mut demand = block.demand(&leaves, is_fixed)?;
+            if leaves.len() == block.leaves.len() {
+                let is_joined = |key: &Expr| latest.joined_by.iter().any(|&at| latest.definition.keys[at] == *key);
+                demand.joined_by = demand.definition.keys.iter().positions(is_joined).collect();
+            }
+            laid_out(demand, bases, context).ok()
+        };
+        let (definition, rows, bytes) =
+            sized(&is_no_filter).filter(|it| it.1 <= ROWS_PER_PART).or_else(|| sized(&is_fixed))?;
+        let mut context = context.clone();
+        let table = definition.table(TableId(u32::MAX), FullName::public("proposed"));
+        context.stats.insert(table.id, expected_stats(&definition, rows as u64, &context).into());
+        context.derived =
+            vec![Available { definition: definition.clone().into(), table: table.into(), lag: Lag::default() }];
+        let saved_share = Planner::new(top.clone(), Goal::Answer, context).ok()?.saved_share();
+        Some(Proposal { definition, rows: rows as u64, bytes: bytes as u64, saved_share })
+    };
+    // Without its dimensions a rollup is larger, but their changes leave it alone.
+    let candidates =
+        [with_share(0.0), with_share(FACT_SHARE), vec![largest]].into_iter().dedup_by(|a, b| a.len() == b.len());
+    let proposals = candidates.filter_map(proposal).filter(|it| it.saved_share > 0.0);
+    proposals.sorted_by(|a, b| b.saved_share.total_cmp(&a.saved_share)).collect()
+}
+
+/// The demand's definition with a layout that suits its size, and its estimated rows and bytes.
+pub fn laid_out(demand: Demand, bases: &[Arc<Table>], context: &Context) -> Result<(Definition, f64, f64)> {
+    let Demand { mut definition, joined_by, .. } = demand;
+    let table = Arc::new(definition.table(TableId(u32::MAX), FullName::public("proposed")));
+    let estimate = Planner::as_written(build(&definition, bases, &table), Goal::Answer, context.clone())?
+        .search()
+        .estimate
+        .clone();
+    let (owners, distinct) =
+        (context.assignment.owners().len() as f64, |&at: &usize| estimate.columns[at].distinct as u64);
+    let parts = (estimate.rows / ROWS_PER_PART).max(1.0).log2().ceil().exp2();
+    let spreading = |keys: Vec<usize>| {
+        keys.into_iter().max_by_key(distinct).filter(|at| distinct(at) as f64 >= VALUES_PER_NODE * owners)
+    };
+    let all = (0..definition.keys.len()).collect_vec();
+    definition.layout = match parts <= (MOST_PARTS_SHARE * owners).clamp(1.0, MOST_PARTS) || all.is_empty() {
+        true => Layout::Parts(parts.min(MOST_PARTS) as u8),
+        false => Layout::Hashed(spreading(joined_by).or_else(|| spreading(all.clone())).map_or(all, |key| vec![key])),
+    };
+    // The more values a key has, the narrower a range of them is likely to be.
+    definition.order.sort_by_key(|at| std::cmp::Reverse(distinct(at)));
+    definition.order.truncate(MOST_SORT_KEYS);
+    Ok((definition, estimate.rows, estimate.rows * encoded_row_bytes(&estimate, PAGE_ROWS)))
+}
+
+/// Until a derived table has been analyzed, each of its keys is taken to be like the columns that it is made from.
+pub fn expected_stats(definition: &Definition, rows: u64, context: &Context) -> TableStats {
+    let base = |column| {
+        let (relation, position) = Definition::place(column);
+        context.stats.get(&definition.relations[relation].table)?.columns.get(position)
+    };
+    let stats = |key: &Expr| match key {
+        &Expr::Column(column) => base(column).map(|it| ColumnStats { frequent: vec![], ..it.clone() }),
+        _ => Some(ColumnStats {
+            distinct: key.columns().into_iter().map(|it| Some(base(it)?.distinct)).product::<Option<f64>>()?,
+            width_bytes: ColumnEstimate::guess(Definition::column(0, 0, key.ty()), 1.0).width_bytes,
+            ..ColumnStats::default()
+        }),
+    };
+    TableStats { rows, columns: definition.keys.iter().map_while(stats).collect(), sample: None }
+}
+
+fn parts(definition: &Definition) -> HashSet<&Expr> {
+    let mut parts = HashSet::new();
+    definition.exprs().for_each(|expr| expr.walk(&mut |part| _ = parts.insert(part)));
+    parts
+}
