@@ -143,7 +143,9 @@ async fn a_derived_table_ends_with_what_it_reads_and_outlasts_other_changes() {
     let cluster = Cluster::start(1).await;
     let client = paused(&cluster).await;
     for harmless in ["DROP spare", "ADD note text", "RENAME note TO remark"] {
-        client.run(&format!("ALTER TABLE lines {harmless}; DELETE FROM lines WHERE id % 1000 = {}", harmless.len())).await;
+        client
+            .run(&format!("ALTER TABLE lines {harmless}; DELETE FROM lines WHERE id % 1000 = {}", harmless.len()))
+            .await;
         assert!(is_derived(&client, TOTALS).await, "{harmless}");
     }
     for ending in [
@@ -255,7 +257,8 @@ async fn killing_each_node_during_upkeep_costs_only_time() {
         let refreshes = "SELECT count(*) FROM shardline.queries WHERE query LIKE 'REFRESH%' AND started_at >= '";
         let refreshes = format!("{refreshes}{}'", client.row("SELECT now() - interval '0.1 seconds'").await);
         let has_begun = async || {
-            client.row(&refreshes).await != "0" || client.row("SELECT max(lag_rows) FROM shardline.derived").await == "0"
+            client.row(&refreshes).await != "0"
+                || client.row("SELECT max(lag_rows) FROM shardline.derived").await == "0"
         };
         eventually("upkeep begins", has_begun).await;
         cluster.kill([victim]).await;
@@ -284,7 +287,8 @@ async fn the_adviser_builds_one_rollup_for_a_costly_shape_that_recurs_on_several
     let clients = [cluster.connect(1).await, cluster.connect(2).await];
     let facts = "SELECT n AS id, n % 50 AS day, n % 7 AS store, md5(n::text) AS note FROM generate_series(1, 400000) n";
     clients[0].run(&format!("CREATE TABLE facts AS {facts} DISTRIBUTED BY (id)")).await;
-    let query = |day: usize| format!("SELECT store, sum(ascii(md5(note))) FROM facts WHERE day >= {day} GROUP BY store");
+    let query =
+        |day: usize| format!("SELECT store, sum(ascii(md5(note))) FROM facts WHERE day >= {day} GROUP BY store");
     let mut asked = 0;
     let is_built = async || {
         asked += 1;

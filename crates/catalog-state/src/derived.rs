@@ -17,10 +17,18 @@ pub const DERIVED_SCHEMA: &str = "shardline";
 /// A derived table is dropped and emptied as any other is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DerivedChange {
-    Create { table: Arc<Table>, definition: Bytes, freshness: Freshness },
+    Create {
+        table: Arc<Table>,
+        definition: Bytes,
+        freshness: Freshness,
+    },
     /// Belongs in the commit that writes the difference. It fails with 40001 unless the table is still complete through
     /// exactly `from`, so no difference is added twice.
-    Advance { table: TableId, from: Version, to: Freshness },
+    Advance {
+        table: TableId,
+        from: Version,
+        to: Freshness,
+    },
     /// Stops or resumes all building and upkeep that nobody has asked for.
     Pause(bool),
 }
@@ -43,7 +51,10 @@ pub struct Churn {
 
 impl Churn {
     pub fn since(self, earlier: Self) -> Option<Self> {
-        Some(Self { added: self.added.checked_sub(earlier.added)?, deleted: self.deleted.checked_sub(earlier.deleted)? })
+        Some(Self {
+            added: self.added.checked_sub(earlier.added)?,
+            deleted: self.deleted.checked_sub(earlier.deleted)?,
+        })
     }
 }
 

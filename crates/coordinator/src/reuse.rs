@@ -6,7 +6,7 @@ use bytes::Bytes;
 use catalog::{Freshness, Pin, Snapshot};
 use memory::{Account, Cache};
 use model::{
-    ClusterVersion, Error, Result, SqlState, Table, TableId,
+    Error, Result, SqlState, Table, TableId,
     derived::{Available, Changed, Definition, Demand, Lag},
     logical::Query,
     plan::Profile,
@@ -68,10 +68,13 @@ pub struct Use {
     pub one_of: usize,
 }
 
+/// Neither ever changes under one id.
+type Decoded = (Derivation, Arc<Table>);
+
 /// What a node's statements share.
 pub struct Reuse {
-    /// Neither ever changes under one id. None if this build cannot read the definition.
-    decoded: Cache<(TableId, ClusterVersion), Option<(Derivation, Arc<Table>)>>,
+    /// By the cluster version too. None if this build cannot read the definition.
+    decoded: Cache<(TableId, u16), Option<Decoded>>,
     notes: Mutex<Notes>,
     noted: Notify,
 }
@@ -97,13 +100,13 @@ impl Reuse {
         Self { decoded: Cache::new(DECODED_BYTES, account), notes: Mutex::default(), noted: Notify::new() }
     }
 
-    pub fn derivation(&self, snapshot: &Snapshot, id: TableId) -> Option<(Derivation, Arc<Table>)> {
+    pub fn derivation(&self, snapshot: &Snapshot, id: TableId) -> Option<Decoded> {
         let decode = || {
             let (stored, table) = snapshot.derived_definition(id).zip(snapshot.table_by_id(id)).ok_or(())?;
             let bytes = DECODED_TIMES * stored.len();
             Ok::<_, ()>((Derivation::read(&stored, snapshot).map(|derivation| (derivation, table)), bytes))
         };
-        self.decoded.get_or_make((id, snapshot.cluster_version()), decode).ok()?
+        self.decoded.get_or_make((id, snapshot.cluster_version().0), decode).ok()?
     }
 
     /// None unless the table and the logged changes of its base tables add up to exactly what the snapshot sees.
@@ -115,7 +118,11 @@ impl Reuse {
         let changed = snapshot.churn_since(freshness)?.into_iter();
         let changed = changed.map(|(table, churn)| Changed { table, added: churn.added, deleted: churn.deleted });
         let changed = changed.filter(|changed| changed.rows() > 0).collect();
-        Some(Available { definition, table, lag: Lag { after: freshness.through, through: snapshot.version(), changed } })
+        Some(Available {
+            definition,
+            table,
+            lag: Lag { after: freshness.through, through: snapshot.version(), changed },
+        })
     }
 
     /// Waits until there are some.
@@ -214,7 +221,8 @@ mod tests {
     fn a_definition_from_another_build_is_not_read() {
         let (relations, conditions, keys, measures, order) = Default::default();
         let definition = Definition { relations, conditions, keys, measures, layout: Layout::Replicated, order };
-        let (derivation, snapshot) = (Derivation { definition: Arc::new(definition), reason: None }, Snapshot::default());
+        let (derivation, snapshot) =
+            (Derivation { definition: Arc::new(definition), reason: None }, Snapshot::default());
         let mut stored = derivation.stored(&snapshot).to_vec();
         assert_eq!(Derivation::read(&stored, &snapshot).unwrap().definition, derivation.definition);
         stored[0] ^= 1;

@@ -85,12 +85,7 @@ impl Run {
     }
 
     /// Makes the rows durable, or keeps them if they are few. Nobody sees them before the transaction commits.
-    pub async fn write(
-        &mut self,
-        query: Query,
-        table: Arc<Table>,
-        mut input: Option<Batches>,
-    ) -> Result<Written> {
+    pub async fn write(&mut self, query: Query, table: Arc<Table>, mut input: Option<Batches>) -> Result<Written> {
         // Until a cluster has rows, its shards are laid out over the active nodes, and the last of those may be lost.
         if self.view.snapshot.shard_map().shards.is_empty() {
             return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no node can take rows: all are lost or being drained")

@@ -152,7 +152,11 @@ impl Run {
             replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && spares_disk),
             assignment,
             coordinator: me,
-            stats: tables_read(&query).into_iter().chain(self.derived.tables.iter().map(|it| it.table.id)).map(stats).collect::<HashMap<_, _>>(),
+            stats: tables_read(&query)
+                .into_iter()
+                .chain(self.derived.tables.iter().map(|it| it.table.id))
+                .map(stats)
+                .collect::<HashMap<_, _>>(),
             derived: self.derived.tables.clone(),
             settings: self.scope.settings,
             memory_bytes: self.account.share_bytes() as u64,

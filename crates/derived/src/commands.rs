@@ -55,7 +55,8 @@ pub async fn perform(run: &mut Run, transaction: &mut Transaction, command: Deri
 async fn define(run: &mut Run, NewDerived { query, distribution, order, .. }: &NewDerived) -> Result<Definition> {
     let (shards, snapshot, tables) = (&run.scope.node.shards, &run.view.snapshot, tables_read(query));
     shards.fetch_statistics(snapshot, tables.clone()).await;
-    let mut definition = run.scope.watched(|| planner::derived::define(query, &run.scope.node.context(snapshot, &tables)?))?;
+    let mut definition =
+        run.scope.watched(|| planner::derived::define(query, &run.scope.node.context(snapshot, &tables)?))?;
     let mut named = order.clone();
     match distribution {
         Some(Distribution::Hashed(key)) => {

@@ -19,9 +19,16 @@ const REBUILD_ONE_IN: u64 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
-    Build { name: String, derivation: Derivation, limit: Limit },
+    Build {
+        name: String,
+        derivation: Derivation,
+        limit: Limit,
+    },
     /// A rollup that then has more rows than `most_rows` is consolidated.
-    Refresh { table: TableId, most_rows: u64 },
+    Refresh {
+        table: TableId,
+        most_rows: u64,
+    },
     /// Moves on the versions of those whose base tables have not changed, so that they hold back no collection.
     Advance(Vec<TableId>),
     Drop(TableId),
@@ -92,7 +99,11 @@ impl Work<'_> {
         let bases = bases.ok_or_else(unfit_bases)?;
         let id = self.run.scope.node.catalog.reserve_table_id().await?;
         let table = Arc::new(definition.table(id, FullName::new(DERIVED_SCHEMA, name)));
-        self.change(DerivedChange::Create { table: table.clone(), definition: derivation.stored(&snapshot), freshness });
+        self.change(DerivedChange::Create {
+            table: table.clone(),
+            definition: derivation.stored(&snapshot),
+            freshness,
+        });
         self.look_again().await?;
         self.append(&table, planner::derived::build(definition, &bases, &table)).await?;
         let size = self.look_again().await?.size(id);

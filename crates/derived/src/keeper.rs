@@ -74,7 +74,7 @@ pub async fn keep_when_leading(node: Arc<Node>, mut unread: mpsc::Receiver<Notes
             tokio::select! {
                 biased;
                 () = &mut rest => break,
-                Some(notes) = unread.recv() => _ = keeper.as_mut().map(|keeper| keeper.hear(notes)),
+                Some(notes) = unread.recv() => if let Some(keeper) = &mut keeper { keeper.hear(notes) },
             }
         }
         if !node.coordinator.catalog.is_leader() {
@@ -89,7 +89,20 @@ impl Keeper {
     fn new(node: Arc<Node>) -> Self {
         let (shapes, ledger, jobs, building, snapshot, seen, available, is_paused, base_bytes) = Default::default();
         let (began, inspected) = (Instant::now(), Instant::now());
-        Self { node, began, shapes, ledger, jobs, building, snapshot, seen, available, is_paused, base_bytes, inspected }
+        Self {
+            node,
+            began,
+            shapes,
+            ledger,
+            jobs,
+            building,
+            snapshot,
+            seen,
+            available,
+            is_paused,
+            base_bytes,
+            inspected,
+        }
     }
 
     fn hear(&mut self, Notes { demands, uses, broken }: Notes) {

@@ -114,7 +114,10 @@ impl Ledger {
             entry.worth_seconds *= 0.5_f64.powf(elapsed.div_duration_f64(WORTH_HALF_LIFE));
             entry.stale_since = (seen.state == State::Stale).then(|| entry.stale_since.unwrap_or(now));
             // A second without a commit is no stream of them.
-            if entry.busy_since.is_none() && seen.state != State::Stale && now + entry.rest >= entry.rests_until + Duration::from_secs(1) {
+            if entry.busy_since.is_none()
+                && seen.state != State::Stale
+                && now + entry.rest >= entry.rests_until + Duration::from_secs(1)
+            {
                 (entry.rest, entry.rests_until) = (Duration::ZERO, entry.rests_until - entry.rest);
             }
         }

@@ -47,7 +47,8 @@ pub struct Node {
 /// It goes on for as long as `threads` do, on which it plans.
 pub fn start(coordinator: Arc<Coordinator>, system: &System, threads: &Handle) {
     let (transport, history, savings) = (system.transport().clone(), system.history.clone(), system.savings.clone());
-    let (node, (heard, unread)) = (Arc::new(Node { coordinator, savings, transport, history }), mpsc::channel(UNREAD_NOTES));
+    let (node, (heard, unread)) =
+        (Arc::new(Node { coordinator, savings, transport, history }), mpsc::channel(UNREAD_NOTES));
     memory::spawn_on(threads, TheNode, node.clone().report());
     memory::spawn_on(threads, TheNode, keeper::keep_when_leading(node.clone(), unread));
     let threads = threads.clone();
@@ -71,7 +72,8 @@ impl Node {
         loop {
             let notes = Message::Notes(self.coordinator.reuse.take_notes().await);
             if let Some(leader) = self.coordinator.catalog.leader() {
-                let _ = timeout(timeouts::LEASE, self.transport.call::<_, Done>(leader, Service::Derived, &notes)).await;
+                let _ =
+                    timeout(timeouts::LEASE, self.transport.call::<_, Done>(leader, Service::Derived, &notes)).await;
             }
             sleep(REPORT_EVERY).await;
         }

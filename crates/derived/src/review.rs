@@ -1,7 +1,5 @@
 //! What the planner would build for a shape of query, and whether a table that exists does as well.
 
-use std::sync::Arc;
-
 use catalog::Snapshot;
 use coordinator::Coordinator;
 use model::{

@@ -77,7 +77,8 @@ impl<Sample> Shapes<Sample> {
         });
         shape.forgone_seconds *= 0.5_f64.powf((now - shape.seen).div_duration_f64(HALF_LIFE));
         shape.forgone_seconds += (seconds - LEAST_COST_SECONDS).max(0.0) * share;
-        (shape.seen, shape.statements, shape.spent_seconds) = (now, shape.statements + 1, shape.spent_seconds + seconds);
+        (shape.seen, shape.statements, shape.spent_seconds) =
+            (now, shape.statements + 1, shape.spent_seconds + seconds);
         if shape.samples.len() == MOST_SAMPLES {
             shape.samples.remove(0);
         }

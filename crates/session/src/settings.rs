@@ -68,10 +68,13 @@ const SETTINGS: &[Setting] = &[
     Setting {
         name: "shardline.reuse",
         default: "on",
-        expected: "on or off",
+        expected: "on, off or always",
         apply: |settings, value| {
-            let mut is_on = true;
-            switch(&mut is_on, value).inspect(|_| (settings.forbids_reuse, settings.planner.reuse) = (!is_on, is_on))
+            let planner = &mut settings.planner;
+            let is_always = value.eq_ignore_ascii_case("always");
+            let shown = switch(&mut planner.reuse, if is_always { "on" } else { value })?;
+            (planner.prefers_derived, settings.forbids_reuse) = (is_always, !planner.reuse);
+            Some(if is_always { "always".into() } else { shown })
         },
     },
     // Gives computed numerics a fixed scale, so that Arrow and Parquet get decimals and not text. No speed was

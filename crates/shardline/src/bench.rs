@@ -66,6 +66,9 @@ pub struct Arguments {
     /// A setting for every connection, such as shardline.adaptive=off
     #[arg(long, value_name = "NAME=VALUE", help_heading = "The queries")]
     set: Vec<String>,
+    /// Run once with each of these values of shardline.reuse, such as off,on [default: on, but off for queries alone]
+    #[arg(long, value_delimiter = ',', value_parser = ["off", "on"], help_heading = "The queries")]
+    reuse: Vec<String>,
     /// How many sets of literals to use. Asked alone, a query runs once with each
     #[arg(long, default_value = "3", help_heading = "The queries")]
     variants: NonZeroUsize,
@@ -204,13 +207,19 @@ async fn measure(arguments: &Arguments, plan: Plan, dsns: Vec<String>, local: Op
         bench::idle(&bench, Duration::from_secs(seconds)).await;
     }
     let launcher = local.map(|local| local as &dyn Launcher);
-    let all_right = match plan {
-        Plan::Alone => bench::alone(&bench).await?,
-        Plan::Mix(traffic) => bench::mix(&bench, &traffic, launcher).await?,
-        Plan::Climb(traffic) => bench::climb(&bench, &traffic).await?,
-        Plan::Live(traffic) => bench::live(&bench, Arc::new(larkspur()), &traffic, launcher).await?,
-    };
-    ensure!(all_right, "not every answer was right");
+    for reuse in arguments.reuse.iter().map(Some).chain(arguments.reuse.is_empty().then_some(None)) {
+        let mut bench = bench.clone();
+        bench
+            .settings
+            .extend(reuse.map(|value| format!("shardline.reuse={value}")).inspect(|it| println!("with {it}")));
+        let all_right = match &plan {
+            Plan::Alone => bench::alone(&bench).await?,
+            Plan::Mix(traffic) => bench::mix(&bench, traffic, launcher).await?,
+            Plan::Climb(traffic) => bench::climb(&bench, traffic).await?,
+            Plan::Live(traffic) => bench::live(&bench, Arc::new(larkspur()), traffic, launcher).await?,
+        };
+        ensure!(all_right, "not every answer was right");
+    }
     Ok(())
 }
 

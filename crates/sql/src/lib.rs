@@ -27,8 +27,8 @@ pub use script::{
     check_restorable, create_table, create_view, declaration, distribution_text, index_definition, quote,
     quote_full_name, schema_definition, table_definition, view_definition,
 };
-pub use statement::{DerivedCommand, NewDerived};
 pub use statement::{
     Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, LocationCommand, Motion,
     Numbering, OldRows, OnCommit, Parameters, Part, Password, SessionCommand, Statement, TransactionModes, UserCommand,
 };
+pub use statement::{DerivedCommand, NewDerived};

@@ -38,7 +38,15 @@ impl System {
         let (history, transactions) = (History::new(catalog.me()), Arc::<OpenTransactions>::default());
         let savings = watch::Sender::default();
         serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor, savings.subscribe());
-        Self { history, transactions, savings, peers: Peers(transport), limiter, catalog, replication: LatestReport::default() }
+        Self {
+            history,
+            transactions,
+            savings,
+            peers: Peers(transport),
+            limiter,
+            catalog,
+            replication: LatestReport::default(),
+        }
     }
 
     /// None unless this node leads the catalog, so that a cluster reports its figures once.

@@ -138,7 +138,9 @@ impl Snapshot {
     }
 
     fn shows(&self, name: &FullName) -> bool {
-        name.schema != catalog_state::DERIVED_SCHEMA && !self.is_of_another_session(&name.schema) && !self.is_hidden(&ObjectKey::staged_relation(name))
+        name.schema != catalog_state::DERIVED_SCHEMA
+            && !self.is_of_another_session(&name.schema)
+            && !self.is_hidden(&ObjectKey::staged_relation(name))
     }
 
     fn shows_schema(&self, name: &str) -> bool {

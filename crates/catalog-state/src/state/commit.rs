@@ -305,7 +305,8 @@ impl<'base> Commit<'base> {
             self.log(segment.table, |logged| logged.write = Some(segment.id.intent.0));
         }
         if self.is_logged() {
-            let (added, deleted) = if segment.kind == SegmentKind::Deletions { (0, segment.rows) } else { (segment.rows, 0) };
+            let (added, deleted) =
+                if segment.kind == SegmentKind::Deletions { (0, segment.rows) } else { (segment.rows, 0) };
             derived::count(rows, &mut self.draft.objects, segment.table, Churn { added, deleted })?;
         }
         self.draft.edits.push(Edit::Add(manifest, segment));

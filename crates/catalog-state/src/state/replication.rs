@@ -9,7 +9,12 @@ use model::{NodeId, Replica, ShardId, TableId};
 use placement::REPLICAS;
 use serde::{Deserialize, Serialize};
 
-use super::{inventory::Inventory, manifests, objects::{NEWEST, Overlay}, rows::ReadRows};
+use super::{
+    inventory::Inventory,
+    manifests,
+    objects::{NEWEST, Overlay},
+    rows::ReadRows,
+};
 
 /// It lists only what falls short, so on a sound cluster it is empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,11 @@ use crate::DerivedCommand;
 
 #[derive(Debug)]
 pub enum DerivedSyntax {
-    Create { name: String, query: Box<ast::Query>, layout: Layout },
+    Create {
+        name: String,
+        query: Box<ast::Query>,
+        layout: Layout,
+    },
     /// It has no name to resolve.
     Other(DerivedCommand),
 }

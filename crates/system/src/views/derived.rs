@@ -50,7 +50,7 @@ impl Facts<'_> {
                 int(snapshot.bytes(id)),
                 int(freshness.through.0),
                 int(it.lag.changed.iter().map(|changed| changed.rows()).sum()),
-                Value::Bool(snapshot.is_deriving_paused()),
+                Value::Boolean(snapshot.is_deriving_paused()),
                 savings.map_or(Value::Null, |it| int(it.uses)),
                 savings.filter(|_| derivation.reason.is_some()).map_or(Value::Null, |it| seconds(it.saved_seconds)),
                 savings.map_or(Value::Null, |it| seconds(it.upkeep_seconds)),

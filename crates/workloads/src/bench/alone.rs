@@ -25,6 +25,10 @@ const MOVED_BYTES: &str =
 /// sends. The means are of the queries that were right, and the others are named after them.
 pub async fn alone(bench: &Bench) -> Result<bool> {
     let (client, additions, variants) = (bench.connect(0).await?, bench.additions().await?, bench.variants as usize);
+    // DuckDB computes each query from its tables. Builds that lack the setting do so too.
+    if !bench.settings.iter().any(|setting| setting.starts_with("shardline.reuse")) {
+        client.batch_execute("SET shardline.reuse = off").await.ok();
+    }
     let mut queries = bench.queries()?;
     queries.sort_by_cached_key(|query| query.name.clone());
     let (mut replies, mut figures) = (Vec::new(), Vec::new());

@@ -20,6 +20,8 @@ pub struct Moved {
     openings: HashMap<String, bool>,
     /// By each statement's id, whether it was ad hoc and its bytes. Nothing for those from before the run.
     statements: HashMap<String, Option<(bool, f64)>>,
+    /// Likewise, the bytes of the statements that built and refreshed derived tables.
+    upkeep: HashMap<String, Option<f64>>,
 }
 
 impl Moved {
@@ -28,9 +30,15 @@ impl Moved {
             let text = query.sql.lines().skip_while(|line| line.starts_with("--")).join("\n");
             (text.chars().take(OPENING_CHARS).collect(), query.name == AD_HOC)
         };
-        let mut moved = Self { client, openings: queries.map(opening).collect(), statements: HashMap::new() };
+        let mut moved = Self {
+            client,
+            openings: queries.map(opening).collect(),
+            statements: HashMap::new(),
+            upkeep: HashMap::new(),
+        };
         moved.look().await?;
         moved.statements.values_mut().for_each(|earlier| *earlier = None);
+        moved.upkeep.values_mut().for_each(|earlier| *earlier = None);
         Ok(moved)
     }
 
@@ -49,9 +57,13 @@ impl Moved {
             let count = bytes.clone().count();
             (count, bytes.sum::<f64>() / 1e6 / count as f64)
         });
+        let upkeep = self.upkeep.values().flatten();
+        let (jobs, upkeep_megabytes) =
+            (upkeep.clone().count(), upkeep.fold(0.0, |sum, bytes| sum + bytes) / 1e6 / recurring as f64);
         format!(
             "moved for each of {recurring} recurring queries {recurring_megabytes:.2} MB, and of {ad_hoc} ad hoc ones \
-             {ad_hoc_megabytes:.2} MB; {} failed or were forgotten",
+             {ad_hoc_megabytes:.2} MB; {} failed or were forgotten\n\
+             {jobs} statements built and kept up derived tables, and moved {upkeep_megabytes:.2} MB for each recurring query",
             asked.saturating_sub(recurring + ad_hoc)
         )
     }
@@ -63,6 +75,8 @@ impl Moved {
             let [Some(id), Some(opening), Some(bytes)] = &row[..] else { continue };
             if let Some(&is_ad_hoc) = self.openings.get(opening) {
                 self.statements.entry(id.clone()).or_insert(Some((is_ad_hoc, bytes.parse()?)));
+            } else if opening.contains(" DERIVED TABLE ") {
+                self.upkeep.entry(id.clone()).or_insert(Some(bytes.parse()?));
             }
         }
         Ok(())
