@@ -5,11 +5,14 @@
 //!
 //! A *copy* holds some rows and columns of one table, each with the id of its base row.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Column, ColumnId, Distribution, Expr, FullName, Table, TableColumn, TableId, Type, Version};
+use crate::{
+    Aggregate, Column, ColumnId, Distribution, Expr, FullName, Table, TableColumn, TableId, Type, Value, Version,
+    logical::JoinKind,
+};
 
 /// What a derived table holds, and where. The planner makes them in one spelling, so that equal ones compare equal.
 ///
@@ -31,8 +34,9 @@ pub struct Definition {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Relation {
     pub table: TableId,
-    /// If it is the right side of a left join with the relations before it, the conditions of that join.
-    pub left_join: Option<Vec<Expr>>,
+    /// If it begins the right side of a left, semi or anti join with those before it. That side goes on until the next one
+    /// begins, and the conditions among its own tables are here too.
+    pub attachment: Option<(JoinKind, Vec<Expr>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -80,7 +84,7 @@ pub struct Changed {
 /// One aggregation or scan of a query, as the derived table that would answer exactly that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Demand {
-    /// Its layout and order mean nothing.
+    /// A rollup's layout means nothing.
     pub definition: Definition,
     /// Those of its keys by which the rest of the query joins it.
     pub joined_by: Vec<usize>,
@@ -109,11 +113,25 @@ impl Definition {
 
     /// In order, and each once.
     pub fn bases(&self) -> Vec<TableId> {
-        std::collections::BTreeSet::from_iter(self.relations.iter().map(|it| it.table)).into_iter().collect()
+        BTreeSet::from_iter(self.relations.iter().map(|it| it.table)).into_iter().collect()
+    }
+
+    /// The relations as they are joined: those of inner joins one by one, and then each attached side as a whole.
+    pub fn sides(&self) -> Vec<Range<usize>> {
+        let mut sides: Vec<Range<usize>> = vec![];
+        for (at, relation) in self.relations.iter().enumerate() {
+            match sides.last_mut() {
+                Some(last) if relation.attachment.is_none() && self.relations[last.start].attachment.is_some() => {
+                    last.end += 1
+                }
+                _ => sides.push(at..at + 1),
+            }
+        }
+        sides
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
-        let joins = self.relations.iter().flat_map(|it| it.left_join.iter().flatten());
+        let joins = self.relations.iter().flat_map(Relation::on);
         joins.chain(&self.conditions).chain(&self.keys).chain(self.measures.iter().flat_map(|it| &it.argument))
     }
 
@@ -151,6 +169,16 @@ impl Definition {
     }
 }
 
+impl Relation {
+    pub fn kind(&self) -> JoinKind {
+        self.attachment.as_ref().map_or(JoinKind::Inner, |it| it.0)
+    }
+
+    pub fn on(&self) -> &[Expr] {
+        self.attachment.as_ref().map_or(&[], |it| &it.1)
+    }
+}
+
 impl Measure {
     pub const ROWS: Self = Self { function: Aggregate::Count, argument: None, ty: Type::BigInt };
 
@@ -173,11 +201,22 @@ impl Changed {
 }
 
 impl Demand {
-    /// Equal for two that differ only in the literals of their conditions.
+    /// Equal for rollups that differ only in literals, and for all copies that distribute one table alike.
     pub fn shape(&self) -> u64 {
-        let Definition { relations, conditions, keys, measures, .. } = &self.definition;
-        let read = conditions.iter().map(|it| Vec::from_iter(it.columns().iter().map(|column| column.id)));
-        let read = std::collections::BTreeSet::from_iter(read);
-        xxhash_rust::xxh3::xxh3_64(&crate::encode(&(relations, read, keys, measures, &self.joined_by)))
+        let Definition { relations, conditions, keys, measures, layout, .. } = &self.definition;
+        let tables = Vec::from_iter(relations.iter().map(|it| (it.table, it.kind())));
+        if self.definition.is_copy() {
+            let key = if let Layout::Hashed(key) = layout { key.iter().map(|&at| &keys[at]).collect() } else { vec![] };
+            return xxhash_rust::xxh3::xxh3_64(&crate::encode(&(tables, key)));
+        }
+        let conditions = conditions.iter().chain(relations.iter().flat_map(Relation::on));
+        let read = BTreeSet::from_iter(conditions.map(|it| BTreeSet::from_iter(it.columns().iter().map(|it| it.id))));
+        let blank =
+            |part: &Expr| matches!(part, Expr::Literal(..)).then_some(Expr::Literal(Value::Null, Type::Unknown));
+        let computed = keys.iter().map(|key| (None, key));
+        let computed =
+            computed.chain(measures.iter().filter_map(|it| Some((Some(it.function), it.argument.as_ref()?))));
+        let computed = computed.map(|(function, expr)| crate::encode(&(function, expr.replace(&mut &blank))).to_vec());
+        xxhash_rust::xxh3::xxh3_64(&crate::encode(&(tables, read, BTreeSet::from_iter(computed))))
     }
 }

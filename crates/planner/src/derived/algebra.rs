@@ -3,8 +3,8 @@
 //! The difference of a join is a telescoping sum. Its relations move from the earlier version to the later one at a time, and
 //! each move is one term: `ΔA ⋈ B(earlier) + A(later) ⋈ ΔB`. So a pair of two new rows counts once, in a self join too.
 //!
-//! A left join is not linear in its right side, since a first match also takes a padded row away. For that move, the left
-//! rows that match a changed row are joined with both versions, and the earlier result is subtracted.
+//! A left, semi or anti join is not linear in its right side, since the first match of a row differs from its others. For such
+//! a move, the left rows that match a changed row are joined with both versions, and the earlier result is subtracted.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -23,67 +23,6 @@ pub type Rows = (Logical, Vec<Column>);
 
 /// What each of a definition's columns is in a query.
 pub type Binding = Vec<(Column, Expr)>;
-
-/// All rows of the table `stored`. `bases` has the definition's tables, in any order.
-pub fn build(definition: &Definition, bases: &[Arc<Table>], stored: &Arc<Table>) -> Query {
-    let mut algebra = Algebra { definition, bases, names: &mut Names::default() };
-    let rows = match definition.is_copy() {
-        true => algebra.copied(Source::Table(algebra.base(0))),
-        false => algebra.rolled_up().0,
-    };
-    let rows = algebra.with_part(rows, stored);
-    algebra.query(rows)
-}
-
-/// The write that makes `stored` complete through `lag.through`, which must be its snapshot. `None` if only a new build can.
-///
-/// For a rollup these are rows to append. For a copy they are changes, as those of an UPDATE.
-pub fn upkeep(definition: &Definition, bases: &[Arc<Table>], stored: &Arc<Table>, lag: &Lag) -> Option<Query> {
-    let mut algebra = Algebra { definition, bases, names: &mut Names::default() };
-    let rows = if definition.is_copy() {
-        algebra.changes_of_copy(stored, lag)
-    } else {
-        let difference = algebra.difference(lag)?;
-        let net = algebra.netted(difference);
-        algebra.with_part(net, stored)
-    };
-    Some(algebra.query(rows))
-}
-
-/// One row for each group of a rollup, to replace all that `stored` has.
-pub fn consolidate(definition: &Definition, stored: &Arc<Table>) -> Query {
-    let mut algebra = Algebra { definition, bases: &[], names: &mut Names::default() };
-    let columns = stored.columns.iter().take(width(definition)).map(|it| algebra.names.column(&it.name, it.ty));
-    let columns = columns.collect_vec();
-    let rows = (algebra.stored(stored, columns.iter().copied().enumerate().collect()), columns);
-    let rows = if definition.is_copy() { rows } else { algebra.netted(rows) };
-    let rows = algebra.with_part(rows, stored);
-    algebra.query(rows)
-}
-
-/// For people to read. It looks like SQL, but leaves out casts and quotes.
-pub fn describe(definition: &Definition, bases: &[Arc<Table>]) -> String {
-    let mut algebra = Algebra { definition, bases, names: &mut Names::default() };
-    let (labels, binding) = (algebra.labels(), algebra.bound());
-    let all = |conditions: &[Expr]| {
-        expression::display(&substitute(&Expr::all(conditions.to_vec()), &binding), algebra.names)
-    };
-    let mut text = format!("SELECT {} FROM", labels.join(", "));
-    for (at, relation) in definition.relations.iter().enumerate() {
-        let name = [algebra.base(at).full_name().to_string(), algebra.alias(at)].into_iter().dedup().join(" ");
-        text += &match &relation.left_join {
-            Some(on) => format!(" LEFT JOIN {name} ON {}", all(on)),
-            None => format!("{} {name}", if at == 0 { "" } else { "," }),
-        };
-    }
-    if !definition.conditions.is_empty() {
-        text += &format!(" WHERE {}", all(&definition.conditions));
-    }
-    if !definition.is_copy() && !definition.keys.is_empty() {
-        text += &format!(" GROUP BY {}", (1..=definition.keys.len()).join(", "));
-    }
-    text
-}
 
 pub struct Algebra<'a> {
     pub definition: &'a Definition,
@@ -113,7 +52,9 @@ impl Algebra<'_> {
         // Facts change most. Moving first, they are read at the later version, for which scans have more techniques.
         let moves = (0..relations.len()).filter(|&at| changed(at).rows() > 0);
         let moves = moves.sorted_by_key(|&at| Reverse(changed(at).rows())).collect_vec();
-        let subtracts = moves.iter().any(|&at| changed(at).deleted > 0 || relations[at].left_join.is_some());
+        let sides = self.definition.sides();
+        let attached = |at| sides.iter().find(|it| it.contains(&at) && relations[it.start].attachment.is_some());
+        let subtracts = moves.iter().any(|&at| changed(at).deleted > 0 || attached(at).is_some());
         if subtracts && !measures.iter().all(Measure::is_subtractable) {
             return None;
         }
@@ -126,15 +67,19 @@ impl Algebra<'_> {
                 };
                 (0..relations.len()).map(|at| this.read(at, source(this, at))).collect_vec()
             };
-            if relations[moving].left_join.is_none() {
-                let (mut all, (changes, is_deleted)) = (others(self, &moves[done..]), self.signed_changes(moving, lag));
+            let with_changes = |this: &mut Self| {
+                let (mut all, (changes, is_deleted)) = (others(this, &moves[done..]), this.signed_changes(moving, lag));
                 all[moving] = changes;
+                (all, is_deleted)
+            };
+            let Some(side) = attached(moving) else {
+                let (all, is_deleted) = with_changes(self);
                 terms.push((self.joined(all, None), is_deleted));
                 continue;
-            }
+            };
             for (earlier, is_deleted) in [(&moves[done + 1..], Expr::FALSE), (&moves[done..], Expr::TRUE)] {
-                let (all, (changes, _)) = (others(self, earlier), self.signed_changes(moving, lag));
-                terms.push((self.joined(all, Some((moving, changes))), is_deleted));
+                let (all, changes) = (others(self, earlier), product(with_changes(self).0.drain(side.clone())));
+                terms.push((self.joined(all, Some((side.start, changes))), is_deleted));
             }
         }
         let inputs = |(Reading { rows, binding }, is_deleted)| {
@@ -146,6 +91,7 @@ impl Algebra<'_> {
             return Some((Logical::Values { columns: columns.clone(), rows: vec![] }, columns));
         }
         let all = self.union(terms);
+        self.names.rename(all.1[all.1.len() - 1], "deleted".into());
         let (groups, mut columns) = self.grouped(all);
         let is_deleted = columns.pop().expect("it is the last input");
         let signed = |(at, &column): (usize, &Column)| {
@@ -224,7 +170,7 @@ impl Algebra<'_> {
     }
 
     /// Added up, and without the groups in which everything has cancelled. An UPDATE can change a sum and not the count.
-    fn netted(&mut self, rows: Rows) -> Rows {
+    pub fn netted(&mut self, rows: Rows) -> Rows {
         let (keys, parts) = rows.1.split_at(self.definition.keys.len());
         let (keys, outputs) = (keys.to_vec(), parts.iter().map(|&it| self.twin(it)).collect_vec());
         let sums = outputs.iter().zip(&self.definition.measures).filter(|it| it.1.is_subtractable());
@@ -232,7 +178,7 @@ impl Algebra<'_> {
         (filter(self.added_up(rows, &outputs), vec![remains]), [keys, outputs].concat())
     }
 
-    fn changes_of_copy(&mut self, stored: &Arc<Table>, lag: &Lag) -> Rows {
+    pub fn changes_of_copy(&mut self, stored: &Arc<Table>, lag: &Lag) -> Rows {
         let added = self.copied(self.changes(0, lag, ChangedRows::Added));
         let no_id = [(); 2].map(|()| Expr::Literal(Value::Null, Type::BigInt));
         let (columns, id) = (self.columns(), self.row_id());
@@ -269,20 +215,19 @@ impl Algebra<'_> {
         self.computed(rows, keys.chain(id.map(Expr::from)).collect())
     }
 
-    /// `affected` names a left join, and keeps only those of its left rows that match one of these rows.
+    /// `affected` names an attached side, and keeps only those left rows that match one of these rows.
     fn joined(&self, relations: Vec<Reading>, mut affected: Option<(usize, Reading)>) -> Reading {
         let bound = |all: &[Expr], binding: &Binding| all.iter().map(|it| substitute(it, binding)).collect_vec();
-        let mut relations = relations.into_iter().enumerate();
-        let (_, Reading { mut rows, mut binding }) = relations.next().expect("a definition has a relation");
-        for (at, next) in relations {
-            let on = self.definition.relations[at].left_join.as_deref();
-            if let Some((_, changes)) = affected.take_if(|it| it.0 == at) {
-                let on = bound(on.unwrap_or_default(), &[binding.clone(), changes.binding].concat());
+        let mut relations = relations.into_iter();
+        let Reading { mut rows, mut binding } = product(relations.next());
+        for side in self.definition.sides().into_iter().skip(1) {
+            let (first, next) = (&self.definition.relations[side.start], product(relations.by_ref().take(side.len())));
+            if let Some((_, changes)) = affected.take_if(|it| it.0 == side.start) {
+                let on = bound(first.on(), &[binding.clone(), changes.binding].concat());
                 rows = join(JoinKind::Semi, rows, changes.rows, on);
             }
             binding.extend(next.binding);
-            let kind = if on.is_some() { JoinKind::Left } else { JoinKind::Inner };
-            rows = join(kind, rows, next.rows, bound(on.unwrap_or_default(), &binding));
+            rows = join(first.kind(), rows, next.rows, bound(first.on(), &binding));
         }
         Reading { rows: filter(rows, bound(&self.definition.conditions, &binding)), binding }
     }
@@ -342,7 +287,7 @@ impl Algebra<'_> {
         (groups, [keys, &outputs, &more].concat())
     }
 
-    fn with_part(&mut self, (rows, columns): Rows, stored: &Table) -> Rows {
+    pub fn with_part(&mut self, (rows, columns): Rows, stored: &Table) -> Rows {
         let Layout::Parts(count) = self.definition.layout else { return (rows, columns) };
         let (keys, mut part) = (&columns[..self.definition.keys.len()], bigint(first_part(stored)));
         if count > 1 && !keys.is_empty() {
@@ -369,7 +314,7 @@ impl Algebra<'_> {
     }
 
     /// What EXPLAIN calls the keys and the measures.
-    fn labels(&self) -> Vec<String> {
+    pub fn labels(&self) -> Vec<String> {
         let mut scratch = Algebra { names: &mut Names::default(), ..*self };
         let binding = scratch.bound();
         let shown = |expr: &Expr| expression::display(&substitute(expr, &binding), scratch.names);
@@ -383,7 +328,7 @@ impl Algebra<'_> {
         self.definition.keys.iter().map(shown).chain(self.definition.measures.iter().map(call)).collect()
     }
 
-    fn bound(&mut self) -> Binding {
+    pub fn bound(&mut self) -> Binding {
         (0..self.definition.relations.len())
             .flat_map(|at| self.read(at, Source::Table(self.base(at))).binding)
             .collect()
@@ -403,7 +348,7 @@ impl Algebra<'_> {
         self.bases.iter().find(|table| table.id == id).expect("the caller gives every base table").clone()
     }
 
-    fn alias(&self, at: usize) -> String {
+    pub fn alias(&self, at: usize) -> String {
         let name = &self.base(at).name;
         match (0..at).filter(|&earlier| self.base(earlier).name == *name).count() {
             0 => name.clone(),
@@ -416,8 +361,16 @@ impl Algebra<'_> {
     }
 }
 
+fn product(relations: impl IntoIterator<Item = Reading>) -> Reading {
+    let both = |a: Reading, b: Reading| Reading {
+        rows: join(JoinKind::Inner, a.rows, b.rows, vec![]),
+        binding: [a.binding, b.binding].concat(),
+    };
+    relations.into_iter().reduce(both).expect("a side has a relation")
+}
+
 /// The stored columns before the part.
-fn width(definition: &Definition) -> usize {
+pub fn width(definition: &Definition) -> usize {
     definition.keys.len() + if definition.is_copy() { 2 } else { definition.measures.len() }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
-    Aggregate, AggregateCall, Column, Comparison, Expr, Function, Table,
+    Aggregate, AggregateCall, Column, Comparison, Expr, Function, Table, TableId,
     derived::Measure,
     logical::{JoinKind, Logical, Source},
 };
@@ -29,6 +29,10 @@ pub struct Leaf<'a> {
     pub node: &'a Logical,
     /// If it is the right side of a join other than an inner one. Such joins can wait until all inner ones are made.
     pub attachment: Option<(JoinKind, Vec<Expr>)>,
+    /// Its tables, in the order of their ids, if a definition can have it. Only an attached one may have several.
+    pub scans: Vec<TableScan<'a>>,
+    /// Those of its attachment and those within it, in terms of those tables.
+    pub conditions: Vec<Expr>,
 }
 
 impl<'a> Block<'a> {
@@ -63,7 +67,7 @@ impl<'a> Block<'a> {
         match expr {
             Expr::Literal(value, _) => *value != model::Value::Null,
             Expr::Column(column) => {
-                self.leaves.iter().filter(|it| it.attachment.is_none()).filter_map(Leaf::scan).any(
+                self.leaves.iter().filter(|it| it.attachment.is_none()).flat_map(|it| &it.scans).any(
                     |(table, columns)| columns.iter().any(|&(at, own)| own == *column && table.columns[at].not_null),
                 )
             }
@@ -85,10 +89,13 @@ pub fn unpadded(leaves: &[Leaf]) -> Vec<Column> {
 
 type TableScan<'a> = (&'a Arc<Table>, &'a [(usize, Column)]);
 
-impl<'a> Leaf<'a> {
-    /// If a definition could have it as one of its relations.
-    pub fn scan(&self) -> Option<TableScan<'a>> {
-        table_scan(self.node).filter(|_| self.attachment.as_ref().is_none_or(|it| it.0 == JoinKind::Left))
+impl Leaf<'_> {
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.scans.iter().map(|it| it.0.id)
+    }
+
+    pub fn kind(&self) -> JoinKind {
+        self.attachment.as_ref().map_or(JoinKind::Inner, |it| it.0)
     }
 
     pub fn on(&self) -> &[Expr] {
@@ -132,18 +139,30 @@ impl<'a> Parts<'a> {
             }
             Logical::Join { kind, left, right, on } if *kind != JoinKind::Full && is_plain(on) => {
                 self.add(left)?;
-                let (mut node, mut on) = (&**right, self.conjuncts(on)?);
-                if let Logical::Filter { input, condition } = node
-                    && is_movable(condition)
-                {
-                    on.extend(self.conjuncts(condition)?);
-                    node = input;
-                }
-                self.leaves.push(Leaf { node, attachment: Some((*kind, on)) });
+                let on = self.conjuncts(on)?;
+                let (scans, conditions) = Self::attached_tables(*kind, right, &on).unwrap_or_default();
+                self.leaves.push(Leaf { node: right, attachment: Some((*kind, on)), scans, conditions });
             }
-            _ => self.leaves.push(Leaf { node, attachment: None }),
+            _ => {
+                let scans = table_scan(node).into_iter().collect();
+                self.leaves.push(Leaf { node, attachment: None, scans, conditions: vec![] })
+            }
         }
         (self.leaves.len() <= MOST_LEAVES).then_some(())
+    }
+
+    /// If the right side of a join is an inner join of tables: those, and all conditions for a match.
+    fn attached_tables(kind: JoinKind, right: &'a Logical, on: &[Expr]) -> Option<(Vec<TableScan<'a>>, Vec<Expr>)> {
+        let mut side = Self::default();
+        side.add(right)?;
+        // A left join pads what its side has computed, even a constant.
+        let can_be_stored =
+            matches!(kind, JoinKind::Semi | JoinKind::Anti) || kind == JoinKind::Left && side.computed.is_empty();
+        (can_be_stored && side.conditions.iter().chain(side.computed.iter().map(|it| &it.1)).all(is_movable))
+            .then_some(())?;
+        let scans = side.leaves.iter().map(|it| table_scan(it.node).filter(|_| it.attachment.is_none()));
+        let scans = scans.collect::<Option<Vec<_>>>()?.into_iter().sorted_by_key(|it| it.0.id).collect();
+        Some((scans, [side.conjuncts(&Expr::all(on.to_vec()))?, side.conditions].concat()))
     }
 
     /// Without the hints that normalizing adds, which are always true.

@@ -8,7 +8,6 @@ use itertools::Itertools;
 use model::{
     Aggregate, Expr, Function, Result,
     derived::{Definition, Measure},
-    logical::JoinKind,
 };
 
 use super::{
@@ -21,7 +20,7 @@ use crate::{prepare::conditions::substitute, validate::require};
 pub fn check(block: &Block, definition: &Definition, found: &Match) -> Result<()> {
     let leaves = found.leaves.iter().copied().chain(found.others.iter().map(|it| it.0));
     require(leaves.sorted().eq(0..block.leaves.len()), "a match loses a table or repeats one")?;
-    require(found.leaves.len() == definition.relations.len(), "a rollup has a table that its query lacks")?;
+    require(found.leaves.len() == definition.sides().len(), "a rollup has a table that its query lacks")?;
     let binding = bind(block, definition, &found.leaves);
     require(binding.is_some(), "a rollup reads a column that its table lacks")?;
     let binding = binding.unwrap_or_default();
@@ -33,11 +32,11 @@ pub fn check(block: &Block, definition: &Definition, found: &Match) -> Result<()
         all.iter().filter(|it| !block.equalities.imply(it)).map(|it| block.equalities.spelling(it)).collect()
     };
 
-    for (relation, &at) in definition.relations.iter().zip(&found.leaves) {
-        let (leaf, on) = (&block.leaves[at], relation.left_join.as_deref());
-        let is_same = leaf.scan().is_some_and(|it| it.0.id == relation.table)
-            && leaf.attachment.as_ref().map(|it| it.0) == on.map(|_| JoinKind::Left)
-            && set(&defined(on.unwrap_or_default())) == set(&own_conditions(block, at));
+    for (side, &at) in definition.sides().into_iter().zip(&found.leaves) {
+        let (leaf, side) = (&block.leaves[at], &definition.relations[side]);
+        let is_same = side.iter().map(|it| it.table).eq(leaf.tables())
+            && side[0].kind() == leaf.kind()
+            && set(&defined(side[0].on())) == set(&own_conditions(block, at));
         require(is_same, "a rollup joins a table otherwise than its query")?;
     }
     let keeps_join = |(at, on): &(usize, Vec<Expr>)| set(&unfolded(on)) == set(block.leaves[*at].on());

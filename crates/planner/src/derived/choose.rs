@@ -20,7 +20,7 @@ use crate::{
     Context, Goal, Planner,
     prepare::normalize::normalize,
     report::explain::count,
-    search::candidate::{Checkpoint, Origin, Step},
+    search::candidate::{Candidate, Checkpoint, Origin, Step},
     stages::tables,
 };
 
@@ -61,7 +61,7 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
 
     let planned = |query: &Query| -> Result<_> {
         let planner = Planner::as_written(query.clone(), goal.clone(), context.clone())?;
-        Ok((planner.cost(), planner))
+        Ok((whole_cost(&planner.search()), planner))
     };
     let mut current = normalized(&query);
     let (mut best, mut first_cost, mut used, mut trials) = (None, 0.0, vec![], 0);
@@ -120,17 +120,17 @@ impl Planner {
     pub fn saved_share(&self) -> f64 {
         self.reuse.saved_share
     }
+}
 
-    /// With that of the shared results, which their readers do not pay for.
-    fn cost(&self) -> f64 {
-        let (plan, mut shared) = (self.search(), BTreeMap::new());
-        plan.walk(&mut |it| {
-            if let Step::Checkpoint(Checkpoint { origin: Origin::Shared(index), .. }) = it.step {
-                shared.insert(index, it.inputs[0].cost);
-            }
-        });
-        plan.cost + shared.values().sum::<f64>()
-    }
+/// With that of the shared results, which their readers do not pay for.
+pub fn whole_cost(plan: &Candidate) -> f64 {
+    let mut shared = BTreeMap::new();
+    plan.walk(&mut |it| {
+        if let Step::Checkpoint(Checkpoint { origin: Origin::Shared(index), .. }) = it.step {
+            shared.insert(index, it.inputs[0].cost);
+        }
+    });
+    plan.cost + shared.values().sum::<f64>()
 }
 
 /// The query with each of the first few `rivals` that match at `path`.

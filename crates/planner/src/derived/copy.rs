@@ -50,7 +50,7 @@ impl<'a> Selection<'a> {
         let (stored, rest): (Vec<_>, Vec<_>) = self.conditions.iter().partition(|it| is_movable(it));
         let needed = self.delivered.iter().copied().chain(rest.into_iter().flat_map(Expr::columns)).unique();
         Definition {
-            relations: vec![Relation { table: self.table.id, left_join: None }],
+            relations: vec![Relation { table: self.table.id, attachment: None }],
             conditions: stored.into_iter().map(|it| self.defined(it)).sorted_by_cached_key(model::encode).collect(),
             keys: needed.map(|it| self.defined(&it.into())).collect(),
             measures: vec![],

@@ -97,7 +97,7 @@ impl Block<'_> {
     /// Of the tables of its inner joins.
     pub fn largest(&self, rows: &dyn Fn(TableId) -> u64) -> Option<usize> {
         let inner = self.leaves.iter().enumerate().filter(|it| it.1.attachment.is_none());
-        inner.filter_map(|(at, leaf)| Some((rows(leaf.scan()?.0.id), at))).max().map(|it| it.1)
+        inner.filter_map(|(at, leaf)| Some((rows(leaf.tables().next()?), at))).max().map(|it| it.1)
     }
 
     /// `first`, and those of the `wanted` leaves that a definition can join with it, in an order in which it can.
@@ -110,14 +110,14 @@ impl Block<'_> {
                 let both = [&have[..], &own].concat();
                 let spans = |read: &[Column]| [&have, &own].iter().all(|side| read.iter().any(|it| side.contains(it)));
                 match self.leaves[at].attachment {
-                    Some(_) => self.leaves[at].on().iter().all(|it| reads_only(it, &both)),
+                    Some(_) => self.leaves[at].conditions.iter().all(|it| reads_only(it, &both)),
                     None => {
                         self.equalities.classes.iter().any(|class| spans(class))
                             || self.conditions.iter().any(|it| reads_only(it, &both) && spans(&it.columns()))
                     }
                 }
             };
-            let rest = (0..self.leaves.len()).filter(|at| !leaves.contains(at) && self.leaves[*at].scan().is_some());
+            let rest = (0..self.leaves.len()).filter(|at| !leaves.contains(at) && !self.leaves[*at].scans.is_empty());
             let Some(next) = rest.filter(|&at| wanted(at)).find(can_join) else { return leaves };
             leaves.push(next);
         }
@@ -146,16 +146,14 @@ impl Block<'_> {
         let positions = |some: &[Expr]| keys.iter().positions(|key| some.contains(key)).collect_vec();
         let measure = |it: Measure| Measure { argument: it.argument.as_ref().map(|it| spelling.of(it)), ..it };
         let measures = needs.measures.into_iter().map(measure).sorted_by_cached_key(model::encode);
-        let relation = |&at: &usize| {
-            let on = || in_order(own_conditions(self, at).iter().map(|it| spelling.of(it)));
-            Some(Relation {
-                table: self.leaves[at].scan()?.0.id,
-                left_join: self.leaves[at].attachment.is_some().then(on),
-            })
+        let side = |&at: &usize| {
+            let (leaf, on) = (&self.leaves[at], in_order(own_conditions(self, at).iter().map(|it| spelling.of(it))));
+            let mut attachment = leaf.attachment.as_ref().map(|it| (it.0, on));
+            leaf.tables().map(move |table| Relation { table, attachment: attachment.take() })
         };
         let (joined_by, order) = (positions(&needed[..joining]), positions(&needed[joining..filtered]));
         let definition = Definition {
-            relations: spelling.leaves.iter().map(relation).collect::<Option<_>>()?,
+            relations: spelling.leaves.iter().flat_map(side).collect(),
             conditions: in_order(spelling.equalities.conditions().chain(stored.iter().map(|it| spelling.of(it)))),
             measures: [Measure::ROWS].into_iter().chain(measures).dedup().collect(),
             layout: Layout::Parts(1),
@@ -166,14 +164,14 @@ impl Block<'_> {
     }
 
     fn spelling(&self, leaves: &[usize]) -> Spelling {
-        // A left join may read an earlier one, so those keep their order.
+        // An attached side may read an earlier one, so those keep their order.
         let rank = |&at: &usize| match &self.leaves[at] {
-            leaf if leaf.attachment.is_none() => (false, leaf.scan().map(|it| it.0.id), at),
+            leaf if leaf.attachment.is_none() => (false, leaf.tables().next(), at),
             _ => (true, None, at),
         };
         let leaves = leaves.iter().copied().sorted_by_key(rank).collect_vec();
         let mut renames = vec![];
-        for (relation, (_, columns)) in leaves.iter().filter_map(|&at| self.leaves[at].scan()).enumerate() {
+        for (relation, (_, columns)) in leaves.iter().flat_map(|&at| &self.leaves[at].scans).enumerate() {
             renames.extend(columns.iter().map(|&(at, own)| (own, Definition::column(relation, at, own.ty))));
         }
         let renamed = |all: &[Column]| renames.iter().filter(|it| all.contains(&it.0)).map(|it| it.1).collect_vec();

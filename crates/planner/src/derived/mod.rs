@@ -1,8 +1,9 @@
 //! What derived tables mean: how they are computed, when one can stand for a part of a query, and which would help.
 //!
-//! `algebra` writes the queries that build one, keep it up and read it. `block` takes a query's aggregations apart, and
+//! `algebra` computes one and its difference, for readers and for the `queries` of upkeep.
+//! `block` takes a query's aggregations apart, and
 //! `rollup` and `copy` put a derived table in the place of base tables, which `check` then verifies. `choose` keeps the
-//! rewrites that make the plan cheaper. `demand` and `propose` go the other way, from queries to definitions.
+//! rewrites that make the plan cheaper. `demand`, `moved` and `propose` go the other way, from queries to definitions.
 
 mod algebra;
 pub(crate) mod block;
@@ -10,9 +11,11 @@ mod check;
 pub(crate) mod choose;
 pub(crate) mod copy;
 mod demand;
+mod moved;
 mod propose;
+mod queries;
 mod rollup;
 
-pub use algebra::{build, consolidate, describe, upkeep};
 pub use demand::{covers, define, demands};
 pub use propose::{Proposal, propose};
+pub use queries::{build, consolidate, describe, upkeep};

@@ -4,19 +4,23 @@ use std::{collections::HashSet, sync::Arc};
 
 use itertools::Itertools;
 use model::{
-    ColumnStats, Expr, FullName, Result, SortKey, Table, TableId, TableStats,
+    ColumnStats, Expr, FullName, Result, SortKey, Table, TableColumn, TableId, TableStats,
     derived::{Available, Definition, Demand, Lag, Layout},
     logical::{Logical, Names, Query},
 };
 
 use super::{
-    algebra::{Algebra, build},
+    algebra::{Algebra, width},
     block::Block,
+    queries::build,
     rollup::own_conditions,
 };
 use crate::{
     Context, Goal, Planner,
-    costing::{cost::encoded_row_bytes, estimate::ColumnEstimate},
+    costing::{
+        cost::encoded_row_bytes,
+        estimate::{ColumnEstimate, Estimate},
+    },
     prepare::conditions::substitute,
 };
 
@@ -36,6 +40,9 @@ const MOST_SORT_KEYS: usize = 2;
 /// A key with fewer values than this for each node would spread rows unevenly.
 const VALUES_PER_NODE: f64 = 20.0;
 
+/// Costs weigh bytes far above CPU, so an exchange has a smaller share of a statement's time than of its cost.
+const SAVED_BY_COPY: f64 = 0.5;
+
 /// About how many rows are encoded together on disk.
 const PAGE_ROWS: f64 = 4096.0;
 
@@ -53,7 +60,10 @@ pub struct Proposal {
 ///
 /// What is the same in all of them may stay a condition. The columns under the other conditions become keys.
 pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> Vec<Proposal> {
-    let Some(latest) = demands.last().filter(|it| !it.definition.is_copy()) else { return vec![] };
+    let Some(latest) = demands.last() else { return vec![] };
+    if latest.definition.is_copy() {
+        return copy(&latest.definition, demands, bases, context).into_iter().collect();
+    }
     let mut algebra = Algebra { definition: &latest.definition, bases, names: &mut Names::default() };
     let (rows, binding) = algebra.rolled_up();
     let query = algebra.query(rows);
@@ -72,7 +82,7 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
     };
 
     let rows = |table: TableId| context.stats.get(&table).map_or(0, |it| it.rows);
-    let rows_at = |at: usize| block.leaves[at].scan().map_or(0.0, |it| rows(it.0.id) as f64);
+    let rows_at = |at: usize| block.leaves[at].tables().map(rows).sum::<u64>() as f64;
     let Some(largest) = block.largest(&rows) else { return vec![] };
     let with_share = |share: f64| {
         let is_wanted = |at| rows_at(at) >= share * rows_at(largest) && own_conditions(&block, at).iter().all(is_fixed);
@@ -90,10 +100,9 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
         let (definition, rows, bytes) =
             sized(&is_no_filter).filter(|it| it.1 <= ROWS_PER_PART).or_else(|| sized(&is_fixed))?;
         let mut context = context.clone();
-        let table = definition.table(TableId(u32::MAX), FullName::public("proposed"));
+        let table = imagined(&definition);
         context.stats.insert(table.id, expected_stats(&definition, rows as u64, &context).into());
-        context.derived =
-            vec![Available { definition: definition.clone().into(), table: table.into(), lag: Lag::default() }];
+        context.derived = vec![Available { definition: definition.clone().into(), table, lag: Lag::default() }];
         let saved_share = Planner::new(top.clone(), Goal::Answer, context).ok()?.saved_share();
         Some(Proposal { definition, rows: rows as u64, bytes: bytes as u64, saved_share })
     };
@@ -104,14 +113,28 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
     proposals.sorted_by(|a, b| b.saved_share.total_cmp(&a.saved_share)).collect()
 }
 
+/// With every column that any of them has read.
+fn copy(latest: &Definition, demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> Option<Proposal> {
+    let read = demands.iter().flat_map(|it| &it.definition.keys);
+    let definition = Definition { keys: latest.keys.iter().chain(read).unique().cloned().collect(), ..latest.clone() };
+    let estimate = estimate(&definition, bases, context).ok()?;
+    let (rows, bytes) = (estimate.rows as u64, (estimate.rows * encoded_row_bytes(&estimate, PAGE_ROWS)) as u64);
+    Some(Proposal { definition, rows, bytes, saved_share: SAVED_BY_COPY })
+}
+
+fn estimate(definition: &Definition, bases: &[Arc<Table>], context: &Context) -> Result<Estimate> {
+    let query = build(definition, bases, &imagined(definition));
+    Ok(Planner::as_written(query, Goal::Answer, context.clone())?.search().estimate.clone())
+}
+
+fn imagined(definition: &Definition) -> Arc<Table> {
+    definition.table(TableId(u32::MAX), FullName::public("proposed")).into()
+}
+
 /// The demand's definition with a layout that suits its size, and its estimated rows and bytes.
 pub fn laid_out(demand: Demand, bases: &[Arc<Table>], context: &Context) -> Result<(Definition, f64, f64)> {
     let Demand { mut definition, joined_by, .. } = demand;
-    let table = Arc::new(definition.table(TableId(u32::MAX), FullName::public("proposed")));
-    let estimate = Planner::as_written(build(&definition, bases, &table), Goal::Answer, context.clone())?
-        .search()
-        .estimate
-        .clone();
+    let estimate = estimate(&definition, bases, context)?;
     let (owners, distinct) =
         (context.assignment.owners().len() as f64, |&at: &usize| estimate.columns[at].distinct as u64);
     let parts = (estimate.rows / ROWS_PER_PART).max(1.0).log2().ceil().exp2();
@@ -135,15 +158,22 @@ pub fn expected_stats(definition: &Definition, rows: u64, context: &Context) -> 
         let (relation, position) = Definition::place(column);
         context.stats.get(&definition.relations[relation].table)?.columns.get(position)
     };
-    let stats = |key: &Expr| match key {
-        &Expr::Column(column) => base(column).map(|it| ColumnStats { frequent: vec![], ..it.clone() }),
-        _ => Some(ColumnStats {
-            distinct: key.columns().into_iter().map(|it| Some(base(it)?.distinct)).product::<Option<f64>>()?,
-            width_bytes: ColumnEstimate::guess(Definition::column(0, 0, key.ty()), 1.0).width_bytes,
-            ..ColumnStats::default()
-        }),
+    let with_values = |ty, distinct| {
+        let width_bytes = ColumnEstimate::guess(Definition::column(0, 0, ty), 1.0).width_bytes;
+        ColumnStats { distinct, width_bytes, ..ColumnStats::default() }
     };
-    TableStats { rows, columns: definition.keys.iter().map_while(stats).collect(), sample: None }
+    let of_key = |key: &Expr| match key {
+        &Expr::Column(column) => base(column).map(|it| ColumnStats { frequent: vec![], ..it.clone() }),
+        _ => Some(with_values(
+            key.ty(),
+            key.columns().into_iter().map(|it| Some(base(it)?.distinct)).product::<Option<_>>()?,
+        )),
+    };
+    let stats = |(at, column): (usize, &TableColumn)| match definition.layout {
+        Layout::Parts(parts) if at == width(definition) => with_values(column.ty, parts.into()),
+        _ => definition.keys.get(at).and_then(of_key).unwrap_or_else(|| with_values(column.ty, rows as f64)),
+    };
+    TableStats { rows, columns: imagined(definition).columns.iter().enumerate().map(stats).collect(), sample: None }
 }
 
 fn parts(definition: &Definition) -> HashSet<&Expr> {

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use model::{
     Aggregate, AggregateCall, Column, Expr, Function, Table, Type, Value,
     derived::{Available, Definition, Measure, Relation},
-    logical::{JoinKind, Logical, Names},
+    logical::{Logical, Names},
 };
 
 use super::{
@@ -25,7 +25,7 @@ const MOST_PAIRINGS: usize = 256;
 /// What is left of a block beside a rollup. Its expressions read `columns` and the other leaves.
 #[derive(Clone)]
 pub struct Match {
-    /// The leaf that each of the definition's relations is.
+    /// The leaf that each of the definition's sides is.
     pub leaves: Vec<usize>,
     /// For the definition's keys and measures.
     pub columns: Vec<Column>,
@@ -49,14 +49,12 @@ pub enum Partial {
 
 impl Match {
     pub fn find(block: &Block, definition: &Definition, names: &mut Names) -> Option<Self> {
-        let candidates = |relation: &Relation| {
-            let fits = |leaf: &Leaf| {
-                leaf.scan().is_some_and(|it| it.0.id == relation.table)
-                    && leaf.attachment.is_some() == relation.left_join.is_some()
-            };
+        let candidates = |side| {
+            let side: &[Relation] = &definition.relations[side];
+            let fits = |leaf: &Leaf| leaf.kind() == side[0].kind() && leaf.tables().eq(side.iter().map(|it| it.table));
             Some(block.leaves.iter().positions(fits).collect_vec()).filter(|all| !all.is_empty())
         };
-        let candidates = definition.relations.iter().map(candidates).collect::<Option<Vec<_>>>()?;
+        let candidates = definition.sides().into_iter().map(candidates).collect::<Option<Vec<_>>>()?;
         let columns = Algebra { definition, bases: &bases(block), names }.columns();
         let pairings = candidates.into_iter().multi_cartesian_product().take(MOST_PAIRINGS);
         pairings.filter(|it| it.iter().all_unique()).find_map(|it| Self::of(block, definition, it, &columns))
@@ -68,8 +66,8 @@ impl Match {
         let applied = definition.conditions.iter().map(|it| substitute(it, &binding)).collect_vec();
         let asked = block.conditions.iter().map(|it| equalities.spelling(it)).collect_vec();
         applied.iter().all(|it| equalities.imply(it) || asked.contains(&equalities.spelling(it))).then_some(())?;
-        for (relation, &at) in definition.relations.iter().zip(&leaves) {
-            let ours = relation.left_join.iter().flatten().map(spelled).collect_vec();
+        for (side, &at) in definition.sides().into_iter().zip(&leaves) {
+            let ours = definition.relations[side.start].on().iter().map(spelled).collect_vec();
             let theirs = own_conditions(block, at).iter().map(|it| equalities.spelling(it)).collect_vec();
             (ours.iter().all(|it| theirs.contains(it)) && theirs.iter().all(|it| ours.contains(it))).then_some(())?;
         }
@@ -129,8 +127,7 @@ impl Match {
 
         let mut rows = self.groups(&mut algebra, available, &read, early)?;
         for (at, on) in self.others.iter().sorted_by_key(|it| block.leaves[it.0].attachment.is_some()) {
-            let Leaf { node, attachment } = &block.leaves[*at];
-            rows = join(attachment.as_ref().map_or(JoinKind::Inner, |it| it.0), rows, Logical::clone(node), on.clone());
+            rows = join(block.leaves[*at].kind(), rows, block.leaves[*at].node.clone(), on.clone());
         }
         let (delivered, outputs) = (rows.columns(), block.calls.iter().map(|it| it.0));
         let made = block.keys.iter().map(|it| it.0).zip(self.keys.iter().cloned());
@@ -188,9 +185,10 @@ impl Match {
 
 /// What the definition's columns are in the block, if its scans have them all.
 pub fn bind(block: &Block, definition: &Definition, leaves: &[usize]) -> Option<Binding> {
+    let scans = leaves.iter().flat_map(|&at| &block.leaves[at].scans).collect_vec();
     let bound = |defined: Column| {
         let (relation, position) = Definition::place(defined);
-        let (_, columns) = block.leaves[leaves[relation]].scan()?;
+        let (_, columns) = scans.get(relation)?;
         columns.iter().find(|it| it.0 == position && it.1.ty == defined.ty).map(|it| (defined, it.1.into()))
     };
     definition.exprs().flat_map(Expr::columns).unique().map(bound).collect()
@@ -199,7 +197,7 @@ pub fn bind(block: &Block, definition: &Definition, leaves: &[usize]) -> Option<
 /// The conditions of a leaf's attachment, without those that its keys have only inherited from the block's. Every left row that
 /// counts meets those, and so does whatever it matches.
 pub fn own_conditions(block: &Block, leaf: usize) -> Vec<Expr> {
-    let (on, lefts) = (block.leaves[leaf].on(), unpadded(&block.leaves));
+    let (on, lefts) = (&block.leaves[leaf].conditions, unpadded(&block.leaves));
     let keys = on.iter().filter_map(equality).filter(|it| !it.2).flat_map(|(a, b, _)| [(a, b), (b, a)]);
     let keys = keys.filter(|(from, _)| from.hashes_as().is_some_and(|it| lefts.contains(&it)));
     let known = block.conditions.iter().filter_map(restriction).collect_vec();
@@ -208,7 +206,7 @@ pub fn own_conditions(block: &Block, leaf: usize) -> Vec<Expr> {
 }
 
 fn bases(block: &Block) -> Vec<Arc<Table>> {
-    block.leaves.iter().filter_map(Leaf::scan).map(|it| it.0.clone()).collect()
+    block.leaves.iter().flat_map(|it| &it.scans).map(|it| it.0.clone()).collect()
 }
 
 /// Says a block's expressions in terms of a rollup. Its keys and measures are in the block's spelling.

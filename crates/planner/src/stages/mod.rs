@@ -65,7 +65,7 @@ pub struct Planner {
     /// Whether a point plan is taken whatever its estimates.
     insists_on_point: bool,
     goal: Goal,
-    context: Context,
+    pub(crate) context: Context,
     knowledge: Knowledge,
     validator: Validator,
     exchanges: u16,
@@ -292,6 +292,10 @@ impl Planner {
     /// On estimates alone, before any stage has run.
     pub fn forecast(&self) -> Forecast {
         Forecast::of(&self.search())
+    }
+
+    pub(crate) fn first_plan(&self) -> Option<&Candidate> {
+        self.rounds.first().map(|round| &*round.plan)
     }
 
     fn has_parts_left(&self) -> bool {

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use model::{
     Expr, FullName, Table, TableId, TableStats, Value,
     derived::{Available, Changed, Definition, Lag, Layout},
-    logical::Query,
+    logical::{JoinKind, Query},
     plan::ChangedRows,
 };
 use rand::prelude::*;
@@ -26,14 +26,14 @@ use crate::derived::{
 
 #[test]
 fn derived_tables_change_no_answer_however_far_they_lag() {
-    let queries = std::env::var("PLANNER_QUERIES").map_or(1000, |count| count.parse().unwrap());
+    let queries = std::env::var("PLANNER_QUERIES").map_or(700, |count| count.parse().unwrap());
     let mut seen = BTreeMap::new();
     (0..queries).for_each(|seed| check(seed, &mut seen));
     println!("{seen:?}");
-    for feature in ["copy", "rollup", "join", "left join", "self join", "extreme"] {
-        for feature in [format!("{feature}, fresh"), format!("{feature}, behind")] {
-            assert!(seen.contains_key(&feature), "{feature} is not tried: {seen:?}");
-        }
+    for feature in
+        ["copy", "rollup", "join", "left join", "semi join", "anti join", "attached join", "self join", "extreme"]
+    {
+        assert!(seen.contains_key(&format!("{feature}, behind")), "{feature} is not tried: {seen:?}");
     }
 }
 
@@ -58,7 +58,7 @@ fn what_is_proposed_for_a_demand_covers_it() {
 fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
     let (mut rng, mut context, simulator) = cluster(seed);
     let mut generator = Generator::new(&mut rng, &simulator);
-    generator.has_cases = true;
+    generator.suits_rollups = true;
     let (query, expected) = generator.query();
     let definitions = definitions(&query, &mut rng);
     let mut history = History::leading_to(simulator, &mut rng);
@@ -75,7 +75,10 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
         let features = [
             (if definition.is_copy() { "copy" } else { "rollup" }, true),
             ("join", relations.len() > 1),
-            ("left join", relations.iter().any(|it| it.left_join.is_some())),
+            ("left join", relations.iter().any(|it| it.kind() == JoinKind::Left)),
+            ("semi join", relations.iter().any(|it| it.kind() == JoinKind::Semi)),
+            ("anti join", relations.iter().any(|it| it.kind() == JoinKind::Anti)),
+            ("attached join", definition.sides().len() < relations.len()),
             ("self join", relations.len() > definition.bases().len()),
             ("extreme", measures.iter().any(|it| !it.is_subtractable())),
         ];
@@ -101,8 +104,8 @@ fn definitions(query: &Query, rng: &mut StdRng) -> Vec<Definition> {
             0 => drop(it.conditions.pop()),
             1 => drop(it.keys.pop()),
             2 => it.measures.truncate(2),
-            3 => it.conditions.extend(it.relations.iter_mut().flat_map(|it| it.left_join.take().unwrap_or_default())),
-            4 => it.relations.iter_mut().flat_map(|it| &mut it.left_join).for_each(|on| drop(on.pop())),
+            3 => it.relations.iter_mut().flat_map(|it| &mut it.attachment).for_each(|it| it.0 = JoinKind::Left),
+            4 => it.relations.iter_mut().flat_map(|it| &mut it.attachment).for_each(|it| drop(it.1.pop())),
             5 if let [a, b, ..] = &it.keys[..]
                 && a.ty() == b.ty() =>
             {

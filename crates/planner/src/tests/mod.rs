@@ -4,6 +4,7 @@ mod derived;
 mod invalid;
 mod larkspur;
 mod random;
+mod reuse;
 mod simulator;
 
 use std::{collections::HashMap, sync::Arc};

@@ -270,12 +270,13 @@ pub struct Generator<'a> {
     simulator: &'a Simulator,
     names: Names,
     shared: Vec<Rows>,
-    pub has_cases: bool,
+    /// Makes more aggregations of joins of tables, and gives them CASEs.
+    pub suits_rollups: bool,
 }
 
 impl<'a> Generator<'a> {
     pub fn new(rng: &'a mut StdRng, simulator: &'a Simulator) -> Self {
-        Self { rng, simulator, names: Names::default(), shared: vec![], has_cases: false }
+        Self { rng, simulator, names: Names::default(), shared: vec![], suits_rollups: false }
     }
 
     /// With its answer.
@@ -285,9 +286,9 @@ impl<'a> Generator<'a> {
             shared.push(self.relation(2));
             self.shared.push(self.simulator.logical(&shared[shared.len() - 1], &self.shared));
         }
-        let depth = self.rng.random_range(1..5);
+        let depth = self.rng.random_range(1..if self.suits_rollups { 4 } else { 5 });
         let mut root = self.relation(depth);
-        if self.rng.random_bool(0.4) {
+        if self.rng.random_bool(0.4) || self.suits_rollups {
             root = self.aggregate(root);
         }
         if self.rng.random_bool(0.1) {
@@ -334,9 +335,10 @@ impl<'a> Generator<'a> {
     }
 
     fn operator(&mut self, depth: u32) -> Logical {
-        let input = Box::new(self.relation(depth));
+        let left_depth = if self.suits_rollups { self.rng.random_range(0..=depth) } else { depth };
+        let input = Box::new(self.relation(left_depth));
         let columns = input.columns();
-        match self.rng.random_range(0..18) {
+        match self.rng.random_range(0..if self.suits_rollups { 50 } else { 18 }) {
             0 => self.aggregate(*input),
             1 => Logical::Map { exprs: vec![(self.column(Type::BigInt), self.number(&columns))], input },
             2 => {
@@ -467,7 +469,7 @@ impl<'a> Generator<'a> {
         match self.rng.random_range(0..20) {
             0 => Expr::call(Function::Add, [number, self.literal()], Type::BigInt),
             1 => Expr::call(Function::Coalesce, [number, self.number(columns)], Type::BigInt),
-            2 | 3 if self.has_cases => {
+            2 | 3 if self.suits_rollups => {
                 Expr::call(Function::Case, [self.condition(columns), number, self.literal()], Type::BigInt)
             }
             _ => number,
