@@ -4,7 +4,7 @@ use bytes::Bytes;
 use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
-use crate::{Inlined, IntentId, Segment, SegmentId, Tally, UserChange};
+use crate::{Inlined, IntentId, KeyClaim, Segment, SegmentId, Tally, UserChange};
 
 /// One part of a commit. The parts apply in order, and all of them or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -121,6 +121,9 @@ pub enum Change {
         old: Option<Version>,
         new: Option<Version>,
     },
+    /// Once for each table to which the commit adds unique keys. If a later commit than the writer has checked may have
+    /// added one of them, it fails with `UNCHECKED_KEYS`. During another writer's turn, it fails with `NOT_ITS_TURN`.
+    ClaimKeys(KeyClaim),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 
 pub mod change;
 pub mod inlined;
+pub mod key_claim;
 mod limits;
 mod location;
 pub mod member;
@@ -23,6 +24,7 @@ pub mod user;
 
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
 pub use inlined::{Deleted, Inlined, KeyHash, KeyRows, Page, Tally, Unflushed};
+pub use key_claim::{KeyClaim, KeyDigest, NewKeys};
 pub use limits::Limits;
 pub use location::{LocationAlteration, LocationChange, no_such_location};
 pub use member::{Member, MemberState};

@@ -285,7 +285,7 @@ impl Catalog {
 
     /// All of the changes or none, and never twice: committing an intent again gives the first outcome.
     ///
-    /// After `STALE_HOLDERS`, `UNCHECKED_DELETIONS` or `TOO_MUCH_INLINED` the intent is still open and `latest` is up to
+    /// After a refusal that `leaves_intent_open`, such as `STALE_HOLDERS` or `UNCHECKED_DELETIONS`, `latest` is up to
     /// date: commit again or `give_up`. After `COMPLETION_UNKNOWN` the changes may or may not take effect. After any other
     /// error they never will.
     pub async fn commit(&self, intent: &Intent, changes: Vec<Change>) -> Result<Version> {
@@ -301,7 +301,9 @@ impl Catalog {
         stop: impl Future<Output = Error>,
     ) -> Result<Version> {
         let is_small = matches!(changes.last(), Some(Change::Inline { .. }))
-            && changes.iter().all(|change| matches!(change, Change::Inline { .. } | Change::Require { .. }));
+            && changes
+                .iter()
+                .all(|change| matches!(change, Change::Inline { .. } | Change::Require { .. } | Change::ClaimKeys(_)));
         let commands = parts::commands(intent.id(), changes, self.node.limits);
         // Unlike a refusal by the catalog, this one leaves the intent for its holder to end.
         let cluster_version = self.node.follower.latest().cluster_version();

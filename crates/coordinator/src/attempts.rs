@@ -25,7 +25,11 @@ const PLAN_KEPT: Duration = Duration::from_millis(20);
 
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
-        let _pins = if let Work::Query(query, _) = &work { self.pin_changes(query).await? } else { Vec::new() };
+        let _pins = if let Work::Query(query, _) | Work::Load(query, ..) = &work {
+            self.pin_changes(query).await?
+        } else {
+            Vec::new()
+        };
         // A replica that is made while the statement waits for a shard has had nobody to get the files from.
         let latest = self.scope.node.catalog.latest();
         self.use_later_replicas(&latest, &self.scope.node.catalog.silent());

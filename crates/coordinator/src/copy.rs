@@ -10,7 +10,7 @@ use memory::TheNode;
 use model::{Error, Result, Table, TableColumn, logical::Query};
 use scheduler::Held;
 use shards::Written;
-use sql::CopyOptions;
+use sql::{CopyOptions, KeyUse};
 use timeouts::Deadline;
 use tokio::{
     sync::{Mutex, mpsc},
@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use crate::{Run, Wait, sequences::Drawer, transaction::reserve_for};
+use crate::{Run, Transaction, Wait, keys, sequences::Drawer, transaction::reserve_for};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
@@ -38,10 +38,19 @@ pub struct CopyIn {
     /// For its plan, which it keeps while it waits for the client.
     pub(crate) memory: Option<Held>,
     rows: mpsc::Sender<RecordBatch>,
-    write: Option<AbortOnDropHandle<Result<Written>>>,
+    write: Option<AbortOnDropHandle<Result<Copied>>>,
     /// The end of `write` does not close `rows` while a thread that is stuck on the disk holds their receiver.
     ended: CancellationToken,
 }
+
+/// A COPY whose rows are written, but whose keys are not yet checked.
+struct Copied {
+    run: Box<Run>,
+    written: Written,
+    on_end: OnEnd,
+}
+
+type OnEnd = Box<dyn FnOnce(Option<&Error>) + Send>;
 
 impl CopyIn {
     /// `on_end` hears how the write ended, unless the COPY is dropped before that.
@@ -62,9 +71,13 @@ impl CopyIn {
             let _ends = ends;
             let scope = run.scope.clone();
             let work = write_in_rounds(&mut run, query, Arc::new(drawer), received);
-            let written = deadline.within(scope.guard(work)).await;
-            on_end(written.as_ref().err());
-            written
+            match deadline.within(scope.guard(work)).await {
+                Ok(written) => Ok(Copied { run: Box::new(run), written, on_end: Box::new(on_end) }),
+                Err(error) => {
+                    on_end(Some(&error));
+                    Err(error)
+                }
+            }
         });
         Self { table, columns, options, memory: None, rows, write: Some(AbortOnDropHandle::new(write)), ended }
     }
@@ -90,10 +103,14 @@ impl CopyIn {
         self.ended.clone().cancelled_owned()
     }
 
-    /// The rows count once they have been added to a transaction that commits.
-    pub async fn finish(mut self) -> Result<(Arc<Table>, Written)> {
+    /// Adds the rows to the transaction, and gives their number.
+    pub async fn finish(mut self, transaction: &mut Transaction) -> Result<u64> {
         drop(self.rows);
-        Ok((self.table, join(self.write.as_mut()).await?))
+        let Copied { mut run, written, on_end } = join(self.write.as_mut()).await?;
+        let scope = run.scope.clone();
+        let rows = scope.guard(keys::add_rows(&mut run, transaction, self.table, written, KeyUse::Adds)).await;
+        on_end(rows.as_ref().err());
+        rows
     }
 }
 
@@ -151,6 +168,6 @@ fn one_round(
     })
 }
 
-async fn join(write: Option<&mut AbortOnDropHandle<Result<Written>>>) -> Result<Written> {
+async fn join(write: Option<&mut AbortOnDropHandle<Result<Copied>>>) -> Result<Copied> {
     write.ok_or_else(|| Error::internal("the COPY has already failed"))?.await.map_err(Error::internal)?
 }

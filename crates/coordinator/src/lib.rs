@@ -9,6 +9,7 @@ mod attempts;
 mod canceller;
 mod copy;
 mod failover;
+mod keys;
 mod node;
 mod outcome;
 mod part;
@@ -26,6 +27,7 @@ mod temporary;
 mod tracker;
 mod transaction;
 mod view;
+mod writes;
 
 pub use canceller::Canceller;
 pub use copy::CopyIn;

@@ -19,14 +19,14 @@ use crate::{
 pub enum Work {
     /// Waits for a ticket that suits its plan. The others have theirs already.
     Query(Query, Goal),
-    /// A write of the client's rows.
+    /// A query that reads the client's rows, or those of a write's earlier step.
     Load(Query, Goal, Replay),
     Analyze(Stage, TableId),
 }
 
 impl Work {
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Query(_, Goal::Write(_)) | Self::Load(..))
+        matches!(self, Self::Query(_, Goal::Write(_)) | Self::Load(_, Goal::Write(_), _))
     }
 
     pub fn can_start_again(&self) -> bool {

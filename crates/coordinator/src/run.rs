@@ -69,8 +69,14 @@ impl Run {
         if let Some(part) = self.part {
             part::filter(&mut query, part)?;
         }
-        self.fetch_statistics(&query).await;
-        let answer = self.persist(Work::Query(query, Goal::Answer)).await?.answer;
+        self.spool_work(Work::Query(query, Goal::Answer)).await
+    }
+
+    pub(crate) async fn spool_work(&mut self, work: Work) -> Result<executor::Answer> {
+        if let Work::Query(query, _) | Work::Load(query, ..) = &work {
+            self.fetch_statistics(query).await;
+        }
+        let answer = self.persist(work).await?.answer;
         answer.ok_or_else(|| Error::internal("the last stage gave no answer"))
     }
 
@@ -170,7 +176,9 @@ impl Run {
     pub(crate) async fn pin_changes(&mut self, query: &Query) -> Result<Vec<catalog::Pin>> {
         let (mut unvisited, mut pins) = (Vec::from_iter(query.shared.iter().chain([&query.root])), Vec::new());
         while let Some(logical) = unvisited.pop() {
-            if let Logical::Scan { source: logical::Source::Changes(table, changes), .. } = logical {
+            if let Logical::Scan { source: logical::Source::Changes(table, changes), .. } = logical
+                && !matches!(changes.rows, model::plan::ChangedRows::Own(_))
+            {
                 pins.push(Box::pin(self.scope.node.shards.pin_changes(table, *changes)).await?);
             }
             unvisited.extend(logical.inputs());

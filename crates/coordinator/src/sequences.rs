@@ -60,7 +60,9 @@ impl Drawer {
     /// Takes the values for all of these rows, which are about to be numbered, in one round of Raft for each sequence.
     pub async fn draw_ahead(&mut self, mut batches: Batches) -> Result<()> {
         let mut counts = vec![0; self.draws.len()];
-        while let Some(batch) = batches.try_next().await? {
+        while !self.draws.is_empty()
+            && let Some(batch) = batches.try_next().await?
+        {
             counts.iter_mut().zip(&self.draws).for_each(|(count, draw)| *count += values_needed(draw, &batch));
         }
         for (draw, count) in self.draws.iter().zip(counts) {

@@ -9,7 +9,7 @@ use model::{ClusterVersion, Column, Error, NodeId, Result, SqlState, Type, logic
 use planner::Goal;
 use sql::Statement;
 
-use crate::{Outcome, Run, Transaction, run, tables, text_columns, text_rows};
+use crate::{Outcome, Run, Transaction, run, tables, text_columns, text_rows, writes};
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -32,6 +32,9 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
 pub fn columns_of(statement: Statement) -> Option<Vec<(String, Type)>> {
     match statement {
         Statement::Query { columns, .. } => Some(columns),
+        Statement::Write(write) if !write.returning.is_empty() => {
+            Some(write.returning.into_iter().map(|it| it.0).collect())
+        }
         Statement::Explain { .. } => Some(text_columns(&[PLAN_COLUMN])),
         _ => None,
     }
@@ -51,9 +54,12 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
 pub fn query_of(statement: Statement) -> Result<(Query, Goal)> {
     match statement {
         Statement::Query { query, .. } => Ok((query, Goal::Answer)),
-        Statement::Insert { numbering: Some(numbering), .. } => Ok((*numbering.source, Goal::Answer)),
-        Statement::Insert { table, query, .. } | Statement::Modify { table, query, .. } => {
-            Ok((query, Goal::Write(table)))
+        // Of a write in several steps, the first that reads a table.
+        Statement::Write(mut write) => {
+            Ok(match write.steps.iter().position(|step| run::reads_any_source(&step.query)) {
+                Some(at) => (write.steps.swap_remove(at).query, Goal::Answer),
+                None => (write.query, Goal::Write(write.table)),
+            })
         }
         Statement::CreateTable { table, query: Some(query), .. } => Ok((query, Goal::Write(Arc::new(table)))),
         Statement::Explain { statement, .. } => query_of(*statement),
@@ -74,21 +80,11 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             let batches = run.answer(query).await?.map(move |batch| as_described(batch?, &changes));
             Ok(Outcome::Rows { columns, batches: batches.boxed() })
         }
-        Statement::Insert { table, query, numbering } => {
-            let written = tables::write(run, transaction, &table, query, numbering).await?;
-            transaction.note_read(&run.tables);
-            Ok(Outcome::Done { tag: "INSERT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
-        }
+        Statement::Write(write) => writes::execute(run, transaction, *write).await,
         Statement::Load(insert) => Ok(match Box::pin(perform(run, transaction, *insert)).await? {
             Outcome::Done { rows, .. } => Outcome::Done { tag: "COPY", rows },
             other => other,
         }),
-        Statement::Modify { tag, table, query } => {
-            let written = run.write(query, table.clone(), None).await?;
-            let rows = Some(written.deleted_rows());
-            transaction.add_rows(&run.scope.node, table, written)?;
-            Ok(Outcome::Done { tag, rows })
-        }
         Statement::CreateTable { table, if_not_exists, query, on_commit } => {
             let (snapshot, name) = (&run.view.snapshot, table.full_name());
             match if_not_exists && (snapshot.table(&name).is_some() || snapshot.view(&name).is_some()) {
@@ -116,7 +112,8 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         }
         Statement::AlterTable(None) => Ok(Outcome::done("ALTER TABLE")),
         Statement::AlterTable(Some(alteration)) => {
-            tables::alter(run, transaction, *alteration).await.map(|()| Outcome::done("ALTER TABLE"))
+            let tag = alteration.tag;
+            tables::alter(run, transaction, *alteration).await.map(|()| Outcome::done(tag))
         }
         Statement::CreateSchema { name, if_not_exists: true } if run.view.snapshot.has_schema(&name) => {
             Ok(Outcome::done("CREATE SCHEMA"))
@@ -202,7 +199,7 @@ fn node_named(members: &[Member], name: &str, id: Option<NodeId>) -> Result<Node
 }
 
 /// `changes` has a type for each column that the client gets as the other kind of numeric.
-fn as_described(batch: RecordBatch, changes: &[Option<Type>]) -> Result<RecordBatch> {
+pub(crate) fn as_described(batch: RecordBatch, changes: &[Option<Type>]) -> Result<RecordBatch> {
     if changes.iter().all(Option::is_none) {
         return Ok(batch);
     }

@@ -3,12 +3,10 @@
 use std::sync::Arc;
 
 use catalog::Change;
-use futures::{StreamExt, stream};
-use model::{Batches, Error, Result, Table, logical::Query, temporary::is_temporary};
-use shards::Written;
-use sql::{Alteration, Numbering, OldRows, OnCommit};
+use model::{ClusterVersion, Error, Result, Table, logical::Query, temporary::is_temporary};
+use sql::{Alteration, OldRows, OnCommit};
 
-use crate::{Outcome, Run, Transaction};
+use crate::{Outcome, Run, Transaction, keys, writes};
 
 pub async fn create(
     run: &mut Run,
@@ -19,6 +17,7 @@ pub async fn create(
 ) -> Result<Outcome> {
     let id = run.scope.node.catalog.reserve_table_id().await?;
     let mut table = Table { id, origin: id, ..table };
+    table.properties.has_undeclared_distribution &= run.view.snapshot.cluster_version() >= ClusterVersion::V3;
     if is_temporary(&table.schema) {
         if transaction.is_staged() {
             return Err(Error::unsupported("a temporary table in a staged transaction"));
@@ -36,7 +35,7 @@ pub async fn create(
 
 /// A table whose rows change is written anew, beside the old one, which older snapshots go on reading.
 pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alteration) -> Result<()> {
-    let Alteration { old, mut new, rows, dropped_views } = alteration;
+    let Alteration { old, mut new, rows, dropped_views, .. } = alteration;
     transaction.counters.supply(&run.scope.node, &mut new).await?;
     transaction.change(Change::Expect(old.clone()));
     dropped_views.into_iter().for_each(|view| transaction.change(Change::DropView(view)));
@@ -47,39 +46,22 @@ pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alt
             transaction.is_interactive = true;
             run.spool(query).await?;
         }
-        OldRows::Rewrite(query, numbering) => {
+        OldRows::Rewrite(steps, query) => {
             let new = Arc::new(Table { id: run.scope.node.catalog.reserve_table_id().await?, ..new });
-            let written = write(run, transaction, &new, query, numbering).await?;
+            let (written, _) = writes::write(run, transaction, &new, steps, query).await?;
             transaction.change(Change::ReplaceTable {
                 old: old.id,
                 new: new.clone(),
                 read: run.view.snapshot.version(),
             });
-            return transaction.add_rows(&run.scope.node, new, written).map(drop);
+            transaction.add_rows(&run.scope.node, new.clone(), written)?;
+            // A change of type can make unequal values equal.
+            return Box::pin(keys::validate(run, transaction, &new, |_| true)).await;
         }
     }
-    transaction.change(Change::AlterTable(Arc::new(new)));
-    transaction.peek(&run.scope.node).await.map(drop)
-}
-
-pub async fn write(
-    run: &mut Run,
-    transaction: &Transaction,
-    table: &Arc<Table>,
-    query: Query,
-    numbering: Option<Numbering>,
-) -> Result<Written> {
-    let mut input = None;
-    if let Some(Numbering { source, draws }) = numbering {
-        let [counted, numbered]: [Batches; 2] = match run.values_here(&source)? {
-            Some(rows) => [rows.clone(), rows].map(|rows| stream::iter(rows).map(Ok).boxed()),
-            None => run.spool(*source).await.map(|rows| [rows.clone(), rows].map(|rows| run.read(rows)))?,
-        };
-        let mut drawer = transaction.counters.drawer(&run.scope.node, table, draws);
-        drawer.draw_ahead(counted).await?;
-        input = Some(Arc::new(drawer).number(numbered));
-    }
-    run.write(query, table.clone(), input).await
+    let new = Arc::new(new);
+    transaction.change(Change::AlterTable(new.clone()));
+    Box::pin(keys::validate(run, transaction, &new, |key| old.properties.keys.values().all(|old| old != key))).await
 }
 
 pub async fn truncate(run: &Run, transaction: &mut Transaction, tables: Vec<Arc<Table>>, restarts: bool) -> Result<()> {

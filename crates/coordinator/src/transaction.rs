@@ -6,13 +6,13 @@ use std::{
 
 use catalog::{Change, Inlined, Intent, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
-use model::{Error, Properties, Result, SqlState, Table, TableColumn, TableId, interrupt};
+use model::{Error, Properties, Result, RowId, SqlState, Table, TableColumn, TableId, interrupt};
 use scheduler::{ClientMemory, Held};
 use shards::Written;
 use sql::OnCommit;
 use timeouts::Deadline;
 
-use crate::{Coordinator, Scope, TemporarySchema, View, premises, sequences::NewCounters};
+use crate::{Coordinator, Scope, TemporarySchema, View, keys, premises, sequences::NewCounters};
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
@@ -58,6 +58,7 @@ pub struct Transaction {
     statistics_memory: Option<Reservation>,
     numbered_rows: u64,
     pub counters: NewCounters,
+    pub(crate) claims: keys::Claims,
     pub temporary: TemporarySchema,
     /// The tables that its statements have scanned.
     read: BTreeSet<TableId>,
@@ -201,8 +202,12 @@ impl Transaction {
         Ok(())
     }
 
-    /// Gives the number of new rows.
-    pub fn add_rows(&mut self, node: &Coordinator, table: Arc<Table>, mut written: Written) -> Result<u64> {
+    pub(crate) fn next_row_id(&self) -> RowId {
+        RowId { write: self.intent.as_ref().map_or(0, |intent| intent.id().0), number: self.numbered_rows }
+    }
+
+    /// Gives the number of new rows. It leaves their keys to the caller: see `keys::add_rows`.
+    pub(crate) fn add_rows(&mut self, node: &Coordinator, table: Arc<Table>, mut written: Written) -> Result<u64> {
         written.number_rows(&mut self.numbered_rows);
         let rows = written.rows;
         self.written_after_read.extend(self.read.get(&table.id));
@@ -243,6 +248,7 @@ impl Transaction {
     pub fn mark(&self) -> Mark {
         let bare = |written: &Written| Written {
             rows: written.rows,
+            dropped_rows: written.dropped_rows,
             segments: written.segments.clone(),
             statistics: None,
             kept: written.kept.clone(),
@@ -375,9 +381,12 @@ impl Transaction {
         let premises =
             || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, !self.is_interactive));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
+        let view = if self.claims.is_empty() { None } else { Some(Box::pin(scope.guard(self.peek(node))).await?) };
+        let checker = || Ok(view.map(|view| keys::checker(scope, view, self.claims, &self.writes)));
+        let checker = interrupt::watched(canceller.watch(*deadline), checker)?;
         changes.extend(self.changes.into_iter().chain(self.counters.changes()));
         let stop = || canceller.stopped(*deadline);
-        let commit = node.shards.commit_unless(intent, pin.snapshot().version(), self.writes, changes, stop);
+        let commit = node.shards.commit_unless(intent, pin.snapshot().version(), self.writes, changes, checker, stop);
         let committed = unless_starved(scope, Deadline::current().within(commit)).await;
         committed.map(drop).inspect_err(|error| tracing::warn!(%error, "a commit failed"))
     }

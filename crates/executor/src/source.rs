@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use model::{
     Batches, Column, Expr, Result, ShardId, SplitId,
-    plan::{Scan, Source},
+    plan::{ChangedRows, Changes, Scan, Source},
 };
 use operators::{Keys, ProbeFilter};
 use shards::ScanRequest;
@@ -41,6 +41,11 @@ pub fn open(
                 node.shards
                     .scan(snapshot, table, request(scan.filter)?, shards, node.workers_per_operator, account)
                     .await?
+            }
+            Source::Changes(table, Changes { rows: ChangedRows::Own(first), .. }) => {
+                let request = shards::only_own_rows(request(scan.filter)?, snapshot, table, first);
+                let shards = splits.into_iter().map(ShardId::from).collect();
+                node.shards.scan(snapshot, table, request, shards, node.workers_per_operator, account).await?
             }
             Source::Changes(table, changes) => {
                 let (shards, request) = (splits.into_iter().map(ShardId::from), move || request(scan.filter.clone()));

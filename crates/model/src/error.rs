@@ -192,6 +192,7 @@ states! {
     BAD_COPY_FORMAT = b"22P04",
     UNTRANSLATABLE_CHARACTER = b"22P05",
     NOT_NULL_VIOLATION = b"23502",
+    UNIQUE_VIOLATION = b"23505",
     CHECK_VIOLATION = b"23514",
     READ_ONLY_TRANSACTION = b"25006",
     ACTIVE_TRANSACTION = b"25001",
@@ -213,6 +214,10 @@ states! {
     UNCHECKED_DELETIONS = b"40S02",
     /// The catalog takes no more inlined rows for now. The writer puts them in files, and commits again.
     TOO_MUCH_INLINED = b"40S03",
+    /// Others may have added one of the writer's keys. It compares their rows with its own, and commits again.
+    UNCHECKED_KEYS = b"40S04",
+    /// It is another writer's turn to add keys to the table. This one waits a little, and commits again.
+    NOT_ITS_TURN = b"40S05",
     /// The write may have happened.
     COMPLETION_UNKNOWN = b"40003",
     INSUFFICIENT_PRIVILEGE = b"42501",

@@ -43,7 +43,9 @@ pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Fun
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId, ShardId, SplitId, TableId, Version};
 pub use lineage::Lineage;
 pub use physical::Physical;
-pub use properties::{CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, Properties, Sequence};
+pub use properties::{
+    CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, KeyKind, Properties, Sequence, UniqueKey,
+};
 pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};

@@ -39,7 +39,7 @@ pub enum Sink {
     Answer,
     /// The rows, with all of the table's columns in order, become segments. Rows of a hashed table must be on their
     /// shard's owner; rows of a replicated table must be on one node. With three more columns each is a change: the
-    /// `RowId` to delete, or NULLs, and whether to add the row.
+    /// `RowId` to delete, or NULLs, and whether to add the row. That is NULL if another change adds the row's successor.
     Write,
     /// The rows, with all of a table's columns in order, are summed up as its statistics.
     Analyze,
@@ -230,6 +230,8 @@ pub enum ChangedRows {
     Deleted,
     /// All of the earlier version, with which the changes of other tables are joined.
     Earlier,
+    /// The live rows that the statement's own transaction has added, from this one on. The versions do not matter.
+    Own(crate::RowId),
 }
 
 impl Source {

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, Type, ViewClock};
+use crate::{ClusterVersion, FullName, Type, Version, ViewClock};
 
 /// Columns go by their positions, which never change. A view has only comments and `written_names`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,10 @@ pub struct Properties {
     pub written_names: BTreeMap<usize, FullName>,
     /// The columns that loads and compaction sort rows by. No reader relies on it.
     pub cluster_by: Vec<usize>,
+    /// Primary keys, unique constraints and unique indexes, by name.
+    pub keys: BTreeMap<String, UniqueKey>,
+    /// No statement has said how the table is distributed, so its keys may decide that.
+    pub has_undeclared_distribution: bool,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -37,6 +42,8 @@ enum Property {
     Hidden(usize),
     WrittenName(usize, FullName),
     ClusterBy(Vec<usize>),
+    Key(String, UniqueKey),
+    UndeclaredDistribution,
 }
 
 /// An expression that is stored as text, as a view is, and bound anew by each statement that needs it.
@@ -53,6 +60,28 @@ pub struct CheckConstraint {
     pub condition: Formula,
     /// Those that the condition names.
     pub columns: Vec<usize>,
+}
+
+/// Columns in which no two rows are equal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UniqueKey {
+    pub kind: KeyKind,
+    pub columns: Vec<usize>,
+    /// Whether a row with a NULL in one of the columns differs from every other row.
+    pub nulls_distinct: bool,
+    /// If not, it is only the user's word, and nothing may rely on it.
+    pub is_enforced: bool,
+    /// The snapshot of the transaction that made it. A key that was dropped and added again is another key, since the
+    /// writes in between did not heed it.
+    pub made_at: Version,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KeyKind {
+    Primary,
+    Unique,
+    /// Made by CREATE UNIQUE INDEX, and so no constraint to the statements that name one.
+    Index,
 }
 
 /// What a CREATE INDEX asked for. No index is built.
@@ -113,8 +142,10 @@ impl Properties {
             hidden: _,
             written_names: _,
             cluster_by,
+            keys,
+            has_undeclared_distribution,
         } = self;
-        if !cluster_by.is_empty() {
+        if !cluster_by.is_empty() || !keys.is_empty() || *has_undeclared_distribution {
             return ClusterVersion::V3;
         }
         if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
@@ -123,6 +154,11 @@ impl Properties {
     /// Whether the column gets anything but NULL where a statement leaves it out.
     pub fn fills(&self, position: usize) -> bool {
         self.defaults.contains_key(&position) || self.sequences.contains_key(&position)
+    }
+
+    /// With their names. The primary key comes first.
+    pub fn enforced_keys(&self) -> impl Iterator<Item = (&String, &UniqueKey)> {
+        self.keys.iter().filter(|(_, key)| key.is_enforced).sorted_by_key(|(_, key)| key.kind)
     }
 
     pub fn counters(&self) -> impl Iterator<Item = CounterId> {
@@ -175,6 +211,8 @@ impl From<Vec<Property>> for Properties {
                 Property::Hidden(column) => drop(all.hidden.insert(column)),
                 Property::WrittenName(source, name) => drop(all.written_names.insert(source, name)),
                 Property::ClusterBy(columns) => all.cluster_by = columns,
+                Property::Key(name, key) => drop(all.keys.insert(name, key)),
+                Property::UndeclaredDistribution => all.has_undeclared_distribution = true,
             }
         }
         all
@@ -183,7 +221,18 @@ impl From<Vec<Property>> for Properties {
 
 impl From<Properties> for Vec<Property> {
     fn from(
-        Properties { comments, defaults, sequences, checks, indexes, hidden, written_names, cluster_by }: Properties,
+        Properties {
+            comments,
+            defaults,
+            sequences,
+            checks,
+            indexes,
+            hidden,
+            written_names,
+            cluster_by,
+            keys,
+            has_undeclared_distribution,
+        }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
         stored.extend(defaults.into_iter().map(|(column, value)| Property::Default(column, value)));
@@ -193,6 +242,8 @@ impl From<Properties> for Vec<Property> {
         stored.extend(hidden.into_iter().map(Property::Hidden));
         stored.extend(written_names.into_iter().map(|(source, name)| Property::WrittenName(source, name)));
         stored.extend((!cluster_by.is_empty()).then_some(Property::ClusterBy(cluster_by)));
+        stored.extend(keys.into_iter().map(|(name, key)| Property::Key(name, key)));
+        stored.extend(has_undeclared_distribution.then_some(Property::UndeclaredDistribution));
         stored
     }
 }

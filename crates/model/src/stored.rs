@@ -21,7 +21,7 @@ pub struct StoredTable {
 enum TableRest {
     Hashed(Vec<usize>),
     Replicated,
-    With(Distribution, Properties),
+    With(Distribution, Box<Properties>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,13 +38,13 @@ pub struct StoredView {
 enum ViewRest {
     Timeless,
     Written(ViewClock),
-    With(Option<ViewClock>, Properties),
+    With(Option<ViewClock>, Box<Properties>),
 }
 
 impl From<Table> for StoredTable {
     fn from(Table { id, origin, schema, name, columns, distribution, properties }: Table) -> Self {
         let rest = match distribution {
-            _ if !properties.is_empty() => TableRest::With(distribution, properties),
+            _ if !properties.is_empty() => TableRest::With(distribution, Box::new(properties)),
             Distribution::Hashed(key) => TableRest::Hashed(key),
             Distribution::Replicated => TableRest::Replicated,
         };
@@ -57,7 +57,7 @@ impl From<StoredTable> for Table {
         let (distribution, properties) = match rest {
             TableRest::Hashed(key) => (Distribution::Hashed(key), Properties::default()),
             TableRest::Replicated => (Distribution::Replicated, Properties::default()),
-            TableRest::With(distribution, properties) => (distribution, properties),
+            TableRest::With(distribution, properties) => (distribution, *properties),
         };
         Self { id, origin, schema, name, columns, distribution, properties }
     }
@@ -66,7 +66,7 @@ impl From<StoredTable> for Table {
 impl From<View> for StoredView {
     fn from(View { name, sql, columns, sources, written, properties }: View) -> Self {
         let rest = match written {
-            _ if !properties.is_empty() => ViewRest::With(written, properties),
+            _ if !properties.is_empty() => ViewRest::With(written, Box::new(properties)),
             None => ViewRest::Timeless,
             Some(clock) => ViewRest::Written(clock),
         };
@@ -79,7 +79,7 @@ impl From<StoredView> for View {
         let (written, properties) = match rest {
             ViewRest::Timeless => (None, Properties::default()),
             ViewRest::Written(clock) => (Some(clock), Properties::default()),
-            ViewRest::With(written, properties) => (written, properties),
+            ViewRest::With(written, properties) => (written, *properties),
         };
         Self { name, sql, columns, sources, written, properties }
     }

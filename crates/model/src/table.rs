@@ -167,6 +167,11 @@ impl Table {
         }
     }
 
+    /// Whether all rows that are equal in these columns are in one shard.
+    pub fn keeps_together(&self, columns: &[usize]) -> bool {
+        self.key().iter().all(|at| columns.contains(at))
+    }
+
     /// If it is DISTRIBUTED RANDOMLY, the hidden column of random numbers that is its key.
     pub fn random_key(&self) -> Option<usize> {
         self.key().first().copied().filter(|at| self.properties.hidden.contains(at))
@@ -181,6 +186,7 @@ impl Table {
             && added.is_some_and(|added| added.iter().all(|column| !column.not_null))
             && now.checks.iter().all(|(name, check)| then.checks.get(name) == Some(check))
             && now.sequences == then.sequences
+            && now.enforced_keys().all(|(_, key)| then.keys.values().any(|old| old == key))
     }
 
     /// Whether each column of `earlier` is still there with its type, whatever it is called.

@@ -1,4 +1,5 @@
 mod commands;
+mod upserts;
 
 use std::{mem, sync::Arc};
 
@@ -43,6 +44,8 @@ pub struct Session {
     memory: ClientMemory,
     settings_memory: Held,
     is_hidden: bool,
+    /// The latest statement has committed, although its client has yet to get all of its answer.
+    has_committed_early: bool,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
     pub backend_pid: i32,
 }
@@ -91,6 +94,7 @@ impl Session {
             requested_micros: 0,
             latest: (Deadline::default(), Instant::now()),
             is_hidden: false,
+            has_committed_early: false,
             backend_pid: 0,
         }
     }
@@ -229,9 +233,8 @@ impl Session {
 
     /// Saves the rows of a COPY, and gives their number. To undo it instead, drop it and call `fail`.
     pub async fn finish_copy(&mut self, copy: CopyIn) -> Result<u64> {
-        let (table, written) = copy.finish().await.inspect_err(|_| self.fail())?;
-        let rows =
-            self.transaction.work.add_rows(&self.engine.coordinator, table, written).inspect_err(|_| self.fail())?;
+        let finish = Box::pin(copy.finish(&mut self.transaction.work));
+        let rows = self.latest.0.clone().within(finish).await.inspect_err(|_| self.fail())?;
         self.end_latest_statement().await?;
         Ok(rows)
     }
@@ -244,6 +247,7 @@ impl Session {
     }
 
     pub async fn end_batch(&mut self) -> Result<()> {
+        self.has_committed_early = false;
         if let Block::Batch = self.block {
             self.block = Block::Statement;
         }
@@ -322,6 +326,7 @@ impl Session {
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {
             self.end_statement(&request.caller.scope).await?;
+            self.has_committed_early = parsed.is_upsert() && self.is_between_batches();
         }
         Ok(outcome)
     }

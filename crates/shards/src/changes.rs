@@ -179,6 +179,13 @@ impl Reader {
     }
 }
 
+/// Narrows a request to the rows of one write, from `first` on.
+pub fn only_own_rows(request: ScanRequest, snapshot: &Snapshot, table: TableId, first: RowId) -> ScanRequest {
+    let own = IdFilter::only(vec![RowIds { first, last: RowId { number: u64::MAX, ..first } }]);
+    // The scan fails if there is no such table.
+    request.with_ids(snapshot.table_by_id(table).map_or(0, |table| table.columns.len()), Arc::new(own))
+}
+
 /// Ids that follow one another make one range.
 fn ranges_of(ids: impl Iterator<Item = RowId>) -> Vec<RowIds> {
     let mut ranges = Vec::<RowIds>::new();

@@ -7,7 +7,7 @@ use std::{
 use catalog::{Change, Inlined, Intent, Overlaps, Segment, Snapshot, concurrent_update};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
-    future::join_all,
+    future::{BoxFuture, join_all},
     stream::{self, FuturesUnordered},
 };
 use health::Resource;
@@ -45,6 +45,15 @@ const COMPARISON_PATIENCE: Duration = timeouts::PROBE_STALLED_AFTER.saturating_a
 /// Segments that are being topped up at once.
 const TOP_UPS: usize = 8;
 
+/// The side of a transaction that answers for its unique keys, which takes queries.
+pub trait KeyChecker: Send {
+    /// A `Change::ClaimKeys` for each table.
+    fn claims(&self) -> Vec<Change>;
+
+    /// Does what `UNCHECKED_KEYS` or `NOT_ITS_TURN` asks for.
+    fn heed(&mut self, refusal: Error) -> BoxFuture<'_, Result<()>>;
+}
+
 impl Shards {
     /// Makes the writes count, all together or not at all. `other` applies first, so it may create or truncate their
     /// tables. `read` is the version that the writer saw, which it must still pin. Errors mean what those of
@@ -56,7 +65,7 @@ impl Shards {
         writes: Vec<(Arc<Table>, Written)>,
         other: Vec<Change>,
     ) -> Result<Version> {
-        self.commit_unless(intent, read, writes, other, std::future::pending).await
+        self.commit_unless(intent, read, writes, other, None, std::future::pending).await
     }
 
     /// As `commit`, but it gives up if `stop` ends while it compares deletions, or cuts or copies files. It gives that
@@ -67,6 +76,7 @@ impl Shards {
         read: Version,
         writes: Vec<(Arc<Table>, Written)>,
         other: Vec<Change>,
+        mut keys: Option<Box<dyn KeyChecker>>,
         stop: impl Fn() -> Stop,
     ) -> Result<Version> {
         let (mut segments, mut loaded, mut tables) = (Vec::new(), Vec::new(), HashMap::new());
@@ -134,6 +144,7 @@ impl Shards {
             let is_new_deletion = |segment: &Segment| segment.kind == SegmentKind::Deletions && !is_upkeep;
             let (vectors, rows): (Vec<_>, Vec<_>) = segments.iter().cloned().partition(is_new_deletion);
             let mut changes = other.clone();
+            changes.extend(keys.iter().flat_map(|keys| keys.claims()));
             changes.extend(inlined.iter().cloned().map(|inlined| Change::Inline { inlined, checked }));
             if !segments.is_empty() {
                 changes.extend([Change::KeepThreeHolders, Change::ConfirmedAt(confirmed)]);
@@ -143,18 +154,33 @@ impl Shards {
             let mut was_stopped = false;
             let outcome = self.0.catalog.commit_unless(intent, changes, stop().inspect(|_| was_stopped = true)).await;
             let (began, before) = (Instant::now(), outcome.is_err().then(|| (checked, segments.clone())));
+            let check_deletions = || {
+                let (this, inlined) = (self.clone(), inlined.clone());
+                async move { this.check_deletions(&vectors, &inlined, checked).await }
+            };
             let prepared = match outcome {
                 Err(error) if error.state == SqlState::UNCHECKED_DELETIONS => {
                     checks += 1;
                     match checks > DELETION_CHECKS || is_out_of_time() {
                         true => Err(concurrent_update().with_detail("Rows among its own kept changing.")),
                         false => {
-                            let (this, inlined) = (self.clone(), inlined.clone());
-                            let check = async move { this.check_deletions(&vectors, &inlined, checked).await };
-                            let check =
-                                self.unless_lapsed(read, intent, self.unless_disk_hangs(COMPARISON_PATIENCE, check));
+                            let check = self.unless_disk_hangs(COMPARISON_PATIENCE, check_deletions());
+                            let check = self.unless_lapsed(read, intent, check);
                             unless(stop(), check).await.map(|version| checked = version)
                         }
+                    }
+                }
+                Err(error)
+                    if let (SqlState::UNCHECKED_KEYS | SqlState::NOT_ITS_TURN, Some(keys)) =
+                        (error.state, &mut keys) =>
+                {
+                    let Err(error) = unless(stop(), keys.heed(error)).await else { continue };
+                    // If both have replaced one row, that is the conflict, and the client may try again.
+                    let check = self.unless_disk_hangs(COMPARISON_PATIENCE, check_deletions());
+                    if error.state == SqlState::UNIQUE_VIOLATION {
+                        unless(stop(), check).await.and(Err(error))
+                    } else {
+                        Err(error)
                     }
                 }
                 Err(error) if error.state == SqlState::STALE_HOLDERS => {

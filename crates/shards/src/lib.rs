@@ -51,6 +51,8 @@ mod windows;
 mod write;
 mod writers;
 
+pub use changes::only_own_rows;
+pub use commit::KeyChecker;
 pub use inlined::{Kept, gather, keep};
 pub use node::Shards;
 pub use storage::{Groups, ScanRequest, without_bounds};

@@ -40,6 +40,7 @@ pub(crate) struct Load<'a> {
     copying: Tasks<Result<Segment>>,
     pacer: Pacer,
     segments: Vec<Segment>,
+    dropped_rows: u64,
     statistics: Collector,
     reservation: Reservation,
     /// It takes this much even when it is refused.
@@ -67,6 +68,7 @@ impl<'a> Load<'a> {
             copying: Tasks::default(),
             pacer: Pacer::default(),
             segments: Vec::new(),
+            dropped_rows: 0,
             statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
             reservation: account.reservation(),
             least_bytes: LEAST_MEMORY_BYTES,
@@ -82,6 +84,7 @@ impl<'a> Load<'a> {
     /// Takes new rows, or changes.
     pub async fn push(&mut self, batch: &RecordBatch) -> Result<()> {
         let (rows, vector) = split_changes(&self.table, batch)?;
+        self.dropped_rows += dropped_rows(&self.table, batch);
         if let Some(vector) = vector {
             self.put(SegmentKind::Deletions, &vector).await?;
         }
@@ -200,7 +203,7 @@ impl<'a> Load<'a> {
         self.wait_for_replicas(0).await?;
         let rows = self.statistics.rows();
         let statistics = (rows > 0).then_some(self.statistics);
-        Ok(Written { rows, segments: self.segments, statistics, ..Written::default() })
+        Ok(Written { rows, dropped_rows: self.dropped_rows, segments: self.segments, statistics, ..Written::default() })
     }
 }
 
@@ -215,6 +218,11 @@ pub(crate) fn split_changes(table: &Table, batch: &RecordBatch) -> Result<(Recor
     let vector = vec![deleted.column(width).clone(), deleted.column(width + 1).clone(), Arc::new(hashes)];
     let rows = filter_record_batch(&batch.project(&Vec::from_iter(0..width))?, batch.column(width + 2).as_boolean())?;
     Ok((rows, Some(RecordBatch::try_new(schema_of([Type::BigInt; 3]), vector)?)))
+}
+
+/// For `Written::dropped_rows`.
+pub(crate) fn dropped_rows(table: &Table, batch: &RecordBatch) -> u64 {
+    batch.columns().get(table.columns.len() + 2).map_or(0, |is_added| is_added.as_boolean().false_count() as u64)
 }
 
 pub(crate) fn check_rows(table: &Table, batch: &RecordBatch) -> Result<()> {

@@ -19,6 +19,8 @@ use crate::{
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Written {
     pub rows: u64,
+    /// The deleted rows that no new row replaces.
+    pub dropped_rows: u64,
     pub segments: Vec<Segment>,
     pub statistics: Option<Collector>,
     pub kept: Kept,
@@ -46,6 +48,7 @@ impl Written {
 
     pub fn merge(&mut self, other: Self) {
         self.rows += other.rows;
+        self.dropped_rows += other.dropped_rows;
         self.segments.extend(other.segments);
         self.kept.merge(other.kept);
         match (&mut self.statistics, other.statistics) {

@@ -28,6 +28,7 @@ pub use script::{
     quote_full_name, schema_definition, table_definition, view_definition,
 };
 pub use statement::{
-    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, LocationCommand, Motion,
-    Numbering, OldRows, OnCommit, Parameters, Part, Password, SessionCommand, Statement, TransactionModes, UserCommand,
+    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, KeyUse, LocationCommand,
+    Motion, OldRows, OnCommit, Parameters, Part, Password, SessionCommand, Statement, Step, TransactionModes,
+    UserCommand, Write,
 };

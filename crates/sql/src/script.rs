@@ -3,8 +3,8 @@
 use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
-    CounterId, Distribution, Error, Formula, FullName, Generated, IndexHint, IndexOrder, PUBLIC, Properties, Result,
-    Sequence, SqlState, Table, TableColumn, Type, Value, View, ViewClock, ViewSource,
+    CounterId, Distribution, Error, Formula, FullName, Generated, IndexHint, IndexOrder, KeyKind, PUBLIC, Properties,
+    Result, Sequence, SqlState, Table, TableColumn, Type, UniqueKey, Value, View, ViewClock, ViewSource,
 };
 
 use crate::{
@@ -50,10 +50,20 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<Stri
         let condition = &check.condition;
         elements.push(format!("CONSTRAINT {} CHECK ({}){}", quote(name), condition.sql, clock_text(condition)));
     }
+    for (own, key) in &properties.keys {
+        match key.kind {
+            KeyKind::Index => later.push(unique_index_definition(own, key, &table.full_name(), &table.columns, quote)),
+            _ => elements.push(format!("CONSTRAINT {} {}", quote(own), key_definition(key, &table.columns, quote))),
+        }
+    }
     let indexes = properties.indexes.iter();
     later.extend(indexes.map(|(own, index)| index_definition(own, index, &table.full_name(), &table.columns, quote)));
     later.extend(comments("TABLE", &name, &table.columns, properties));
-    let mut create = create_table_of(&name, elements, &distribution_text(table));
+    let mut create = create_table_of(&name, elements);
+    // Keys that lack the distribution key are accepted only where that is not declared.
+    if properties.enforced_keys().all(|(_, key)| table.keeps_together(&key.columns)) {
+        create += &format!(" DISTRIBUTED {}", distribution_text(table));
+    }
     if !properties.cluster_by.is_empty() {
         let mut keys = properties.cluster_by.iter().map(|&at| quote(&table.columns[at].name));
         create += &format!(" CLUSTER BY ({})", keys.join(", "));
@@ -91,6 +101,37 @@ pub fn index_definition(
     };
     let (name, schema, table) = (quote(name), quote(&table.schema), quote(&table.name));
     format!("CREATE INDEX {name} ON {schema}.{table} USING {method} ({})", keys.iter().map(key).join(", "))
+}
+
+/// As PostgreSQL's `pg_get_constraintdef` has it, if `quote` is its `quote_ident`.
+pub fn key_definition(key: &UniqueKey, columns: &[TableColumn], quote: impl Fn(&str) -> String) -> String {
+    let (columns, nulls, enforced) = key_clauses(key, columns, quote);
+    format!("{}{nulls} ({columns}){enforced}", if key.kind == KeyKind::Primary { "PRIMARY KEY" } else { "UNIQUE" })
+}
+
+/// As `index_definition`.
+pub fn unique_index_definition(
+    name: &str,
+    key: &UniqueKey,
+    table: &FullName,
+    columns: &[TableColumn],
+    quote: impl Fn(&str) -> String,
+) -> String {
+    let (columns, nulls, enforced) = key_clauses(key, columns, &quote);
+    let (name, schema, table) = (quote(name), quote(&table.schema), quote(&table.name));
+    format!("CREATE UNIQUE INDEX {name} ON {schema}.{table} USING btree ({columns}){nulls}{enforced}")
+}
+
+fn key_clauses(
+    key: &UniqueKey,
+    columns: &[TableColumn],
+    quote: impl Fn(&str) -> String,
+) -> (String, &'static str, &'static str) {
+    (
+        key.columns.iter().map(|&at| quote(&columns[at].name)).join(", "),
+        if key.nulls_distinct { "" } else { " NULLS NOT DISTINCT" },
+        if key.is_enforced { "" } else { " NOT ENFORCED" },
+    )
 }
 
 /// `name` is SQL already.
@@ -167,11 +208,11 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
 
 /// `name` and `distribution` are SQL already.
 pub fn create_table(name: &str, columns: &[TableColumn], distribution: &str) -> String {
-    create_table_of(name, columns.iter().map(column_text).collect(), distribution)
+    create_table_of(name, columns.iter().map(column_text).collect()) + " DISTRIBUTED " + distribution
 }
 
-fn create_table_of(name: &str, elements: Vec<String>, distribution: &str) -> String {
-    format!("CREATE TABLE {name} (\n    {}\n) DISTRIBUTED {distribution}", elements.join(",\n    "))
+fn create_table_of(name: &str, elements: Vec<String>) -> String {
+    format!("CREATE TABLE {name} (\n    {}\n)", elements.join(",\n    "))
 }
 
 fn column_text(column: &TableColumn) -> String {

@@ -14,20 +14,9 @@ pub enum Statement {
         query: Query,
         columns: Vec<(String, Type)>,
     },
-    /// The query delivers all of the table's columns, cast, checked and in order. NOT NULL is left to the writer.
-    Insert {
-        table: Arc<Table>,
-        query: Query,
-        numbering: Option<Numbering>,
-    },
-    /// DELETE or UPDATE. The query delivers changes: the table's columns, the `RowId` to delete or NULLs, and whether to
-    /// add the row. A change that only deletes has the old row's key. No id comes twice.
-    Modify {
-        tag: &'static str,
-        table: Arc<Table>,
-        query: Query,
-    },
-    /// As `Insert`, with a query that reads `Logical::Input`. The client sends `columns`, in that order.
+    /// INSERT, UPDATE, DELETE or MERGE.
+    Write(Box<Write>),
+    /// As an INSERT, with a query that reads `Logical::Input`. The client sends `columns`, in that order.
     /// The input has one more column for each of `draws`.
     Copy {
         table: Arc<Table>,
@@ -101,7 +90,7 @@ pub enum Statement {
     Analyze {
         tables: Vec<Arc<Table>>,
     },
-    /// Of a `Query`, an `Insert`, a `Modify`, or a `CreateTable` with a query.
+    /// Of a `Query`, a `Write`, or a `CreateTable` with a query.
     Explain {
         analyze: bool,
         statement: Box<Statement>,
@@ -109,7 +98,7 @@ pub enum Statement {
     Session(SessionCommand),
     User(UserCommand),
     Location(LocationCommand),
-    /// COPY from files. It is the `Insert` of their rows, under another name.
+    /// COPY from files. It is the INSERT of their rows, under another name.
     Load(Box<Statement>),
     /// COPY to files. `columns` is as for a `Query`. Whether the user may write there is left to the session.
     Export {
@@ -155,6 +144,7 @@ impl fmt::Debug for Password {
 
 #[derive(Clone, Debug)]
 pub struct Alteration {
+    pub tag: &'static str,
     pub old: Arc<Table>,
     pub new: Table,
     pub rows: OldRows,
@@ -168,15 +158,41 @@ pub enum OldRows {
     Keep,
     /// The query has no rows. It fails if one of the table's breaks a new constraint.
     Validate(Query),
-    /// They are written under a new id, as by an `Insert`.
-    Rewrite(Query, Option<Numbering>),
+    /// They are written under a new id, as by an INSERT.
+    Rewrite(Vec<Step>, Query),
 }
 
-/// Only the coordinator draws from sequences. So it takes the answer of `source`, adds a column for each of `draws`, and
-/// gives those rows to the write as its `Logical::Input`.
 #[derive(Clone, Debug)]
-pub struct Numbering {
-    pub source: Box<Query>,
+pub struct Write {
+    pub tag: &'static str,
+    pub table: Arc<Table>,
+    pub steps: Vec<Step>,
+    /// It delivers all of the table's columns, cast, checked and in order. NOT NULL is left to the writer.
+    ///
+    /// With three more columns, each row is a change, as `Sink::Write` takes it. One that only deletes has the old row's
+    /// distribution key. No id comes twice.
+    pub query: Query,
+    pub keys: KeyUse,
+    /// The name and the type of each column of RETURNING, and its place among the outputs of the last step.
+    pub returning: Vec<((String, Type), usize)>,
+}
+
+/// What a write means for its table's unique keys.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum KeyUse {
+    /// Each new row has the keys of the row that it replaces.
+    Keeps,
+    Adds,
+    /// It would have done something else had it seen the key, so a race for one is a failure to serialize.
+    AddsIfAbsent,
+}
+
+/// A part of a write whose rows pass through the coordinator, which alone draws from sequences and answers the client. It
+/// takes the answer of `query`, adds a column for each of `draws`, and gives those rows to the next query as its
+/// `Logical::Input`.
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub query: Query,
     pub draws: Vec<Draw>,
 }
 

@@ -148,8 +148,8 @@ fn runaway_statements_are_errors_and_long_ones_are_not() {
 fn a_long_insert_becomes_plain_values() {
     let rows = (0..30_000).map(|n| format!("({n}, NULL, 1.5, '),(;')")).join(", ");
     let insert = bound(&format!("INSERT INTO a VALUES {rows}"), Parameters::NONE).unwrap().statement;
-    let Statement::Insert { query, .. } = insert else { panic!() };
-    assert!(matches!(query.root, Logical::Values { rows, .. } if rows.len() == 30_000));
+    let Statement::Write(write) = insert else { panic!() };
+    assert!(matches!(write.query.root, Logical::Values { rows, .. } if rows.len() == 30_000));
 }
 
 #[test]

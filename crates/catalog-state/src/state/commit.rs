@@ -21,7 +21,7 @@ use super::{
     stages,
 };
 use crate::{
-    Change, Inlined, IntentId, Limits, Overlaps, Segment, SegmentId, TextDigest,
+    Change, Inlined, IntentId, KeyClaim, Limits, Overlaps, Segment, SegmentId, TextDigest,
     change::{concurrent_update, conflict, dropped_meanwhile, table_dropped},
     quorum,
     records::{Records, Size},
@@ -38,6 +38,7 @@ pub(super) struct Commit<'a> {
     /// The one whose temporary schema it creates.
     pub owner: Option<IntentId>,
     pub draft: Draft,
+    pub claims: Vec<KeyClaim>,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
@@ -74,6 +75,7 @@ impl<'base> Commit<'base> {
             stage: None,
             owner: None,
             draft,
+            claims: Vec::new(),
             named,
             cleared,
             dropped_views,
@@ -197,6 +199,10 @@ impl<'base> Commit<'base> {
             Change::RemoveSegments { table, shard, ids } => {
                 self.has_removed = true;
                 ids.into_iter().try_for_each(|id| self.remove_segment(rows, table, shard, id))?
+            }
+            Change::ClaimKeys(claim) => {
+                self.log(claim.table, |logged| logged.keys = claim.keys.clone());
+                self.claims.push(claim);
             }
             Change::Inline { inlined, checked } => self.inline(rows, inlined, checked)?,
             Change::Flush { table, after, through, tally } => {

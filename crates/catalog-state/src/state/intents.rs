@@ -9,6 +9,7 @@ use super::{
     commit::Commit,
     definitions,
     draft::Draft,
+    keys,
     manifests::{self},
     objects::{NEWEST, ObjectKey, Overlay},
     parts,
@@ -24,7 +25,9 @@ pub const REMEMBERED_OUTCOMES: u64 = 1 << 16;
 
 /// Whether a commit was refused only for now. Its writer can do what the refusal asks for, and commit again.
 pub fn leaves_intent_open(refusal: &Error) -> bool {
-    [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS, SqlState::TOO_MUCH_INLINED].contains(&refusal.state)
+    use SqlState as S;
+    [S::STALE_HOLDERS, S::UNCHECKED_DELETIONS, S::TOO_MUCH_INLINED, S::UNCHECKED_KEYS, S::NOT_ITS_TURN]
+        .contains(&refusal.state)
 }
 
 impl State {
@@ -54,6 +57,7 @@ impl State {
                 return Err(conflict("the transaction was given up because its coordinator fell silent").into());
             }
             definitions::check_views(rows, &check.draft.objects, &check.dropped_views)?;
+            keys::check(rows, intent, &check.claims, |other| self.ledger.intents.open.contains(&other))?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)
         });
         let outcome = match Fault::sort(checked)? {

@@ -35,6 +35,8 @@ pub struct Logged {
     pub deleted: Vec<Deleted>,
     /// Whether it deleted rows by vectors too. Those are among the `removals`.
     pub has_vectors: bool,
+    /// As its `KeyClaim` said.
+    pub keys: crate::NewKeys,
 }
 
 /// An entry, with its deletion vectors.
@@ -105,7 +107,7 @@ fn compare(
     check: impl Fn(Version, &Logged) -> Result<usize, Fault>,
 ) -> Result<(), Fault> {
     let mut compared = 0;
-    for entry in between(rows, table, checked, Version(u64::MAX - 1))? {
+    for entry in since(rows, table, checked)? {
         let (version, theirs) = entry?;
         compared += 1 + theirs.deleted.len() + check(version, &theirs)?;
         if compared > MOST_COMPARED {
@@ -123,6 +125,14 @@ fn vectors(rows: &impl ReadRows, table: TableId, version: Version, logged: &Logg
     let mut vectors = if logged.has_vectors { removals::at(rows, version)? } else { Vec::new() };
     vectors.retain(|vector| vector.table == table);
     Ok(vectors)
+}
+
+pub(super) fn since(
+    rows: &impl ReadRows,
+    table: TableId,
+    after: Version,
+) -> io::Result<impl Iterator<Item = io::Result<(Version, Logged)>>> {
+    between(rows, table, after, Version(u64::MAX - 1))
 }
 
 fn between(

@@ -13,6 +13,7 @@ pub mod feed;
 pub mod inlined;
 pub mod intents;
 pub mod inventory;
+mod keys;
 pub mod log;
 pub mod manifests;
 mod members;

@@ -65,6 +65,8 @@ pub enum Space {
     InlinedBytes = 42,
     /// Table, version.
     Log = 43,
+    /// Table. Only voters have it.
+    KeyTurn = 48,
 }
 
 impl Space {

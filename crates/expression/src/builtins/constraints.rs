@@ -9,11 +9,17 @@ use crate::run::{self, Call};
 // They count as volatile, so that no rewrite drops them or evaluates them for other rows.
 pub const CHECKED: Builtin = guard("checked", |call| pass(call, SqlState::CHECK_VIOLATION));
 pub const CHECKED_NOT_NULL: Builtin = guard("checked_not_null", |call| pass(call, SqlState::NOT_NULL_VIOLATION));
+pub const CHECKED_ONCE: Builtin = guard("checked_once", |call| pass(call, SqlState::CARDINALITY_VIOLATION));
+pub const CHECKED_SUPPORTED: Builtin = guard("checked_supported", |call| pass(call, SqlState::FEATURE_NOT_SUPPORTED));
 
 #[derive(Clone, Copy)]
 pub enum Constraint {
     Check,
     NotNull,
+    /// No statement changes a row twice.
+    Once,
+    /// The plan gives the right rows only while the condition holds.
+    Supported,
 }
 
 /// `value`, unless one of the conditions is false for some row. That is an error with the condition's message.
@@ -24,6 +30,8 @@ pub fn checked(value: Expr, kind: Constraint, conditions: Vec<(Expr, String)>) -
     let id = match kind {
         Constraint::Check => CHECKED.id(),
         Constraint::NotNull => CHECKED_NOT_NULL.id(),
+        Constraint::Once => CHECKED_ONCE.id(),
+        Constraint::Supported => CHECKED_SUPPORTED.id(),
     };
     let pairs = conditions.into_iter().flat_map(|(holds, text)| [holds, Expr::Literal(Value::Text(text), Type::Text)]);
     let ty = value.ty();

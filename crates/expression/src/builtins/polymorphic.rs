@@ -50,6 +50,8 @@ pub const ALL: &[Builtin] = &[
         LongPowerSums::from_bytes(sums).spread(of_sample, root)?),
     super::constraints::CHECKED,
     super::constraints::CHECKED_NOT_NULL,
+    super::constraints::CHECKED_ONCE,
+    super::constraints::CHECKED_SUPPORTED,
     total!("pair", (y: Double, x: Double) -> Bytea, CoMoments::pair(y, x).as_flattened()),
     total!("statistic_from_comoments", (state: Bytea, which: Int) -> Double,
         STATISTICS[which as usize].1(&CoMoments::from_bytes(state))),

@@ -61,7 +61,7 @@ impl Warehouse {
         let bound = sql::bind(&sql::parse(text).unwrap()[0], &self.schema, &Environment::default(), Parameters::NONE);
         let (query, goal) = match bound.unwrap().statement {
             Statement::Query { query, .. } => (query, Goal::Answer),
-            Statement::Insert { query, table, .. } => (query, Goal::Write(table)),
+            Statement::Write(write) => (write.query, Goal::Write(write.table)),
             other => panic!("{other:?} needs no plan"),
         };
         Planner::new(query, goal, self.context.clone()).unwrap()

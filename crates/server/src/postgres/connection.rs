@@ -184,6 +184,7 @@ impl Connection {
         if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(%error, detail = error.detail, "an internal error");
         }
+        let error = self.session.as_reported(error);
         let begins = self.wire.take_unread_begin();
         self.refuse_begin(begins, &error);
         self.session.fail();
@@ -255,7 +256,9 @@ impl Connection {
             if super::extended::changes_answers(&statement) {
                 Box::pin(self.run_bound_queries()).await?;
             }
-            if let Some(mut answer) = Box::pin(self.execute(&statement, &[], Formats::TEXT)).await? {
+            if let Some(mut answer) =
+                Box::pin(self.execute(&statement, &[], Formats::TEXT, statements.is_empty())).await?
+            {
                 // The client may take its time over the rows.
                 drop(statement);
                 if statements.is_empty() {
@@ -299,10 +302,13 @@ impl Connection {
         statement: &Parsed,
         parameters: &[(Value, Type)],
         formats: Formats,
+        ends_batch: bool,
     ) -> Result<Option<Answer>> {
-        self.session.start_batch();
+        if !ends_batch {
+            self.session.start_batch();
+        }
         let deadline = self.session.times_out_at();
-        let outcome = self.wire.while_connected(self.session.execute(statement, parameters)).await?;
+        let outcome = self.wire.while_connected(self.session.execute_in_batch(statement, parameters)).await?;
         if let Some(notice) = statement.notice()
             && !["warning", "error"].contains(&self.session.show("client_min_messages")?.to_lowercase().as_str())
         {
@@ -321,9 +327,7 @@ impl Connection {
                 return Ok(Some(Answer { cursor: Cursor::new(tag, batches, types, formats, time_zone), columns }));
             }
             Outcome::Done { tag, rows: None } => tag.to_string(),
-            // The zero was once the id of the inserted row.
-            Outcome::Done { tag: "INSERT", rows: Some(rows) } => format!("INSERT 0 {rows}"),
-            Outcome::Done { tag, rows: Some(rows) } => format!("{tag} {rows}"),
+            Outcome::Done { tag, rows: Some(rows) } => super::rows::counted_tag(tag, rows),
             Outcome::CopyIn(mut copy) => {
                 let frontend = &self.admission.frontend;
                 let (login, canceller, ended) = (self.session.login(), self.session.canceller(), copy.ended());
@@ -360,6 +364,6 @@ fn rows_tag(statement: &Parsed) -> &'static str {
         Some(SessionCommand::SetConfig { .. }) => "SELECT",
         Some(_) => "SHOW",
         None if statement.text().get(..7).is_some_and(|word| word.eq_ignore_ascii_case("explain")) => "EXPLAIN",
-        None => "SELECT",
+        None => statement.write_tag().unwrap_or("SELECT"),
     }
 }

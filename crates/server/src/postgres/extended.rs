@@ -311,7 +311,11 @@ impl Connection {
             self.wire.send(EmptyQueryResponse::new())?;
             return Ok(Progress::NotRun);
         };
-        let Some(answer) = self.execute(&parsed, parameters, formats).await? else { return Ok(Progress::Done) };
+        // A client that wants a reply must send something more, so this does not wait for long.
+        let is_alone = parsed.is_upsert() && self.session.is_between_batches() && self.wire.is_sync_next().await?;
+        let Some(answer) = self.execute(&parsed, parameters, formats, is_alone).await? else {
+            return Ok(Progress::Done);
+        };
         // The client will read the rows by the description that it was given, perhaps of a table since dropped.
         let described = statement.columns.as_deref().unwrap_or_default();
         let mut is_unchanged = looks_alike(&answer.columns, described, oids::modifier);

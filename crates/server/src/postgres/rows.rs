@@ -39,11 +39,8 @@ impl Cursor {
             };
             let Some(batch) = batch else {
                 self.batches = stream::empty().boxed();
-                let tag = if matches!(self.tag, "SELECT" | "FETCH") {
-                    format!("{} {sent}", self.tag)
-                } else {
-                    self.tag.into()
-                };
+                let tag =
+                    if matches!(self.tag, "SHOW" | "EXPLAIN") { self.tag.into() } else { counted_tag(self.tag, sent) };
                 return wire.send(CommandComplete::new(tag));
             };
             let rows = limit.map_or(batch.num_rows(), |limit| batch.num_rows().min((limit - sent) as usize));
@@ -65,6 +62,11 @@ impl Cursor {
         }
         wire.send(PortalSuspended::new())
     }
+}
+
+pub fn counted_tag(tag: &str, rows: u64) -> String {
+    // The zero was once the id of the inserted row.
+    if tag == "INSERT" { format!("INSERT 0 {rows}") } else { format!("{tag} {rows}") }
 }
 
 /// While it waits for the client, the batch is either counted or gone. If there is no room to count it, all of it is

@@ -158,6 +158,11 @@ impl Wire {
         self.receive_in_reads_of(READ_BYTES).await
     }
 
+    /// Waits for the next message to begin.
+    pub async fn is_sync_next(&mut self) -> Result<bool> {
+        self.fill(1).await.map(|()| self.input[0] == pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_SYNC)
+    }
+
     /// The same, for a COPY that has its place on the node, and with it the memory for larger reads.
     pub async fn receive_rows(&mut self) -> Result<Request> {
         self.receive_in_reads_of(COPY_PIECE_BYTES).await

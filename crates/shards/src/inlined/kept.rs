@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{AsArray, RecordBatch},
+    array::{ArrayRef, AsArray, RecordBatch},
     datatypes::Int64Type,
 };
 use catalog::{Deleted, Inlined, IntentId, KeyHash, KeyRows, Tally};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Batches, Result, Table, form::flatten_batch};
 use serde::{Deserialize, Serialize};
-use storage::{RowEncoder, row_ids};
+use storage::{RowDecoder, RowEncoder, row_ids};
 
 use crate::{
     Written,
-    load::{check_rows, split_changes},
+    load::{check_rows, dropped_rows, split_changes},
     piece::row_hashes,
 };
 
@@ -45,6 +45,15 @@ impl Kept {
 
     pub fn tally(&self) -> Tally {
         self.tally
+    }
+
+    /// Each of the table's columns, for all rows that were added, deleted since or not.
+    pub fn columns(&self, table: &Table) -> Result<Vec<ArrayRef>> {
+        let mut decoder = RowDecoder::new(table.columns.iter().map(|column| column.ty));
+        for run in self.pieces.iter().flat_map(|piece| &piece.rows) {
+            decoder.push(&run.values, run.count as usize, run.columns as usize)?;
+        }
+        decoder.finish()
     }
 
     /// Joins the pieces that nobody else holds, so that a transaction's thousandth statement costs no more than its first.
@@ -114,5 +123,6 @@ pub fn keep(table: &Table, intent: IntentId, batches: &[RecordBatch], allowed_by
     }
     let tally = inlined.tally();
     let pieces = Vec::from_iter((!inlined.is_empty()).then(|| Arc::new(inlined)));
-    Ok(Some(Written { rows: tally.rows, kept: Kept { pieces, tally }, ..Written::default() }))
+    let dropped_rows = batches.iter().map(|batch| dropped_rows(table, batch)).sum();
+    Ok(Some(Written { rows: tally.rows, dropped_rows, kept: Kept { pieces, tally }, ..Written::default() }))
 }

@@ -268,7 +268,7 @@ async fn a_commit_that_waits_in_vain_for_replicas_keeps_the_time_to_learn_that_i
         std::future::pending()
     };
     let writes = vec![(cluster.table.clone(), written)];
-    let commit = cluster.nodes[0].commit_unless(&intent, cluster.all_started, writes, Vec::new(), stop);
+    let commit = cluster.nodes[0].commit_unless(&intent, cluster.all_started, writes, Vec::new(), None, stop);
     let error = deadline.clone().within(commit).await.unwrap_err();
     let (began, (left, proposed)) = {
         let steps = steps.lock();

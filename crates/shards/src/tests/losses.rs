@@ -221,7 +221,8 @@ async fn a_refused_commit_that_is_stopped_for_any_reason_can_never_take_effect()
     let (node, (intent, written)) = (&cluster.nodes[0], cluster.write(0, rows(0..10, 1)).await.unwrap());
     let unheld = written.segments.iter().map(|segment| Segment { holders: Vec::new(), ..segment.clone() }).collect();
     let stop = async || Error::new(SqlState::OUT_OF_MEMORY, "it must give way");
-    let refused = node.commit_unless(&intent, cluster.all_started, Vec::new(), vec![Change::AddSegments(unheld)], stop);
+    let refused =
+        node.commit_unless(&intent, cluster.all_started, Vec::new(), vec![Change::AddSegments(unheld)], None, stop);
     assert!(refused.await.is_err());
     // As a copy of the request would be, which arrives late and finds the holders back.
     let duplicate = vec![Change::ConfirmedAt(cluster.all_started), Change::AddSegments(written.segments)];

@@ -14,13 +14,14 @@ use super::{
     create_table::{check_columns, cluster, distribute},
     fail,
     formulas::{duplicate_constraint, rename_in_checks},
+    keys::{check_keys, distribute_by_key, take_constraint},
     relations::Named,
     writes::{Given, Values, position},
 };
 use crate::{
     Alteration, OldRows, Statement,
     lower::tree,
-    parse::{Action, CheckDefinition, ColumnChange, Distributed, Name},
+    parse::{self, Action, ColumnChange, Distributed, Name},
 };
 
 /// An ALTER TABLE, some of whose actions have been applied.
@@ -35,7 +36,7 @@ pub struct Altering<'a> {
     pub rewrites: bool,
     pub dropped_views: Vec<FullName>,
     /// They are added last, since each may name any new column.
-    checks: Vec<&'a CheckDefinition>,
+    constraints: Vec<&'a parse::Constraint>,
 }
 
 impl Binder<'_> {
@@ -57,12 +58,22 @@ impl Binder<'_> {
         if only_view {
             return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
         }
+        self.alteration("ALTER TABLE", old, actions)
+    }
+
+    pub fn alteration(&mut self, tag: &'static str, old: Arc<Table>, actions: &[Action]) -> Result<Statement> {
         let (new, row) = (Table::clone(&old), self.row_of(&old, &old.name));
         let values = old.visible().map(|(at, _)| (at, row[at].into())).collect();
-        let mut altering = Altering { old, new, row, values, rewrites: false, dropped_views: vec![], checks: vec![] };
+        let mut altering =
+            Altering { old, new, row, values, rewrites: false, dropped_views: vec![], constraints: vec![] };
         actions.iter().sorted_by_key(|action| pass(action)).try_for_each(|action| self.apply(action, &mut altering))?;
-        altering.checks.iter().try_for_each(|check| self.add_check(&mut altering.new, check))?;
+        self.add_constraints(&mut altering.new, &altering.constraints)?;
+        let adds_key = altering.constraints.iter().any(|it| matches!(it, parse::Constraint::Key(_)));
+        if adds_key || altering.new.distribution != altering.old.distribution {
+            distribute_by_key(&mut altering.new, true);
+        }
         distribute(&mut altering.new, &Distributed::Unsaid)?;
+        check_keys(&altering.new)?;
         check_columns(&altering.new)?;
         let only_renames = matches!(actions, [Action::RenameColumn { .. } | Action::RenameConstraint { .. }]);
         let rows = if only_renames { OldRows::Keep } else { self.old_rows(&altering)? };
@@ -71,6 +82,7 @@ impl Binder<'_> {
             self.add_dependents(&[], &mut dropped_views);
         }
         Ok(Statement::AlterTable(Some(Box::new(Alteration {
+            tag,
             old: altering.old,
             new: altering.new,
             rows,
@@ -120,12 +132,18 @@ impl Binder<'_> {
                     rename_in_checks(table, old, new)?;
                 }
             },
-            Action::RenameConstraint { new, .. } if table.properties.checks.contains_key(new) => {
+            Action::RenameConstraint { new, .. }
+                if table.properties.checks.contains_key(new) || table.properties.keys.contains_key(new) =>
+            {
                 return duplicate_constraint(new, table);
             }
             Action::RenameConstraint { old, new } => match table.properties.checks.remove(old) {
                 Some(check) => drop(table.properties.checks.insert(new.clone(), check)),
-                None => return no_constraint(old, table),
+                None => {
+                    let Some(key) = take_constraint(table, old) else { return no_constraint(old, table) };
+                    let name = self.index_name(table, Some(new.clone()), &[], "")?;
+                    table.properties.keys.insert(name, key);
+                }
             },
             Action::AddColumn { definition, if_not_exists } => match table.position(&definition.column.name) {
                 Some(_) if *if_not_exists => {}
@@ -138,7 +156,7 @@ impl Binder<'_> {
                     }
                     // A segment that lacks a column reads as NULL in it.
                     altering.rewrites |= table.properties.fills(at);
-                    altering.checks.extend(&definition.checks);
+                    altering.constraints.extend(&definition.constraints);
                 }
             },
             Action::DropColumn { name, if_exists: true, .. } if table.position(name).is_none() => {}
@@ -150,9 +168,12 @@ impl Binder<'_> {
                 let at = position(table, name)?;
                 self.alter_column(altering, at, change)?;
             }
-            Action::AddCheck(check) => altering.checks.push(check),
+            Action::AddConstraint(constraint) => altering.constraints.push(constraint),
             Action::DropConstraint { name, if_exists } => {
-                if table.properties.checks.remove(name).is_none() && !if_exists {
+                if table.properties.checks.remove(name).is_none()
+                    && take_constraint(table, name).is_none()
+                    && !if_exists
+                {
                     return no_constraint(name, table);
                 }
             }
@@ -170,7 +191,7 @@ impl Binder<'_> {
         let mut plan = Logical::Scan { source: Source::Table(old.clone()), alias: old.name.clone(), columns };
         if *rewrites || new.distribution != old.distribution {
             let given = Given { plan, values: values.clone(), draws_where: Values::new(), order: Vec::new() };
-            return self.numbered_rows(new, given).map(|(query, numbering)| OldRows::Rewrite(query, numbering));
+            return self.numbered_rows(new, given).map(|(steps, query)| OldRows::Rewrite(steps, query));
         }
         let value = |at: usize| values.get(&at).cloned().unwrap_or_else(|| tree::null(new.columns[at].ty));
         let row = self.compute(&mut plan, (0..new.columns.len()).map(value).collect())?;

@@ -1,7 +1,10 @@
 //! What ALTER TABLE can do to one column.
 
 use expression::Coercion;
-use model::{CheckConstraint, Distribution, Error, Generated, Result, Sequence, SqlState, Table, TableColumn, Type};
+use model::{
+    CheckConstraint, Distribution, Error, Generated, KeyKind, Result, Sequence, SqlState, Table, TableColumn, Type,
+    UniqueKey,
+};
 use sqlparser::ast;
 
 use super::{
@@ -33,6 +36,7 @@ impl Binder<'_> {
         properties.sequences.remove(&at);
         properties.cluster_by.retain(|&key| key != at);
         properties.checks.retain(|_, check| !check.columns.contains(&at));
+        properties.keys.retain(|_, key| !key.columns.contains(&at));
         properties.indexes.retain(|_, index| index.keys.iter().all(|(key, _)| *key != at));
         if matches!(&table.distribution, Distribution::Hashed(key) if key.contains(&at)) {
             // As in Greenplum, it ends up distributed randomly, unless the statement gives it another key.
@@ -49,6 +53,7 @@ impl Binder<'_> {
             fail(state, format!("column \"{}\" of relation \"{}\" {what}", table.columns[at].name, table.name))
         };
         let unfit = |table: &Table, what| refuse(SqlState::NOT_IN_PREREQUISITE_STATE, table, what);
+        let is_in_primary_key = |key: &UniqueKey| key.kind == KeyKind::Primary && key.columns.contains(&at);
         match (change, sequence) {
             (ColumnChange::Default(_) | ColumnChange::NotNull(false), _) if is_identity => {
                 refuse(SqlState::SYNTAX_ERROR, table, "is an identity column")
@@ -57,6 +62,9 @@ impl Binder<'_> {
                 table.properties.sequences.remove(&at);
                 table.properties.defaults.remove(&at);
                 default.iter().try_for_each(|default| self.set_default(table, at, default))
+            }
+            (ColumnChange::NotNull(false), _) if table.properties.keys.values().any(is_in_primary_key) => {
+                refuse(SqlState::INVALID_TABLE_DEFINITION, table, "is in a primary key")
             }
             (ColumnChange::NotNull(not_null), _) => {
                 table.columns[at].not_null = *not_null;

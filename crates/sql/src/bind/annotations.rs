@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
-use model::{FullName, IndexHint, Properties, Result, SqlState, Table, View, interrupt};
+use model::{Error, FullName, IndexHint, KeyKind, Properties, Result, SqlState, Table, View, interrupt};
 
 use super::{
     Binder, fail,
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Statement,
-    parse::{Commented, IndexDefinition, Name},
+    parse::{Action, Commented, Constraint, IndexDefinition, Name},
 };
 
 impl Binder<'_> {
@@ -53,38 +53,54 @@ impl Binder<'_> {
         }
     }
 
-    pub fn create_index(&self, definition: &IndexDefinition) -> Result<Statement> {
-        let old = self.table(&definition.table)?;
+    pub fn create_index(&mut self, definition: &IndexDefinition) -> Result<Statement> {
+        let (tag, old) = ("CREATE INDEX", self.table(&definition.table)?);
+        let created = match &definition.unique {
+            Some(key) => self.alteration(tag, old, &[Action::AddConstraint(Constraint::Key(key.clone()))]),
+            None => self.with_hint(&old, definition).map(|new| Statement::Annotate { tag, tables: vec![(old, new)] }),
+        };
+        match created {
+            Err(error) if definition.if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
+                Ok(Statement::Annotate { tag, tables: Vec::new() })
+            }
+            created => created,
+        }
+    }
+
+    fn with_hint(&self, old: &Table, definition: &IndexDefinition) -> Result<Table> {
         let key = |(name, order): &(String, _)| match old.position(name) {
             Some(at) => Ok((at, *order)),
             None => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
         };
         let index =
             IndexHint { method: definition.method.clone(), keys: definition.keys.iter().map(key).try_collect()? };
-        let mut new = Table::clone(&old);
-        let tables = match self.add_index(&mut new, definition.name.clone(), index) {
-            Err(error) if definition.if_not_exists && error.state == SqlState::DUPLICATE_TABLE => Vec::new(),
-            added => added.map(|()| vec![(old, new)])?,
-        };
-        Ok(Statement::Annotate { tag: "CREATE INDEX", tables })
+        let mut new = old.clone();
+        self.add_index(&mut new, definition.name.clone(), index).map(|()| new)
     }
 
     pub fn add_index(&self, table: &mut Table, name: Option<String>, index: IndexHint) -> Result<()> {
+        let name = self.index_name(table, name, &index.keys.iter().map(|&(at, _)| at).collect_vec(), "idx")?;
+        table.properties.indexes.insert(name, index);
+        Ok(())
+    }
+
+    /// For a new hint or key: the name that was `given`, if it is free, or else one that is made of its columns.
+    pub fn index_name(&self, table: &Table, given: Option<String>, columns: &[usize], label: &str) -> Result<String> {
         // A restore takes the names as they are. It would otherwise read every table for each hint.
         let is_new = !self.schema.is_being_restored();
         let others = is_new.then(|| self.tables_in(&table.schema)).into_iter().flatten();
-        let mut taken: BTreeSet<_> =
-            others.flat_map(|it| it.properties.indexes.keys().cloned().collect_vec()).collect();
-        taken.extend(table.properties.indexes.keys().cloned());
+        let names =
+            |table: &Table| table.properties.indexes.keys().chain(table.properties.keys.keys()).cloned().collect_vec();
+        let others = others.filter(|other| other.name != table.name);
+        let taken: BTreeSet<_> = others.flat_map(|other| names(&other)).chain(names(table)).collect();
         let is_taken =
             |name: &str| taken.contains(name) || is_new && self.find(&FullName::new(&table.schema, name)).is_some();
-        let columns = index.keys.iter().map(|&(at, _)| &table.columns[at].name).join("_");
-        let name = name.unwrap_or_else(|| free_name(&table.name, &columns, "idx", is_taken));
+        let columns = columns.iter().map(|&at| &table.columns[at].name).join("_");
+        let name = given.unwrap_or_else(|| free_name(&table.name, &columns, label, is_taken));
         if is_taken(&name) {
             return fail(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"));
         }
-        table.properties.indexes.insert(name, index);
-        Ok(())
+        Ok(name)
     }
 
     pub fn drop_indexes(&self, names: &[Name], if_exists: bool) -> Result<Statement> {
@@ -92,11 +108,19 @@ impl Binder<'_> {
         for name in names {
             self.check_database(name)?;
             let mut candidates = self.schemas_for(name).into_iter().flat_map(|schema| self.tables_in(schema));
-            match candidates.find(|table| table.properties.indexes.contains_key(&name.name)) {
+            let key = |table: &Table| table.properties.keys.get(&name.name).map(|key| key.kind);
+            match candidates.find(|table| table.properties.indexes.contains_key(&name.name) || key(table).is_some()) {
+                Some(table) if key(&table).is_some_and(|kind| kind != KeyKind::Index) => {
+                    let message =
+                        format!("cannot drop index {name} because a constraint on table {} requires it", table.name);
+                    let error = Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message);
+                    return Err(error.with_hint("Use ALTER TABLE .. DROP CONSTRAINT."));
+                }
                 Some(old) => {
                     let earlier = tables.iter().position(|(other, _)| other.id == old.id);
                     let mut new = earlier.map_or_else(|| Table::clone(&old), |at| tables.swap_remove(at).1);
                     new.properties.indexes.remove(&name.name);
+                    new.properties.keys.remove(&name.name);
                     tables.push((old, new));
                 }
                 None if self.look_up(name).is_some() => {

@@ -2,11 +2,12 @@
 
 use model::{
     Distribution, Error, FullName, Generated, IndexHint, Result, Sequence, SqlState, Table, TableColumn, Type,
-    logical::Query,
+    UniqueKey, logical::Query,
 };
 
 use super::{
     Binder, fail,
+    keys::{check_keys, distribute_by_key},
     relations::Named,
     statements::{check_unique, rename_outputs},
 };
@@ -14,7 +15,9 @@ use crate::{
     OnCommit, Statement,
     limits::MAX_COLUMNS,
     lower::tree,
-    parse::{CheckDefinition, ColumnDefinition, Contents, Distributed, Element, Including, Layout, Name},
+    parse::{
+        CheckDefinition, ColumnDefinition, Contents, Distributed, Element, Including, KeyDefinition, Layout, Name,
+    },
 };
 
 impl Binder<'_> {
@@ -28,7 +31,12 @@ impl Binder<'_> {
     ) -> Result<Statement> {
         let mut table = Table::new(Default::default(), name, Vec::new(), Distribution::Hashed(vec![0]));
         let query = self.table_contents(&mut table, contents)?;
+        table.properties.has_undeclared_distribution = matches!(layout.distributed, Distributed::Unsaid);
+        let is_like =
+            matches!(contents, Contents::Columns(all) if all.iter().any(|it| matches!(it, Element::Like(..))));
+        distribute_by_key(&mut table, is_like);
         distribute(&mut table, &layout.distributed)?;
+        check_keys(&table)?;
         cluster(&mut table, &layout.cluster_by)?;
         check_columns(&table)?;
         let query = query.map(|query| self.finish_new_rows(&table, query)).transpose()?;
@@ -59,14 +67,14 @@ impl Binder<'_> {
 
     fn elements(&mut self, table: &mut Table, elements: &[Element]) -> Result<()> {
         // A constraint may name columns that come after it.
-        let (mut checks, mut is_first_like) = (Vec::new(), true);
+        let (mut constraints, mut is_first_like) = (Vec::new(), true);
         for element in elements {
             match element {
                 Element::Column(definition) => {
                     self.add_column(table, definition)?;
-                    checks.extend(&definition.checks);
+                    constraints.extend(&definition.constraints);
                 }
-                Element::Check(check) => checks.push(check),
+                Element::Constraint(constraint) => constraints.push(constraint),
                 Element::Like(source, including) => {
                     let distribution = self.copy_definition(table, source, including)?;
                     // As in Greenplum, so that a table and its copy are colocated.
@@ -78,10 +86,10 @@ impl Binder<'_> {
             }
         }
         check_columns(table)?;
-        checks.into_iter().try_for_each(|check| self.add_check(table, check))
+        self.add_constraints(table, &constraints)
     }
 
-    /// Without its CHECK constraints.
+    /// Without its CHECK constraints and keys.
     pub fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
         let position = table.columns.len();
         table.columns.push(definition.column.clone());
@@ -150,6 +158,11 @@ impl Binder<'_> {
             self.add_index(table, None, IndexHint { method: method.clone(), keys })?;
         }
         let Named::Table(source) = &named else { return Ok(None) };
+        for key in properties.keys.values().filter(|_| including.indexes) {
+            let UniqueKey { kind, nulls_distinct, is_enforced, .. } = *key;
+            let columns = key.columns.iter().map(|&at| source.columns[at].name.clone()).collect();
+            self.add_key(table, &KeyDefinition { name: None, kind, columns, nulls_distinct, is_enforced })?;
+        }
         Ok(Some(match &source.distribution {
             Distribution::Hashed(key) => Distribution::Hashed(key.iter().filter_map(|&old| moved(old)).collect()),
             Distribution::Replicated => Distribution::Replicated,
@@ -173,6 +186,7 @@ pub fn check_columns(table: &Table) -> Result<()> {
 }
 
 pub fn distribute(table: &mut Table, distributed: &Distributed) -> Result<()> {
+    table.properties.has_undeclared_distribution &= matches!(distributed, Distributed::Unsaid);
     table.distribution = match distributed {
         Distributed::Unsaid if table.distribution != Distribution::Hashed(Vec::new()) => return Ok(()),
         Distributed::Randomly if table.random_key().is_some() => return Ok(()),

@@ -137,8 +137,10 @@ impl Binder<'_> {
         let (columns, values) = read.map(column).unzip();
         let plan = Logical::Scan { alias: found.name.clone(), source: Source::Files(found), columns };
         let given = Given { plan, values, draws_where: Default::default(), order: Vec::new() };
-        let (query, numbering) = self.numbered_rows(&self.as_copied(&table), given)?;
-        Ok(Statement::Load(Box::new(Statement::Insert { table, query, numbering })))
+        let (steps, query) = self.numbered_rows(&self.as_copied(&table), given)?;
+        let insert =
+            crate::Write { tag: "INSERT", table, steps, query, keys: crate::KeyUse::Adds, returning: Vec::new() };
+        Ok(Statement::Load(Box::new(Statement::Write(Box::new(insert)))))
     }
 
     pub fn copy_to_files(&mut self, query: &Syntax, path: &str, options: &FileOptions) -> Result<Statement> {

@@ -48,7 +48,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// What a new row has in a column that its statement leaves out. The values of a sequence come from `Numbering`.
+    /// What a new row has in a column that its statement leaves out. The values of a sequence come from a `Step`.
     pub fn default_of(&mut self, table: &Table, position: usize) -> Result<Expr> {
         let random = (table.random_key() == Some(position)).then(|| Formula { sql: RANDOM_KEY.into(), written: None });
         match random.as_ref().or(table.properties.defaults.get(&position)) {
@@ -72,12 +72,12 @@ impl Binder<'_> {
         // Without the table's name, the text survives a change of that.
         let qualified = named.iter().filter(|named| named.is_qualified);
         condition.sql = respelled(&condition.sql, qualified.map(|named| (named.span, spelling(&named.column))));
-        let checks = &mut table.properties.checks;
+        let (checks, keys) = (&mut table.properties.checks, &table.properties.keys);
         let name = definition.name.clone().unwrap_or_else(|| {
             let column = if let [only] = columns[..] { &table.columns[only].name } else { "" };
             free_name(&table.name, column, "check", |name| checks.contains_key(name))
         });
-        if checks.contains_key(&name) {
+        if checks.contains_key(&name) || keys.contains_key(&name) {
             return duplicate_constraint(&name, table);
         }
         checks.insert(name, CheckConstraint { condition, columns });

@@ -20,7 +20,7 @@ use crate::{
 };
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+pub enum Kind {
     Inner,
     Left,
     Right,
@@ -154,7 +154,7 @@ impl Binder<'_> {
         Ok(common)
     }
 
-    fn join_plans(&mut self, kind: Kind, mut left: Logical, mut right: Logical, on: Expr) -> Result<Logical> {
+    pub fn join_plans(&mut self, kind: Kind, mut left: Logical, mut right: Logical, on: Expr) -> Result<Logical> {
         if matches!(kind, Kind::Right | Kind::Full) {
             let delivered = tree::delivered(&left);
             if tree::any_expr(&right, &|expr| tree::reads(expr, &delivered)) {

@@ -15,6 +15,7 @@ mod decimals;
 mod deferred;
 mod definition;
 mod drop;
+mod effects;
 mod expr;
 mod files;
 mod formulas;
@@ -24,7 +25,9 @@ mod group_by;
 mod guards;
 mod join;
 mod json;
+mod keys;
 mod marks;
+mod merge;
 mod modify;
 mod naming;
 mod ordered_set;
@@ -42,8 +45,10 @@ mod series;
 mod set_functions;
 mod set_operation;
 mod statements;
+mod steps;
 mod stored_types;
 mod temporary;
+mod upsert;
 mod values;
 mod views;
 mod window;
@@ -84,6 +89,8 @@ struct Binder<'a> {
     environment: Environment,
     parameters: parameters::Inference<'a>,
     builder: Builder,
+    /// Those of a write that come before the query that is being built.
+    steps: Vec<crate::Step>,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
@@ -124,6 +131,7 @@ impl<'a> Binder<'a> {
             environment: environment.clone(),
             parameters: parameters::Inference::new(parameters),
             builder: Builder::default(),
+            steps: Vec::new(),
             blocks: Vec::new(),
             ctes: Vec::new(),
             mentions: Vec::new(),

@@ -209,7 +209,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<(Outputs, Vec<Option<Scale>>)> {
+    pub fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<(Outputs, Vec<Option<Scale>>)> {
         use ast::{SelectItem::*, SelectItemQualifiedWildcardKind::ObjectName};
         let all = |fields: &[Field]| fields.iter().map(|field| (field.name.clone(), field.column.into())).collect_vec();
         let plain = ast::WildcardAdditionalOptions::default();

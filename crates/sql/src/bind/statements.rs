@@ -32,9 +32,8 @@ impl Binder<'_> {
                 };
                 Ok(Statement::Query { query, columns: names.into_iter().zip(types).collect() })
             }
-            Syntax::Insert { table, columns, overriding, source } => {
-                self.insert(self.table(table)?, columns.as_deref(), *overriding, source)
-            }
+            Syntax::Insert(insert) => self.insert(insert),
+            Syntax::Merge(merge) => self.merge(merge),
             Syntax::Modify(modify) => self.modify(modify),
             Syntax::Copy { table, columns, options } => {
                 self.copy(self.table(table)?, columns.as_deref(), options.clone())

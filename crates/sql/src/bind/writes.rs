@@ -2,24 +2,26 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use expression::Coercion;
+use expression::{Coercion, Constraint};
 use itertools::{Itertools, izip};
 use model::{
-    Error, Expr, Generated, Result, SortKey, SqlState, Table, TableColumn, Type, Value,
+    Column, Error, Expr, Generated, Result, SortKey, SqlState, Table, TableColumn, Type, Value,
     logical::{Logical, Query},
 };
 
 use super::{
     Binder,
+    effects::is_listed,
     expr::{is_mismatch, number_for, quoted},
     fail,
+    formulas::scope_of,
     scope::Scope,
     values::{IN_VALUES, unequal_lengths},
 };
 use crate::{
-    CopyOptions, Draw, Numbering, Parameters, Statement,
+    CopyOptions, Draw, KeyUse, Statement, Step, Write,
     lower::{bigint, tree},
-    parse::{Cell, Overriding, Source},
+    parse::{Cell, Insert, OnConflict, Overriding, Source},
 };
 
 /// Expressions for some of a table's columns, by their positions.
@@ -35,55 +37,103 @@ pub struct Given {
     pub order: Vec<SortKey>,
 }
 
+impl Given {
+    fn drawing_what_is_left_out(mut self, table: &Table) -> Self {
+        let left_out = table.properties.sequences.keys().filter(|at| !self.values.contains_key(at));
+        self.draws_where.extend(left_out.map(|&at| (at, Expr::TRUE)));
+        self
+    }
+}
+
+/// The whole rows that an INSERT would add if none had a conflict.
+pub struct Proposed {
+    pub table: Arc<Table>,
+    pub plan: Logical,
+    pub row: Vec<Column>,
+    pub order: Vec<SortKey>,
+    pub is_one: bool,
+    /// As `Chosen::are_few`.
+    pub are_few: bool,
+}
+
 impl Binder<'_> {
-    pub fn insert(
+    pub fn insert(&mut self, insert: &Insert) -> Result<Statement> {
+        insert.with.iter().try_for_each(|with| self.with(with))?;
+        let mut rows = self.proposed(self.table(&insert.table)?, insert)?;
+        let keys = match &insert.on_conflict {
+            Some(clause @ OnConflict { assignments: Some(list), .. }) => {
+                return self.upsert(rows, insert, clause, list);
+            }
+            Some(clause) => self.skip_conflicts(&mut rows, insert, &clause.arbiter).map(|()| KeyUse::AddsIfAbsent)?,
+            None => KeyUse::Adds,
+        };
+        let (Proposed { table, mut plan, row, order, are_few, .. }, mut returning) = (rows, Vec::new());
+        if !insert.returning.is_empty() {
+            let scope = scope_of(&table, insert.alias.as_ref(), &row);
+            returning = self.returning(&insert.returning, scope, &mut plan, (&row, &order))?;
+        } else if are_few && insert.on_conflict.is_some() {
+            self.end_step(&mut plan, row.clone(), &[])?;
+        }
+        let (steps, query) = (std::mem::take(&mut self.steps), self.builder.finish(plan, row, Vec::new())?);
+        Ok(Statement::Write(Box::new(Write { tag: "INSERT", table, steps, query, keys, returning })))
+    }
+
+    fn proposed(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Proposed> {
+        let keeps_order = insert.on_conflict.is_some() || !insert.returning.is_empty();
+        let Given { mut plan, mut values, draws_where, order } = self.given(&table, insert, keeps_order)?;
+        let (are_few, kept) = (is_listed(&plan), order.iter().filter(|_| keeps_order).map(|key| key.column));
+        self.draw(&table, &mut plan, &mut values, draws_where, (&kept.collect_vec(), &order))?;
+        // A row that has a conflict never reaches the writer, and must be refused for a NULL all the same.
+        let row = self.checked_row(&table, &mut plan, values, insert.on_conflict.is_some())?;
+        let is_one = matches!(&insert.source, Source::Rows(rows) if rows.len() == 1);
+        Ok(Proposed { table, plan, row, order, is_one, are_few })
+    }
+
+    fn given(
         &mut self,
-        table: Arc<Table>,
-        listed: Option<&[String]>,
-        overriding: Overriding,
-        source: &Source,
-    ) -> Result<Statement> {
-        let mut targets = targets(&table, listed)?;
+        table: &Table,
+        Insert { columns, overriding, source, .. }: &Insert,
+        keeps_order: bool,
+    ) -> Result<Given> {
+        let mut targets = targets(table, columns.as_deref())?;
         let mut given = match source {
             Source::Rows(rows) => {
                 let Ok(width) = rows.iter().map(Vec::len).all_equal_value() else { return unequal_lengths() };
-                fit(&mut targets, width, listed.is_some())?;
-                self.listed_rows(&table, &targets, rows)?
+                fit(&mut targets, width, columns.is_some())?;
+                self.listed_rows(table, &targets, rows, keeps_order)?
             }
             Source::Query(query) => {
                 let rows = self.query(query)?;
-                fit(&mut targets, rows.outputs.len(), listed.is_some())?;
+                fit(&mut targets, rows.outputs.len(), columns.is_some())?;
                 let value = |((_, value), &at): (_, &usize)| Ok((at, self.assign(value, &table.columns[at])?));
                 let values = izip!(rows.outputs, &targets).map(value).collect::<Result<_>>()?;
                 Given { plan: rows.plan, values, draws_where: Values::new(), order: rows.order.breaking_ties_of(&[]) }
             }
         };
-        for (index, at) in targets.iter().enumerate() {
+        for (index, at) in targets.into_iter().enumerate() {
             let is_all_default =
                 || matches!(source, Source::Rows(rows) if rows.iter().all(|row| is_default(&row[index])));
-            match (table.properties.sequences.get(at).map(|sequence| sequence.generated), overriding) {
-                (Some(Generated::Always | Generated::ByDefault), Overriding::UserValue) => {
-                    drop(given.values.remove(at))
-                }
-                (Some(Generated::Always), Overriding::Nothing) if !is_all_default() => {
-                    let error = generated_always("cannot insert a non-DEFAULT value into", &table.columns[*at].name);
-                    return Err(error.with_hint("Use OVERRIDING SYSTEM VALUE to override."));
-                }
-                _ => {}
+            if overridden(table, at, *overriding, is_all_default)? {
+                given.values.remove(&at);
             }
         }
-        let (query, numbering) = self.numbered_rows(&table, given)?;
-        Ok(Statement::Insert { table, query, numbering })
+        Ok(given.drawing_what_is_left_out(table))
     }
 
-    fn listed_rows(&mut self, table: &Table, targets: &[usize], rows: &[Vec<Cell>]) -> Result<Given> {
+    fn listed_rows(
+        &mut self,
+        table: &Table,
+        targets: &[usize],
+        rows: &[Vec<Cell>],
+        keeps_order: bool,
+    ) -> Result<Given> {
         let draws = |&(index, at): &(usize, &usize)| {
             table.properties.sequences.contains_key(at) && rows.iter().any(|row| is_default(&row[index]))
         };
         let drawing = targets.iter().enumerate().filter(draws).collect_vec();
         let (columns, values) = self.columns_for(table, targets);
         let flags = drawing.iter().map(|_| self.builder.names.column("draws", Type::Boolean)).collect_vec();
-        let is_ordered = rows.len() > 1 && !table.properties.sequences.is_empty();
+        let is_ordered = rows.len() > 1 && (keeps_order || !table.properties.sequences.is_empty());
         let number = is_ordered.then(|| self.builder.names.column("row number", Type::BigInt));
         let bind_row = |binder: &mut Self, (at, row): (u64, &Vec<Cell>)| {
             let flag = |&(index, _): &(usize, _)| Expr::Literal(Value::Boolean(is_default(&row[index])), Type::Boolean);
@@ -121,17 +171,13 @@ impl Binder<'_> {
         table
     }
 
-    /// Whole rows from an input that has the columns at `targets`, the conditions of `draws`, and then what those gave.
+    /// Whole rows from an input that has the columns at `targets`, and then what `draws` gave.
     fn input_rows(&mut self, table: &Table, targets: &[usize], draws: &[Draw]) -> Result<Query> {
         let (mut columns, mut values) = self.columns_for(table, targets);
-        let conditions = draws.iter().filter_map(|draw| draw.only_where);
-        columns.extend(conditions.map(|_| self.builder.names.column("draws", Type::Boolean)));
         for &Draw { position, .. } in draws {
             let drawn = self.builder.names.column("nextval()", Type::BigInt);
             columns.push(drawn);
-            let drawn = self.assign(drawn.into(), &table.columns[position])?;
-            let value = values.remove(&position).into_iter().fold(drawn, tree::or_else);
-            values.insert(position, value);
+            values.insert(position, self.assign(drawn.into(), &table.columns[position])?);
         }
         self.whole_rows(table, Logical::Input { columns }, values)
     }
@@ -169,35 +215,55 @@ impl Binder<'_> {
     }
 
     /// As `whole_rows`, for rows that may have to draw from the table's sequences.
-    pub fn numbered_rows(&mut self, table: &Table, given: Given) -> Result<(Query, Option<Numbering>)> {
-        let Given { mut plan, values, mut draws_where, order } = given;
-        let left_out = table.properties.sequences.keys().filter(|at| !values.contains_key(at));
-        draws_where.extend(left_out.map(|&at| (at, Expr::TRUE)));
-        if draws_where.is_empty() {
-            return Ok((self.whole_rows(table, plan, values)?, None));
-        }
-        let targets = values.keys().copied().collect_vec();
-        let draws = izip!(draws_where.keys(), targets.len()..);
-        let draws = draws.map(|(&position, flag)| Draw { position, only_where: Some(flag) }).collect_vec();
-        let output = self.compute(&mut plan, values.into_values().chain(draws_where.into_values()).collect())?;
-        let source = Box::new(self.builder.finish(plan, output, order)?);
-        let query =
-            Binder::new(self.schema, &self.environment, Parameters::NONE).input_rows(table, &targets, &draws)?;
-        Ok((query, Some(Numbering { source, draws })))
+    pub fn numbered_rows(&mut self, table: &Table, given: Given) -> Result<(Vec<Step>, Query)> {
+        let Given { mut plan, mut values, draws_where, order } = given.drawing_what_is_left_out(table);
+        self.draw(table, &mut plan, &mut values, draws_where, (&[], &order))?;
+        Ok((std::mem::take(&mut self.steps), self.whole_rows(table, plan, values)?))
     }
 
     /// Fills in the defaults of the columns that `values` lacks, and tests the constraints.
-    pub fn whole_rows(&mut self, table: &Table, mut plan: Logical, mut values: Values) -> Result<Query> {
-        let value = |at| values.remove(&at).map_or_else(|| self.default_of(table, at), Ok);
-        let values = (0..table.columns.len()).map(value).collect::<Result<_>>()?;
-        let mut output = self.compute(&mut plan, values)?;
-        if !table.properties.checks.is_empty() {
-            // One column carries the test. In the key, it would hide from the planner that rows are on their shards already.
-            let carrier = (0..output.len()).find(|at| !table.key().contains(at)).unwrap_or(0);
-            let checked = self.checked(output[carrier].into(), table, &output)?;
-            output[carrier] = self.compute(&mut plan, vec![checked])?[0];
-        }
+    pub fn whole_rows(&mut self, table: &Table, mut plan: Logical, values: Values) -> Result<Query> {
+        let output = self.checked_row(table, &mut plan, values, false)?;
         self.builder.finish(plan, output, Vec::new())
+    }
+
+    pub fn with_defaults(&mut self, table: &Table, mut values: Values) -> Result<Vec<Expr>> {
+        (0..table.columns.len()).map(|at| values.remove(&at).map_or_else(|| self.default_of(table, at), Ok)).collect()
+    }
+
+    fn checked_row(
+        &mut self,
+        table: &Table,
+        plan: &mut Logical,
+        values: Values,
+        tests_nulls: bool,
+    ) -> Result<Vec<Column>> {
+        let values = self.with_defaults(table, values)?;
+        let mut row = self.compute(plan, values)?;
+        // One column carries the tests. In the key, it would hide from the planner that rows are on their shards already.
+        let carrier = (0..row.len()).find(|at| !table.key().contains(at)).unwrap_or(0);
+        let has_value = |(at, TableColumn { name, .. }): (usize, &TableColumn)| {
+            let message =
+                format!("null value in column \"{name}\" of relation \"{}\" violates not-null constraint", table.name);
+            (tree::not(tree::is_null(row[at].into())), message)
+        };
+        let not_null = table.visible().filter(|(_, column)| tests_nulls && column.not_null).map(has_value).collect();
+        let checked =
+            self.checked(expression::checked(row[carrier].into(), Constraint::NotNull, not_null), table, &row)?;
+        row[carrier] = self.compute(plan, vec![checked])?[0];
+        Ok(row)
+    }
+}
+
+/// Whether a column draws from its sequence in spite of the values that an INSERT has for it.
+pub fn overridden(table: &Table, at: usize, overriding: Overriding, is_all_default: impl Fn() -> bool) -> Result<bool> {
+    match (table.properties.sequences.get(&at).map(|sequence| sequence.generated), overriding) {
+        (Some(Generated::Always | Generated::ByDefault), Overriding::UserValue) => Ok(true),
+        (Some(Generated::Always), Overriding::Nothing) if !is_all_default() => {
+            let error = generated_always("cannot insert a non-DEFAULT value into", &table.columns[at].name);
+            Err(error.with_hint("Use OVERRIDING SYSTEM VALUE to override."))
+        }
+        _ => Ok(false),
     }
 }
 
@@ -221,12 +287,12 @@ pub fn generated_always(refusal: &str, column: &str) -> Error {
         .with_detail(format!("Column \"{column}\" is an identity column defined as GENERATED ALWAYS."))
 }
 
-fn is_default(cell: &Cell) -> bool {
+pub fn is_default(cell: &Cell) -> bool {
     matches!(cell, Cell::Default)
 }
 
 /// With no list of columns, a short row fills the table's first ones.
-fn fit(targets: &mut Vec<usize>, width: usize, listed: bool) -> Result<()> {
+pub fn fit(targets: &mut Vec<usize>, width: usize, listed: bool) -> Result<()> {
     if width > targets.len() {
         return fail(SqlState::SYNTAX_ERROR, "INSERT has more expressions than target columns");
     }

@@ -35,12 +35,14 @@ const MAX_NAME_CHARS: usize = 80;
 pub type Columns = HashSet<Column>;
 
 /// The parts of a query that belong to no single operator.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Builder {
     pub names: Names,
     shared: Vec<sharing::Shared>,
     recursions: Vec<model::logical::Recursion>,
     relations: usize,
+    /// The shared results that were part of an earlier step, and could give other rows if they were computed again.
+    spent: Vec<usize>,
     pub scales: HashMap<Column, Scale>,
     /// The texts whose collation is C.
     pub in_c: Columns,

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::limits::{MAX_DEPTH, too_complex};
 
+#[derive(Clone)]
 pub struct Shared {
     plan: Logical,
     pub never_null: Columns,
@@ -111,10 +112,22 @@ impl Builder {
         Ok((copy, renaming))
     }
 
+    /// As `finish`, for a query that another follows. Columns and WITH queries keep their meaning for that one.
+    pub fn finish_step(&mut self, root: Logical, output: Vec<Column>, order: Vec<SortKey>) -> Result<Query> {
+        let (mut own, readers) = (self.clone(), readers_of(&self.shared, &root));
+        self.spent.extend((0..readers.len()).filter(|&at| readers[at] > 0 && tree::is_volatile(&own.shared[at].plan)));
+        own.finish(root, output, order)
+    }
+
     /// Drops the shared results that nothing reads, and puts those that are read once where they are read.
     pub fn finish(&mut self, mut root: Logical, output: Vec<Column>, order: Vec<SortKey>) -> Result<Query> {
-        let Self { names, shared, mut recursions, .. } = std::mem::take(self);
+        let Self { names, shared, mut recursions, spent, .. } = std::mem::take(self);
         let readers = readers_of(&shared, &root);
+        if spent.iter().any(|&at| readers[at] > 0) {
+            return Err(Error::unsupported(
+                "reading a volatile WITH query both before and after drawing from a sequence",
+            ));
+        }
         let (mut kept, mut places) = (Vec::new(), Vec::new());
         for (Shared { mut plan, materialized, parameters, .. }, readers) in shared.into_iter().zip(readers) {
             if readers > 0 && !parameters.is_empty() {

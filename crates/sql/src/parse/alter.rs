@@ -3,7 +3,7 @@
 use model::{Error, Formula, Generated, Result, Sequence, Type};
 use sqlparser::{ast, tokenizer::Token};
 
-use super::{CheckDefinition, ColumnDefinition, Distributed, Syntax, reader::Reader, sql_type};
+use super::{ColumnDefinition, Constraint, Distributed, Syntax, reader::Reader, sql_type};
 
 #[derive(Debug)]
 pub enum Action {
@@ -14,7 +14,7 @@ pub enum Action {
     AddColumn { definition: Box<ColumnDefinition>, if_not_exists: bool },
     DropColumn { name: String, if_exists: bool, cascade: bool },
     AlterColumn { name: String, change: ColumnChange },
-    AddCheck(CheckDefinition),
+    AddConstraint(Constraint),
     DropConstraint { name: String, if_exists: bool },
     Distribute(Distributed),
     ClusterBy(Vec<String>),
@@ -63,8 +63,8 @@ impl Reader<'_> {
     fn action(&mut self) -> Result<Action> {
         let cascade = |reader: &mut Self| reader.eat_any(&["cascade", "restrict"]) == Some("cascade");
         if self.eat("add") {
-            if let Some(check) = self.table_constraint("ALTER TABLE")? {
-                return Ok(Action::AddCheck(check));
+            if let Some(constraint) = self.table_constraint("ALTER TABLE")? {
+                return Ok(Action::AddConstraint(constraint));
             }
             self.eat("column");
             let if_not_exists = self.eat("if not exists");

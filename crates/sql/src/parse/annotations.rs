@@ -1,9 +1,9 @@
 //! The grammar of COMMENT and CREATE INDEX.
 
-use model::{Error, IndexOrder, Result, SqlState};
+use model::{Error, IndexOrder, KeyKind, Result, SqlState};
 use sqlparser::tokenizer::Token;
 
-use super::{Name, Syntax, reader::Reader};
+use super::{KeyDefinition, Name, Syntax, reader::Reader};
 
 #[derive(Debug)]
 pub enum Commented {
@@ -19,6 +19,7 @@ pub struct IndexDefinition {
     pub table: Name,
     pub method: String,
     pub keys: Vec<(String, IndexOrder)>,
+    pub unique: Option<KeyDefinition>,
 }
 
 /// PostgreSQL's, and Greenplum's `bitmap`.
@@ -53,7 +54,7 @@ impl Reader<'_> {
     }
 
     /// After CREATE INDEX.
-    pub fn create_index(&mut self) -> Result<Syntax> {
+    pub fn create_index(&mut self, is_unique: bool) -> Result<Syntax> {
         self.eat("concurrently");
         let if_not_exists = self.eat("if not exists");
         let name = (if_not_exists || !self.at_any(&["on"])).then(|| self.word()).transpose()?;
@@ -65,11 +66,19 @@ impl Reader<'_> {
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, format!("access method \"{method}\" does not exist")));
         }
         let keys = self.in_parentheses(Self::index_key)?;
+        let nulls_distinct = !is_unique || self.nulls_distinct();
         if self.eat("with") {
             self.storage_parameters()?;
         }
         self.refuse(&["include", "nulls", "tablespace", "where"], "CREATE INDEX")?;
-        Ok(Syntax::CreateIndex(IndexDefinition { name, if_not_exists, table, method, keys }))
+        if is_unique && method != INDEX_METHODS[0] {
+            return Err(Error::unsupported(format!("a unique index with the access method \"{method}\"")));
+        }
+        let unique = is_unique.then(|| {
+            let (name, columns) = (name.clone(), keys.iter().map(|(column, _)| column.clone()).collect());
+            KeyDefinition { name, kind: KeyKind::Index, columns, nulls_distinct, is_enforced: self.is_enforced() }
+        });
+        Ok(Syntax::CreateIndex(IndexDefinition { name, if_not_exists, table, method, keys, unique }))
     }
 
     fn index_key(&mut self) -> Result<(String, IndexOrder)> {

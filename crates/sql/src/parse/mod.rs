@@ -9,6 +9,9 @@ mod depth;
 mod dialect;
 mod escapes;
 mod files;
+mod insert;
+mod keys;
+mod merge;
 mod modify;
 mod names;
 mod offsets;
@@ -27,15 +30,18 @@ use std::sync::Arc;
 pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
+pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
+pub use keys::KeyDefinition;
+pub use merge::{Merge, MergeAction};
 use model::{Error, NodeId, Result, Right, files::FileOptions};
-pub use modify::Modify;
+pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
-pub use table::{CheckDefinition, ColumnDefinition, Element, Including, Lifetime};
+pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
 pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
@@ -132,7 +138,22 @@ impl Parsed {
 
     /// What its client is to be told if it succeeds.
     pub fn notice(&self) -> Option<&'static str> {
-        matches!(self.syntax(), Syntax::CreateIndex(_)).then_some("no index is built: it is recorded as a hint")
+        matches!(self.syntax(), Syntax::CreateIndex(index) if index.unique.is_none())
+            .then_some("no index is built: it is recorded as a hint")
+    }
+
+    /// Whether it is an INSERT with ON CONFLICT.
+    pub fn is_upsert(&self) -> bool {
+        matches!(self.syntax(), Syntax::Insert(insert) if insert.on_conflict.is_some())
+    }
+
+    /// PostgreSQL's name for it, if it is a write that may have RETURNING.
+    pub fn write_tag(&self) -> Option<&'static str> {
+        match self.syntax() {
+            Syntax::Insert(_) => Some("INSERT"),
+            Syntax::Modify(modify) => Some(modify.tag()),
+            _ => None,
+        }
     }
 
     /// Whether it is a query and nothing more.
@@ -147,8 +168,8 @@ impl Parsed {
             other => other,
         };
         match syntax {
+            Syntax::Insert(insert) if let Source::Query(query) = &insert.source => Some(query),
             Syntax::Query(query)
-            | Syntax::Insert { source: Source::Query(query), .. }
             | Syntax::CreateTable { contents: Contents::Query { query, .. }, .. }
             | Syntax::CreateView(ViewDefinition { query, .. }) => Some(query),
             _ => None,
@@ -192,7 +213,8 @@ impl Parsed {
 #[derive(Debug)]
 pub enum Syntax {
     Query(Box<ast::Query>),
-    Insert { table: Name, columns: Option<Vec<String>>, overriding: Overriding, source: Source },
+    Insert(Box<Insert>),
+    Merge(Box<Merge>),
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },

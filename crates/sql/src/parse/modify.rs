@@ -1,4 +1,4 @@
-//! The grammar of DELETE and UPDATE.
+//! The grammar of DELETE and UPDATE, and the clauses that INSERT and MERGE share with them.
 
 use model::{Error, Result, SqlState};
 use sqlparser::{
@@ -8,44 +8,80 @@ use sqlparser::{
 
 use super::{Cell, Name, Syntax, reader::Reader};
 
+/// The first words of the statements that change rows.
+pub const WRITES: &[&str] = &["insert", "update", "delete", "merge"];
+
+pub type Assignments = Vec<(String, Cell)>;
+
 #[derive(Debug)]
 pub struct Modify {
     pub with: Option<ast::With>,
     pub table: Name,
     pub alias: Option<String>,
     /// None for a DELETE.
-    pub assignments: Option<Vec<(String, Cell)>>,
+    pub assignments: Option<Assignments>,
     /// FROM, or USING.
     pub others: Vec<ast::TableWithJoins>,
     pub condition: Option<ast::Expr>,
+    pub returning: Vec<ast::SelectItem>,
+}
+
+impl Modify {
+    pub fn tag(&self) -> &'static str {
+        if self.assignments.is_some() { "UPDATE" } else { "DELETE" }
+    }
 }
 
 impl Reader<'_> {
     /// Only what follows a WITH tells whether the statement is a query.
-    pub fn query_or_modify(&mut self) -> Result<Syntax> {
-        let is_query = |query: &ast::Query| !matches!(*query.body, ast::SetExpr::Update(_) | ast::SetExpr::Delete(_));
-        match self.attempt(|reader| Ok(Some(reader.query()?).filter(|query| is_query(query))))? {
-            Some(query) => Ok(Syntax::Query(query)),
-            None => self.modify(),
+    pub fn query_or_write(&mut self) -> Result<Syntax> {
+        use ast::SetExpr::{Delete, Insert, Merge, Update};
+        let is_query = |query: &ast::Query| !matches!(*query.body, Insert(_) | Update(_) | Delete(_) | Merge(_));
+        if let Some(query) = self.attempt(|reader| Ok(reader.query().ok().filter(|query| is_query(query))))? {
+            return Ok(Syntax::Query(query));
         }
+        let with = self.attempt(|reader| {
+            Ok(reader.eat("with").then(|| reader.with()).transpose()?.filter(|_| reader.at_any(WRITES)))
+        })?;
+        if with.is_some() { self.write(with) } else { self.query().map(Syntax::Query) }
     }
 
-    pub fn modify(&mut self) -> Result<Syntax> {
-        let with = self.eat("with").then(|| self.with()).transpose()?;
+    pub fn write(&mut self, with: Option<ast::With>) -> Result<Syntax> {
+        Ok(if self.eat("insert") {
+            Syntax::Insert(Box::new(self.insert(with)?))
+        } else if self.eat("merge") {
+            Syntax::Merge(Box::new(self.merge(with)?))
+        } else {
+            Syntax::Modify(Box::new(self.modify(with)?))
+        })
+    }
+
+    fn modify(&mut self, with: Option<ast::With>) -> Result<Modify> {
         let deletes = self.eat("delete");
         self.expect(if deletes { "from" } else { "update" })?;
-        self.eat("only");
-        let table = self.name()?;
-        let at_alias = matches!(self.peek(0), Token::Word(_)) && !self.at_any(&["set", "using", "where", "returning"]);
-        let alias = (self.eat("as") || at_alias).then(|| self.word()).transpose()?;
+        let (table, alias) = self.target()?;
         let assignments = (!deletes).then(|| self.assignments()).transpose()?;
         let has_others = self.eat(if deletes { "using" } else { "from" });
         let others = if has_others { self.list(Self::table_and_joins)? } else { Vec::new() };
-        let name = if deletes { "DELETE" } else { "UPDATE" };
-        self.refuse(&["where current of"], name)?;
-        let condition = self.eat("where").then(|| self.expr()).transpose()?;
-        self.refuse(&["returning"], name)?;
-        Ok(Syntax::Modify(Box::new(Modify { with, table, alias, assignments, others, condition })))
+        self.refuse(&["where current of"], if deletes { "DELETE" } else { "UPDATE" })?;
+        let (condition, returning) = (self.where_clause()?, self.returning()?);
+        Ok(Modify { with, table, alias, assignments, others, condition, returning })
+    }
+
+    /// The table that is changed, and its alias.
+    pub fn target(&mut self) -> Result<(Name, Option<String>)> {
+        self.eat("only");
+        let table = self.name()?;
+        let at_alias = matches!(self.peek(0), Token::Word(_)) && !self.at_any(&["set", "using", "where", "returning"]);
+        Ok((table, (self.eat("as") || at_alias).then(|| self.word()).transpose()?))
+    }
+
+    pub fn where_clause(&mut self) -> Result<Option<ast::Expr>> {
+        self.eat("where").then(|| self.expr()).transpose()
+    }
+
+    pub fn returning(&mut self) -> Result<Vec<ast::SelectItem>> {
+        if self.eat("returning") { self.list(Self::select_item) } else { Ok(Vec::new()) }
     }
 
     fn with(&mut self) -> Result<ast::With> {
@@ -53,12 +89,12 @@ impl Reader<'_> {
         Ok(ast::With { with_token: AttachedToken::empty(), recursive, cte_tables: self.list(Self::cte)? })
     }
 
-    fn assignments(&mut self) -> Result<Vec<(String, Cell)>> {
+    pub fn assignments(&mut self) -> Result<Assignments> {
         self.expect("set")?;
         Ok(self.list(Self::assignment)?.into_iter().flatten().collect())
     }
 
-    fn assignment(&mut self) -> Result<Vec<(String, Cell)>> {
+    fn assignment(&mut self) -> Result<Assignments> {
         let Some(names) = self.column_names()? else {
             let name = self.word()?;
             if *self.peek(0) == Token::LBracket {

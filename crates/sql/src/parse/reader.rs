@@ -177,6 +177,10 @@ impl Reader<'_> {
         self.parser.parse_table_and_joins().map_err(parser_error)
     }
 
+    pub fn select_item(&mut self) -> Result<ast::SelectItem> {
+        self.parser.parse_select_item().map_err(parser_error)
+    }
+
     pub fn data_type(&mut self) -> Result<ast::DataType> {
         self.parser.parse_data_type().map_err(parser_error)
     }

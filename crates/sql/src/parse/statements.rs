@@ -4,16 +4,17 @@ use model::{Error, NodeId, Result, SqlState};
 use sqlparser::tokenizer::Token;
 
 use super::{
-    Cell, Contents, Overriding, Source, Syntax,
+    Contents, Syntax, insert,
+    modify::WRITES,
     reader::{Reader, read_all, switch},
     split::{StatementText, view_text},
-    tokens, view,
+    view,
 };
 
 /// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
-    "call", "checkpoint", "cluster", "do", "execute", "grant", "import", "listen", "load", "lock", "merge",
+    "call", "checkpoint", "cluster", "do", "execute", "grant", "import", "listen", "load", "lock",
     "notify", "prepare", "reassign", "refresh", "reindex", "revoke", "security", "vacuum",
 ];
 
@@ -27,7 +28,6 @@ const BOOKMARK: &[&str] =
 fn refusal(statement: String) -> Error {
     let error = Error::unsupported(&statement);
     error.with_hint(match statement.as_str() {
-        "CREATE UNIQUE INDEX" => "Nothing would enforce it. A plain CREATE INDEX is accepted, as a hint.",
         "CREATE TEMPORARY VIEW" => "Use WITH, or a temporary table.",
         "CREATE MATERIALIZED VIEW" => "Use CREATE TABLE .. AS.",
         "CREATE DATABASE" => "A cluster has one database. Use CREATE SCHEMA.",
@@ -41,19 +41,8 @@ fn refusal(statement: String) -> Error {
 pub fn read(text: &StatementText) -> Result<Syntax> {
     if let Some(parts) = view_text(text.whole) {
         return view::read(parts).map(Syntax::CreateView);
-    } else if let [first, rest @ ..] = &text.pieces[..]
-        && !rest.is_empty()
-        && let Ok(Syntax::Insert { table, columns, overriding, source: Source::Rows(mut rows) }) =
-            read_all(first, |reader| reader.statement())
-    {
-        let mut read_rows = |piece| {
-            read_all(piece, |reader| {
-                rows.extend(reader.list(Reader::row)?);
-                reader.refuse(&["on conflict", "returning"], "INSERT")
-            })
-        };
-        rest.iter().copied().try_for_each(&mut read_rows)?;
-        return Ok(Syntax::Insert { table, columns, overriding, source: Source::Rows(rows) });
+    } else if let Some(insert) = insert::read_in_pieces(&text.pieces)? {
+        return Ok(Syntax::Insert(insert));
     }
     read_all(text.whole, |reader| reader.statement())
 }
@@ -63,15 +52,13 @@ impl Reader<'_> {
         if let Some(command) = self.attempt(Self::set_config)? {
             Ok(Syntax::Session(command))
         } else if self.at_query() {
-            self.query_or_modify()
-        } else if self.at_any(&["delete", "update"]) {
-            self.modify()
+            self.query_or_write()
+        } else if self.at_any(WRITES) {
+            self.write(None)
         } else if let Some(command) = self.user_command()? {
             Ok(Syntax::User(command))
         } else if let Some(command) = self.location_command()? {
             Ok(Syntax::Location(command))
-        } else if self.eat("insert") {
-            self.insert()
         } else if self.eat("copy") {
             self.copy()
         } else if let Some(phrase) = self.eat_any(BOOKMARK) {
@@ -160,51 +147,6 @@ impl Reader<'_> {
         }
     }
 
-    fn insert(&mut self) -> Result<Syntax> {
-        self.expect("into")?;
-        let table = self.name()?;
-        if self.eat("as") {
-            self.word()?;
-        }
-        let columns = self.column_names()?;
-        let overriding = match self.eat_any(&["overriding system value", "overriding user value"]) {
-            None => Overriding::Nothing,
-            Some("overriding system value") => Overriding::SystemValue,
-            Some(_) => Overriding::UserValue,
-        };
-        let rows = self.attempt(|reader| {
-            if reader.eat("default values") {
-                return Ok(Some(vec![Vec::new()]));
-            }
-            let rows = reader.eat("values").then(|| reader.list(Self::row)).transpose()?;
-            // Anything else makes the rows part of a larger query.
-            Ok(rows.filter(|_| reader.at_end() || reader.at_any(&["on", "returning"])))
-        })?;
-        let source = match rows {
-            Some(rows) => Source::Rows(rows),
-            None => Source::Query(self.query()?),
-        };
-        self.refuse(&["on conflict", "returning"], "INSERT")?;
-        Ok(Syntax::Insert { table, columns, overriding, source })
-    }
-
-    pub fn row(&mut self) -> Result<Vec<Cell>> {
-        let mut row = self.in_parentheses(|reader| {
-            let alone = matches!(reader.peek(1), Token::Comma | Token::RParen);
-            let cell = match reader.peek(0) {
-                Token::Number(digits, false) if alone => Cell::Number(digits.as_str().into()),
-                Token::SingleQuotedString(text) if alone => Cell::Text(text.as_str().into()),
-                word if alone && tokens::is_any(word, &["null"]) => Cell::Null,
-                word if alone && tokens::is_any(word, &["default"]) => Cell::Default,
-                _ => return Ok(Cell::Expr(Box::new(reader.expr()?))),
-            };
-            reader.advance();
-            Ok(cell)
-        })?;
-        row.shrink_to_fit();
-        Ok(row)
-    }
-
     fn create(&mut self) -> Result<Syntax> {
         let or_replace = self.eat("or replace");
         if self.eat("view") {
@@ -217,8 +159,8 @@ impl Reader<'_> {
                 true => self.create_table(true),
                 false => Err(refusal(format!("CREATE TEMPORARY {}", self.word()?.to_uppercase()))),
             }
-        } else if !or_replace && self.eat("index") {
-            self.create_index()
+        } else if !or_replace && let Some(kind) = self.eat_any(&["index", "unique index"]) {
+            self.create_index(kind == "unique index")
         } else if !or_replace && self.eat("schema") {
             let if_not_exists = self.eat("if not exists");
             self.refuse(&["authorization"], "CREATE SCHEMA")?;
@@ -227,7 +169,7 @@ impl Reader<'_> {
             Ok(Syntax::CreateSchema { name, if_not_exists })
         } else if self.at_any(&["table"]) {
             Err(self.unexpected())
-        } else if let Some(kind) = self.eat_any(&["materialized view", "unique index"]) {
+        } else if let Some(kind) = self.eat_any(&["materialized view"]) {
             Err(refusal(format!("CREATE {}", kind.to_uppercase())))
         } else {
             Err(refusal(format!("CREATE {}", self.word()?.to_uppercase())))

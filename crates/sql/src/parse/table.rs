@@ -4,7 +4,7 @@ use model::{Error, Formula, Generated, Result, Sequence, SqlState, TableColumn, 
 use sqlparser::tokenizer::Token;
 
 use super::{
-    Contents, Distributed, Layout, Name, Syntax,
+    Contents, Distributed, KeyDefinition, Layout, Name, Syntax,
     reader::{Reader, switch},
     sql_type,
 };
@@ -14,7 +14,7 @@ use crate::OnCommit;
 #[derive(Debug)]
 pub enum Element {
     Column(ColumnDefinition),
-    Check(CheckDefinition),
+    Constraint(Constraint),
     Like(Name, Including),
 }
 
@@ -23,7 +23,13 @@ pub struct ColumnDefinition {
     pub column: TableColumn,
     pub default: Option<Formula>,
     pub sequence: Option<Sequence>,
-    pub checks: Vec<CheckDefinition>,
+    pub constraints: Vec<Constraint>,
+}
+
+#[derive(Debug)]
+pub enum Constraint {
+    Check(CheckDefinition),
+    Key(KeyDefinition),
 }
 
 #[derive(Debug)]
@@ -158,8 +164,8 @@ impl Reader<'_> {
             return self.storage_parameters().map(|()| None);
         } else if self.eat("like") {
             Element::Like(self.name()?, self.including()?)
-        } else if let Some(check) = self.table_constraint("CREATE TABLE")? {
-            Element::Check(check)
+        } else if let Some(constraint) = self.table_constraint("CREATE TABLE")? {
+            Element::Constraint(constraint)
         } else {
             Element::Column(self.column_definition("CREATE TABLE")?)
         }))
@@ -186,21 +192,21 @@ impl Reader<'_> {
     }
 
     /// None if something else comes next.
-    pub fn table_constraint(&mut self, place: &str) -> Result<Option<CheckDefinition>> {
+    pub fn table_constraint(&mut self, place: &str) -> Result<Option<Constraint>> {
         let is_named = self.at_any(&["constraint"]);
-        match self.check(place)? {
+        match self.constraint(None, place)? {
             None if is_named => Err(self.unexpected()),
-            check => Ok(check),
+            constraint => Ok(constraint),
         }
     }
 
-    /// `[CONSTRAINT name] CHECK (..)`. It also takes the name from before any other constraint.
-    fn check(&mut self, place: &str) -> Result<Option<CheckDefinition>> {
+    /// `[CONSTRAINT name]`, and a CHECK or a key. It also takes the name from before a NOT NULL or a DEFAULT.
+    fn constraint(&mut self, column: Option<&str>, place: &str) -> Result<Option<Constraint>> {
         let name = self.eat("constraint").then(|| self.word()).transpose()?;
-        self.refuse(&["primary key", "unique", "references", "foreign key", "exclude using"], place).map_err(
-            |error| error.with_hint("Only NOT NULL and CHECK are enforced, so no other constraint is accepted."),
-        )?;
-        if !self.eat("check") {
+        self.refuse(&["references", "foreign key", "exclude using"], place)?;
+        if let Some(key) = self.key(name.clone(), column, place)? {
+            return Ok(Some(Constraint::Key(key)));
+        } else if !self.eat("check") {
             return Ok(None);
         }
         self.expect_token(Token::LParen)?;
@@ -210,7 +216,7 @@ impl Reader<'_> {
         // No table inherits from another.
         self.eat("no inherit");
         self.refuse(&["not valid"], place)?;
-        Ok(Some(CheckDefinition { name, condition }))
+        Ok(Some(Constraint::Check(CheckDefinition { name, condition })))
     }
 
     pub fn column_definition(&mut self, place: &str) -> Result<ColumnDefinition> {
@@ -222,11 +228,12 @@ impl Reader<'_> {
             ty = Type::LongNumeric;
         }
         let conflict = |what| Err(Error::new(SqlState::SYNTAX_ERROR, format!("{what} for column \"{name}\"")));
-        let (mut default, mut sequence, mut checks) = (None, serial.map(|_| Sequence::new(Generated::Serial)), vec![]);
+        let (mut default, mut sequence, mut constraints) =
+            (None, serial.map(|_| Sequence::new(Generated::Serial)), vec![]);
         let (mut says_null, mut says_not_null) = (false, false);
         loop {
-            if let Some(check) = self.check(place)? {
-                checks.push(check);
+            if let Some(constraint) = self.constraint(Some(&name), place)? {
+                constraints.push(constraint);
             } else if self.eat("not null") {
                 says_not_null = true;
             } else if self.eat("null") {
@@ -248,7 +255,7 @@ impl Reader<'_> {
         if not_null && says_null {
             return conflict("conflicting NULL/NOT NULL declarations");
         }
-        Ok(ColumnDefinition { column: TableColumn { name, ty, not_null }, default, sequence, checks })
+        Ok(ColumnDefinition { column: TableColumn { name, ty, not_null }, default, sequence, constraints })
     }
 
     /// After DEFAULT.

@@ -1,0 +1,117 @@
+//! Enforces unique keys, with no index and no lock.
+//!
+//! A statement first writes its rows, and then runs a query for a key that its transaction now sees twice (`queries`). That
+//! leaves the rows which others commit after its snapshot. For those, its commit names its keys to the catalog, and checks
+//! again if it was overtaken (`claims`).
+
+mod claims;
+mod queries;
+
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+pub use claims::{Claims, checker};
+use futures::TryStreamExt;
+use model::{Batches, Error, Result, SqlState, Table, UniqueKey, logical::Query};
+use queries::{KeyQuery, NewRows};
+use shards::Written;
+use sql::KeyUse;
+
+use crate::{Run, Transaction};
+
+/// As `Transaction::add_rows`. If it fails, the rows may have been added, and the statement must be undone.
+pub async fn add_rows(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    table: Arc<Table>,
+    written: Written,
+    keys: KeyUse,
+) -> Result<u64> {
+    if keys == KeyUse::Keeps || written.rows == 0 || table.properties.enforced_keys().next().is_none() {
+        return transaction.add_rows(&run.scope.node, table, written);
+    }
+    let new = NewRows::new(&table, &written, transaction.next_row_id())?;
+    transaction.add_rows(&run.scope.node, table.clone(), written)?;
+    run.view = transaction.peek(&run.scope.node).await?;
+    Box::pin(claim_and_check(run, &mut transaction.claims, &table, &new, keys)).await?;
+    Ok(new.count)
+}
+
+async fn claim_and_check(
+    run: &mut Run,
+    claims: &mut Claims,
+    table: &Arc<Table>,
+    new: &NewRows,
+    keys: KeyUse,
+) -> Result<()> {
+    for (name, key) in table.properties.enforced_keys() {
+        let query = KeyQuery::new(table, key).doubled_by(new, run.view.snapshot.rows(table.id));
+        if let Some(found) = first_key(run, query, table, key).await? {
+            return Err(violation(name, &found));
+        }
+        let Some(digests) = claims.of(&run.scope.node, table.id, keys, new.count) else { continue };
+        match &new.values {
+            Some(columns) => {
+                digests.add(&Vec::from_iter(key.columns.iter().map(|&at| columns[at].clone())), key.nulls_distinct)
+            }
+            None => {
+                let mut batches = ask(run, KeyQuery::new(table, key).of(new)).await?;
+                while let Some(batch) = batches.try_next().await? {
+                    digests.add(batch.columns(), key.nulls_distinct);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless the rows that the statement's transaction sees meet each key of the table that `is_new`.
+pub async fn validate(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    table: &Arc<Table>,
+    is_new: impl Fn(&UniqueKey) -> bool,
+) -> Result<()> {
+    run.view = transaction.peek(&run.scope.node).await?;
+    for (name, key) in Vec::from_iter(table.properties.enforced_keys().filter(|(_, key)| is_new(key))) {
+        // It has seen the rows, so its commit must find that nobody has added any.
+        transaction.is_interactive = true;
+        if let Some(found) = first_key(run, KeyQuery::new(table, key).doubled(), table, key).await? {
+            let error = Error::new(SqlState::UNIQUE_VIOLATION, format!("could not create unique index \"{name}\""));
+            return Err(error.with_detail(format!("Key {found} is duplicated.")));
+        }
+    }
+    Ok(())
+}
+
+fn violation(name: &str, found: &str) -> Error {
+    Error::new(SqlState::UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{name}\""))
+        .with_detail(format!("Key {found} already exists."))
+}
+
+/// The first row of a query for keys, as `(a, b)=(1, 2)`.
+async fn first_key(run: &mut Run, query: Query, table: &Table, key: &UniqueKey) -> Result<Option<String>> {
+    let batches: Vec<_> = ask(run, query).await?.try_collect().await?;
+    let Some(found) = batches.iter().find(|batch| batch.num_rows() > 0) else { return Ok(None) };
+    let describe = |(&at, values): (&usize, &ArrayRef)| {
+        let (column, values, mut text) = (&table.columns[at], model::form::flatten(values), Vec::new());
+        let writer = expression::ColumnWriter::new(&values, column.ty, Default::default());
+        if writer.is_null(0) {
+            text.extend(b"null")
+        } else {
+            writer.write_text(0, &mut text)
+        }
+        (column.name.as_str(), String::from_utf8_lossy(&text).into_owned())
+    };
+    let (names, values): (Vec<_>, Vec<_>) = key.columns.iter().zip(found.columns()).map(describe).unzip();
+    Ok(Some(format!("({})=({})", names.join(", "), values.join(", "))))
+}
+
+/// Runs a query that is not the client's: its settings do not apply, and it is neither explained nor counted as a read.
+async fn ask(run: &mut Run, query: Query) -> Result<Batches> {
+    let settings = std::mem::replace(&mut run.scope.settings, planner::Settings { reuse: false, ..Default::default() });
+    let (explain, tables) = (std::mem::take(&mut run.explain), std::mem::take(&mut run.tables));
+    let answer = run.answer(query).await;
+    (run.scope.settings, run.explain, run.tables) = (settings, explain, tables);
+    answer
+}

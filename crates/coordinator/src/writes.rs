@@ -1,0 +1,145 @@
+//! INSERT, UPDATE, DELETE and MERGE: their steps through the coordinator, the write itself, and RETURNING.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, stream};
+use model::{
+    Batches, Column, Result, Table, Value,
+    logical::{Logical, Query},
+};
+use planner::Goal;
+use shards::Written;
+use sql::{Step, Write};
+
+use crate::{Outcome, Run, Transaction, keys, replay::Replay, retry::Work, statement::as_described, tables_read};
+
+/// As `shards::gather` counts it, this much of a step's rows is written into the next query as a list of values.
+const LISTED_BYTES: usize = 32 << 10;
+
+/// The answer of a step, which can be read any number of times.
+#[derive(Clone)]
+pub enum StepRows {
+    Computed(Vec<RecordBatch>),
+    Spooled(executor::Answer),
+}
+
+pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: Write) -> Result<Outcome> {
+    let Write { tag, table, steps, query, keys, returning } = statement;
+    let (columns, places): (Vec<_>, Vec<_>) = returning.into_iter().unzip();
+    let computed = steps.last().map_or(&[][..], |step| &step.query.output);
+    let changes =
+        Vec::from_iter(columns.iter().zip(&places).map(|(&(_, ty), &at)| (computed[at].ty != ty).then_some(ty)));
+
+    let (written, last_step) = write(run, transaction, &table, steps, query).await?;
+    let rows = Some(written.rows + written.dropped_rows);
+    keys::add_rows(run, transaction, table, written, keys).await?;
+    let Some(answer) = last_step.filter(|_| !columns.is_empty()) else { return Ok(Outcome::Done { tag, rows }) };
+    let batches = answer.read(run).map(move |batch| as_described(batch?.project(&places)?, &changes));
+    Ok(Outcome::Rows { columns, batches: batches.boxed() })
+}
+
+/// Also gives the answer of the last step.
+pub async fn write(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    table: &Arc<Table>,
+    steps: Vec<Step>,
+    mut query: Query,
+) -> Result<(Written, Option<StepRows>)> {
+    let (mut input, mut last, mut explained) = (None, None, Vec::new());
+    for Step { query, draws } in steps {
+        transaction.note_read(&tables_read(&query));
+        let rows = Box::pin(StepRows::of(run, query, input)).await?;
+        explained.append(&mut run.explanation);
+        let mut drawer = transaction.counters.drawer(&run.scope.node, table, draws);
+        drawer.draw_ahead(rows.clone().read(run)).await?;
+        (input, last) = (Some(Arc::new(drawer).number(rows.clone().read(run))), Some(rows));
+    }
+    if !only_computes_columns(&query.root) {
+        input = feed(&mut query, input).await?;
+    }
+    transaction.note_read(&tables_read(&query));
+    let written = run.write(query, table.clone(), input).await?;
+    run.explanation.splice(..0, explained);
+    Ok((written, last))
+}
+
+impl StepRows {
+    async fn of(run: &mut Run, mut query: Query, input: Option<Batches>) -> Result<Self> {
+        Ok(match feed(&mut query, input).await? {
+            Some(many) => {
+                Self::Spooled(run.spool_work(Work::Load(query, Goal::Answer, Replay::new(many, &run.account))).await?)
+            }
+            None if let Some(rows) = run.values_here(&query)? => Self::Computed(rows),
+            None => Self::Spooled(run.spool(query).await?),
+        })
+    }
+
+    fn read(self, run: &Run) -> Batches {
+        match self {
+            Self::Computed(batches) => stream::iter(batches).map(Ok).boxed(),
+            Self::Spooled(answer) => run.read(answer),
+        }
+    }
+}
+
+/// Few rows become part of the query, so that the planner knows them and can look their keys up. Many are given back, to be
+/// its input.
+async fn feed(query: &mut Query, input: Option<Batches>) -> Result<Option<Batches>> {
+    let Some(input) = input else { return Ok(None) };
+    match shards::gather(input, LISTED_BYTES).await? {
+        Ok(few) => {
+            let row =
+                |batch: &RecordBatch, at| batch.columns().iter().map(|array| Value::from_array(array, at)).collect();
+            let rows = Vec::from_iter(few.iter().flat_map(|batch| (0..batch.num_rows()).map(move |at| row(batch, at))));
+            each_leaf(query, &|leaf| {
+                if let Logical::Input { columns } = leaf {
+                    *leaf = Logical::Values { columns: std::mem::take(columns), rows: rows.clone() };
+                }
+            });
+            Ok(None)
+        }
+        Err(many) => {
+            if !only_computes_columns(&query.root) {
+                hold_input(query);
+            }
+            Ok(Some(many))
+        }
+    }
+}
+
+/// A plan with joins may read a relation more than once, and the input comes only once. So it becomes a shared result.
+fn hold_input(query: &mut Query) {
+    let Some(columns) = query.shared.iter().chain([&query.root]).find_map(input_of) else { return };
+    let twin = |&column: &Column| query.names.column(query.names.of(column).to_owned(), column.ty);
+    let held = Vec::from_iter(columns.iter().map(twin));
+    each_leaf(query, &|leaf| match leaf {
+        Logical::Input { columns } => {
+            *leaf = Logical::Shared { index: 0, columns: held.iter().copied().zip(std::mem::take(columns)).collect() }
+        }
+        Logical::Shared { index, .. } => *index += 1,
+        _ => {}
+    });
+    query.recursions.iter_mut().for_each(|it| (it.latest, it.all) = (it.latest + 1, it.all + 1));
+    query.shared.insert(0, Logical::Input { columns: held });
+}
+
+fn input_of(plan: &Logical) -> Option<&[Column]> {
+    if let Logical::Input { columns } = plan { Some(columns) } else { plan.inputs().into_iter().find_map(input_of) }
+}
+
+fn each_leaf(query: &mut Query, change: &impl Fn(&mut Logical)) {
+    let mut unvisited = Vec::from_iter(query.shared.iter_mut().chain([&mut query.root]));
+    while let Some(plan) = unvisited.pop() {
+        if plan.inputs().is_empty() { change(plan) } else { unvisited.extend(plan.inputs_mut()) }
+    }
+}
+
+fn only_computes_columns(plan: &Logical) -> bool {
+    if let Logical::Map { input, .. } = plan {
+        only_computes_columns(input)
+    } else {
+        matches!(plan, Logical::Input { .. })
+    }
+}

@@ -1,0 +1,60 @@
+//! An INSERT with ON CONFLICT that is a transaction by itself.
+//!
+//! In PostgreSQL it waits for a concurrent writer of its key, and then sees that one's row. Here nothing waits, and the
+//! second to commit fails. But its client has seen nothing of it yet, so it can run again on a new snapshot, to the same effect.
+
+use std::time::Duration;
+
+use coordinator::Outcome;
+use futures::FutureExt;
+use model::{Error, Result, SqlState, Type, Value, hash::remix};
+use sql::Parsed;
+use tokio::time::{Instant, sleep};
+
+use super::{Block, Session};
+
+/// It gives up with 40001 if it loses every race for this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The pause before the next try is drawn from a span that doubles, up to this many times what a try takes. So about as
+/// many writers of one key seldom meet.
+const MOST_TRIES_PER_PAUSE: u32 = 32;
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+impl Session {
+    /// As `start_batch` and `execute`. Unless the batch has been started already, nothing but `end_batch` may follow.
+    pub async fn execute_in_batch(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+        if !(parsed.is_upsert() && self.is_between_batches()) {
+            self.start_batch();
+            return self.execute(parsed, parameters).await;
+        }
+        let (began, mut span) = (Instant::now(), 1);
+        let arrived = self.arrived.unwrap_or(began);
+        loop {
+            // All tries share one timeout.
+            self.arrived = Some(arrived);
+            let (tried, scope) = (Instant::now(), self.scope());
+            match self.execute(parsed, parameters).await {
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && began.elapsed() < PATIENCE => {}
+                outcome => return outcome,
+            }
+            let share = remix(began.elapsed().as_nanos() as u64, self.backend_pid as u64) as f64 / u64::MAX as f64;
+            let pause = (tried.elapsed() * (span - 1)).min(LONGEST_PAUSE).mul_f64(share);
+            scope.guard(sleep(pause).map(Ok)).await?;
+            span = MOST_TRIES_PER_PAUSE.min(2 * span);
+        }
+    }
+
+    pub fn is_between_batches(&self) -> bool {
+        matches!(self.block, Block::Statement)
+    }
+
+    /// What a client is to hear of an error. Any but 40003 would tell it that nothing was written.
+    pub fn as_reported(&mut self, error: Error) -> Error {
+        if !std::mem::take(&mut self.has_committed_early) {
+            return error;
+        }
+        Error::new(SqlState::COMPLETION_UNKNOWN, "the statement has committed, but its rows could not be returned")
+            .with_detail(error.message.clone())
+    }
+}
