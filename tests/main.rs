@@ -62,6 +62,7 @@ mod stopping;
 mod temporary;
 mod transactions;
 mod types;
+mod unique_keys;
 mod unwell;
 #[cfg(target_os = "linux")]
 mod upgrades;

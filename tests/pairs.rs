@@ -37,6 +37,20 @@ const TRANSACTIONS: &[&[Step]] = &[
     &[Drop("VIEW", "w"), Reshaped("w", "v")],
 ];
 
+/// These begin with a key on `t`.
+const WITH_A_KEY: &[&[Step]] = &[
+    &[Insert("t")],
+    &[Upsert("t")],
+    &[Merge("t")],
+    &[Update("t", 1)],
+    &[Duplicate("t", 4)],
+    &[Truncate("t")],
+    &[Truncate("t"), Insert("t")],
+    &[Widen("t")],
+    &[Redistribute("t")],
+    &[DropKey("t"), Insert("t"), AddKey("t")],
+];
+
 /// Its row lies among those of the others, so their commits have to compare deletion vectors.
 const THIRD: &[Step] = &[Update("t", 2)];
 
@@ -54,6 +68,12 @@ enum Step {
     Create(Name),
     Fill(Name),
     Insert(Name),
+    /// As `Insert`, unless the row is there.
+    Upsert(Name),
+    /// As `Insert`, and deletes the first row.
+    Merge(Name),
+    AddKey(Name),
+    DropKey(Name),
     Update(Name, i32),
     Delete(Name, i32),
     Duplicate(Name, i32),
@@ -77,7 +97,11 @@ enum Relation {
 }
 
 #[derive(Clone, Default)]
-struct Model(BTreeMap<Name, Relation>);
+struct Model(
+    BTreeMap<Name, Relation>,
+    /// The table that has a key.
+    Option<Name>,
+);
 
 /// All that a transaction has emptied, dropped, renamed or replaced.
 struct Taken {
@@ -87,16 +111,23 @@ struct Taken {
 
 #[tokio::test]
 async fn any_two_transactions_end_as_one_after_the_other_would_or_one_is_refused() {
-    race_all_pairs(Cluster::on_files_with(1, "--memory 512MiB --threads 4").await).await;
+    race_all_pairs(Cluster::on_files_with(1, "--memory 512MiB --threads 4").await, SETUP, TRANSACTIONS).await;
 }
 
 #[tokio::test]
 async fn the_same_holds_for_inlined_rows() {
-    race_all_pairs(Cluster::start_with(1, "--memory 512MiB --threads 4").await).await;
+    race_all_pairs(Cluster::start_with(1, "--memory 512MiB --threads 4").await, SETUP, TRANSACTIONS).await;
 }
 
-async fn race_all_pairs(cluster: Cluster) {
-    let pairs = TRANSACTIONS.iter().flat_map(|a| TRANSACTIONS.iter().map(move |b| (*a, *b)));
+#[tokio::test]
+async fn the_same_holds_under_a_key() {
+    let (setup, options) = ([SETUP, &[AddKey("t")]].concat(), "--memory 512MiB --threads 4");
+    race_all_pairs(Cluster::start_with(1, options).await, &setup, WITH_A_KEY).await;
+    race_all_pairs(Cluster::on_files_with(1, options).await, &setup, WITH_A_KEY).await;
+}
+
+async fn race_all_pairs(cluster: Cluster, setup: &[Step], transactions: &[&[Step]]) {
+    let pairs = transactions.iter().flat_map(|a| transactions.iter().map(move |b| (*a, *b)));
     let races = RefCell::new(pairs.flat_map(|(a, b)| ORDERS.map(|order| (a, b, order))));
     let work = async |worker: usize| {
         let (schema, mut clients, mut wrong) = (format!("s{worker}"), Vec::new(), Vec::new());
@@ -106,7 +137,7 @@ async fn race_all_pairs(cluster: Cluster) {
         }
         let next = || races.borrow_mut().next();
         while let Some((a, b, order)) = next() {
-            let outcome = race(&clients, &schema, [a, b, THIRD], order).await;
+            let outcome = race(&clients, &schema, setup, [a, b, THIRD], order).await;
             wrong.extend(outcome.err().map(|what| format!("{a:?} and {b:?} in the order {order}: {what}")));
         }
         wrong
@@ -115,13 +146,13 @@ async fn race_all_pairs(cluster: Cluster) {
     assert!(wrong.is_empty(), "{} races went wrong:\n{}", wrong.len(), wrong.join("\n"));
 }
 
-async fn race(clients: &[Client], schema: &str, transactions: [&[Step]; 3], order: &str) -> Result<(), String> {
+async fn race(clients: &[Client], schema: &str, setup: &[Step], transactions: [&[Step]; 3], order: &str) -> Result<(), String> {
     let text = |steps: &[Step]| steps.iter().map(|step| step.sql(schema) + ";").collect::<String>();
     let schemas =
         format!("DROP SCHEMA IF EXISTS {schema}, {schema}_2 CASCADE; CREATE SCHEMA {schema}; CREATE SCHEMA {schema}_2");
-    clients[2].run(&format!("{schemas}; {}", text(SETUP))).await;
+    clients[2].run(&format!("{schemas}; {}", text(setup))).await;
     let mut start = Model::default();
-    start.run(SETUP).unwrap();
+    start.run(setup).unwrap();
 
     let (mut committed, mut so_far) = (Vec::new(), start.clone());
     for step in order.chars() {
@@ -182,6 +213,13 @@ impl Step {
             Create(table) => format!("CREATE TABLE {table} (id integer, k integer) DISTRIBUTED BY (k)"),
             Fill(table) => format!("INSERT INTO {table} (id) VALUES (1), (2), (3), (4)"),
             Insert(table) => format!("INSERT INTO {table} (id) VALUES (50)"),
+            Upsert(table) => format!("INSERT INTO {table} (id) VALUES (50) ON CONFLICT DO NOTHING"),
+            Merge(table) => format!(
+                "MERGE INTO {table} USING (VALUES (1), (50)) s (n) ON id = n AND n = 1
+                 WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND n = 50 THEN INSERT VALUES (n)"
+            ),
+            AddKey(table) => format!("ALTER TABLE {table} ADD CONSTRAINT once UNIQUE NULLS NOT DISTINCT (id, k)"),
+            DropKey(table) => format!("ALTER TABLE {table} DROP CONSTRAINT once"),
             Update(table, id) => format!("UPDATE {table} SET id = id + 10 WHERE id IN ({id}, {id} + 2)"),
             Delete(table, id) => format!("DELETE FROM {table} WHERE id = {id}"),
             Duplicate(table, id) => format!("INSERT INTO {table} (id) SELECT 60 FROM {table} WHERE id % 10 = {id}"),
@@ -215,7 +253,11 @@ impl Model {
             match step {
                 Create(name) => self.add(name, Relation::Table(Vec::new()))?,
                 Fill(name) => self.table(name)?.extend(1..=4),
-                Insert(name) => self.table(name)?.push(50),
+                Upsert(name) if self.table(name)?.contains(&50) => {}
+                Insert(name) | Upsert(name) => self.table(name)?.push(50),
+                Merge(name) => _ = self.run(&[Delete(name, 1), Insert(name)])?,
+                AddKey(name) => self.1 = Some(name),
+                DropKey(_) => self.1 = None,
                 Update(name, id) => {
                     self.table(name)?.iter_mut().filter(|row| [id, id + 2].contains(row)).for_each(|row| *row += 10)
                 }
@@ -248,6 +290,9 @@ impl Model {
                     self.0.get(source)?;
                     self.add(name, Relation::View { source, added: 0, is_reshaped: true })?;
                 }
+            }
+            if let Some(keyed) = self.1 && self.rows(keyed)?.windows(2).any(|pair| pair[0] == pair[1]) {
+                return None;
             }
         }
         Some(Taken { by_name: taken, by_cascade })
