@@ -146,7 +146,13 @@ async fn race_all_pairs(cluster: Cluster, setup: &[Step], transactions: &[&[Step
     assert!(wrong.is_empty(), "{} races went wrong:\n{}", wrong.len(), wrong.join("\n"));
 }
 
-async fn race(clients: &[Client], schema: &str, setup: &[Step], transactions: [&[Step]; 3], order: &str) -> Result<(), String> {
+async fn race(
+    clients: &[Client],
+    schema: &str,
+    setup: &[Step],
+    transactions: [&[Step]; 3],
+    order: &str,
+) -> Result<(), String> {
     let text = |steps: &[Step]| steps.iter().map(|step| step.sql(schema) + ";").collect::<String>();
     let schemas =
         format!("DROP SCHEMA IF EXISTS {schema}, {schema}_2 CASCADE; CREATE SCHEMA {schema}; CREATE SCHEMA {schema}_2");
@@ -291,7 +297,9 @@ impl Model {
                     self.add(name, Relation::View { source, added: 0, is_reshaped: true })?;
                 }
             }
-            if let Some(keyed) = self.1 && self.rows(keyed)?.windows(2).any(|pair| pair[0] == pair[1]) {
+            if let Some(keyed) = self.1
+                && self.rows(keyed)?.windows(2).any(|pair| pair[0] == pair[1])
+            {
                 return None;
             }
         }

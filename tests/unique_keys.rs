@@ -132,7 +132,8 @@ async fn returning_is_described_and_tagged_and_may_follow_a_long_list() {
     assert_eq!(columns, "k int8, empty bool");
     assert_eq!(client.execute(&insert, &[&0_i64]).await.unwrap(), 2);
     // The parser takes a long list in pieces, and the clauses after it may be cut too.
-    let (rows, returned) = (list(20_000, ", ", |k| format!("({k}, 1)")), list(1500, ", ", |_| format!("abs({:99})", "v")));
+    let (rows, returned) =
+        (list(20_000, ", ", |k| format!("({k}, 1)")), list(1500, ", ", |_| format!("abs({:99})", "v")));
     let clauses = format!("ON CONFLICT (k) DO UPDATE SET v = abs(7), k = t.k WHERE t.k = 1 RETURNING {returned}");
     client.run(&format!("INSERT INTO t VALUES {rows} ON CONFLICT DO NOTHING")).await;
     assert_eq!(client.row(&format!("INSERT INTO t VALUES {rows} {clauses}")).await, list(1500, "|", |_| "7".into()));
@@ -237,7 +238,8 @@ async fn keys_and_merges_larger_than_the_budget_spill() {
     let cluster = Cluster::start_with(1, SMALLEST).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
     // 100,000 keys of 1 KB.
-    let keys = |from: u32| format!("SELECT repeat(md5(i::text), 32) AS k, 0 FROM generate_series({from}, {from} + 99999) i");
+    let keys =
+        |from: u32| format!("SELECT repeat(md5(i::text), 32) AS k, 0 FROM generate_series({from}, {from} + 99999) i");
     client.run(&format!("CREATE TABLE t (k text PRIMARY KEY, v int); INSERT INTO t {}", keys(1))).await;
     assert_eq!(client.state(&format!("INSERT INTO t {}", keys(100_000))).await, "23505");
     let clauses = "WHEN MATCHED THEN UPDATE SET v = 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 2)";

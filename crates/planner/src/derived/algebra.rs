@@ -307,7 +307,7 @@ impl Algebra<'_> {
         let most_rows = match rows {
             ChangedRows::Added => Some(lag.of(table.id).added),
             ChangedRows::Deleted => Some(lag.of(table.id).deleted),
-            ChangedRows::Earlier => None,
+            ChangedRows::Earlier | ChangedRows::Own(_) => None,
         };
         Source::Changes(table, Changes { after, through, rows, most_rows })
     }

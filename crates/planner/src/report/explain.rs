@@ -281,6 +281,7 @@ impl<'a> Explainer<'a> {
                 let filter = (scan.filter != Expr::TRUE).then(|| format!(" where {}", self.expr(&scan.filter)));
                 let rows = match scan.source {
                     Source::Changes(_, Changes { rows: ChangedRows::Added, .. }) => "the added rows of ",
+                    Source::Changes(_, Changes { rows: ChangedRows::Own(_), .. }) => "the own rows of ",
                     Source::Changes(_, Changes { rows: ChangedRows::Deleted, .. }) => "the deleted rows of ",
                     Source::Changes(_, Changes { rows: ChangedRows::Earlier, .. }) => "the earlier version of ",
                     Source::Table(_) | Source::Files(_) => "",

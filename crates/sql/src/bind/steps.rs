@@ -68,15 +68,15 @@ impl Binder<'_> {
     ) -> Result<Returned> {
         self.note_declared(scope.tables[0].fields.iter().map(|field| field.column));
         // The list must not see what only the other clauses may name, such as `excluded`.
-let enclosing = std::mem::take(&mut self.blocks);
-let list = self.within(scope, Clause::Plain("RETURNING"), |binder| {
+        let enclosing = std::mem::take(&mut self.blocks);
+        let list = self.within(scope, Clause::Plain("RETURNING"), |binder| {
             let (outputs, scales) = binder.select_list(items)?;
             let (names, exprs): (Vec<_>, _) = outputs.into_iter().unzip();
             Ok((names, binder.compute(plan, exprs)?, scales))
         });
-self.blocks = enclosing;
-let (names, columns, scales) = list?;
-let wants_decimals = self.environment.decimals;
+        self.blocks = enclosing;
+        let (names, columns, scales) = list?;
+        let wants_decimals = self.environment.decimals;
         let query = &self.end_step(plan, [written, &columns].concat(), order)?.query;
         let decimals = wants_decimals.then(|| decimal_types(query));
         let returned = |(name, column, scale): (String, Column, _)| {
