@@ -112,7 +112,7 @@ fn what_we_lack_is_refused() {
         "SELECT percentile_cont(id) WITHIN GROUP (ORDER BY k) FROM a GROUP BY id",
         "SELECT rank(1) WITHIN GROUP (ORDER BY k) FROM a",
         "SELECT count(generate_series(1, 2))",
-        "CREATE TABLE c (k integer PRIMARY KEY)",
+        "CREATE TABLE c (k integer PRIMARY KEY DEFERRABLE)",
         "CREATE TABLE c (k integer UNIQUE)",
         "CREATE TEMP VIEW c AS SELECT 1",
         "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING",
