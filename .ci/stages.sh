@@ -50,7 +50,7 @@ report() {
     done
     while read -r name; do
         echo "=== what failed in $name ==="
-        { grep -a -A3 'panicked at' "$logs/$name.txt" || cat "$logs/$name.txt"; } | cut -c1-500 | tail -n 60
+        { grep -a -A14 'panicked at' "$logs/$name.txt" || cat "$logs/$name.txt"; } | cut -c1-500 | tail -n 60
     done <$logs/failed
     cat $logs/summary
     echo "It took $SECONDS s."

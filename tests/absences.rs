@@ -106,6 +106,26 @@ async fn a_node_whose_disk_is_full_takes_its_clients_writes() {
 }
 
 #[tokio::test]
+async fn a_node_whose_disk_is_full_takes_its_clients_small_writes() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher("up --port 0 --nodes 4 --memory 256MiB --threads 2").await;
+    let client = cluster.connect(2).await;
+    client.run("CREATE TABLE hashed (n integer); CREATE TABLE copied (n integer) DISTRIBUTED REPLICATED").await;
+    client.run("BEGIN; INSERT INTO hashed VALUES (1); INSERT INTO copied VALUES (1)").await;
+    fill_disk(&cluster, 2).await;
+    client.run("COMMIT").await;
+    for name in ["hashed", "copied"] {
+        client.run(&format!("INSERT INTO {name} VALUES (2)")).await;
+        client.run(&format!("INSERT INTO {name} SELECT n FROM generate_series(3, 100) n")).await;
+        client.copy(&format!("COPY {name} FROM STDIN"), "101\n".to_owned()).await.unwrap();
+        client.run(&format!("UPDATE {name} SET n = -n")).await;
+        client.run(&format!("DELETE FROM {name} WHERE n < -100")).await;
+        assert_eq!(client.row(&format!("SELECT count(*), sum(n) FROM {name}")).await, "100|-5050");
+    }
+}
+
+#[tokio::test]
 async fn a_write_through_a_node_whose_syncs_are_slow_goes_around_it() {
     let mut cluster = Cluster::unstarted_on_files();
     cluster.preload(&include_str!("preload/slow_syncs.rs").replace("from_secs(1)", "from_secs(2)"));

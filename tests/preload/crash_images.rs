@@ -55,12 +55,25 @@ fn contents(path: &Path) -> Option<(FileId, Vec<u8>)> {
     Some((id(path)?, fs::read(path).ok()?))
 }
 
+/// All files as they were at one moment. The node goes on while they are read, and a single reading could pair a
+/// commit with a listing from before its segment had a name, which no crash leaves.
+fn at_one_moment(root: &Path) -> BTreeMap<PathBuf, (FileId, Vec<u8>)> {
+    let read = || files(root).into_iter().filter_map(|file| Some((file.clone(), contents(&file)?))).collect();
+    let mut earlier = read();
+    loop {
+        let later = read();
+        if later == earlier {
+            return later;
+        }
+        earlier = later;
+    }
+}
+
 fn save_images(changing: &Path, is_sync: bool) {
     let Some(root) = root().filter(|_| is_watched(changing)) else { return };
     let mut synced = SYNCED.lock().unwrap();
     let step = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos();
-    for file in files(&root) {
-        let Some((id, present)) = contents(&file) else { continue };
+    for (file, (id, present)) in at_one_moment(&root) {
         let durable = if is_watched(&file) { synced.get(&id).cloned().unwrap_or_default() } else { present.clone() };
         for (crash, bytes) in [("kill", present), ("power", durable)] {
             let copy = root.join(format!("images/{step}-{crash}")).join(file.strip_prefix(&root).unwrap());

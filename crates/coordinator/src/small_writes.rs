@@ -65,6 +65,8 @@ impl Run {
         let has_room = node.uncommitted.used_bytes() < node.governor.pool_bytes() / KEPT_ONE_IN;
         let may_inline = self.scope.may_inline
             && has_room
+            // The commit would be too late to ask: it can make files only on this node, whose disk may be the full one.
+            && node.shards.disks_have_room_to_inline()
             && !snapshot.is_staged()
             && snapshot.cluster_version() >= model::ClusterVersion::V3;
         if may_inline { node.shards.inline_limit_bytes() } else { 0 }

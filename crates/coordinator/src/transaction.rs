@@ -357,8 +357,7 @@ impl Transaction {
     /// Spills what the commit's record could not take.
     async fn fit_in_record(&mut self, scope: &Scope) -> Result<()> {
         let (node, Some(snapshot)) = (&scope.node, self.pinned().cloned()) else { return Ok(()) };
-        let is_too_much =
-            self.kept_bytes() > node.shards.inline_limit_bytes() || !node.shards.disks_have_room_to_inline();
+        let is_too_much = self.kept_bytes() > node.shards.inline_limit_bytes();
         let is_chosen = |(table, written): &(Arc<Table>, Written)| {
             is_too_much || !node.catalog.has_room_to_inline(&snapshot, table.id, written.kept.tally().bytes)
         };
