@@ -73,12 +73,20 @@ fn save_images(changing: &Path, is_sync: bool) {
     let Some(root) = root().filter(|_| is_watched(changing)) else { return };
     let mut synced = SYNCED.lock().unwrap();
     let step = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_nanos();
-    for (file, (id, present)) in at_one_moment(&root) {
-        let durable = if is_watched(&file) { synced.get(&id).cloned().unwrap_or_default() } else { present.clone() };
-        for (crash, bytes) in [("kill", present), ("power", durable)] {
-            let copy = root.join(format!("images/{step}-{crash}")).join(file.strip_prefix(&root).unwrap());
+    let moment = at_one_moment(&root);
+    for crash in ["kill", "power"] {
+        // The process may end while this thread writes, so an image gets its name only once it is whole.
+        let name = format!("images/{step}-{crash}");
+        let unfinished = root.join("unfinished").join(&name);
+        for (file, (id, present)) in &moment {
+            let bytes = match crash == "power" && is_watched(file) {
+                true => synced.get(id).map_or(&[][..], Vec::as_slice),
+                false => present,
+            };
+            let copy = unfinished.join(file.strip_prefix(&root).unwrap());
             fs::create_dir_all(copy.parent().unwrap()).and_then(|()| fs::write(copy, bytes)).unwrap();
         }
+        fs::rename(unfinished, root.join(name)).unwrap();
     }
     synced.extend(contents(changing).filter(|_| is_sync));
 }
