@@ -182,3 +182,35 @@ async fn hundreds_of_readers_of_full_histories_stay_within_the_budget() {
     join_all(clients.iter().map(|client| client.row(read))).await;
     gauge.assert_within(128);
 }
+
+#[tokio::test]
+async fn the_history_outlasts_a_restart_is_searched_whole_and_keeps_secrets() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.connect(2).await;
+    client.run("CREATE USER reader PASSWORD 'swordfish'").await;
+    assert_eq!(client.state("SELECT 'needle', 1 / (g - 5) FROM generate_series(1, 9) g").await, "22012");
+    // More than one reading gathers.
+    let hay = format!("SELECT '{}';", "hay ".repeat(300)).repeat(200);
+    for round in 0..4 {
+        client.run(&format!("{hay} SELECT {round}")).await;
+        let last = format!("SELECT id FROM shardline.history WHERE trim(query) = 'SELECT {round}'");
+        eventually("they are on disk", async || client.rows(&last).await.len() == 1).await;
+    }
+    cluster.kill([2]).await;
+    cluster.launcher("up").await;
+
+    let client = cluster.connect(2).await;
+    let found = "SELECT node, state, error LIKE '%zero%' FROM shardline.history WHERE query LIKE 'SELECT ''needle%'";
+    assert_eq!(client.rows(found).await, ["n2|failed|t"]);
+    let first = client.row("SELECT query FROM shardline.history WHERE query LIKE 'CREATE%'").await;
+    assert!(!first.contains("swordfish"), "{first}");
+    let ends = "SELECT DISTINCT right(query, 1) FROM shardline.history WHERE query LIKE 'SELECT ''hay%'";
+    assert_eq!(client.rows(ends).await, ["…"]);
+    assert_eq!(client.state("SELECT * FROM shardline.history WHERE query::integer = 1").await, "22P02");
+
+    let dsn = format!("postgresql://reader:swordfish@{}/shardline", cluster.node(2).sql);
+    let reader = Client::connect(&dsn).await.unwrap();
+    assert!(reader.rows(found).await.is_empty());
+    let failed = "SELECT DISTINCT query, error, profile FROM shardline.history WHERE state = 'failed'";
+    assert_eq!(reader.rows(failed).await, ["<insufficient privilege>|NULL|NULL"]);
+}

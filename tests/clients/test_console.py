@@ -6,6 +6,7 @@ import signal
 import ssl
 import subprocess
 import threading
+from contextlib import contextmanager
 from urllib.parse import urlsplit
 from urllib.request import urlopen
 
@@ -13,6 +14,7 @@ import psycopg
 import pytest
 from selenium import webdriver
 from selenium.common.exceptions import NoSuchElementException, StaleElementReferenceException
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 
@@ -122,6 +124,96 @@ def test_a_query_on_another_node_is_canceled_and_its_text_is_only_text(cluster, 
     page.until(lambda: outcome == ["57014"])
     page.shows("#queries", "canceled")
     assert "shardline.memory" not in page.find("#queries").text
+
+
+def start_endless(node, name):
+    """Gives the list to which the query adds its SQLSTATE when it is canceled, and its connection."""
+    outcome, db = [], psycopg.connect(node["dsn"], autocommit=True)
+
+    def run():
+        with db, pytest.raises(psycopg.errors.QueryCanceled) as error:
+            db.execute(f"SELECT '{name}', sum(g % 7) FROM generate_series(1, 9000000000000) g")
+        outcome.append(error.value.sqlstate)
+
+    threading.Thread(target=run, daemon=True).start()
+    return outcome, db
+
+
+@contextmanager
+def paused(node):
+    os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(node["pid"], signal.SIGCONT)
+
+
+def test_cancel_ends_the_query_that_was_pointed_at(cluster, page):
+    meant, _ = start_endless(cluster.nodes[1], "meant")
+    page.open(cluster.nodes[0])
+    page.shows("#queries tbody tr", "meant")
+    page.shows("#queries tbody tr", "≥")
+    button = page.find("#queries button.cancel")
+    ActionChains(page.browser).move_to_element(button).perform()
+    page.browser.execute_script("arguments[0].focus()", button)
+    other, connection = start_endless(cluster.nodes[2], "other")
+    page.shows("#queries-held", "1 more")
+    assert page.browser.switch_to.active_element == button
+    ActionChains(page.browser).click().perform()
+    page.until(lambda: meant == ["57014"])
+    ActionChains(page.browser).click(page.find("#filter")).perform()
+    page.shows("#queries tbody tr", "other")
+    assert other == []
+    connection.cancel()
+    page.until(lambda: other == ["57014"])
+
+
+def test_a_filter_finds_an_old_query_across_its_line_breaks(cluster, page):
+    with psycopg.connect(cluster.dsn, autocommit=True) as db:
+        db.execute("SELECT 'it''s 100%'\n  AS rarity")
+        db.execute("SELECT 1;" * 600)
+        db.execute(f"CREATE TABLE {'long_' * 12} AS SELECT 1 AS {'wide_' * 12}")
+    page.open(cluster.nodes[0])
+    page.shows("#tables", "long_")
+    tables = page.find("#tables .scroll")
+    assert tables.get_property("scrollWidth") <= tables.get_property("clientWidth")
+    page.find("#filter").send_keys("'IT''s 100%' as rarity")
+    page.shows("#queries tbody tr", "rarity")
+    page.click("#queries a")
+    page.shows("#query pre", "rarity")
+
+
+def test_figures_are_marked_while_they_are_stale_and_come_back(start_cluster, page):
+    cluster = start_cluster("--memory", "256MiB", "--threads", "2", nodes=3)
+    with psycopg.connect(cluster.dsn, autocommit=True) as db:
+        db.execute("""CREATE USER "team:eve" PASSWORD 'a:b'""")
+    page.browser.get(f"http://{cluster.nodes[1]['http']}/#user=team:eve&password=a:b")
+    page.shows("#whereabouts", "team:eve")
+    page.shows(".verdict.good", "3 / 3")
+    with paused(cluster.nodes[1]):
+        page.until(lambda: page.find("#overview > .card").value_of_css_property("opacity") != "1")
+        page.shows(".verdict.bad", "does not answer")
+    page.shows("body:not(.stale) .verdict.good", "3 / 3")
+    page.browser.set_network_conditions(offline=True, latency=0, throughput=0)
+    page.shows(".stale .verdict.bad", "does not answer")
+    page.browser.delete_network_conditions()
+    page.shows("body:not(.stale) .verdict.good", "3 / 3")
+    # A restart ends the node's logins, as their time does.
+    cluster.launcher("restart", "--node", "n2")
+    page.until(lambda: page.find("#login").is_displayed())
+
+
+def test_a_query_s_page_comes_back_with_its_node(cluster, page):
+    outcome, connection = start_endless(cluster.nodes[3], "patient")
+    page.open(cluster.nodes[0])
+    page.shows("#queries tbody tr", "patient")
+    page.click("#queries a")
+    page.shows("#query pre", "patient")
+    with paused(cluster.nodes[3]):
+        page.shows("#query", "does not answer")
+    page.shows("#query pre", "patient")
+    connection.cancel()
+    page.until(lambda: outcome == ["57014"])
 
 
 def test_the_verdict_follows_the_nodes(cluster, page):

@@ -67,7 +67,7 @@ pub struct Server {
 
 pub struct Config {
     pub name: String,
-    /// Holds `catalog/`, `shards/`, `spill/` and `lock`.
+    /// Holds `catalog/`, `shards/`, `spill/`, `history/` and `lock`.
     pub data_dir: PathBuf,
     /// Where other nodes reach this one.
     pub address: SocketAddr,
@@ -122,7 +122,9 @@ impl Server {
         let http = config.http_address.map(|address| serve_http(address, &console, tls.as_ref(), &listener_threads));
         let http = http.transpose()?;
         let transport = Transport::bind(address, config.secret.clone())?;
+        let history_dir = data_dir.join("history");
         let (engine, governor) = assemble(config, transport).await?;
+        engine.keep_history_in(&history_dir);
         if engine.authenticator().lets_nobody_in() {
             tracing::info!("nobody can log in until `shardline admin` has made the first user");
         }

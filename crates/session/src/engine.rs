@@ -56,6 +56,10 @@ impl Engine {
         &self.coordinator.catalog
     }
 
+    pub fn keep_history_in(&self, dir: &std::path::Path) {
+        self.system.keep_history_in(dir);
+    }
+
     pub fn tally(&self) -> &Tally {
         &self.system.history.tally
     }

@@ -14,6 +14,7 @@ use sql::{Bound, Parameters, Parsed, Schema, Surroundings, SystemTable};
 
 use crate::{
     Caller, System, Viewer, advice,
+    archive::Search,
     history::{Selection, coordinator_of},
     peers::{Question, share_bytes},
     skew,
@@ -50,7 +51,7 @@ pub async fn bind(
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok((bound, None));
     }
-    let Reads { profiles, skew, shard_states, only_query } = names.facts.reads(&mut bound.statement);
+    let Reads { profiles, skew, shard_states, only_query, in_history } = names.facts.reads(&mut bound.statement);
     drop(bound);
     let (node, heard) = (&scope.node, &mut names.facts.heard);
     let mut nodes: Vec<_> = view.snapshot.members().iter().map(|member| member.id).collect();
@@ -79,12 +80,17 @@ pub async fn bind(
                     };
                     heard.queries = peers.gather(&nodes, || Question::Entries(selection)).await;
                 }
+                "history" => {
+                    let (condition, limit_bytes) = (in_history.clone(), share_bytes(nodes.len()));
+                    let search = Search { viewer, condition, with_profiles: profiles, limit_bytes };
+                    heard.history = peers.search(&nodes, search).await?;
+                }
                 _ => {}
             }
         }
         Ok(())
     };
-    let reading = match ["queries", "advice", "transactions"].iter().any(|name| named.contains(*name)) {
+    let reading = match ["queries", "history", "advice", "transactions"].iter().any(|name| named.contains(*name)) {
         true => {
             // This may take seconds, for which other statements can have the ticket.
             *ticket = None;

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Caller, Tally, Viewer,
+    archive::Archive,
     entry::{Entry, State},
     fingerprints::Fingerprints,
     naming::with_node_names,
@@ -37,6 +38,7 @@ pub struct History {
     counter: AtomicU64,
     running: Mutex<BTreeMap<QueryId, Running>>,
     recent: Mutex<Recent>,
+    pub(crate) archive: Arc<Archive>,
     pub fingerprints: Fingerprints,
     pub tally: Tally,
 }
@@ -79,8 +81,8 @@ impl History {
     pub fn new(me: NodeId) -> Arc<Self> {
         // A random start, so that a node that restarts does not reuse the id of a query that others still run.
         let counter = AtomicU64::new(rand::random());
-        let (running, recent, fingerprints, tally) = Default::default();
-        Arc::new(Self { me, counter, running, recent, fingerprints, tally })
+        let (running, recent, archive, fingerprints, tally) = Default::default();
+        Arc::new(Self { me, counter, running, recent, archive, fingerprints, tally })
     }
 
     pub fn begin(self: &Arc<Self>, caller: &Caller, text: &str) -> Record {
@@ -155,6 +157,7 @@ impl History {
         self.recent.lock().push(entry.clone());
         drop(all);
         self.tally.add(&entry);
+        self.archive.add(entry);
     }
 }
 
@@ -163,7 +166,11 @@ pub fn not_running(id: QueryId) -> Error {
 }
 
 fn shortened(text: &str) -> String {
-    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into()
+    const MARK: &str = "…";
+    match text.len() <= MAX_TEXT_BYTES {
+        true => text.into(),
+        false => [&text[..text.floor_char_boundary(MAX_TEXT_BYTES - MARK.len())], MARK].concat(),
+    }
 }
 
 impl Running {
@@ -176,13 +183,12 @@ impl Running {
 
 impl Recent {
     fn push(&mut self, entry: Entry) {
-        let bytes = |entry: &Entry| entry.row_bytes() + entry.profile.as_ref().map_or(0, Bytes::len);
-        self.bytes += bytes(&entry);
+        self.bytes += entry.kept_bytes();
         self.entries.push_back(entry);
         while self.bytes > RECENT_BYTES
             && let Some(oldest) = self.entries.pop_front()
         {
-            self.bytes -= bytes(&oldest);
+            self.bytes -= oldest.kept_bytes();
         }
     }
 }

@@ -1,13 +1,15 @@
 //! How the cluster describes itself: the views in the schema `shardline`, and what `pg_catalog` is told.
 //!
-//! Each node records its own statements (`history`, `fingerprints`, `tally`) and open transactions. `bind` resolves a
+//! Each node records its own statements (`history`, `archive`, `fingerprints`, `tally`) and open transactions. `bind` resolves a
 //! statement's names, and if some are of `views`, first asks the other nodes (`peers`) for what those show.
 //!
 //! It never knows a wire protocol, and changes no table.
 
 mod advice;
+mod archive;
 mod bind;
 mod caller;
+mod ended;
 mod entry;
 mod fingerprints;
 mod history;

@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use catalog::{Catalog, Replication, Snapshot};
 use memory::Governor;
@@ -37,6 +37,11 @@ impl System {
         Self { history, transactions, peers: Peers(transport), limiter, catalog, replication: LatestReport::default() }
     }
 
+    /// From now on, statements that end are also written to files in `dir`.
+    pub fn keep_history_in(&self, dir: &Path) {
+        self.history.archive.start(dir, self.catalog.clone());
+    }
+
     /// None unless this node leads the catalog, so that a cluster reports its figures once.
     pub async fn replication(&self) -> Option<Arc<Replication>> {
         self.replication.get(&self.catalog).await
@@ -57,15 +62,22 @@ fn serve(
     governor: Arc<Governor>,
 ) {
     transport.serve_calls(Service::History, move |_, question| {
-        std::future::ready(match question {
-            Question::Entries(selection) => Ok(model::encode(&history.entries(selection))),
-            Question::Fingerprints { viewer, limit_bytes } => {
-                Ok(model::encode(&history.fingerprints.latest(viewer, limit_bytes)))
+        let (history, transactions, catalog, governor) =
+            (history.clone(), transactions.clone(), catalog.clone(), governor.clone());
+        async move {
+            match question {
+                Question::Ended(search) => Ok(model::encode(&history.archive.search(search, &governor).await?)),
+                Question::Entries(selection) => Ok(model::encode(&history.entries(selection))),
+                Question::Fingerprints { viewer, limit_bytes } => {
+                    Ok(model::encode(&history.fingerprints.latest(viewer, limit_bytes)))
+                }
+                Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
+                Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
+                Question::Transactions { limit_bytes } => {
+                    Ok(model::encode(&transactions.entries(&catalog, limit_bytes)))
+                }
+                Question::Cancel { id, viewer } => history.cancel(id, viewer).map(|()| model::encode(&())),
             }
-            Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
-            Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
-            Question::Transactions { limit_bytes } => Ok(model::encode(&transactions.entries(&catalog, limit_bytes))),
-            Question::Cancel { id, viewer } => history.cancel(id, viewer).map(|()| model::encode(&())),
-        })
+        }
     });
 }

@@ -55,7 +55,7 @@ export function showVerdict(nodes, replicas, moves) {
 }
 
 export function showUnknown(reason) {
-  verdict("bad", "The cluster cannot be seen from here", reason);
+  verdict("bad.unknown", "The cluster cannot be seen from here", reason);
 }
 
 function usage(node) {

@@ -1,6 +1,6 @@
 // Everything on the page is built here, from text nodes. No string is ever read as HTML.
 
-/** `h("td.number", {title: "..."}, children...)`. `style` holds CSS properties, and `onclick` a listener. */
+/** `h("td.number", {title: "..."}, children...)`. `style` holds CSS properties. */
 export function h(name, ...children) {
   const [tag, ...classes] = name.split(".");
   const isSvg = tag === "svg" || tag === "path";
@@ -9,7 +9,6 @@ export function h(name, ...children) {
   const attributes = children[0]?.constructor === Object ? children.shift() : {};
   for (const [key, value] of Object.entries(attributes)) {
     if (key === "style") Object.assign(element.style, value);
-    else if (key === "onclick") element.addEventListener("click", value);
     else if (value != null) element.setAttribute(key, value);
   }
   element.append(...present(children));
@@ -17,20 +16,44 @@ export function h(name, ...children) {
 }
 
 export function show(id, ...children) {
-  const [element, fresh] = [document.getElementById(id), present(children)];
-  // Replacing what has not changed would lose the reader's selection and scroll position.
-  const isSame = fresh.length === element.childNodes.length && fresh.every((it, at) => it.isEqualNode(element.childNodes[at]));
-  if (!isSame) element.replaceChildren(...fresh);
+  patch(document.getElementById(id), present(children));
+}
+
+/** Changes only what differs, so that a click, the focus, a selection and a scroll position outlast a redrawing. */
+function patch(parent, fresh) {
+  const kind = (node) => `${node.nodeName} ${node.dataset?.key}`;
+  const unused = [...parent.childNodes];
+  const kept = fresh.map((node) => {
+    const at = unused.findIndex((old) => kind(old) === kind(node));
+    return at < 0 ? node : unused.splice(at, 1)[0];
+  });
+  for (const old of unused) old.remove();
+  kept.forEach((node, at) => {
+    if (parent.childNodes[at] !== node) parent.insertBefore(node, parent.childNodes[at] ?? null);
+    if (!node.isEqualNode(fresh[at])) assimilate(node, fresh[at]);
+  });
+}
+
+function assimilate(old, fresh) {
+  old.nodeValue = fresh.nodeValue;
+  if (old.nodeType !== Node.ELEMENT_NODE) return;
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) {
+    // The page's policy forbids the attribute, but not the property.
+    if (name === "style") old.style.cssText = value;
+    else old.setAttribute(name, value);
+  }
+  patch(old, [...fresh.childNodes]);
 }
 
 function present(children) {
   return children.flat().filter((child) => child != null && child !== false);
 }
 
-/** Each column is a heading, a class, and a function from a row to its cell. */
+/** Each column is a heading, a class, and a function from a row to its cell. A row with an `id` keeps its element. */
 export function table(rows, columns) {
   const head = h("tr", columns.map(([heading, kind]) => h(`th.${kind}`, heading)));
-  const body = rows.map((row) => h("tr", columns.map(([, kind, cell]) => h(`td.${kind}`, cell(row)))));
+  const body = rows.map((row) => h("tr", { "data-key": row.id }, columns.map(([, kind, cell]) => h(`td.${kind}`, cell(row)))));
   return h("table", h("thead", head), h("tbody", body));
 }
 
@@ -56,3 +79,5 @@ function scaled(value, step, units) {
   while (value >= 999.5 && unit + 1 < units.length) [value, unit] = [value / step, unit + 1];
   return value.toFixed(unit > 0 && value < 99.95 ? 1 : 0) + units[unit];
 }
+
+export const clock = (date = new Date()) => date.toLocaleTimeString("en-GB");

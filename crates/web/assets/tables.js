@@ -15,8 +15,8 @@ function skew(row) {
 
 export function showTables(tables) {
   show("tables", tables.length === 0 ? note("There are no tables yet.") : h("div.scroll", table(tables, [
-    ["Name", "", (row) => h("b", name(row))],
-    ["Distribution", "", (row) => h("span.small", row.distribution)],
+    ["Name", "name", (row) => h("b", { title: name(row) }, name(row))],
+    ["Distribution", "name", (row) => h("span.small", { title: row.distribution }, row.distribution)],
     ["Rows", "number", (row) => count(row.rows)],
     ["Size", "number", (row) => bytes(row.bytes)],
     ["", "wide", (row) => bar(row.bytes / tables[0].bytes)],

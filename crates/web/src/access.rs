@@ -28,11 +28,19 @@ const TOKEN_LASTS: Duration = Duration::from_secs(12 * 3600);
 pub struct Tokens(Mutex<VecDeque<(u128, Login, Instant)>>);
 
 impl Tokens {
-    pub async fn log_in(&self, node: &Arc<Engine>, headers: &HeaderMap, from: IpAddr) -> Result<String> {
+    /// `user` replaces the name in the header, which cannot have a colon.
+    pub async fn log_in(
+        &self,
+        node: &Arc<Engine>,
+        user: Option<&str>,
+        headers: &HeaderMap,
+        from: IpAddr,
+    ) -> Result<String> {
         check_host(node, headers)?;
         let decoded = credentials(headers, "Basic").and_then(|encoded| BASE64_STANDARD.decode(encoded).ok());
         let decoded = decoded.and_then(|bytes| String::from_utf8(bytes).ok()).ok_or_else(login_needed)?;
-        let (user, password) = decoded.split_once(':').ok_or_else(login_needed)?;
+        let (in_header, password) = decoded.split_once(':').ok_or_else(login_needed)?;
+        let user = user.unwrap_or(in_header);
         let (login, token) = (node.log_in(user, password, DATABASE, from).await?.login(), rand::random());
         let mut tokens = self.0.lock();
         if tokens.len() == TOKENS

@@ -1,10 +1,10 @@
 //! Every path that is served.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{collections::HashMap, net::IpAddr, sync::Arc};
 
 use axum::{
     Extension, Json, Router,
-    extract::{Path, Request, State},
+    extract::{Path, Query, Request, State},
     http::{HeaderMap, HeaderValue, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -29,6 +29,7 @@ const ASSETS: [(&str, &str); 10] = assets!(
 );
 
 type Shared = State<Arc<Console>>;
+type Options = Query<HashMap<String, String>>;
 type Answer = Result<Response, Refusal>;
 
 /// These need no password, and show no row and no statement.
@@ -49,7 +50,7 @@ pub fn all(console: Arc<Console>, spares_monitors: bool) -> Router {
         .route("/api/logout", post(log_out))
         .route("/api/me", get(me))
         .route("/api/views/{name}", get(view))
-        .route("/api/queries/{id}", get(query))
+        .route("/api/{view}/{id}", get(query))
         .route("/api/queries/{id}/cancel", post(cancel))
         .layer(middleware::from_fn_with_state(spares_monitors, guard))
         .with_state(console)
@@ -120,8 +121,14 @@ async fn scrape(State(console): Shared) -> Answer {
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::text(console).await?).into_response())
 }
 
-async fn log_in(State(console): Shared, Extension(from): Extension<IpAddr>, headers: HeaderMap) -> Answer {
-    Ok(Json(console.tokens.log_in(&console.serving()?.engine, &headers, from).await?).into_response())
+async fn log_in(
+    State(console): Shared,
+    Extension(from): Extension<IpAddr>,
+    options: Options,
+    headers: HeaderMap,
+) -> Answer {
+    let user = options.get("user").map(String::as_str);
+    Ok(Json(console.tokens.log_in(&console.serving()?.engine, user, &headers, from).await?).into_response())
 }
 
 async fn log_out(State(console): Shared, headers: HeaderMap) -> Json<()> {
@@ -134,20 +141,25 @@ async fn me(State(console): Shared, headers: HeaderMap) -> Answer {
     Ok(Json(json!({ "node": console.name, "user": session.login().name() })).into_response())
 }
 
-async fn view(State(console): Shared, Path(name): Path<String>, headers: HeaderMap) -> Answer {
-    let Some(statement) = views::view(&name) else { return Ok(StatusCode::NOT_FOUND.into_response()) };
-    run(&console, &headers, statement).await
+async fn view(State(console): Shared, Path(name): Path<String>, options: Options, headers: HeaderMap) -> Answer {
+    let statements = views::statements(&name, options.get("filter").map_or("", String::as_str));
+    run(&console, &headers, statements.or(views::view(&name).map(plain))).await
 }
 
-async fn query(State(console): Shared, Path(id): Path<i64>, headers: HeaderMap) -> Answer {
-    run(&console, &headers, views::query(id)).await
+async fn query(State(console): Shared, Path((view, id)): Path<(String, i64)>, headers: HeaderMap) -> Answer {
+    run(&console, &headers, views::statement(&view, id).map(plain)).await
 }
 
 async fn cancel(State(console): Shared, Path(id): Path<i64>, headers: HeaderMap) -> Answer {
-    run(&console, &headers, format!("CANCEL QUERY {id}")).await
+    run(&console, &headers, Some(plain(format!("CANCEL QUERY {id}")))).await
 }
 
-async fn run(console: &Console, headers: &HeaderMap, statement: String) -> Answer {
+fn plain(statement: String) -> views::Request {
+    (statement, Vec::new())
+}
+
+async fn run(console: &Console, headers: &HeaderMap, statement: Option<views::Request>) -> Answer {
+    let Some(statement) = statement else { return Ok(StatusCode::NOT_FOUND.into_response()) };
     let Serving { engine, reader } = console.serving()?;
     let session = console.tokens.session(engine, headers)?.hidden();
     let json = reader.clone().read(session, statement, &console.session_threads).await;

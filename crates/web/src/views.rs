@@ -23,8 +23,11 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Room for 1,000 nodes, or for the list of queries with the longest texts.
 const ANSWER_BYTES: usize = 2 << 20;
 
+/// Further words of a filter are ignored.
+const FILTER_WORDS: usize = 24;
+
 /// The id is text, because JavaScript would round it.
-const QUERY_COLUMNS: &str = "id::text AS id, node, username, state, waiting_for, stage, progress, seconds, queued_seconds,
+const QUERY_COLUMNS: &str = "id::text AS id, node, username, state, seconds, queued_seconds,
     extract(epoch FROM started_at)::double precision AS started_at, attempts, nodes, bytes_moved, bytes_spilled, error, query";
 
 pub fn view(name: &str) -> Option<String> {
@@ -40,18 +43,39 @@ pub fn view(name: &str) -> Option<String> {
         "moves" => "SELECT kind, to_node, count(*) AS tasks, sum(bytes_done)::bigint AS bytes_done,
             sum(bytes_total)::bigint AS bytes_total FROM shardline.moves GROUP BY kind, to_node ORDER BY 5 DESC, 1, 2"
             .into(),
-        "queries" => format!(
-            "SELECT {QUERY_COLUMNS} FROM shardline.queries q
-            ORDER BY state = 'running' DESC, state = 'queued' DESC, q.started_at DESC LIMIT 200"
-        ),
         "tables" => "SELECT * FROM shardline.tables ORDER BY bytes DESC, name LIMIT 500".into(),
         "advice" => "SELECT * FROM shardline.advice ORDER BY bytes_saved DESC LIMIT 10".into(),
         _ => return None,
     })
 }
 
-pub fn query(id: i64) -> String {
-    format!("SELECT {QUERY_COLUMNS}, profile FROM shardline.queries q WHERE q.id = {id}")
+/// A statement, and the texts that are its parameters.
+pub type Request = (String, Vec<String>);
+
+fn columns_of(view: &str) -> Option<String> {
+    match view {
+        "queries" => Some(format!("{QUERY_COLUMNS}, waiting_for, stage, progress")),
+        "history" => Some(QUERY_COLUMNS.into()),
+        _ => None,
+    }
+}
+
+/// The statements in `shardline.queries` or `shardline.history` that have every word of `filter`.
+pub fn statements(view: &str, filter: &str) -> Option<Request> {
+    let words: Vec<_> = filter.split_whitespace().take(FILTER_WORDS).map(String::from).collect();
+    let has_word =
+        |number| format!("strpos(lower(concat_ws(' ', query, username, node, state, id)), lower(${number})) > 0");
+    let condition = (1..=words.len()).map(has_word).chain(["true".into()]).collect::<Vec<_>>().join(" AND ");
+    let statement = format!(
+        "SELECT {} FROM shardline.{view} q WHERE {condition}
+        ORDER BY state = 'running' DESC, state = 'queued' DESC, q.started_at DESC LIMIT 200",
+        columns_of(view)?
+    );
+    Some((statement, words))
+}
+
+pub fn statement(view: &str, id: i64) -> Option<String> {
+    Some(format!("SELECT {}, profile FROM shardline.{view} q WHERE q.id = {id}", columns_of(view)?))
 }
 
 pub struct Reader {
@@ -73,7 +97,7 @@ impl Reader {
     pub async fn read(
         self: Arc<Self>,
         mut session: Session,
-        statement: String,
+        (statement, texts): Request,
         threads: &SessionThreads,
     ) -> Result<Bytes> {
         let engine = session.engine().clone();
@@ -81,7 +105,10 @@ impl Reader {
             session.set_canceller(canceller);
             let _turn = self.turns.acquire().await;
             let mut json = Json { text: "[".into(), memory: session.memory().nothing() };
-            if let Outcome::Rows { columns, mut batches } = session.execute(&sql::parse(&statement)?[0], &[]).await? {
+            let parameters = Vec::from_iter(texts.into_iter().map(|text| (model::Value::Text(text), Type::Text)));
+            if let Outcome::Rows { columns, mut batches } =
+                session.execute(&sql::parse(&statement)?[0], &parameters).await?
+            {
                 while let Some(batch) = batches.try_next().await? {
                     json.add(&columns, &batch)?;
                 }

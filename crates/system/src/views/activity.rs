@@ -1,25 +1,30 @@
 //! The views of what clients do with the cluster: their queries, transactions and tables, and advice on those.
 
 use model::{
-    Comparison, Distribution, Expr, Float, Function, PUBLIC, QueryId, Table, Type, Value,
+    Column, ColumnId, Comparison, Distribution, Expr, Float, Function, PUBLIC, QueryId, Table, Type, Value,
     logical::{Logical, Query},
 };
-use planner::Outline;
 use sql::{Statement, SystemTable, quote_name};
 
 use super::facts::{Facts, table, text};
 use crate::{
+    ended::Ended,
     entry::{Entry, State},
     history::coordinator_of,
 };
+
+/// A longer condition is not sent to the nodes.
+const CONDITION_BYTES: usize = 4 << 10;
 
 /// What a statement needs of these views, where it is costly to find out.
 pub struct Reads {
     pub profiles: bool,
     pub skew: bool,
     pub shard_states: bool,
-    /// It reads nothing but this row of `shardline.queries`.
+    /// It reads nothing but this row of `shardline.queries` or `shardline.history`.
     pub only_query: Option<QueryId>,
+    /// It reads only those rows of `shardline.history` for which this holds. Its columns' ids are positions in the view.
+    pub in_history: Expr,
 }
 
 impl Facts<'_> {
@@ -27,7 +32,13 @@ impl Facts<'_> {
     /// costs a question, or leaves out rows that nothing reads.
     pub fn reads(&self, statement: &mut Statement) -> Reads {
         let Statement::Query { query, .. } = statement else {
-            return Reads { profiles: true, skew: true, shard_states: true, only_query: None };
+            return Reads {
+                profiles: true,
+                skew: true,
+                shard_states: true,
+                only_query: None,
+                in_history: Expr::all([]),
+            };
         };
         let (read, operators) = (sql::columns_read(query), operators(query));
         let columns_of = |operator: &Logical, view: &SystemTable| match operator {
@@ -42,25 +53,46 @@ impl Facts<'_> {
             let last = |operator: &&Logical| columns_of(operator, view).into_iter().rev().take(count);
             operators.iter().flat_map(last).any(|column| read.contains(&column))
         };
-        let queries = self.queries();
-        let id_in = |operator: &&Logical| {
-            let Logical::Filter { input, condition } = operator else { return None };
-            let id = Expr::from(*columns_of(input, &queries).first()?);
-            condition.clone().conjuncts().into_iter().find_map(|condition| match condition {
-                Expr::Call { function: Function::Compare(Comparison::Equal), args, .. } => match &args[..] {
-                    [left, Expr::Literal(Value::Int(value), _)] if *left == id => Some(QueryId(*value as u64)),
-                    _ => None,
-                },
-                _ => None,
-            })
-        };
+        let (queries, history) = (self.queries(), self.history());
         let is_alone = operators.iter().filter(|operator| operator.inputs().is_empty()).count() == 1;
+        let conditions_on = |view: &SystemTable| {
+            let mut conditions = Vec::new();
+            for operator in operators.iter().filter(|_| is_alone) {
+                let Logical::Filter { input, condition } = operator else { continue };
+                let columns = columns_of(input, view);
+                let mut by_position = |expr: &Expr| {
+                    let at = columns.iter().position(|&column| *expr == Expr::from(column))?;
+                    Some(Column { id: ColumnId(at as u32), ty: columns[at].ty }.into())
+                };
+                if !columns.is_empty() {
+                    conditions.extend(condition.replace(&mut by_position).conjuncts());
+                }
+            }
+            conditions
+        };
+        let id_in = |condition: &Expr| match condition {
+            Expr::Call { function: Function::Compare(Comparison::Equal), args, .. } => match &args[..] {
+                [Expr::Column(left), Expr::Literal(Value::Int(id), _)] if left.id.0 == 0 => Some(QueryId(*id as u64)),
+                _ => None,
+            },
+            _ => None,
+        };
+        let (mut in_history, mut bytes) = (conditions_on(&history), 0);
+        in_history.retain(|condition| {
+            bytes += model::encoded_len(condition);
+            bytes <= CONDITION_BYTES && !expression::is_volatile(condition)
+        });
         Reads {
-            profiles: reads_last(1, &queries),
+            profiles: reads_last(1, &queries) || reads_last(1, &history),
             skew: reads_last(2, &self.sizes()),
             shard_states: reads_last(2, &self.shards()),
-            only_query: operators.iter().find_map(id_in).filter(|_| is_alone),
+            only_query: conditions_on(&queries).iter().chain(&in_history).find_map(id_in),
+            in_history: Expr::all(in_history),
         }
+    }
+
+    pub fn history(&self) -> SystemTable {
+        table(Ended::COLUMNS, self.heard.history.iter().map(Ended::row))
     }
 
     pub fn queries(&self) -> SystemTable {
@@ -109,7 +141,7 @@ impl Facts<'_> {
                 int(totals.spilled_bytes),
                 error,
                 text(&entry.text),
-                entry.profile.as_deref().and_then(profile_json).map_or(Value::Null, Value::Text),
+                entry.profile_json().map_or(Value::Null, Value::Text),
             ]
         });
         table(columns, rows)
@@ -219,11 +251,6 @@ fn operators(query: &Query) -> Vec<&Logical> {
         visited += 1;
     }
     all
-}
-
-fn profile_json(encoded: &[u8]) -> Option<String> {
-    let stages = serde_json::to_string(&model::decode::<Vec<Outline>>(encoded).ok()?).ok()?;
-    Some(format!("{{\"stages\":{stages}}}"))
 }
 
 /// As it would follow DISTRIBUTED.

@@ -5,7 +5,7 @@ use coordinator::View;
 use model::{NodeId, TableColumn, TableId, Type, Value, interrupt};
 use sql::SystemTable;
 
-use crate::{Vitals, advice::Advice, entry::Entry, open_transactions, skew::Skew};
+use crate::{Vitals, advice::Advice, ended::Ended, entry::Entry, open_transactions, skew::Skew};
 
 /// All that the views are made from.
 pub struct Facts<'a> {
@@ -21,6 +21,7 @@ pub struct Heard {
     pub replication: Replication,
     pub transactions: Vec<open_transactions::Entry>,
     pub queries: Vec<Entry>,
+    pub history: Vec<Ended>,
     pub skews: BTreeMap<TableId, Skew>,
     pub advice: Vec<Advice>,
 }

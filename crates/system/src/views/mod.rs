@@ -26,6 +26,7 @@ impl Facts<'_> {
             "replication" => Some(self.replication()),
             "transactions" => Some(self.transactions()),
             "queries" => Some(self.queries()),
+            "history" => Some(self.history()),
             "advice" => Some(self.advice()),
             _ => None,
         }
