@@ -1,5 +1,6 @@
 //! The planner is tested without a cluster: plans are read as text, or run on `simulator`'s imaginary nodes.
 
+mod derived;
 mod invalid;
 mod larkspur;
 mod random;
@@ -21,6 +22,7 @@ fn context(nodes: u32, stats: HashMap<TableId, Arc<TableStats>>, memory_bytes: u
         coordinator: NodeId(1),
         replicated_from: None,
         stats,
+        derived: vec![],
         settings: Settings::default(),
         memory_bytes,
         seed: 0,
