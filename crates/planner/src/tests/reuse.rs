@@ -112,11 +112,7 @@ fn nothing_is_proposed_that_depends_on_chance_or_on_the_order_of_floats() {
 #[test]
 fn a_copy_is_proposed_for_a_shuffle_a_broadcast_and_a_lookup_and_spares_them() {
     for (text, spared) in [
-        (
-            "SELECT o.user_agent, w.pages FROM orders o JOIN web_sessions w USING (customer_id)
-          WHERE w.session_date = o.order_date AND random() < 0.1 LIMIT 10",
-            "Shuffle",
-        ),
+        ("SELECT customer_id, sum(total_amount::float8) FROM orders GROUP BY 1 ORDER BY 2 LIMIT 10", "Shuffle"),
         (
             "SELECT e.role, sum(o.total_amount::float8) FROM orders o JOIN employees e USING (employee_id) GROUP BY 1",
             "Broadcast",
@@ -127,7 +123,8 @@ fn a_copy_is_proposed_for_a_shuffle_a_broadcast_and_a_lookup_and_spares_them() {
         assert!(warehouse.explain(text).contains(spared), "{}", warehouse.explain(text));
         let mut planner = warehouse.planner(text);
         planner.next_stage().unwrap();
-        let copy = propose(&planner.wanted_copies()[..1], &warehouse.bases(), &warehouse.context).remove(0);
+        let demand = planner.wanted_copies().pop().unwrap_or_else(|| panic!("{}", warehouse.explain(text)));
+        let copy = propose(&[demand], &warehouse.bases(), &warehouse.context).remove(0);
         warehouse.add(copy.definition, copy.rows, &[]);
         assert!(!warehouse.explain(text).contains(spared), "{}", warehouse.explain(text));
     }
