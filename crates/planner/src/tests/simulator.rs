@@ -69,7 +69,7 @@ impl Simulator {
     pub fn changes(&self, table: TableId, rows: ChangedRows) -> Vec<Row> {
         let (now, then) = (&self.tables[&table].1[..], &self.earlier[&table][..]);
         let (ours, theirs) = match rows {
-ChangedRows::Own(_) => unreachable!("no query here has a transaction"),
+            ChangedRows::Own(_) => unreachable!("no query here has a transaction"),
             ChangedRows::Added => (now, then),
             ChangedRows::Deleted => (then, now),
             ChangedRows::Earlier => (then, &[][..]),
