@@ -10,6 +10,7 @@
 pub mod change;
 mod derived;
 pub mod inlined;
+pub mod key_claim;
 mod limits;
 mod location;
 pub mod member;
@@ -25,6 +26,7 @@ pub mod user;
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
 pub use derived::{Churn, DERIVED_SCHEMA, DerivedChange, Freshness};
 pub use inlined::{Deleted, Inlined, KeyHash, KeyRows, Page, Tally, Unflushed};
+pub use key_claim::{KeyClaim, KeyDigest, NewKeys};
 pub use limits::Limits;
 pub use location::{LocationAlteration, LocationChange, no_such_location};
 pub use member::{Member, MemberState};

@@ -25,7 +25,11 @@ const PLAN_KEPT: Duration = Duration::from_millis(20);
 
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
-        let _pins = if let Work::Query(query, _) = &work { self.pin_changes(query).await? } else { Vec::new() };
+        let _pins = if let Work::Query(query, _) | Work::Load(query, ..) = &work {
+            self.pin_changes(query).await?
+        } else {
+            Vec::new()
+        };
         // Only a query is sure to be able to start again without them.
         if !matches!(work, Work::Query(..)) {
             self.derived.tables.clear();
