@@ -207,7 +207,7 @@ impl Transaction {
     }
 
     /// Gives the number of new rows. It leaves their keys to the caller: see `keys::add_rows`.
-    pub(crate) fn add_rows(&mut self, node: &Coordinator, table: Arc<Table>, mut written: Written) -> Result<u64> {
+    pub fn add_rows(&mut self, node: &Coordinator, table: Arc<Table>, mut written: Written) -> Result<u64> {
         written.number_rows(&mut self.numbered_rows);
         let rows = written.rows;
         self.written_after_read.extend(self.read.get(&table.id));
