@@ -115,7 +115,7 @@ fn what_we_lack_is_refused() {
         "CREATE TABLE c (k integer PRIMARY KEY DEFERRABLE)",
         "CREATE TABLE c (k integer UNIQUE)",
         "CREATE TEMP VIEW c AS SELECT 1",
-        "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING",
+        "INSERT INTO a VALUES (1) ON CONFLICT (abs(k)) DO NOTHING",
         "COPY a FROM STDIN WHERE k > 1",
     ] {
         assert_eq!(state(text), "0A000", "{text}");
