@@ -202,6 +202,10 @@ impl Transaction {
         Ok(())
     }
 
+    pub(crate) fn has_deleted_from(&self, table: TableId) -> bool {
+        self.writes.iter().any(|(own, written)| own.id == table && written.deleted_rows() > 0)
+    }
+
     pub(crate) fn next_row_id(&self) -> RowId {
         RowId { write: self.intent.as_ref().map_or(0, |intent| intent.id().0), number: self.numbered_rows }
     }

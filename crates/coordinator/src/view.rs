@@ -27,6 +27,15 @@ impl View {
         self.pin.verdict(node)
     }
 
+    pub(crate) fn without_own_changes(&self) -> Self {
+        Self {
+            snapshot: self.pin.snapshot().clone(),
+            intent: self.intent,
+            uncommitted: Vec::new(),
+            pin: self.pin.clone(),
+        }
+    }
+
     /// The transaction's changes that a node must know of to read these tables.
     ///
     /// Every node gets them with every stage, from any number of coordinators, so the segments' bounds are left out.

@@ -82,10 +82,11 @@ impl Claims {
 }
 
 impl Digests {
-    pub(super) fn add(&mut self, key: &[ArrayRef], nulls_distinct: bool) {
+    /// Says whether all of them were new.
+    pub(super) fn add(&mut self, key: &[ArrayRef], nulls_distinct: bool) -> bool {
         let counts = |row: usize| !nulls_distinct || key.iter().all(|column| column.is_valid(row));
         let hashes = key_hashes(key, key[0].len()).into_iter().enumerate().filter(|&(row, _)| counts(row));
-        self.0.extend(hashes.map(|(_, hash)| (hash as u32).to_le_bytes()));
+        hashes.filter(|&(_, hash)| !self.0.insert((hash as u32).to_le_bytes())).count() == 0
     }
 }
 

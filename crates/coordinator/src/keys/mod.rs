@@ -32,37 +32,53 @@ pub async fn add_rows(
     }
     let new = NewRows::new(&table, &written, transaction.next_row_id())?;
     transaction.add_rows(&run.scope.node, table.clone(), written)?;
-    run.view = transaction.peek(&run.scope.node).await?;
-    Box::pin(claim_and_check(run, &mut transaction.claims, &table, &new, keys)).await?;
+    for (name, key) in Vec::from_iter(table.properties.enforced_keys()) {
+        Box::pin(claim_and_check(run, transaction, (&table, name, key), &new, keys)).await?;
+    }
     Ok(new.count)
 }
 
 async fn claim_and_check(
     run: &mut Run,
-    claims: &mut Claims,
-    table: &Arc<Table>,
+    transaction: &mut Transaction,
+    (table, name, key): (&Arc<Table>, &str, &UniqueKey),
     new: &NewRows,
-    keys: KeyUse,
+    how: KeyUse,
 ) -> Result<()> {
-    for (name, key) in table.properties.enforced_keys() {
-        let query = KeyQuery::new(table, key).doubled_by(new, run.view.snapshot.rows(table.id));
-        if let Some(found) = first_key(run, query, table, key).await? {
-            return Err(violation(name, &found));
-        }
-        let Some(digests) = claims.of(&run.scope.node, table.id, keys, new.count) else { continue };
-        match &new.values {
-            Some(columns) => {
+    // Whether the transaction has surely added none of these keys twice.
+    let mut are_fresh = false;
+    match (transaction.claims.of(&run.scope.node, table.id, how, new.count), &new.values) {
+        (None, _) => {}
+        (Some(digests), Some(columns)) => {
+            are_fresh =
                 digests.add(&Vec::from_iter(key.columns.iter().map(|&at| columns[at].clone())), key.nulls_distinct)
-            }
-            None => {
-                let mut batches = ask(run, KeyQuery::new(table, key).of(new)).await?;
-                while let Some(batch) = batches.try_next().await? {
-                    digests.add(batch.columns(), key.nulls_distinct);
-                }
+        }
+        (Some(_), None) => {
+            run.view = transaction.peek(&run.scope.node).await?;
+            let mut batches = ask(run, KeyQuery::new(table, key).of(new)).await?;
+            while let Some(batch) = batches.try_next().await? {
+                let digests = transaction.claims.of(&run.scope.node, table.id, how, 0);
+                digests.into_iter().for_each(|digests| _ = digests.add(batch.columns(), key.nulls_distinct));
             }
         }
     }
-    Ok(())
+    if are_fresh && !transaction.has_deleted_from(table.id) && is_absent_from_snapshot(run, table, key, new).await? {
+        return Ok(());
+    }
+    run.view = transaction.peek(&run.scope.node).await?;
+    let query = KeyQuery::new(table, key).doubled_by(new, run.view.snapshot.rows(table.id));
+    first_key(run, query, table, key).await?.map_or(Ok(()), |found| Err(violation(name, &found)))
+}
+
+/// Looks the keys up without the transaction's own rows. Those would travel with the query, so that each INSERT of a long
+/// transaction cost more than the one before. "No" is always safe.
+async fn is_absent_from_snapshot(run: &mut Run, table: &Arc<Table>, key: &UniqueKey, new: &NewRows) -> Result<bool> {
+    run.view = run.view.without_own_changes();
+    // Rows that came before the key did are not among the claims.
+    if run.view.snapshot.table_by_id(table.id).as_ref() != Some(table) {
+        return Ok(false);
+    }
+    Ok(first_key(run, KeyQuery::new(table, key).near(new), table, key).await?.is_none())
 }
 
 /// Fails unless the rows that the statement's transaction sees meet each key of the table that `is_new`.

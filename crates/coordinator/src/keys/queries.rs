@@ -55,6 +55,12 @@ impl<'a> KeyQuery<'a> {
         self.finish(keys)
     }
 
+    /// Any one key of the table that may be among those of these rows.
+    pub fn near(mut self, new: &NewRows) -> Query {
+        let near = self.scan(Source::Table(self.table.clone()), new.values.as_deref());
+        self.one(near)
+    }
+
     /// Any one key that two rows of the table share.
     pub fn doubled(mut self) -> Query {
         let all = self.scan(Source::Table(self.table.clone()), None);
