@@ -50,6 +50,7 @@ mod raw_client;
 mod regret;
 mod repair;
 mod restores;
+mod rights;
 mod routing;
 mod scarcity;
 mod searches;

@@ -1,14 +1,18 @@
-//! Users, their passwords and their rights.
+//! Users and roles, their passwords, and what they may do.
 //!
 //! A `Login` says who a client is. What it may do is looked up in the catalog each time that it matters.
 //!
 //! It never knows what a statement's plan is, or through which protocol a client came.
 
+mod check;
+mod grant_list;
+pub mod grants;
 pub mod locations;
 mod login;
 mod password;
 mod throttle;
 pub mod users;
 
+pub use check::{check, check_again};
 pub use login::{Authenticator, Challenge, Login};
-pub use password::new_verifier;
+pub use password::{new_verifier, verifier_text};

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use catalog::{LocationAlteration, LocationChange, Snapshot, no_such_user};
 use model::{
-    Error, Result, Right, SqlState,
+    Error, Result, SqlState,
     files::{Access, DeclaredLocation, Grant},
+    role::Actor,
 };
 use sql::LocationCommand;
-
-use crate::{Authenticator, Login};
 
 /// PostgreSQL's kind of name for the command, and what it changes.
 pub fn change(command: LocationCommand, snapshot: &Snapshot) -> Result<(&'static str, Option<LocationChange>)> {
@@ -45,16 +44,15 @@ pub fn change(command: LocationCommand, snapshot: &Snapshot) -> Result<(&'static
 /// The narrowest location of `snapshot` that holds all of `paths`, and that the user may use so. Grants go by `latest`, as
 /// other rights do. The error is the same whether or not there is such a location for somebody else.
 pub fn allowed(
-    login: &Login,
-    authenticator: &Authenticator,
+    actor: &Actor,
     [snapshot, latest]: [&Snapshot; 2],
     paths: &[String],
     access: Access,
 ) -> Result<Arc<DeclaredLocation>> {
-    let is_admin = login.require(authenticator, Right::Admin).is_ok();
+    let is_admin = actor.is_admin();
     let is_granted = |then: &DeclaredLocation| {
-        latest.location(&then.name).is_ok_and(|now| now.url == then.url && now.allows(login.user_id(), access))
-            && then.allows(login.user_id(), access)
+        latest.location(&then.name).is_ok_and(|now| now.url == then.url && now.allows(actor, access))
+            && then.allows(actor, access)
     };
     let holding = snapshot.locations().iter().filter(|location| paths.iter().all(|it| location.below(it).is_some()));
     holding.filter(|location| is_admin || is_granted(location)).max_by_key(|it| it.url.len()).cloned().ok_or_else(
@@ -62,7 +60,7 @@ pub fn allowed(
             // A path that is in no location may be a URL with a password or a signature in it.
             let message = format!(
                 "permission denied: the path is in no location that \"{}\" may {}",
-                login.name(),
+                actor.role.name,
                 access.name()
             );
             Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(

@@ -4,7 +4,12 @@ use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use catalog::{Catalog, Snapshot, User, Verifier};
 use memory::TheNode;
-use model::{Error, Result, Right, SqlState};
+use model::{
+    Error, Result, Right, SqlState,
+    acl::{Kind, Privileges},
+    role::{Actor, Attribute, Role, Roles, denied},
+};
+use sql::rights::Identity;
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout_at},
@@ -66,11 +71,11 @@ impl Authenticator {
     }
 
     fn needs_password_at(&self, snapshot: &Snapshot) -> bool {
-        self.has_secret || snapshot.users().next().is_some()
+        self.has_secret || snapshot.users().any(|user| user.logs_in_with_password())
     }
 
     pub fn lets_nobody_in(&self) -> bool {
-        self.has_secret && self.catalog.latest().users().next().is_none()
+        self.has_secret && !self.catalog.latest().users().any(|user| user.logs_in_with_password())
     }
 
     /// For a frontend that is given the password itself.
@@ -122,7 +127,8 @@ impl Authenticator {
     pub async fn challenge(&self, name: &str) -> Option<Challenge> {
         let may_be_stale = !self.refresh_users().await;
         let snapshot = self.catalog.latest();
-        let (user, decoy) = (snapshot.user(name).cloned(), password::decoy(self.catalog.cluster(), name));
+        let user = snapshot.user(name).filter(|user| user.logs_in_with_password()).cloned();
+        let decoy = password::decoy(self.catalog.cluster(), name);
         let verifier = user.as_ref().map_or(decoy, |user| user.verifier.clone());
         let login = Login { name: name.into(), user, may_be_stale };
         self.needs_password_at(&snapshot).then_some(Challenge { login, verifier })
@@ -172,23 +178,63 @@ impl Login {
     /// Goes by the latest catalog on this node. That is never older than a statement's snapshot, so a statement that
     /// starts a transaction heeds every change that was acknowledged before it.
     pub fn require(&self, authenticator: &Authenticator, needed: Right) -> Result<()> {
+        self.role(authenticator)?.map_or(Right::Admin, |role| role.right).check_covers(needed, &self.name)
+    }
+
+    /// By the latest catalog too. A client that is taken on trust has none, unless it names a role that may log in.
+    pub fn role(&self, authenticator: &Authenticator) -> Result<Option<Arc<Role>>> {
         let (snapshot, name) = (authenticator.catalog.latest(), &self.name);
         let void = |message: String| Error::new(SqlState::INVALID_AUTHORIZATION, message);
-        let right = match (&self.user, snapshot.user(name)) {
-            (None, _) if !authenticator.needs_password_at(&snapshot) => Right::Admin,
-            (None, _) => return Err(void("this cluster now needs a password".into()).with_hint("Connect again.")),
-            (Some(then), Some(now)) if self.may_be_stale && then.verifier != now.verifier => {
-                return Err(void(format!("the password of \"{name}\" has changed")).with_hint("Connect again."));
+        match (&self.user, snapshot.user(name)) {
+            (None, named) if !authenticator.needs_password_at(&snapshot) => {
+                Ok(named.filter(|it| !it.has(Attribute::NoLogin)).map(|it| it.role.clone()))
             }
-            (Some(then), Some(now)) if then.id == now.id => now.right,
-            (Some(_), _) => return Err(void(format!("user \"{name}\" was dropped"))),
-        };
-        if right < needed {
-            let message = format!("permission denied: this needs {needed} rights, and \"{name}\" has {right} rights");
-            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-                .with_hint(format!("An admin can run ALTER USER {name} RIGHTS {needed}.")));
+            (None, _) => Err(void("this cluster now needs a password".into()).with_hint("Connect again.")),
+            (Some(then), Some(now))
+                if self.may_be_stale && (then.verifier != now.verifier || !now.logs_in_with_password()) =>
+            {
+                Err(void(format!("the password of \"{name}\" has changed")).with_hint("Connect again."))
+            }
+            (Some(then), Some(now)) if then.id == now.id => Ok(Some(now.role.clone())),
+            (Some(_), _) => Err(void(format!("user \"{name}\" was dropped"))),
         }
-        Ok(())
+    }
+
+    /// Who it is among `roles` after SET SESSION AUTHORIZATION and SET ROLE. Both must still be allowed.
+    pub fn identity(
+        &self,
+        authenticator: &Authenticator,
+        roles: &Arc<Roles>,
+        [session_user, role]: [Option<&str>; 2],
+    ) -> Result<Identity> {
+        let mut actor = match self.role(authenticator)? {
+            Some(own) => Actor::new(own, roles.clone()),
+            None => Actor::trusted(&self.name, roles.clone()),
+        };
+        if let Some(name) = session_user.filter(|name| *name != actor.role.name) {
+            let other = roles.named(name)?.clone();
+            actor = actor.require(Right::Admin).map(|()| Actor::new(other, roles.clone()))?;
+        }
+        let session = actor.role.clone();
+        if let Some(name) = role.filter(|name| *name != actor.role.name) {
+            actor = match roles.named(name)? {
+                other if actor.is_member_of(other.id) => Actor::new(other.clone(), roles.clone()),
+                _ => return Err(denied(format!("permission denied to set role \"{name}\""))),
+            };
+        }
+        Ok(Identity { actor, session })
+    }
+
+    /// For a new connection, once its password has been accepted.
+    pub fn check_may_connect(&self, authenticator: &Authenticator) -> Result<()> {
+        let latest = authenticator.catalog.latest();
+        let actor = self.identity(authenticator, latest.roles(), [None; 2])?.actor;
+        let granted = || model::interrupt::caught(|| actor.privileges(Kind::Database, &latest.acl(None)));
+        if actor.on_everything().contains(Privileges::CONNECT) || granted()?.contains(Privileges::CONNECT) {
+            return Ok(());
+        }
+        Err(denied(format!("permission denied for database {}", sql::rights::DATABASE))
+            .with_detail("The user does not have the CONNECT privilege."))
     }
 
     fn refusal(&self) -> Error {

@@ -33,8 +33,23 @@ pub fn new_verifier(password: &str) -> Result<Verifier> {
             invalid("invalid SCRAM verifier".into()).with_hint(format!("It may have {GIVEN_ITERATIONS:?} iterations."))
         });
     }
+    // PostgreSQL would take this for a hash, and here it would become the password itself.
+    if password
+        .strip_prefix("md5")
+        .is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|it| it.is_ascii_hexdigit()))
+    {
+        return Err(
+            Error::unsupported("an MD5 hash of a password").with_hint("Give the password, or its SCRAM verifier.")
+        );
+    }
     let salt: [u8; SALT_BYTES] = generate(&SystemRandom::new()).map_err(Error::internal)?.expose();
     Ok(derive(password, salt.into(), ITERATIONS))
+}
+
+/// As `new_verifier` reads it.
+pub fn verifier_text(Verifier { iterations, salt, stored_key, server_key }: &Verifier) -> String {
+    let [salt, stored_key, server_key] = [&salt[..], stored_key, server_key].map(|bytes| STANDARD.encode(bytes));
+    format!("SCRAM-SHA-256${iterations}:{salt}${stored_key}:{server_key}")
 }
 
 fn read_verifier(text: &str) -> Option<Verifier> {

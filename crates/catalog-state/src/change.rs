@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
+use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View, acl::Acl};
 use serde::{Deserialize, Serialize};
 
 use crate::{Inlined, IntentId, Segment, SegmentId, Tally, UserChange};
@@ -120,6 +120,12 @@ pub enum Change {
         name: String,
         old: Option<Version>,
         new: Option<Version>,
+    },
+    /// Gives a schema, or else the database, an owner and grants. It fails with 40001 unless those are still `old`.
+    SetAcl {
+        schema: Option<String>,
+        old: Arc<Acl>,
+        new: Arc<Acl>,
     },
 }
 

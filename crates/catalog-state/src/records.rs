@@ -174,7 +174,7 @@ impl Records {
     pub fn replace(&mut self, key: &Key, record: Option<Record>, version: Version) -> Option<Ended> {
         let old = self.remove(key);
         let is_new_password = |old: &&Entry| match (&old.record, &record) {
-            (Record::User(old), Some(Record::User(new))) => (old.id, old.right) == (new.id, new.right),
+            (Record::User(old), Some(Record::User(new))) => old.role == new.role,
             _ => false,
         };
         let kept = old.as_ref().filter(is_new_password).map(|old| old.made);
@@ -288,7 +288,7 @@ mod tests {
             let (iterations, salt) = (1.try_into().unwrap(), version.to_be_bytes().into());
             let verifier = Verifier { iterations, salt, stored_key: [0; 32], server_key: [0; 32] };
             let right = if version < 500 { Right::Read } else { Right::Write };
-            Record::User(Arc::new(User { id: 1, name: "ann".into(), right, verifier }))
+            Record::User(Arc::new(User::new(1, "ann".into(), right, verifier)))
         };
         let (mut records, key) = (Records::default(), Key::User("ann".into()));
         let ended = (1..=1000).filter_map(|version| records.replace(&key, Some(record(version)), Version(version)));

@@ -56,6 +56,7 @@ impl Change {
             | Self::ExpectToDrop(table) => table.since(),
             Self::CreateView { view, .. } | Self::ExpectView(view) => view.since(),
             Self::User(change) => change.since(),
+            Self::SetAcl { .. } => V3,
             Self::Require { premise, .. } => premise.since(),
             Self::CreateSchema(_)
             | Self::DropSchema(_)
@@ -120,7 +121,8 @@ impl Premise {
 impl UserChange {
     fn since(&self) -> ClusterVersion {
         match self {
-            Self::Create(user) => right_since(user.right),
+            Self::Create(user) if user.attributes.is_empty() => right_since(user.right),
+            Self::Create(_) | Self::Redefine { .. } => V3,
             Self::Alter { right, .. } => right.map_or(V1, right_since),
             Self::Drop { .. } => V1,
         }
@@ -130,5 +132,6 @@ impl UserChange {
 fn right_since(right: Right) -> ClusterVersion {
     match right {
         Right::Read | Right::Write | Right::Admin => V1,
+        Right::None => V3,
     }
 }

@@ -118,10 +118,13 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::AlterTable(Some(alteration)) => {
             tables::alter(run, transaction, *alteration).await.map(|()| Outcome::done("ALTER TABLE"))
         }
-        Statement::CreateSchema { name, if_not_exists: true } if run.view.snapshot.has_schema(&name) => {
+        Statement::CreateSchema { name, if_not_exists: true, .. } if run.view.snapshot.has_schema(&name) => {
             Ok(Outcome::done("CREATE SCHEMA"))
         }
-        Statement::CreateSchema { name, .. } => change_all(vec![Change::CreateSchema(name)], "CREATE SCHEMA"),
+        Statement::CreateSchema { name, acl, .. } => {
+            let owner = acl.map(|new| Change::SetAcl { schema: Some(name.clone()), old: Arc::default(), new });
+            change_all([Change::CreateSchema(name)].into_iter().chain(owner).collect(), "CREATE SCHEMA")
+        }
         // A table that has been renamed meanwhile is no longer the one that the client means to drop.
         Statement::Drop { tag, views, tables, dependents, schemas } => {
             let tables = tables.into_iter().flat_map(|it| [Change::ExpectToDrop(it.clone()), Change::DropTable(it.id)]);
@@ -177,6 +180,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         | Statement::Explain { .. }
         | Statement::Session(_)
         | Statement::User(_)
+        | Statement::Acl { .. }
         | Statement::Location(_)
         | Statement::Export { .. }
         | Statement::CancelQuery(_) => Err(Error::unsupported("EXPLAIN of this statement")),

@@ -319,10 +319,11 @@ impl Transaction {
     /// Between the statements of a staged transaction, hands what it holds to the catalog if that is much. The next
     /// statement then takes a new snapshot. After an error the transaction must be undone.
     pub async fn commit_piece_if_full(&mut self, scope: &Scope) -> Result<()> {
+        let of_piece = || self.changes.iter().filter(|change| !matches!(change, Change::User(_)));
         let is_full = |_: &mut Intent| {
-            self.changes.len() + self.writes.len() >= PIECE_CHANGES
+            of_piece().count() + self.writes.len() >= PIECE_CHANGES
                 || self.writes.iter().map(|(_, written)| written.segments.len()).sum::<usize>() >= PIECE_SEGMENTS
-                || self.changes.iter().map(change_bytes).sum::<usize>() >= PIECE_DEFINITION_BYTES
+                || of_piece().map(change_bytes).sum::<usize>() >= PIECE_DEFINITION_BYTES
                 || self.statistics_memory.as_ref().is_some_and(|memory| memory.bytes() >= PIECE_STATISTICS_BYTES)
         };
         // If this call is dropped, the stage ends with it, and no later piece can commit.
@@ -335,11 +336,17 @@ impl Transaction {
         Ok(())
     }
 
-    /// `first`, and then the changes that no piece may have, which it takes out. A comment may be on a schema that
-    /// others see already, so it waits for the commit that publishes the stage.
+    /// `first`, and then the changes that no piece may have, which it takes out. Roles cannot be hidden, and a comment or
+    /// a grant may be on a schema that others see already. So those wait for the commit that publishes the stage.
     fn with_unstaged_changes(&mut self, first: Change) -> Vec<Change> {
-        let comments = self.changes.extract_if(.., |change| matches!(change, Change::CommentOnSchema { .. }));
-        [first].into_iter().chain(comments).collect()
+        let published = self.pinned().cloned();
+        let waits = |change: &mut Change| match change {
+            Change::SetAcl { schema: Some(name), .. } => {
+                published.as_ref().is_some_and(|it| interrupt::caught(|| it.has_schema(name)) != Ok(false))
+            }
+            other => matches!(other, Change::CommentOnSchema { .. } | Change::User(_) | Change::SetAcl { .. }),
+        };
+        [first].into_iter().chain(self.changes.extract_if(.., waits)).collect()
     }
 
     /// It heeds a cancel and the timeout itself, wherever it can still make sure that nothing is saved.
@@ -418,6 +425,7 @@ fn change_bytes(change: &Change) -> usize {
     let properties = |properties: &Properties| 2 * model::encoded_len(properties);
     let bytes = match change {
         Change::CommentOnSchema { text, .. } => text.as_ref().map_or(0, String::len),
+        Change::SetAcl { .. } | Change::User(_) => 2 * model::encoded_len(change),
         Change::FollowRename(_) => CHANGE_BYTES,
         Change::CreateTable(table) => columns(&table.columns) + properties(&table.properties),
         Change::AlterTable(table)

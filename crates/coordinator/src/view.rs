@@ -8,7 +8,7 @@ use model::{NodeId, SegmentKind, TableId};
 pub struct View {
     pub snapshot: Arc<Snapshot>,
     pub intent: Option<IntentId>,
-    pub(crate) uncommitted: Vec<Change>,
+    pub uncommitted: Vec<Change>,
     pub(crate) pin: Arc<Pin>,
 }
 

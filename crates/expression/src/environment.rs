@@ -14,7 +14,11 @@ pub struct Environment {
     pub time_zone: TimeZone,
     /// Whether the statement computes anything by `time_zone`. Reading a quoted time does not count.
     pub zone_was_used: Arc<AtomicBool>,
+    /// Who has logged in.
     pub user: String,
+    /// As SET SESSION AUTHORIZATION and SET ROLE have said.
+    pub session_user: Option<String>,
+    pub role: Option<String>,
     pub database: String,
     pub backend_pid: i32,
     /// The schemas in which a name without one is looked for. The first that exists takes new tables.
@@ -35,6 +39,14 @@ pub struct LiteralClock {
 }
 
 impl Environment {
+    pub fn session_user(&self) -> &String {
+        self.session_user.as_ref().unwrap_or(&self.user)
+    }
+
+    pub fn current_user(&self) -> &String {
+        self.role.as_ref().unwrap_or(self.session_user())
+    }
+
     /// The time zone, for a computation whose result may depend on it.
     pub fn use_zone(&self) -> TimeZone {
         self.zone_was_used.store(true, std::sync::atomic::Ordering::Relaxed);
@@ -56,6 +68,8 @@ impl Default for Environment {
             time_zone: TimeZone::default(),
             zone_was_used: Arc::default(),
             user,
+            session_user: None,
+            role: None,
             database,
             backend_pid: 0,
             search_path,

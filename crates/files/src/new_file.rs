@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     fs,
     io::Write,
+    os::unix::fs::PermissionsExt,
     sync::Arc,
 };
 
@@ -61,6 +62,16 @@ impl NewFile {
             Place::S3(store, path) => Sink::S3(Upload::new(store, path, &location)),
         };
         Ok(Self { location, sink, bytes: 0, checksum: Box::default() })
+    }
+
+    /// A local file is then for its owner and its group alone.
+    pub fn hide_from_others(&self) -> Result<()> {
+        if let Sink::Local(_, Some(file)) = &self.sink {
+            let mode = file.metadata()?.permissions().mode();
+            // Some file systems have no modes.
+            file.set_permissions(fs::Permissions::from_mode(mode & !0o007)).ok();
+        }
+        Ok(())
     }
 
     pub async fn write(&mut self, bytes: Vec<u8>) -> Result<()> {

@@ -62,7 +62,7 @@ pub async fn serve(frontend: Arc<FlightFrontend>, socket: TcpStream, from: IpAdd
         place.hold_for(attached.logged_in.notified()).await?;
         loop {
             engine.until_void(&attached.login()?).await;
-            attached.login()?.require(engine.authenticator(), Right::Read).ok()?;
+            attached.login()?.require(engine.authenticator(), Right::None).ok()?;
         }
     };
     tokio::select! {

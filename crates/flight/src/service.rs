@@ -161,7 +161,7 @@ pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Resul
         }
         "DoGet" => {
             let Ticket { ticket } = decode(&request(call, incoming).await?)?;
-            call.client.login.require(call.frontend.engine.authenticator(), session::Right::Read)?;
+            call.client.login.require(call.frontend.engine.authenticator(), session::Right::None)?;
             let answer = Some(Answer::claim(call.client, &ticket)?);
             let mut state = call.client.state.lock();
             let is_first = state.abilities_ticket == Some(ticket) && state.epochs.current() == 0;

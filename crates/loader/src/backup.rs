@@ -13,6 +13,7 @@ use crate::{
     manifest::{FORMAT, Manifest, SavedTable},
     on_nodes,
     output::Output,
+    rights::{SavedGrants, SavedRights},
     row_bar,
     rows::{Objects, Rows},
 };
@@ -47,10 +48,16 @@ impl Backup {
             manifest.write(&root, &mut made).await.map(|()| manifest)
         };
         match saved.await {
-            Ok(manifest) => crate::report(
-                std::io::stdout(),
-                format_args!("Saved {} in {root}\nUsers and their passwords are not in it.", manifest.summary()),
-            ),
+            Ok(manifest) => {
+                let users = match &manifest.rights {
+                    None => "Users and their passwords are not in it.",
+                    Some(rights) if rights.has_passwords() => {
+                        "Its manifest has hashes of the users' passwords, so keep it private."
+                    }
+                    Some(_) => "The users' passwords are not in it. Only an admin's backup has them.",
+                };
+                crate::report(std::io::stdout(), format_args!("Saved {} in {root}\n{users}", manifest.summary()))
+            }
             Err(error) => {
                 new_file::delete_all(&made).await;
                 for output in outputs {
@@ -110,15 +117,25 @@ impl Backup {
 /// Each statement is asked for by itself, since together they may be larger than a node's memory.
 async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Manifest> {
     let (taken_at, (schemas, tables, views)) = (connection.value("SELECT now()").await?, Default::default());
-    let mut manifest = Manifest { format: FORMAT.version, taken_at, schemas, tables, views, checksum: None };
+    let rights = SavedRights::read(connection).await?;
+    let mut manifest = Manifest { format: FORMAT.version, taken_at, schemas, tables, views, rights, checksum: None };
     for (kind, full_name) in &objects.names {
         let FullName { schema, name } = full_name.clone();
-        let described = match kind.as_str() {
-            "schema" => format!("{}, 'schema'", literal(&sql::quote(&schema))),
-            _ => literal(&sql::quote_full_name(full_name)),
+        let (described, of_rights, relation) = match (kind.as_str(), sql::quote_full_name(full_name)) {
+            ("schema", _) => {
+                let name = literal(&sql::quote(&schema));
+                (format!("{name}, 'schema'"), format!("{name}, 'schema rights'"), String::new())
+            }
+            (_, name) => (literal(&name), format!("{}, 'rights'", literal(&name)), name),
         };
-        let sql = format!("SELECT statement FROM shardline.definition_of({described})");
-        let statement = async || connection.value(&sql).await.with_context(|| format!("cannot save {full_name}"));
+        let definition = async |arguments: &str| {
+            let sql = format!("SELECT statement FROM shardline.definition_of({arguments})");
+            connection.value(&sql).await.with_context(|| format!("cannot save {full_name}"))
+        };
+        if let Some(rights) = &mut manifest.rights {
+            rights.objects.push(SavedGrants { relation, statements: definition(&of_rights).await? });
+        }
+        let statement = async || definition(&described).await;
         match kind.as_str() {
             "schema" => manifest.schemas.push(statement().await?),
             "view" => manifest.views.push(statement().await?),

@@ -25,6 +25,11 @@ pub struct Without {
     /// Leave out all views
     #[arg(long)]
     without_views: bool,
+    // No gain to measure. Off because the result is incomplete. Turn it on to copy tables to a cluster with other users
+    // (journal 1620).
+    /// Leave out all roles, owners and grants
+    #[arg(long)]
+    without_rights: bool,
 }
 
 impl Without {
@@ -38,6 +43,10 @@ impl Without {
             let before = manifest.tables.len() + manifest.views.len();
             manifest.tables.retain(|table| table.full_name() != name);
             manifest.views.retain(|view| made_by(view) != Some(&sql::quote_full_name(&name)));
+            manifest
+                .rights
+                .iter_mut()
+                .for_each(|all| all.objects.retain(|it| it.relation != sql::quote_full_name(&name)));
             ensure!(
                 manifest.tables.len() + manifest.views.len() < before,
                 "there is no table or view {name} to leave out"
@@ -46,6 +55,11 @@ impl Without {
         if self.without_views {
             manifest.views.clear();
         }
+        manifest.rights.iter_mut().filter(|_| self.without_views).for_each(|rights| {
+            let tables = BTreeSet::from_iter(manifest.tables.iter().map(|it| sql::quote_full_name(&it.full_name())));
+            rights.objects.retain(|it| it.relation.is_empty() || tables.contains(&it.relation))
+        });
+        manifest.rights.take_if(|_| self.without_rights);
         Ok(())
     }
 }
@@ -81,6 +95,7 @@ pub fn check(manifest: &Manifest) -> Result<Vec<Arc<Table>>> {
     let (mut made, environment) =
         (Made::default(), Environment { now, search_path: vec![PUBLIC.into()], ..Default::default() });
     manifest.statements().try_for_each(|it| made.add(it, &environment).with_context(|| cannot_restore(it)))?;
+    manifest.rights.iter().try_for_each(|rights| rights.check())?;
     Ok(made.tables)
 }
 

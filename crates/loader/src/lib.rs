@@ -13,6 +13,7 @@ mod manifest;
 mod on_nodes;
 mod output;
 mod restore;
+mod rights;
 mod rows;
 mod send;
 mod skew;

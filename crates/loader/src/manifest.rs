@@ -9,7 +9,7 @@ use model::{FullName, format::Format};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{byte_bar, output::SavedFile};
+use crate::{byte_bar, output::SavedFile, rights::SavedRights};
 
 const MANIFEST: &str = "manifest.json";
 
@@ -28,6 +28,8 @@ pub struct Manifest {
     pub schemas: Vec<String>,
     pub tables: Vec<SavedTable>,
     pub views: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rights: Option<SavedRights>,
     /// XXH3 of all else, as JSON without white space.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checksum: Option<String>,
@@ -82,6 +84,9 @@ impl Manifest {
     pub async fn write(&mut self, root: &Location, made: &mut Vec<Location>) -> Result<()> {
         self.seal()?;
         let mut file = NewFile::create(root.join(MANIFEST)?)?;
+        if self.rights.as_ref().is_some_and(SavedRights::has_passwords) {
+            file.hide_from_others()?;
+        }
         file.write(serde_json::to_vec_pretty(self)?).await?;
         file.finish(made).await
     }

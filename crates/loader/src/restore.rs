@@ -75,7 +75,12 @@ impl Restore {
             _ => false,
         };
         write(&connection, &root, &manifest, on_nodes).await.context("nothing was restored")?;
+        let note = match &manifest.rights {
+            Some(rights) => rights.restore(&connection).await.context("nothing was restored")?,
+            None => None,
+        };
         connection.commit().await?;
+        note.iter().for_each(|note| crate::report(std::io::stderr(), format_args!("note: {note}")));
         crate::report(std::io::stdout(), format_args!("Restored {}", manifest.summary()));
         Ok(())
     }

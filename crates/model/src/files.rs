@@ -88,8 +88,10 @@ impl DeclaredLocation {
         }
     }
 
-    pub fn allows(&self, user: Option<u64>, access: Access) -> bool {
-        self.grants.iter().any(|grant| grant.access == access && (grant.user.is_none() || grant.user == user))
+    pub fn allows(&self, actor: &crate::role::Actor, access: Access) -> bool {
+        self.grants
+            .iter()
+            .any(|grant| grant.access == access && grant.user.is_none_or(|id| actor.inherited.contains(&id)))
     }
 }
 

@@ -4,6 +4,7 @@
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
+pub mod acl;
 pub mod alarm;
 mod cluster_version;
 pub mod dictionary;
@@ -24,6 +25,7 @@ mod physical;
 pub mod plan;
 mod properties;
 mod right;
+pub mod role;
 mod row_id;
 pub mod scaled;
 mod shard_map;

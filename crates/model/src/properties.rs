@@ -1,12 +1,15 @@
 //! What the definition of a table or a view says beyond its columns and its distribution.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, Type, ViewClock};
+use crate::{ClusterVersion, FullName, Type, ViewClock, acl::Acl};
 
-/// Columns go by their positions, which never change. A view has only comments and `written_names`.
+/// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Property>", into = "Vec<Property>")]
 pub struct Properties {
@@ -24,6 +27,8 @@ pub struct Properties {
     pub written_names: BTreeMap<usize, FullName>,
     /// The columns that loads and compaction sort rows by. No reader relies on it.
     pub cluster_by: Vec<usize>,
+    /// None stands for the default.
+    pub acl: Option<Arc<Acl>>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -37,6 +42,7 @@ enum Property {
     Hidden(usize),
     WrittenName(usize, FullName),
     ClusterBy(Vec<usize>),
+    Acl(Arc<Acl>),
 }
 
 /// An expression that is stored as text, as a view is, and bound anew by each statement that needs it.
@@ -113,11 +119,16 @@ impl Properties {
             hidden: _,
             written_names: _,
             cluster_by,
+            acl,
         } = self;
-        if !cluster_by.is_empty() {
+        if !cluster_by.is_empty() || acl.is_some() {
             return ClusterVersion::V3;
         }
         if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
+    }
+
+    pub fn acl(&self) -> Arc<Acl> {
+        self.acl.clone().unwrap_or_default()
     }
 
     /// Whether the column gets anything but NULL where a statement leaves it out.
@@ -175,6 +186,7 @@ impl From<Vec<Property>> for Properties {
                 Property::Hidden(column) => drop(all.hidden.insert(column)),
                 Property::WrittenName(source, name) => drop(all.written_names.insert(source, name)),
                 Property::ClusterBy(columns) => all.cluster_by = columns,
+                Property::Acl(acl) => all.acl = Some(acl),
             }
         }
         all
@@ -183,7 +195,7 @@ impl From<Vec<Property>> for Properties {
 
 impl From<Properties> for Vec<Property> {
     fn from(
-        Properties { comments, defaults, sequences, checks, indexes, hidden, written_names, cluster_by }: Properties,
+        Properties { comments, defaults, sequences, checks, indexes, hidden, written_names, cluster_by, acl }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
         stored.extend(defaults.into_iter().map(|(column, value)| Property::Default(column, value)));
@@ -193,6 +205,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(hidden.into_iter().map(Property::Hidden));
         stored.extend(written_names.into_iter().map(|(source, name)| Property::WrittenName(source, name)));
         stored.extend((!cluster_by.is_empty()).then_some(Property::ClusterBy(cluster_by)));
+        stored.extend(acl.map(Property::Acl));
         stored
     }
 }

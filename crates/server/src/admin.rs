@@ -11,7 +11,7 @@ use transport::{Secret, Transport};
 /// speak there could do anything already, so this gives away nothing, and needs neither a login nor a restart.
 pub async fn appoint_admin(address: SocketAddr, secret: Option<Arc<Secret>>, name: &str, password: &str) -> Result<()> {
     let verifier = session::new_verifier(password)?;
-    let user = User { id: rand::random(), name: name.into(), right: Right::Admin, verifier };
+    let user = User::new(rand::random(), name.into(), Right::Admin, verifier);
     catalog::appoint(&Transport::bind((Ipv4Addr::LOCALHOST, 0).into(), secret)?, address, user).await
 }
 

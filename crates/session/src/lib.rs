@@ -36,7 +36,7 @@ pub use turns::{
 };
 
 /// A cluster is one database. This is its name at the frontends whose clients give none.
-pub const DATABASE: &str = "shardline";
+pub const DATABASE: &str = sql::rights::DATABASE;
 
 /// The user of a client that names none, in a cluster that has no passwords.
 pub const ANYBODY: &str = "shardline";

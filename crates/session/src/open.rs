@@ -30,7 +30,8 @@ pub fn check_database(name: &str, user: &str) -> Result<()> {
 impl Engine {
     /// For a frontend that is given the password itself.
     pub async fn log_in(self: &Arc<Self>, user: &str, password: &str, database: &str, from: IpAddr) -> Result<Session> {
-        Ok(self.session_of(self.authenticator().log_in(user, password, from).await?, database))
+        let login = self.authenticator().log_in(user, password, from).await?;
+        login.check_may_connect(self.authenticator()).map(|()| self.session_of(login, database))
     }
 
     /// Takes the client's word for who it is. The session can do nothing on a cluster that needs passwords.
@@ -39,12 +40,18 @@ impl Engine {
     }
 
     pub fn session_of(self: &Arc<Self>, login: Login, database: &str) -> Session {
-        Session::new(self.clone(), login, database)
+        let role = login.role(self.authenticator()).ok().flatten();
+        let mut session = Session::new(self.clone(), login, database);
+        for (name, value) in role.iter().flat_map(|role| role.settings()) {
+            // It was valid when it was stored, and must not keep the user from logging in to change it.
+            session.set(name, value).unwrap_or_else(|error| tracing::warn!(%error, "a role's setting was passed over"));
+        }
+        session
     }
 
     /// Completes when a frontend should close the login's connection, which would keep its place, snapshot and cursors.
     pub async fn until_void(&self, login: &Login) {
-        while login.require(self.authenticator(), Right::Read).is_ok() {
+        while login.require(self.authenticator(), Right::None).is_ok() {
             sleep(LOOK_FOR_USER_EVERY).await;
         }
         sleep(VOID_SESSION_LASTS).await;
@@ -54,7 +61,7 @@ impl Engine {
     pub(crate) fn while_allowed(self: &Arc<Self>, login: &Login, outcome: Outcome) -> Outcome {
         let Outcome::Rows { columns, batches } = outcome else { return outcome };
         let (engine, login) = (self.clone(), login.clone());
-        let batches = batches.map(move |batch| login.require(engine.authenticator(), Right::Read).and(batch));
+        let batches = batches.map(move |batch| login.require(engine.authenticator(), Right::None).and(batch));
         Outcome::Rows { columns, batches: batches.boxed() }
     }
 }

@@ -148,6 +148,7 @@ impl Session {
     pub fn environment(&self) -> Environment {
         let now = self.transaction.work.now();
         let resolve = |name: &String| temporary::resolve(name, self.transaction.work.temporary.name()).to_owned();
+        let role = self.settings.role.as_ref().or(self.settings.session_user.as_ref());
         Environment {
             now,
             statement_start: self.requested_micros.max(now),
@@ -156,9 +157,16 @@ impl Session {
             time_zone: self.settings.time_zone,
             zone_was_used: Arc::default(),
             user: self.login.name().into(),
+            session_user: self.settings.session_user.clone(),
+            role: self.settings.role.clone(),
             database: self.database.clone(),
             backend_pid: self.backend_pid,
-            search_path: self.settings.search_path(self.login.name()).iter().map(resolve).collect(),
+            search_path: self
+                .settings
+                .search_path(role.map_or(self.login.name(), String::as_str))
+                .iter()
+                .map(resolve)
+                .collect(),
         }
     }
 
@@ -191,7 +199,7 @@ impl Session {
     /// The tables and views that the next statement would see.
     pub async fn snapshot(&mut self) -> Result<Arc<Snapshot>> {
         let view = self.transaction.work.peek(&self.engine.coordinator).await?;
-        self.require(Right::Read).map(|()| view.snapshot)
+        self.require(Right::None).map(|()| view.snapshot)
     }
 
     pub async fn describe(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {

@@ -7,6 +7,10 @@ use planner::JoinStrategy;
 /// Every session keeps its settings. Every name in every statement is also looked for in each schema of the search path.
 const MAX_VALUE_BYTES: usize = 2048;
 
+pub const SESSION_AUTHORIZATION: &str = "session_authorization";
+const ROLE: &str = "role";
+const NO_ROLE: &str = "none";
+
 /// What SET changes and SHOW returns.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -22,6 +26,9 @@ pub struct Settings {
     /// Neither later statements nor the adviser may learn from this session.
     pub forbids_reuse: bool,
     pub always_writes_files: bool,
+    /// Each statement checks anew that the user may take these on.
+    pub session_user: Option<String>,
+    pub role: Option<String>,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
@@ -190,6 +197,24 @@ const SETTINGS: &[Setting] = &[
         expected: "a level",
         apply: |_, value| Some(value.into()),
     },
+    Setting {
+        name: SESSION_AUTHORIZATION,
+        default: NO_ROLE,
+        expected: "a role",
+        apply: |settings, value| {
+            settings.session_user = (value != NO_ROLE).then(|| value.into());
+            settings.set(ROLE, NO_ROLE).ok().map(|()| value.into())
+        },
+    },
+    Setting {
+        name: ROLE,
+        default: NO_ROLE,
+        expected: "a role",
+        apply: |settings, value| {
+            settings.role = (value != NO_ROLE).then(|| value.into());
+            Some(value.into())
+        },
+    },
     fixed("IntervalStyle", "postgres"),
     fixed("bytea_output", "hex"),
     fixed("default_table_access_method", "shardline"),
@@ -280,12 +305,17 @@ impl Settings {
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        SETTINGS.iter().map(|setting| self.entry(setting))
+        SETTINGS.iter().filter(|setting| !is_identity(setting.name)).map(|setting| self.entry(setting))
     }
 
     fn entry(&self, setting: &Setting) -> (&'static str, &str) {
         (setting.name, self.texts.get(setting.name).map_or(setting.default, String::as_str))
     }
+}
+
+/// As in PostgreSQL, SHOW ALL and RESET ALL leave these out.
+pub fn is_identity(name: &str) -> bool {
+    [ROLE, SESSION_AUTHORIZATION].contains(&name)
 }
 
 fn find(name: &str) -> Result<&'static Setting> {

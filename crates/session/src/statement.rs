@@ -1,17 +1,15 @@
 //! A statement's way through the parts of a node: its rights, its names, its place in the history, and its work.
 
+mod rights;
+
 use std::sync::Arc;
 
-use access::{Login, locations, users};
+use access::{Login, locations};
 use catalog::Change;
-use coordinator::{CopyIn, Outcome, Run, View, Wait};
-use model::{
-    Error, Result, Right, Type,
-    files::{Access, DeclaredLocation},
-    temporary::is_temporary,
-};
-use sql::{Parameters, Parsed, Statement, UserCommand};
-use system::{Caller, Viewer};
+use coordinator::{CopyIn, Outcome, Run, Wait};
+use model::{Error, Result, Right, Type, files::Access, temporary::is_temporary};
+use sql::{Parameters, Parsed, Statement};
+use system::Caller;
 use tracing::Instrument;
 
 use crate::{Engine, transaction::UserTransaction};
@@ -38,14 +36,14 @@ impl Request {
         parsed: &Parsed,
         declared: &[Option<Type>],
     ) -> Result<Description> {
-        let Self { engine, login, caller, .. } = self;
+        let Self { engine, caller, .. } = self;
         let view = transaction.work.peek(&engine.coordinator).await?;
-        login.require(engine.authenticator(), Right::Read)?;
+        let identity = self.identity(&view)?;
         let parameters = Parameters::Declared(declared);
         let (bound, _) = system::bind(
             &engine.system,
             caller,
-            (self.viewer(), &|paths| self.locate(&view, paths, Access::Read)),
+            (&identity, &|paths| self.locate(&view, paths, Access::Read)),
             &view,
             parsed,
             parameters,
@@ -67,17 +65,19 @@ impl Request {
         let bound = async {
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
-            transaction.require(engine, login, parsed.right())?;
+            let identity = self.identity(&view)?;
+            identity.actor.require(parsed.right())?;
             let (bound, reading) = system::bind(
                 &engine.system,
                 caller,
-                (self.viewer(), &|paths| self.locate(&view, paths, Access::Read)),
+                (&identity, &|paths| self.locate(&view, paths, Access::Read)),
                 &view,
                 parsed,
                 parameters,
                 &mut ticket,
             )
             .await?;
+            self.authorize(transaction, &identity, parsed, &bound)?;
             Ok((bound.statement, reading, view, ticket))
         };
         let (statement, reading, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
@@ -107,17 +107,6 @@ impl Request {
         outcome
     }
 
-    /// To be asked only once the statement has its snapshot. Before that, the node may not have heard of a demotion.
-    fn viewer(&self) -> Viewer {
-        let is_admin = self.login.require(self.engine.authenticator(), Right::Admin).is_ok();
-        Viewer { user_id: self.caller.user_id, is_admin }
-    }
-
-    fn locate(&self, view: &View, paths: &[String], access: Access) -> Result<Arc<DeclaredLocation>> {
-        let snapshots = [&*view.snapshot, &self.engine.catalog().latest()];
-        locations::allowed(&self.login, self.engine.authenticator(), snapshots, paths, access)
-    }
-
     async fn perform(&self, run: &mut Run, transaction: &mut UserTransaction, statement: Statement) -> Result<Outcome> {
         let engine = &self.engine;
         // A restore takes what older builds have accepted.
@@ -125,7 +114,14 @@ impl Request {
             sql::check_restorable(&statement, engine.limiter().most_statement_bytes())?;
         }
         match statement {
-            Statement::User(command) => self.change_users(&run.view, transaction, command).await,
+            Statement::User(command) => self.change_users(&run.view, transaction, command),
+            Statement::Acl { tag, command, objects, dropped } => {
+                if let Some(dropped) = dropped {
+                    Box::pin(coordinator::execute(run, &mut transaction.work, *dropped)).await?;
+                    run.view = transaction.work.peek(&engine.coordinator).await?;
+                }
+                self.change_grants(&run.view, transaction, &command, &objects).map(|()| Outcome::done(tag))
+            }
             Statement::Location(command) => {
                 let (tag, change) = locations::change(command, &run.view.snapshot)?;
                 change.into_iter().for_each(|change| transaction.work.change(Change::Location(Box::new(change))));
@@ -142,24 +138,10 @@ impl Request {
             // Anybody may cancel their own statements, and an administrator anybody's.
             Statement::CancelQuery(id) => engine
                 .system
-                .cancel(&run.view.snapshot, id, self.viewer())
+                .cancel(&run.view.snapshot, id, self.caller.viewer(&self.identity(&run.view)?))
                 .await
                 .map(|()| Outcome::done("CANCEL QUERY")),
             statement => coordinator::execute(run, &mut transaction.work, statement).await,
         }
-    }
-
-    async fn change_users(
-        &self,
-        view: &View,
-        transaction: &mut UserTransaction,
-        command: UserCommand,
-    ) -> Result<Outcome> {
-        transaction.require(&self.engine, &self.login, users::right_needed(&command, &self.login))?;
-        let (tag, changes) = users::changes(command, &self.login, &view.snapshot)?;
-        changes.into_iter().for_each(|change| transaction.work.change(Change::User(change)));
-        // Fails here as the commit would.
-        transaction.work.peek(&self.engine.coordinator).await?;
-        Ok(Outcome::done(tag))
     }
 }

@@ -9,6 +9,8 @@ mod limits;
 mod lower;
 mod parse;
 mod pg_catalog;
+pub mod rights;
+mod rights_script;
 mod schema;
 mod script;
 mod statement;
@@ -22,6 +24,7 @@ pub use parse::{
     MAX_NAME_BYTES, Parsed, controls_transaction, declared_type, defaulted_columns, has_begin, identifier,
     memory_needed, names_in_list, parse, quote_name, sql_type, statements_in,
 };
+pub use rights_script::{role_additions, role_definition};
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};
 pub use script::{
     check_restorable, create_table, create_view, declaration, distribution_text, index_definition, quote,
@@ -29,5 +32,5 @@ pub use script::{
 };
 pub use statement::{
     Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, LocationCommand, Motion,
-    Numbering, OldRows, OnCommit, Parameters, Part, Password, SessionCommand, Statement, TransactionModes, UserCommand,
+    Numbering, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, TransactionModes,
 };

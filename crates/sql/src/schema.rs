@@ -3,10 +3,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use expression::Environment;
 use model::{
     CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View,
+    acl::Acl,
     files::{FileRequest, FoundFiles},
 };
 
-use crate::{Parameters, Statement, bind, parse};
+use crate::{Parameters, Statement, bind, parse, rights::Identity};
 
 /// What the names in a statement may refer to.
 pub trait Schema {
@@ -37,6 +38,26 @@ pub trait Schema {
 
     fn schema_comment(&self, _name: &str) -> Option<String> {
         None
+    }
+
+    /// Who runs the statement. Where nobody does, every name may be used.
+    fn identity(&self) -> Option<&Identity> {
+        None
+    }
+
+    /// Those of the snapshot. The identity's may be newer.
+    fn roles(&self) -> Option<&Arc<model::role::Roles>> {
+        None
+    }
+
+    /// That of a schema, or else of the database.
+    fn acl(&self, schema: Option<&str>) -> Arc<Acl> {
+        Arc::new(Acl::unrecorded(schema))
+    }
+
+    /// False until all nodes' builds can store them.
+    fn records_owners(&self) -> bool {
+        false
     }
 
     /// That of the statement's snapshot, which only a node has.
@@ -86,7 +107,6 @@ pub trait Schema {
 #[derive(Default)]
 pub struct Surroundings {
     pub schemas: Vec<String>,
-    pub users: Vec<(String, model::Right)>,
     pub settings: Vec<(String, String)>,
     /// Each with whether it outlives its transaction.
     pub cursors: Vec<(String, bool)>,

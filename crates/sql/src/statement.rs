@@ -1,10 +1,13 @@
-use std::{fmt, sync::Arc};
+use std::sync::Arc;
 
 use model::{
-    FullName, NodeId, QueryId, Right, Table, TableColumn, Type, Value, View,
+    FullName, NodeId, QueryId, Table, TableColumn, Type, Value, View,
+    acl::Acl,
     files::{Access, DeclaredLocation, FileOptions, StoreSettings},
     logical::Query,
 };
+
+use crate::rights::{AclCommand, Need, Secured, UserCommand};
 
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
@@ -61,6 +64,7 @@ pub enum Statement {
     CreateSchema {
         name: String,
         if_not_exists: bool,
+        acl: Option<Arc<Acl>>,
     },
     /// All that goes: what was named and exists, and what depends on that.
     Drop {
@@ -108,6 +112,13 @@ pub enum Statement {
     },
     Session(SessionCommand),
     User(UserCommand),
+    /// A change of owners or grants. DROP OWNED first does `dropped`, which may take some of the objects.
+    Acl {
+        tag: &'static str,
+        command: Box<AclCommand>,
+        objects: Vec<Secured>,
+        dropped: Option<Box<Statement>>,
+    },
     Location(LocationCommand),
     /// COPY from files. It is the `Insert` of their rows, under another name.
     Load(Box<Statement>),
@@ -134,23 +145,6 @@ pub enum LocationCommand {
 pub enum OnCommit {
     DeleteRows,
     Drop,
-}
-
-/// In `Alter`, no name means the session's own user.
-#[derive(Clone, Debug)]
-pub enum UserCommand {
-    Create { name: String, password: Password, right: Right },
-    Alter { name: Option<String>, password: Option<Password>, right: Option<Right> },
-    Drop { names: Vec<String>, if_exists: bool },
-}
-
-#[derive(Clone)]
-pub struct Password(pub String);
-
-impl fmt::Debug for Password {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("***")
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -343,6 +337,8 @@ pub struct Bound {
     pub statement: Statement,
     /// The types of `$1`, `$2` and so on.
     pub parameter_types: Vec<Type>,
+    /// They must be checked each time that it runs.
+    pub needs: Vec<Need>,
 }
 
 #[derive(Clone, Copy, Debug)]

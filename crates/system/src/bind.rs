@@ -10,10 +10,10 @@ use model::{
 };
 use parking_lot::Mutex;
 use scheduler::Reading;
-use sql::{Bound, Parameters, Parsed, Schema, Surroundings, SystemTable};
+use sql::{Bound, Parameters, Parsed, Schema, Surroundings, SystemTable, rights::Identity};
 
 use crate::{
-    Caller, System, Viewer, advice,
+    Caller, System, advice,
     history::{Selection, coordinator_of},
     peers::{Question, share_bytes},
     skew,
@@ -28,14 +28,15 @@ pub type Locate<'a> = &'a (dyn Fn(&[String]) -> Result<Arc<DeclaredLocation>> + 
 pub async fn bind(
     system: &System,
     caller: &Caller,
-    (viewer, locate): (Viewer, Locate<'_>),
+    (identity, locate): (&Identity, Locate<'_>),
     view: &View,
     parsed: &Parsed,
     parameters: Parameters<'_>,
     ticket: &mut Option<Ticket>,
 ) -> Result<(Bound, Option<Reading>)> {
     let (scope, peers) = (&caller.scope, &system.peers);
-    let mut names = Visible { found: Some(Vec::new()), viewer: Some(viewer), ..Visible::new(view, caller) };
+    let viewer = caller.viewer(identity);
+    let mut names = Visible { found: Some(Vec::new()), ..Visible::new(view, caller, identity) };
     // The binder cannot wait. So it fails at the first files that have not been listed yet, and starts again once they are.
     let mut bound = loop {
         let bound = scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters));
@@ -100,19 +101,19 @@ struct Visible<'a> {
     caller: &'a Caller,
     /// The views in `shardline` that the binder has asked for.
     named: Mutex<BTreeSet<String>>,
-    viewer: Option<Viewer>,
+    identity: &'a Identity,
     /// The files that have been listed for the statement, unless it is not to be run, and those that it still needs.
     found: Option<Vec<(FileRequest, Arc<FoundFiles>)>>,
     unlisted: Mutex<Option<FileRequest>>,
 }
 
 impl<'a> Visible<'a> {
-    fn new(view: &'a View, caller: &'a Caller) -> Self {
+    fn new(view: &'a View, caller: &'a Caller, identity: &'a Identity) -> Self {
         Self {
-            facts: Facts { view, heard: Heard::default() },
+            facts: Facts { view, actor: &identity.actor, heard: Heard::default() },
             caller,
             named: Mutex::default(),
-            viewer: None,
+            identity,
             found: None,
             unlisted: Mutex::default(),
         }
@@ -120,6 +121,22 @@ impl<'a> Visible<'a> {
 }
 
 impl Schema for Visible<'_> {
+    fn identity(&self) -> Option<&Identity> {
+        Some(self.identity)
+    }
+
+    fn acl(&self, schema: Option<&str>) -> Arc<model::acl::Acl> {
+        self.facts.view.snapshot.acl(schema)
+    }
+
+    fn roles(&self) -> Option<&Arc<model::role::Roles>> {
+        Some(self.facts.view.snapshot.roles())
+    }
+
+    fn records_owners(&self) -> bool {
+        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V3
+    }
+
     fn version(&self) -> Option<model::Version> {
         Some(self.facts.view.snapshot.version())
     }
@@ -176,7 +193,6 @@ impl Schema for Visible<'_> {
         let snapshot = &self.facts.view.snapshot;
         Surroundings {
             schemas: snapshot.schemas().collect(),
-            users: snapshot.users().map(|user| (user.name.clone(), user.right)).collect(),
             settings: (self.caller.settings)(),
             cursors: self.caller.cursors.clone(),
         }
@@ -200,7 +216,7 @@ impl Schema for Visible<'_> {
             return None;
         }
         if name.name == "locations" {
-            return Some(crate::views::locations(&self.facts.view.snapshot, self.viewer));
+            return Some(crate::views::locations(&self.facts.view.snapshot, &self.identity.actor));
         }
         let table = self.facts.view_named(&name.name);
         self.named.lock().extend(table.is_some().then(|| name.name.clone()));

@@ -15,6 +15,12 @@ pub struct Caller {
     pub cursors: Vec<(String, bool)>,
 }
 
+impl Caller {
+    pub fn viewer(&self, identity: &sql::rights::Identity) -> Viewer {
+        Viewer { user_id: self.user_id, is_admin: identity.actor.is_admin() }
+    }
+}
+
 /// Who asks about statements. It goes with each question to other nodes, which send nothing that it may not see.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Viewer {

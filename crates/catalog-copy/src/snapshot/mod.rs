@@ -105,9 +105,9 @@ impl Snapshot {
         };
         let user =
             |(_, entry): (_, &Entry)| if let Record::User(user) = &entry.record { Some(user.clone()) } else { None };
-        let users = Users(records.at(version, ended, Key::USERS).filter_map(user).collect());
+        let users = Users::new(records.at(version, ended, Key::USERS).filter_map(user).collect());
         // Users seldom change, and a node keeps many snapshots.
-        let same = others.iter().map(|other| &other.users).find(|other| ***other == users);
+        let same = others.iter().map(|other| &other.users).find(|other| other.all() == users.all());
         Self { version, cluster, users: same.cloned().unwrap_or_else(|| Arc::new(users)), ..Self::default() }
     }
 
@@ -256,7 +256,16 @@ impl Snapshot {
     }
 
     pub fn users(&self) -> impl Iterator<Item = &Arc<User>> {
-        self.users.0.iter()
+        self.users.all().iter()
+    }
+
+    pub fn roles(&self) -> &Arc<model::role::Roles> {
+        self.users.roles()
+    }
+
+    /// That of a schema, or else of the database.
+    pub fn acl(&self, schema: Option<&str>) -> Arc<model::acl::Acl> {
+        self.read(|objects| objects.acl(schema))
     }
 
     /// Exact, like `bytes`: both are sums over the table's segments and its inlined commits.

@@ -44,6 +44,7 @@ impl Snapshot {
             Change::DropSchema(name) if !self.has_schema(name) => return Err(no_such_schema(name)),
             Change::DropSchema(name) => {
                 self.overlay.comment_on_schema(name.clone(), None);
+                self.overlay.remove(ObjectKey::Acl(Some(name.clone())));
                 self.overlay.remove(ObjectKey::Schema(name.clone()));
             }
             Change::CommentOnSchema { name, text } => self.overlay.comment_on_schema(name.clone(), text.clone()),
@@ -117,6 +118,9 @@ impl Snapshot {
                 let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
                 let others = self.locations().iter().filter(|other| other.name != change.name());
                 self.changed_locations = Some(others.cloned().chain(changed).collect());
+            }
+            Change::SetAcl { schema, new, .. } => {
+                self.overlay.put(ObjectKey::Acl(schema.clone()), Object::Acl(new.clone()))
             }
             Change::User(change) => {
                 let user = change.outcome(&self.users)?;

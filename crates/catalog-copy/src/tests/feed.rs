@@ -206,12 +206,7 @@ fn ended_records_come_in_pieces_and_every_version_sees_its_own_until_the_gc_wate
     let user = |id: u64, right| {
         let (iterations, salt) = (1.try_into().unwrap(), Vec::new());
         let verifier = catalog_state::Verifier { iterations, salt, stored_key: [0; 32], server_key: [0; 32] };
-        Change::User(catalog_state::UserChange::Create(catalog_state::User {
-            id,
-            name: format!("u{id}"),
-            right,
-            verifier,
-        }))
+        Change::User(catalog_state::UserChange::Create(catalog_state::User::new(id, format!("u{id}"), right, verifier)))
     };
     bench.write(|_| vec![user(0, model::Right::Admin), user(1, model::Right::Read)]).unwrap();
     let (mut steady, mut late, mut seen) = (mirror(node), mirror(node), Vec::new());

@@ -26,7 +26,7 @@ fn change_something(bench: &mut Bench, random: &mut StdRng) {
     let shard = now.shard_map().shards[random.random_range(0..2)].clone();
     let (name, right) = (format!("u{}", random.random_range(0..3)), [Right::Read, Right::Write][id as usize % 2]);
     let known = now.users().find(|user| user.name == name).map(|user| user.id);
-    let create = UserChange::Create(User { id, name: name.clone(), right, verifier: verifier(id) });
+    let create = UserChange::Create(User::new(id, name.clone(), right, verifier(id)));
     let users = match (random.random_range(0..9), known, now.incoming(shard.id).first().copied()) {
         (0..4, None, _) => vec![create],
         (0, Some(id), _) => vec![UserChange::Drop { name, id }],
@@ -70,7 +70,7 @@ fn check(mirror: &mut Mirror, node: NodeId, history: &BTreeMap<Version, Snapshot
 fn every_version_is_seen_as_it_was_however_the_feed_is_cut() {
     for seed in 0..10 {
         let (mut bench, mut random) = (Bench::new(4), StdRng::seed_from_u64(seed));
-        let admin = User { id: 0, name: "root".into(), right: Right::Admin, verifier: verifier(0) };
+        let admin = User::new(0, "root".into(), Right::Admin, verifier(0));
         bench.write(|_| vec![Change::User(UserChange::Create(admin))]).unwrap();
         if seed % 2 == 0 {
             bench.load(ORDERS);

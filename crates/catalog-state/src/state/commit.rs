@@ -193,6 +193,9 @@ impl<'base> Commit<'base> {
             Change::Require { premise, since } => premises::check(rows, &premise, since)?,
             Change::Location(change) => self.draft.change_location(self.base, &change)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
+            Change::SetAcl { schema, old, new } => {
+                super::rights::set_acl(rows, &mut self.draft.objects, schema, &old, new)?
+            }
             Change::DeleteRows { vectors, checked } => self.delete_rows(rows, vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
                 self.has_removed = true;

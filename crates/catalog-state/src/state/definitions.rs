@@ -37,6 +37,7 @@ pub(super) fn drop_schema(rows: &Rows, draft: &mut Overlay, name: String) -> Res
     if objects.get(&ObjectKey::SchemaComment(name.clone()))?.is_some() {
         draft.comment_on_schema(name.clone(), None);
     }
+    super::rights::forget_acl(rows, draft, &name)?;
     draft.remove(ObjectKey::Schema(name));
     Ok(())
 }

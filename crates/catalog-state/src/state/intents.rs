@@ -11,7 +11,7 @@ use super::{
     draft::Draft,
     manifests::{self},
     objects::{NEWEST, ObjectKey, Overlay},
-    parts,
+    parts, rights,
     rows::{ReadRows, Rows, Space},
 };
 use crate::{IntentId, change::conflict};
@@ -54,6 +54,7 @@ impl State {
                 return Err(conflict("the transaction was given up because its coordinator fell silent").into());
             }
             definitions::check_views(rows, &check.draft.objects, &check.dropped_views)?;
+            rights::check_roles(rows, &self.records, &check.draft, check.stage.is_some())?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)
         });
         let outcome = match Fault::sort(checked)? {
@@ -103,7 +104,10 @@ impl State {
             let mut commit = Commit::new(&self.records, self.limits, stage);
             for mark in marks {
                 match mark {
-                    ObjectKey::Staged(schema, None) => commit.draft.objects.remove(ObjectKey::Schema(schema.clone())),
+                    ObjectKey::Staged(schema, None) => {
+                        rights::forget_acl(rows, &mut commit.draft.objects, schema)?;
+                        commit.draft.objects.remove(ObjectKey::Schema(schema.clone()))
+                    }
                     ObjectKey::Staged(schema, Some(name)) => {
                         let name = FullName::new(schema, name);
                         match unchanged.over(rows, NEWEST).table_id(&ObjectKey::TableName(name.clone()))? {

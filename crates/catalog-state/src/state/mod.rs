@@ -24,6 +24,7 @@ mod quota;
 pub mod removals;
 mod replicas;
 pub mod replication;
+mod rights;
 pub mod rows;
 pub mod stages;
 mod temporary;

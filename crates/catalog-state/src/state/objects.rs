@@ -38,6 +38,8 @@ pub enum ObjectKey {
     Counter(CounterId),
     Unflushed(TableId),
     Bookmark(String),
+    /// That of a schema, or else of the database. Tables and views hold their own.
+    Acl(Option<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +57,7 @@ pub enum Object {
     Count(u64),
     Unflushed(Unflushed),
     Version(Version),
+    Acl(Arc<model::acl::Acl>),
 }
 
 /// From this version on, the key has this object, or none.
@@ -77,6 +80,7 @@ pub enum Kind {
     Counter = 10,
     Unflushed = 16,
     Bookmark = 17,
+    Acl = 24,
 }
 
 impl ObjectKey {
@@ -101,6 +105,8 @@ impl ObjectKey {
             Self::Staged(schema, Some(name)) => with_names(Kind::Staged, &[schema, &format!(".{name}")]),
             Self::Stage(stage) => [&[Kind::Stage as u8][..], &stage.0.to_be_bytes()].concat(),
             Self::SchemaComment(name) => with_names(Kind::SchemaComment, &[name]),
+            Self::Acl(None) => vec![Kind::Acl as u8, 0],
+            Self::Acl(Some(schema)) => with_names(Kind::Acl, &[&format!(".{schema}")]),
             Self::Bookmark(name) => with_names(Kind::Bookmark, &[name]),
             Self::Counter(id) => [&[Kind::Counter as u8][..], &id.0.to_be_bytes()].concat(),
         }

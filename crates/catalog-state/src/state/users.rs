@@ -1,6 +1,6 @@
 use std::{io, sync::Arc};
 
-use model::Result;
+use model::{Result, role::Attribute};
 
 use super::{State, draft::Draft, rows::Rows};
 use crate::{
@@ -10,10 +10,14 @@ use crate::{
 };
 
 impl State {
-    /// A user who has that name already keeps their id, and so their open sessions.
+    /// A user who has that name already keeps their id, and so their open sessions, objects and privileges.
     pub(super) fn appoint(&mut self, rows: &mut Rows, mut user: User) -> io::Result<()> {
         let mut draft = Draft::default();
-        user.id = draft.user(&self.records, user.name.clone()).map_or(user.id, |old| old.id);
+        if let Some(old) = draft.user(&self.records, user.name.clone()) {
+            let role = Arc::make_mut(&mut user.role);
+            role.id = old.id;
+            role.attributes = &old.attributes - &[Attribute::NoLogin, Attribute::NoPassword].into();
+        }
         draft.put_if_new(&self.records, Key::User(user.name.clone()), Record::User(Arc::new(user)));
         self.publish(rows, draft)
     }
@@ -21,10 +25,10 @@ impl State {
 
 impl Draft {
     pub fn change_user(&mut self, base: &Records, change: &UserChange) -> Result<()> {
-        let mut users = Users(self.users(base).cloned().collect());
-        users.0.sort_by(|one, other| one.name.cmp(&other.name));
+        let mut users = Vec::from_iter(self.users(base).cloned());
+        users.sort_by(|one, other| one.name.cmp(&other.name));
         let key = Key::User(change.name().into());
-        match change.outcome(&users)? {
+        match change.outcome(&Users::new(users))? {
             Some(user) => self.put(key, Record::User(user)),
             None => self.remove(base, key),
         }

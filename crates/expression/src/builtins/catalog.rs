@@ -2,7 +2,7 @@
 
 use arrow::array::ArrayRef;
 use hashbrown::HashMap;
-use model::{Error, Result, SqlState, Type};
+use model::{Error, Result, SqlState, Type, acl::Privileges};
 
 use super::{Builtin, fallible, kinds::*, quote_ident, seeing_nulls, total};
 use crate::{
@@ -27,7 +27,27 @@ pub const ALL: &[Builtin] = &[
     total!("plain_type", (name: Text) -> Text, plain_type(name)),
     seeing_nulls!("format_type", (oid: Big, modifier: Int, name: Text) -> Text,
         oid.map(|oid| format_type(oid as u32, modifier, name)).transpose()?).failing(|_| true),
+    fallible!("holds", (holder: Text, object: Text, wanted: Text) -> Bool, holds(holder, object, wanted)?),
 ];
+
+/// Whether a role has any of the `wanted` privileges on an object. Each of the two is a list of `grantee:bits`, and the role
+/// has the bits that both give to one grantee. The object's first item has all that can be asked about.
+fn holds(holder: &str, object: &str, wanted: &str) -> Result<bool> {
+    fn items(list: &str) -> impl Iterator<Item = (&str, Privileges)> {
+        list.split(' ')
+            .filter_map(|item| item.split_once(':'))
+            .map(|(id, bits)| (id, Privileges(bits.parse().unwrap_or(0))))
+    }
+    let valid = items(object).next().unwrap_or_default().1;
+    let asked = wanted.to_ascii_lowercase().split(',').map(str::trim).try_fold(Privileges::NONE, |all, text| {
+        let name = text.strip_suffix(" with grant option").or(text.strip_suffix(" with admin option"));
+        let one = name.map_or(Privileges::named(text), |name| Privileges::named(name).map(Privileges::options));
+        let unknown =
+            || Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized privilege type: \"{text}\""));
+        one.filter(|&one| valid.contains(one)).map(|one| all | one).ok_or_else(unknown)
+    })?;
+    Ok(items(object).any(|(id, given)| items(holder).any(|it| it.0 == id && !(it.1 & given & asked).is_empty())))
+}
 
 /// Its arguments are the map's name, which only EXPLAIN shows, the keys, and a constant array of keys and values in turn.
 fn look_up(call: &Call) -> Result<ArrayRef> {

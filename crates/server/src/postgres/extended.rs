@@ -264,7 +264,7 @@ impl Connection {
         let name = execute.name.unwrap_or_default();
         if self.prepared.portals.get(&name).is_some_and(|portal| matches!(portal.progress, Progress::Rows(_))) {
             self.session.check_not_failed()?;
-            self.session.require(session::Right::Read)?;
+            self.session.require(session::Right::None)?;
         }
         let mut portal = self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         let deadline = self.session.times_out_at();

@@ -100,6 +100,7 @@ async fn open_session(
         None => frontend.engine.session(user, database),
     };
     session::check_database(database, user)?;
+    session.login().check_may_connect(frontend.engine.authenticator())?;
 
     let mut settings = settings_in_options(parameter("options").unwrap_or(""))?;
     let is_setting = |name: &String| !["user", "database", "options"].contains(&name.as_str()) && !is_extension(name);

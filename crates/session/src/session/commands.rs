@@ -7,7 +7,7 @@ use sql::{Isolation, SessionCommand, TransactionModes};
 use super::{Block, Session, SettingsAtEnd, TransactionStatus, needs_block};
 use crate::{
     savepoints::{Savepoint, Savepoints},
-    settings::Settings,
+    settings::{SESSION_AUTHORIZATION, Settings, is_identity},
 };
 
 /// Those in force, those that RESET goes back to, and those for either end of a transaction.
@@ -17,6 +17,11 @@ impl Session {
     pub(super) async fn command(&mut self, command: &SessionCommand) -> Result<Outcome> {
         if !matches!(command, SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) {
             self.check_not_failed()?;
+        }
+        if let SessionCommand::Set { name, value, .. } | SessionCommand::SetConfig { name, value, .. } = command
+            && is_identity(name)
+        {
+            self.check_may_become(name, value).await?;
         }
         let tag = match command {
             SessionCommand::Show { name: Some(name) } => {
@@ -142,6 +147,19 @@ impl Session {
         Ok(Outcome::done(tag))
     }
 
+    async fn check_may_become(&mut self, setting: &str, value: &str) -> Result<()> {
+        let (mut changed, Scope { canceller, deadline, .. }) = (self.settings.clone(), self.scope());
+        changed.set(setting, value)?;
+        let snapshot = canceller.guard(deadline, crate::turns::in_turn(self.snapshot())).await?;
+        let names = [changed.session_user.as_deref(), changed.role.as_deref()];
+        self.login.identity(self.engine.authenticator(), snapshot.roles(), names).map(drop).map_err(|error| match error
+            .state
+        {
+            SqlState::UNDEFINED_OBJECT => Error::new(SqlState::INVALID_PARAMETER_VALUE, &error.message),
+            _ => error,
+        })
+    }
+
     async fn discard_temporary_tables(&mut self) -> Result<()> {
         let scope = self.scope();
         Box::pin(self.transaction.work.discard_temporary_tables(&scope)).await?;
@@ -159,6 +177,9 @@ impl Session {
     /// libpq and pgJDBC ask for `transaction_read_only` when they choose among several hosts.
     pub(super) fn shown(&self, name: &str) -> Result<(&'static str, &str)> {
         const READ_ONLY: &str = "transaction_read_only";
+        if name == SESSION_AUTHORIZATION {
+            return Ok((SESSION_AUTHORIZATION, self.settings.session_user.as_deref().unwrap_or(self.login.name())));
+        }
         let read_only = self.transaction.work.read_only.unwrap_or(self.settings.read_only);
         if name == READ_ONLY { Ok((READ_ONLY, if read_only { "on" } else { "off" })) } else { self.settings.show(name) }
     }

@@ -18,6 +18,7 @@ impl Binder<'_> {
             return fail(SqlState::UNDEFINED_FUNCTION, format!("{function} takes a table, and one or two bookmarks"));
         }
         let mut table = self.table(&self.name_given(&function, &args[..1])?)?;
+        self.need(&table, model::acl::Privileges::SELECT);
         // The rows may be older than the constraints.
         Arc::make_mut(&mut table).columns.iter_mut().for_each(|column| column.not_null = false);
         let now = || self.schema.version().ok_or_else(|| Error::unsupported(format!("{function} here")));

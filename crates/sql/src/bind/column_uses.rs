@@ -39,8 +39,9 @@ impl Binder<'_> {
 
     /// For what uses a column without an expression that names it: `*`, USING and a list of aliases.
     pub fn note_use(&mut self, columns: impl IntoIterator<Item = Column>) {
-        if let Some(uses) = &mut self.column_uses {
-            uses.is_used |= columns.into_iter().any(|column| uses.scanned.contains(&column));
+        for column in columns {
+            self.note_named(column);
+            self.column_uses.iter_mut().for_each(|uses| uses.is_used |= uses.scanned.contains(&column));
         }
     }
 }

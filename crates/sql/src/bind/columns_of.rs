@@ -5,7 +5,10 @@
 use model::{Error, Expr, FullName, Result, Type, Value, logical::Logical};
 
 use super::{Binder, relations::Named, scope::Field};
-use crate::parse::{Name, relation_name};
+use crate::{
+    parse::{Name, relation_name},
+    rights_script::{container_rights, relation_rights},
+};
 
 const FIELDS: [(&str, Type); 6] = [
     ("schema", Type::Text),
@@ -36,12 +39,16 @@ impl Binder<'_> {
     }
 
     /// The statement of `shardline.definitions`, or no row. With `'schema'` as a second argument, the name is a schema's.
+    /// With `'rights'`, `'schema rights'` or `'database rights'`, the statements are those for its owner and grants.
     pub fn definition_of(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
         let statement = match args {
             [name, Expr::Literal(Value::Text(kind), _)] if kind == "schema" => {
                 let name = self.name_given("shardline.definition_of", std::slice::from_ref(name))?;
                 let exists = name.schema.is_none() && self.schema.has_schema(&name.name);
                 exists.then(|| crate::schema_definition(&name.name, self.schema))
+            }
+            [name, Expr::Literal(Value::Text(kind), _)] => {
+                self.rights_of(self.name_given("shardline.definition_of", std::slice::from_ref(name))?, kind)?
             }
             _ => match self.described("shardline.definition_of", args)? {
                 Some((_, Named::Table(table))) => Some(crate::table_definition(&table, self.schema)),
@@ -51,6 +58,20 @@ impl Binder<'_> {
         };
         let rows = statement.into_iter().map(|statement| vec![Value::Text(statement)]).collect();
         Ok(self.description(label, &[("statement", Type::Text)], rows))
+    }
+
+    fn rights_of(&self, name: Name, kind: &str) -> Result<Option<String>> {
+        let Some(roles) = self.schema.roles() else { return Ok(None) };
+        let of_container = |schema| container_rights(schema, &self.schema.acl(schema), roles);
+        Ok(match kind {
+            "rights" => self
+                .look_up(&name)
+                .filter(|(full, _)| !full.is_system())
+                .map(|(full, named)| relation_rights(&crate::quote_full_name(&full), &named.properties().acl(), roles)),
+            "schema rights" => self.schema.has_schema(&name.name).then(|| of_container(Some(&name.name))),
+            "database rights" => Some(of_container(None)),
+            _ => return Err(Error::unsupported(format!("a definition of the kind '{kind}'"))),
+        })
     }
 
     pub fn objects(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {

@@ -121,6 +121,7 @@ impl Binder<'_> {
         including: &Including,
     ) -> Result<Option<Distribution>> {
         let (named, first) = (self.source(source)?.1, table.columns.len());
+        self.need_to_read(&named);
         let (columns, properties) = (named.visible_columns(), named.properties());
         let moved = |old: usize| columns.iter().position(|(at, _)| *at == old).map(|index| first + index);
         for (new, (old, column)) in (first..).zip(&columns) {

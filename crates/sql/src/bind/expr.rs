@@ -128,6 +128,7 @@ impl Binder<'_> {
     fn mention(&mut self, name: &[ast::Ident]) -> Result<Expr> {
         let column = self.column(&name.iter().map(identifier).collect::<Vec<_>>())?;
         self.mentions.push(column);
+        self.note_named(column);
         Ok(column.into())
     }
 

@@ -113,7 +113,10 @@ impl Binder<'_> {
         let (syntax, written) = (expr_in(sql)?, written.clone().unwrap_or_else(|| self.clock()));
         let clock = literal_clock(&written)?;
         let outer_clock = self.environment.literal_clock.replace(clock.clone());
+        // What a constraint reads takes no privilege.
+        let unread = std::mem::take(&mut self.rights.unread);
         let bound = self.within(scope, clause, |binder| bind(binder, &syntax));
+        self.rights.unread = unread;
         self.environment.literal_clock = outer_clock;
         // `now()` counts as a reading too, but takes the time of each statement.
         let needs_clock = clock.was_read.load(Relaxed) && sql.contains(['\'', '$']);

@@ -115,6 +115,7 @@ impl Binder<'_> {
             return self.relation(Rows { plan, outputs, order }, &name.name, alias);
         }
         let (source, named) = self.source(name)?;
+        self.need_to_read(&named);
         self.respell(written, alias.is_some(), &source, &named);
         let mut fields_for = |columns: &[model::TableColumn]| -> Vec<_> {
             let field = |(name, own): (&String, &model::TableColumn)| Field {

@@ -20,6 +20,7 @@ mod files;
 mod formulas;
 mod from;
 mod function;
+mod grants;
 mod group_by;
 mod guards;
 mod join;
@@ -34,6 +35,7 @@ mod pg_catalog;
 mod query;
 mod recursion;
 mod relations;
+mod rights;
 mod row_order;
 mod sample;
 mod scope;
@@ -71,11 +73,14 @@ use crate::{
 pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
     let environment = &mut environment.clone();
     let is_built_in = |name: &str| SYSTEM_SCHEMAS.contains(&name) || name == model::temporary::ALIAS;
-    environment.search_path.retain(|name| schema.has_schema(name) || is_built_in(name));
+    environment
+        .search_path
+        .retain(|name| schema.has_schema(name) && rights::may_use(schema, name) || is_built_in(name));
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
-        let statement = binder.statement(parsed.syntax())?;
-        Ok(Bound { statement, parameter_types: binder.parameters.types()? })
+        let mut statement = binder.statement(parsed.syntax())?;
+        binder.needs_of(&mut statement)?;
+        Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
     })
 }
 
@@ -103,6 +108,7 @@ struct Binder<'a> {
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
     is_outlining: bool,
     catalog: pg_catalog::State<'a>,
+    rights: rights::State,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
@@ -134,6 +140,7 @@ impl<'a> Binder<'a> {
             listed_sources: Vec::new(),
             is_outlining: false,
             catalog: Default::default(),
+            rights: Default::default(),
             deferred: HashMap::new(),
             written_out_bytes: 0,
         }

@@ -31,6 +31,7 @@ impl Binder<'_> {
         let table = self.table(&modify.table)?;
         let alias = modify.alias.clone().unwrap_or_else(|| table.name.clone());
         let columns = self.row_of(&table, &alias);
+        self.need_select_to_name(&table, &columns);
         let id =
             ["row_write", "row_number"].map(|name| self.builder.names.column(format!("{alias}.{name}"), Type::BigInt));
         let mut scope = scope_of(&table, modify.alias.as_ref(), &columns);

@@ -139,7 +139,7 @@ impl<'a> Binder<'a> {
 
     /// None if the catalog has no function of this name.
     pub fn catalog_function(&mut self, name: &str, args: &[Expr]) -> Option<Result<Expr>> {
-        if name.starts_with('_') && self.catalog.arguments.is_empty() {
+        if name.starts_with('_') && self.catalog.arguments.is_empty() && !self.catalog.is_in_view {
             return None;
         }
         let mut functions = pg_catalog::functions(name).peekable();

@@ -60,9 +60,10 @@ impl Binder<'_> {
         name == self.environment.database || self.defined_view.is_some() || !self.open_views.is_empty()
     }
 
+    /// Fails unless the name is in this database, and in a schema that the role may use.
     pub fn check_database(&self, name: &Name) -> Result<()> {
         match name.database.as_ref().is_none_or(|database| self.is_our_database(database)) {
-            true => Ok(()),
+            true => self.check_usage(name),
             false => Err(Error::unsupported(format!("naming another database, as in {name},"))),
         }
     }

@@ -57,9 +57,8 @@ impl Binder<'_> {
             Syntax::CreateSchema { name, .. } if name.starts_with("pg_") || SYSTEM_SCHEMAS.contains(&name.as_str()) => {
                 fail(SqlState::RESERVED_NAME, format!("unacceptable schema name \"{name}\""))
             }
-            Syntax::CreateSchema { name, if_not_exists } => {
-                Ok(Statement::CreateSchema { name: name.clone(), if_not_exists: *if_not_exists })
-            }
+            Syntax::CreateSchema { name, if_not_exists, owner } => self.create_schema(name, *if_not_exists, owner),
+            Syntax::Acl { tag, command, targets } => self.acl_command(tag, command, targets),
             Syntax::DropSchema { names, if_exists, cascade } => self.drop_schemas(names, *if_exists, *cascade),
             Syntax::CreateIndex(definition) => self.create_index(definition),
             Syntax::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists),

@@ -9,6 +9,7 @@ mod depth;
 mod dialect;
 mod escapes;
 mod files;
+mod grants;
 mod modify;
 mod names;
 mod offsets;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
+pub use grants::Targets;
 use itertools::Itertools;
 use model::{Error, NodeId, Result, Right, files::FileOptions};
 pub use modify::Modify;
@@ -40,8 +42,9 @@ pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
 use crate::{
-    CopyOptions, Declaration, LocationCommand, Part, SessionCommand, UserCommand,
+    CopyOptions, Declaration, LocationCommand, Part, SessionCommand,
     limits::{MAX_TEXT_BYTES, on_large_stack, too_complex},
+    rights::{AclCommand, RoleName, UserCommand},
 };
 
 /// Splits `text` into its statements, of which there may be none.
@@ -132,7 +135,13 @@ impl Parsed {
 
     /// What its client is to be told if it succeeds.
     pub fn notice(&self) -> Option<&'static str> {
-        matches!(self.syntax(), Syntax::CreateIndex(_)).then_some("no index is built: it is recorded as a hint")
+        match self.syntax() {
+            Syntax::CreateIndex(_) => Some("no index is built: it is recorded as a hint"),
+            Syntax::User(UserCommand::Create { options, .. }) if options.is_right_implied => {
+                Some("the user may read every table: for one with only what is granted, say RIGHTS none")
+            }
+            _ => None,
+        }
     }
 
     /// Whether it is a query and nothing more.
@@ -171,13 +180,12 @@ impl Parsed {
         )
     }
 
-    /// The least that its user must have. What a change of users takes depends on whose they are.
+    /// The least that its role must have in the whole cluster. `Bound::needs` says what it takes on single objects.
     pub fn right(&self) -> Right {
         match self.syntax() {
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
-            Syntax::User(_) => Right::Read,
-            _ if self.writes() => Right::Write,
-            _ => Right::Read,
+            Syntax::Bookmark { .. } => Right::Write,
+            _ => Right::None,
         }
     }
 
@@ -203,7 +211,7 @@ pub enum Syntax {
     CreateView(ViewDefinition),
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
     AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },
-    CreateSchema { name: String, if_not_exists: bool },
+    CreateSchema { name: String, if_not_exists: bool, owner: Option<RoleName> },
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
     CreateIndex(IndexDefinition),
     DropIndex { names: Vec<Name>, if_exists: bool },
@@ -216,6 +224,7 @@ pub enum Syntax {
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),
     User(UserCommand),
+    Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
 }
 

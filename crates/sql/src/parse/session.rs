@@ -65,7 +65,10 @@ impl Reader<'_> {
                 _ => Err(Error::unsupported("setting several session characteristics at once")),
             };
         }
-        self.refuse(&["session authorization", "role", "constraints", "transaction snapshot"], "SET")?;
+        self.refuse(&["constraints", "transaction snapshot"], "SET")?;
+        if let Some(command) = self.attempt(Self::set_role)? {
+            return Ok(command);
+        }
         let local = self.eat_any(&["local", "session"]) == Some("local");
         if self.eat("transaction") {
             return Ok(SessionCommand::SetTransaction(self.transaction_modes()?));
@@ -97,6 +100,19 @@ impl Reader<'_> {
             values.iter_mut().for_each(|schema| *schema = quote_name(schema));
         }
         Ok(SessionCommand::Set { name, value: values.join(", "), local })
+    }
+
+    fn set_role(&mut self) -> Result<Option<SessionCommand>> {
+        let local = self.eat("local");
+        let name =
+            match self.eat_any(&["role", "session role", "session authorization", "session session authorization"]) {
+                None => return Ok(None),
+                Some(phrase) if phrase.ends_with("role") => "role",
+                Some(_) => "session_authorization",
+            };
+        let _ = self.eat("to") || self.eat_token(Token::Eq);
+        let value = if self.eat("default") { "none".into() } else { self.option_value()? };
+        Ok(Some(SessionCommand::Set { name: name.into(), value, local }))
     }
 
     /// `SELECT set_config('name', 'value', false)` and nothing more, which is how many tools say SET.

@@ -9,12 +9,13 @@ use super::{
     split::{StatementText, view_text},
     tokens, view,
 };
+use crate::rights::RoleName;
 
 /// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
-    "call", "checkpoint", "cluster", "do", "execute", "grant", "import", "listen", "load", "lock", "merge",
-    "notify", "prepare", "reassign", "refresh", "reindex", "revoke", "security", "vacuum",
+    "call", "checkpoint", "cluster", "do", "execute", "import", "listen", "load", "lock", "merge",
+    "notify", "prepare", "refresh", "reindex", "security", "vacuum",
 ];
 
 /// In PostgreSQL these all mean the same.
@@ -31,8 +32,6 @@ fn refusal(statement: String) -> Error {
         "CREATE TEMPORARY VIEW" => "Use WITH, or a temporary table.",
         "CREATE MATERIALIZED VIEW" => "Use CREATE TABLE .. AS.",
         "CREATE DATABASE" => "A cluster has one database. Use CREATE SCHEMA.",
-        "CREATE ROLE" => "Use CREATE USER name PASSWORD 'text' RIGHTS read, write or admin.",
-        "GRANT" | "REVOKE" => "Rights are for the whole cluster. Use ALTER USER name RIGHTS read, write or admin.",
         "VACUUM" => "The space of deleted rows is reclaimed in the background.",
         _ => return Error::unsupported(statement),
     })
@@ -72,6 +71,8 @@ impl Reader<'_> {
             Ok(Syntax::Location(command))
         } else if self.eat("insert") {
             self.insert()
+        } else if let Some(syntax) = self.acl_command()? {
+            Ok(syntax)
         } else if self.eat("copy") {
             self.copy()
         } else if let Some(phrase) = self.eat_any(BOOKMARK) {
@@ -221,10 +222,15 @@ impl Reader<'_> {
             self.create_index()
         } else if !or_replace && self.eat("schema") {
             let if_not_exists = self.eat("if not exists");
-            self.refuse(&["authorization"], "CREATE SCHEMA")?;
-            let name = self.word()?;
-            self.refuse(&["authorization", "create", "grant"], "CREATE SCHEMA")?;
-            Ok(Syntax::CreateSchema { name, if_not_exists })
+            let (is_owners_name, name) = (self.eat("authorization"), self.role_name()?);
+            let owner = self.eat("authorization").then(|| self.role_name()).transpose()?;
+            let owner = owner.or(is_owners_name.then(|| name.clone()));
+            self.refuse(&["create", "grant"], "CREATE SCHEMA")?;
+            match name {
+                RoleName::Named(name) => Ok(Syntax::CreateSchema { name, if_not_exists, owner }),
+                RoleName::Public => Ok(Syntax::CreateSchema { name: model::PUBLIC.into(), if_not_exists, owner }),
+                RoleName::Current | RoleName::Session => Err(Error::unsupported("a schema with no name of its own")),
+            }
         } else if self.at_any(&["table"]) {
             Err(self.unexpected())
         } else if let Some(kind) = self.eat_any(&["materialized view", "unique index"]) {

@@ -1,60 +1,161 @@
-//! The grammar of CREATE, ALTER and DROP USER.
+//! The grammar of CREATE, ALTER and DROP ROLE, which may also say USER or GROUP.
 
-use model::{Error, Result, Right, SqlState};
-use sqlparser::tokenizer::Token;
+use model::{Error, Result, Right, SqlState, role::Attribute};
 
 use super::reader::Reader;
-use crate::{Password, UserCommand};
+use crate::{
+    SessionCommand,
+    rights::{Password, RoleName, RoleOptions, UserCommand},
+};
 
-const FORM: &str = "Write CREATE USER name PASSWORD 'text' [RIGHTS read | write | admin], or ALTER USER with either.";
+const FORM: &str =
+    "Write CREATE USER name PASSWORD 'text' [RIGHTS none | read | write | admin], or ALTER USER with either.";
+
+/// Each word with what it says of an attribute. With `no` before it, it says the opposite.
+const SWITCHES: [(&str, Attribute, bool); 5] = [
+    ("login", Attribute::NoLogin, false),
+    ("inherit", Attribute::NoInherit, false),
+    ("createrole", Attribute::CreateRole, true),
+    ("createdb", Attribute::CreateDb, true),
+    ("bypassrls", Attribute::BypassRls, true),
+];
 
 impl Reader<'_> {
     pub fn user_command(&mut self) -> Result<Option<UserCommand>> {
-        if self.eat("drop user") {
-            let if_exists = self.eat("if exists");
-            return Ok(Some(UserCommand::Drop { names: self.list(Self::word)?, if_exists }));
+        if let Some(verb) = self.eat_any(&["drop user", "drop role", "drop group"]) {
+            let (if_exists, says_user) = (self.eat("if exists"), verb == "drop user");
+            return Ok(Some(UserCommand::Drop { names: self.list(Self::word)?, if_exists, says_user }));
         }
-        let Some(verb) = self.eat_any(&["create user", "alter user"]) else { return Ok(None) };
-        // The usual message quotes the text near the mistake, which may be the password.
-        let mistake = || Error::new(SqlState::SYNTAX_ERROR, format!("syntax error in {}", verb.to_uppercase()));
-        self.user_definition(verb == "create user").map(Some).ok_or_else(|| mistake().with_hint(FORM))
+        let verbs = ["create user", "create role", "create group", "alter user", "alter role", "alter group"];
+        let Some(verb) = self.eat_any(&verbs) else { return Ok(None) };
+        self.user_definition(verb).map(Some).map_err(|error| match error.state {
+            // The usual message quotes the text near the mistake, which may be the password.
+            SqlState::SYNTAX_ERROR => {
+                Error::new(SqlState::SYNTAX_ERROR, format!("syntax error in {}", verb.to_uppercase())).with_hint(FORM)
+            }
+            _ => error,
+        })
     }
 
-    fn user_definition(&mut self, is_new: bool) -> Option<UserCommand> {
-        let name = match self.eat_any(&["current_user", "session_user"]) {
-            Some(_) => None,
-            None => Some(self.word().ok().filter(|name| !name.is_empty())?),
-        };
+    pub fn role_name(&mut self) -> Result<RoleName> {
+        Ok(match self.eat_any(&["current_user", "current_role", "session_user"]) {
+            Some("session_user") => RoleName::Session,
+            Some(_) => RoleName::Current,
+            None => Some(self.word()?).filter(|name| name != "public").map_or(RoleName::Public, RoleName::Named),
+        })
+    }
+
+    fn user_definition(&mut self, verb: &str) -> Result<UserCommand> {
+        if verb.starts_with("create") {
+            let name = Some(self.word()?).filter(|name| !name.is_empty()).ok_or_else(|| self.unexpected())?;
+            let mut options = self.role_options(true)?;
+            if verb == "create user" {
+                options.make_user();
+            }
+            return Ok(UserCommand::Create { name, options });
+        }
+        self.refuse(&["all"], "ALTER ROLE")?;
+        let name = self.role_name()?;
+        self.refuse(&["rename", "in database"], "ALTER ROLE")?;
+        if let Some(phrase) = self.eat_any(&["add user", "drop user"]) {
+            let (revokes, members) = (phrase == "drop user", self.list(Self::role_name)?);
+            return Ok(UserCommand::Membership { revokes, roles: vec![name], members, admin_option: false });
+        }
+        match self.at_any(&["set", "reset"]).then(|| self.session_command()).transpose()?.flatten() {
+            None if !self.at_end() => Ok(UserCommand::Alter { name, options: self.role_options(false)? }),
+            Some(SessionCommand::Set { name: setting, value, local: false }) if setting != "password" => {
+                Ok(UserCommand::Set { name, setting: Some(setting), value: Some(value) })
+            }
+            Some(SessionCommand::Reset { name: setting }) => Ok(UserCommand::Set { name, setting, value: None }),
+            _ => Err(self.unexpected()),
+        }
+    }
+
+    fn role_options(&mut self, is_new: bool) -> Result<Box<RoleOptions>> {
         self.eat("with");
-        let (mut password, mut right) = (None, None);
+        let mut options = Box::<RoleOptions>::default();
         while !self.at_end() {
-            if password.is_none() && self.eat_any(&["password", "encrypted password"]).is_some() {
-                let is_quoted = matches!(self.peek(0), Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_));
-                password = Some(Password(self.option_value().ok().filter(|_| is_quoted)?));
-            } else if right.is_none() && self.eat("rights") {
-                right = Some(Right::ALL.into_iter().find(|right| self.eat(right.name()))?);
-            } else if !self.eat("login") {
-                return None;
+            let switch = SWITCHES.into_iter().find_map(|(word, attribute, holds)| {
+                Some((attribute, holds == (self.eat_any(&[word, &format!("no{word}")])? == word)))
+            });
+            let mut say = |attribute, holds| {
+                let is_repeated = options.attributes.iter().any(|it| it.0 == attribute);
+                options.attributes.push((attribute, holds));
+                if is_repeated { Err(Error::new(SqlState::SYNTAX_ERROR, "redundant options")) } else { Ok(()) }
+            };
+            if let Some((attribute, holds)) = switch {
+                say(attribute, holds)?;
+            } else if self.eat("password null") {
+                say(Attribute::NoPassword, true)?;
+            } else if self.eat_any(&["password", "encrypted password"]).is_some() {
+                say(Attribute::NoPassword, false)?;
+                options.password = Some(Password(self.quoted().ok_or_else(|| self.unexpected())?));
+            } else if !(self.right_option(&mut options)? || is_new && self.member_option(&mut options)?) {
+                self.limit_option()?;
             }
         }
-        match is_new {
-            true => Some(UserCommand::Create { name: name?, password: password?, right: right.unwrap_or(Right::Read) }),
-            false => (password.is_some() || right.is_some()).then_some(UserCommand::Alter { name, password, right }),
+        Ok(options)
+    }
+
+    fn right_option(&mut self, options: &mut RoleOptions) -> Result<bool> {
+        if options.right.is_some() || options.is_superuser.is_some() {
+            return Ok(false);
+        } else if self.eat("rights") {
+            options.right =
+                Some(Right::ALL.into_iter().find(|it| self.eat(it.name())).ok_or_else(|| self.unexpected())?);
+            return Ok(true);
         }
+        options.is_superuser = self.eat_any(&["superuser", "nosuperuser"]).map(|word| word == "superuser");
+        Ok(options.is_superuser.is_some())
+    }
+
+    fn member_option(&mut self, options: &mut RoleOptions) -> Result<bool> {
+        let list = match self.eat_any(&["in role", "in group", "role", "user", "admin"]) {
+            None => return Ok(false),
+            Some("admin") => &mut options.admins,
+            Some("role" | "user") => &mut options.members,
+            Some(_) => &mut options.member_of,
+        };
+        list.extend(self.list(Self::role_name)?);
+        Ok(true)
+    }
+
+    /// Each is accepted only with the value that every role has here.
+    fn limit_option(&mut self) -> Result<()> {
+        match self.eat_any(&["noreplication", "replication", "connection limit", "valid until"]) {
+            None => Err(self.unexpected()),
+            Some("noreplication") => Ok(()),
+            Some("connection limit") if self.option_value()? == "-1" => Ok(()),
+            Some("valid until") if self.option_value()? == "infinity" => Ok(()),
+            Some(option) => Err(Error::unsupported(format!("{} of a role", option.to_uppercase()))),
+        }
+    }
+}
+
+impl RoleOptions {
+    /// `CREATE USER name PASSWORD 'text'` has always made a reader of everything. With any option that came with roles, it
+    /// means what it does in PostgreSQL.
+    fn make_user(&mut self) {
+        let is_old = |said: &(Attribute, bool)| matches!(said, (Attribute::NoLogin | Attribute::NoPassword, false));
+        self.is_right_implied = self.password.is_some()
+            && (self.right, self.is_superuser) == (None, None)
+            && self.attributes.iter().all(is_old)
+            && [&self.member_of, &self.members, &self.admins].iter().all(|roles| roles.is_empty());
+        self.right = self.right.or(self.is_right_implied.then_some(Right::Read));
+        self.attributes.insert(0, (Attribute::NoLogin, false));
     }
 }
 
 impl UserCommand {
     /// The statement as it may be shown to others.
     pub(super) fn without_password(&self) -> Option<String> {
-        let (verb, name, right) = match self {
-            Self::Create { name, right, .. } => ("CREATE", name.as_str(), Some(*right)),
-            Self::Alter { name, password: Some(_), right } => {
-                ("ALTER", name.as_deref().unwrap_or("CURRENT_USER"), *right)
-            }
-            Self::Alter { password: None, .. } | Self::Drop { .. } => return None,
+        let (verb, name, options) = match self {
+            Self::Create { name, options } => ("CREATE", name.as_str(), options),
+            Self::Alter { name: RoleName::Named(name), options } => ("ALTER", name.as_str(), options),
+            Self::Alter { options, .. } => ("ALTER", "CURRENT_USER", options),
+            Self::Set { .. } | Self::Drop { .. } | Self::Membership { .. } => return None,
         };
-        let rights = right.map(|right| format!(" RIGHTS {right}")).unwrap_or_default();
-        Some(format!("{verb} USER {name} PASSWORD ***{rights}"))
+        let rights = options.right.map(|right| format!(" RIGHTS {right}")).unwrap_or_default();
+        options.password.as_ref().map(|_| format!("{verb} USER {name} PASSWORD ***{rights}"))
     }
 }

@@ -6,13 +6,14 @@ use std::{
 };
 
 use expression::Environment;
-use model::{FullName, Properties, Result, Right, Table, TableColumn, View, temporary};
+use model::{
+    FullName, Properties, Result, Table, TableColumn, View,
+    role::{Actor, Role, RoleId, Roles},
+    temporary,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Schema, Surroundings};
-
-/// Rights are given for the whole cluster, so nothing has an owner of its own. This role stands in. Nobody can log in as it.
-pub const OWNER: (u32, &str) = (10, "cluster");
 
 const FIXED_SCHEMAS: [(u32, &str); 3] = [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema")];
 
@@ -29,7 +30,9 @@ pub struct Directory<'a> {
     pub(super) settings: Vec<(String, String)>,
     pub(super) cursors: Vec<(String, bool)>,
     pub(super) schemas: BTreeMap<String, u32>,
-    pub(super) roles: BTreeMap<u32, (String, Right)>,
+    pub(super) roles: BTreeMap<u32, Arc<Role>>,
+    pub(super) role_oids: HashMap<RoleId, u32>,
+    pub(super) actor: Actor,
     pub(super) relations: HashMap<FullName, u32>,
     /// By the OID of their table, and their name.
     pub(super) constraints: HashMap<(u32, String), u32>,
@@ -47,7 +50,7 @@ pub(super) struct Described<'a> {
 
 impl<'a> Directory<'a> {
     pub fn new(schema: &'a dyn Schema, environment: &Environment) -> Self {
-        let Surroundings { schemas: names, mut users, settings, cursors } = schema.surroundings();
+        let Surroundings { schemas: names, settings, cursors } = schema.surroundings();
         let mut taken = std::collections::HashSet::new();
         let mut free_oid = |kind: char, name: &str| {
             (hashed_oid(name)..).find(|&oid| taken.insert((kind, oid))).expect("most of the range is beyond every hash")
@@ -56,10 +59,17 @@ impl<'a> Directory<'a> {
         for name in names {
             schemas.entry(name).or_insert_with_key(|name| free_oid('s', name));
         }
-        // A cluster without users lets anybody do anything.
-        users.extend(users.is_empty().then(|| (environment.user.clone(), Right::Admin)));
-        let users = users.into_iter().map(|user| (free_oid('u', &user.0), user));
-        let roles = users.chain([(OWNER.0, (OWNER.1.into(), Right::Write))]).collect();
+        let nobody = || Actor::trusted(&environment.user, Arc::new(Roles::new([])));
+        let known = schema.identity().zip(schema.roles());
+        let actor =
+            known.map_or_else(nobody, |(identity, roles)| Actor::new(identity.actor.role.clone(), roles.clone()));
+        let mut oid_of = |role: &Role| if role.is_built_in() { role.id as u32 } else { free_oid('u', &role.name) };
+        let mut roles = BTreeMap::from_iter(actor.roles.all().iter().map(|role| (oid_of(role), role.clone())));
+        let role_oids = roles.iter().map(|(&oid, role)| (role.id, oid)).collect();
+        // A client that is taken on trust finds itself listed too.
+        if actor.roles.named(&environment.user).is_err() {
+            roles.insert(free_oid('u', &environment.user), nobody().role);
+        }
         let (mut relations, mut constraints) = (HashMap::new(), HashMap::new());
         for table in schema.tables().inspect(|_| model::interrupt::poll()) {
             let oid = table_oid(&table);
@@ -71,7 +81,18 @@ impl<'a> Directory<'a> {
         for view in schema.views().inspect(|_| model::interrupt::poll()) {
             relations.insert(view.name.clone(), free_oid('v', &format!("{}.{}", view.name.schema, view.name.name)));
         }
-        Self { schema, environment: environment.clone(), settings, cursors, schemas, roles, relations, constraints }
+        Self {
+            schema,
+            environment: environment.clone(),
+            settings,
+            cursors,
+            schemas,
+            roles,
+            role_oids,
+            actor,
+            relations,
+            constraints,
+        }
     }
 
     pub(super) fn each_relation(&self, mut visit: impl FnMut(Described) -> Result<()>) -> Result<()> {

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use expression::quote_ident;
 use itertools::Itertools;
-use model::{Distribution, Error, FullName, Result, Right, temporary};
+use model::{Distribution, Error, FullName, Result, temporary};
 
 use super::{
     Directory,
@@ -53,11 +53,8 @@ impl Directory<'_> {
                 [&**name].into_iter().chain(alias).try_for_each(|name| add(&quote_ident(name), oid))
             }),
             "schema name" => self.schemas.iter().try_for_each(|(name, oid)| add(oid, name)),
-            "role oid" => self.roles.iter().try_for_each(|(oid, (name, _))| add(&quote_ident(name), oid)),
-            "role name" => self.roles.iter().try_for_each(|(oid, (name, _))| add(oid, name)),
-            "may write" => self.roles.iter().try_for_each(|(oid, (name, right))| {
-                add(oid, &(*right >= Right::Write)).and_then(|()| add(name, &(*right >= Right::Write)))
-            }),
+            "role oid" => self.roles.iter().try_for_each(|(oid, role)| add(&quote_ident(&role.name), oid)),
+            "role name" => self.roles.iter().try_for_each(|(oid, role)| add(oid, &role.name)),
             "function oid" => functions().unique_by(|it| &it.0.name).try_for_each(|(it, oid)| add(&it.name, &oid)),
             "function name" => functions().try_for_each(|(it, oid)| add(&oid, &it.name)),
             "function result" => functions().try_for_each(|(it, oid)| add(&oid, &TYPES[&it.result].sql_name)),
@@ -101,7 +98,9 @@ impl Directory<'_> {
                 })?;
                 add(&"all", &all_bytes)
             }
-            _ => Err(Error::internal(format!("the catalog has no map {map}"))),
+            _ => self
+                .map_of_rights(map, is_wanted, add)
+                .ok_or_else(|| Error::internal(format!("the catalog has no map {map}")))?,
         }
     }
 }
@@ -110,7 +109,7 @@ fn qualified(name: &FullName) -> String {
     format!("{}.{}", quote_ident(&name.schema), quote_ident(&name.name))
 }
 
-fn array_text<'a>(names: impl Iterator<Item = &'a str>) -> String {
+pub(super) fn array_text<'a>(names: impl Iterator<Item = &'a str>) -> String {
     format!("{{{}}}", names.map(|name| format!("\"{}\"", name.replace('\\', "\\\\").replace('"', "\\\""))).join(","))
 }
 

@@ -10,6 +10,7 @@
 mod built_in;
 mod directory;
 mod maps;
+mod rights;
 mod rows;
 
 use std::{

@@ -6,11 +6,11 @@ use std::{collections::BTreeSet, fmt::Display, io::Write};
 
 use expression::{ColumnBuilder, TimeZone, array::from_elements, oids, quote_ident};
 use itertools::Itertools;
-use model::{Generated, Result, Right, TableColumn, Type, Value};
+use model::{Generated, Result, TableColumn, Type, Value};
 
 use super::{
     Directory, built_in,
-    directory::{Described, OWNER, hashed_oid, oid_of_origin},
+    directory::{Described, hashed_oid, oid_of_origin},
 };
 
 const PAGE_BYTES: u64 = 8192;
@@ -43,6 +43,7 @@ impl Rows<'_> {
             write!(self.texts, "{cell}")?;
             match ty {
                 Type::Reg(_) => column.append_binary(&built_in::named_function(&cell.to_string()))?,
+                Type::Array(_) if self.texts[start..] == *super::NULL.as_bytes() => column.append_null(),
                 _ => column.append_text(&self.texts[start..])?,
             }
         }
@@ -86,7 +87,9 @@ impl Directory<'_> {
             "pg_constraint" => self.each_relation(|relation| self.constraints(relation, rows)),
             "pg_cursors" => self.cursors.iter().try_for_each(|(name, with_hold)| rows.add(&[name, with_hold])),
             // A cluster is one database, under whatever name the client asked for.
-            "pg_database" => rows.add(&[&self.environment.database]),
+            "pg_database" => {
+                rows.add(&[&self.environment.database, &self.acl_text(self.schema.acl(None).grants.as_ref())])
+            }
             "pg_depend" => self.each_relation(|relation| self.dependencies(relation, rows)),
             "pg_description" => {
                 self.each_relation(|Described { oid, properties, .. }| {
@@ -103,14 +106,14 @@ impl Directory<'_> {
                     rows.add(&[&table.schema, &table.name, name, &definition])
                 })
             }),
-            "pg_namespace" => self.schemas.iter().try_for_each(|(name, oid)| rows.add(&[oid, name])),
+            "pg_namespace" => self.schemas.iter().try_for_each(|(name, oid)| {
+                let acl = self.schema.acl(Some(name));
+                rows.add(&[oid, name, &self.role_oid(acl.owner), &self.acl_text(acl.grants.as_ref())])
+            }),
             // To PostgreSQL a view is a rule, which here has the OID of its view.
             "pg_rewrite" => self.each_relation(|it| it.view.map_or(Ok(()), |_| rows.add(&[&it.oid, &it.oid]))),
-            "pg_roles" => self.roles.iter().try_for_each(|(oid, (name, right))| {
-                rows.add(&[name, &(*right == Right::Admin), &(*right == Right::Admin), &(*oid != OWNER.0), oid])
-            }),
             "pg_settings" => self.settings().try_for_each(|(name, value)| rows.add(&[name, value])),
-            _ => built_in::fill(table, rows),
+            _ => self.fill_with_rights(table, rows).unwrap_or_else(|| built_in::fill(table, rows)),
         }
     }
 
@@ -135,8 +138,22 @@ impl Directory<'_> {
             None => (-1.0, 0, 'v', 'n'),
         };
         let persistence = if model::temporary::is_temporary(&name.schema) { 't' } else { 'p' };
-        let checks = properties.checks.len();
-        rows.add(&[&oid, &name.name, &schema, &pages, &tuples, &persistence, &kind, &columns.len(), &checks, &identity])
+        let (checks, acl) = (properties.checks.len(), properties.acl());
+        let (owner, grants) = (self.role_oid(acl.owner), self.acl_text(acl.grants.as_ref()));
+        rows.add(&[
+            &oid,
+            &name.name,
+            &schema,
+            &owner,
+            &pages,
+            &tuples,
+            &persistence,
+            &kind,
+            &columns.len(),
+            &checks,
+            &identity,
+            &grants,
+        ])
     }
 
     fn constraints(&self, relation: Described, rows: &mut Rows) -> Result<()> {

@@ -19,11 +19,33 @@ SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper
     rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
 FROM pg_roles WHERE rolcanlogin;
 
+CREATE VIEW pg_catalog.pg_group AS
+SELECT rolname AS groname, r.oid AS grosysid, ARRAY(SELECT member FROM pg_auth_members WHERE roleid = r.oid) AS grolist
+FROM pg_roles r WHERE NOT rolcanlogin;
+
+CREATE VIEW information_schema.enabled_roles AS
+SELECT rolname AS role_name FROM pg_roles WHERE pg_has_role(oid, 'USAGE');
+
+CREATE VIEW information_schema.applicable_roles AS
+SELECT pg_get_userbyid(member) AS grantee, pg_get_userbyid(roleid) AS role_name,
+    CASE WHEN admin_option THEN 'YES' ELSE 'NO' END AS is_grantable
+FROM pg_auth_members WHERE pg_has_role(member, 'USAGE');
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT grantor, grantee, current_database() AS table_catalog, table_schema, table_name, privilege_type, is_grantable,
+    CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+FROM pg_table_grants();
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT grantor, grantee, current_database() AS table_catalog, table_schema, table_name, privilege_type, is_grantable,
+    CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+FROM pg_table_grants() WHERE grantee <> 'PUBLIC' OR pg_has_role(grantor, 'USAGE');
+
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner,
     NULL::text AS default_character_set_catalog, NULL::text AS default_character_set_schema,
     NULL::text AS default_character_set_name, NULL::text AS sql_path
-FROM pg_namespace;
+FROM pg_namespace WHERE has_schema_privilege(oid, 'CREATE, USAGE, USAGE WITH GRANT OPTION');
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
@@ -31,12 +53,12 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
     NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema, NULL::text AS user_defined_type_name,
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
-FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace;
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE _is_shown(c.oid);
 
 CREATE VIEW information_schema.views AS
-SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
-    definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
-FROM pg_views;
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+    pg_get_viewdef(c.oid) AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v' AND _is_shown(c.oid);
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
@@ -62,7 +84,8 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     'NEVER' AS is_generated, NULL::text AS generation_expression,
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
-    JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum;
+    JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+WHERE _is_shown(c.oid);
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,

@@ -128,7 +128,7 @@ impl Facts<'_> {
             ("shard_skew", Type::Double),
             ("node_skew", Type::Double),
         ];
-        let rows = snapshot.tables().map(|table| {
+        let rows = snapshot.tables().filter(|table| self.may_read(table)).map(|table| {
             let size = snapshot.size(table.id);
             let skew = self.heard.skews.get(&table.id).filter(|_| table.distribution != Distribution::Replicated);
             let rounded = |skew: f64| float((skew * 100.0).round() / 100.0);
@@ -162,7 +162,7 @@ impl Facts<'_> {
             ("queries", Type::BigInt),
             ("statement", Type::Text),
         ];
-        let rows = self.heard.advice.iter().map(|advice| {
+        let rows = self.heard.advice.iter().filter(|advice| self.may_read(&advice.table)).map(|advice| {
             let table = &advice.table;
             let name = format!("{}.{}", quote_name(&table.schema), quote_name(&table.name));
             let short = if table.schema == PUBLIC { &table.name } else { &name };

@@ -40,7 +40,8 @@ impl Facts<'_> {
     }
 
     pub fn users(&self) -> SystemTable {
-        let rows = self.view.snapshot.users().map(|user| [text(&user.name), text(user.right)]);
+        let users = self.view.snapshot.users().filter(|user| !user.has(model::role::Attribute::NoLogin));
+        let rows = users.map(|user| [text(&user.name), text(user.right)]);
         table([("name", Type::Text), ("rights", Type::Text)], rows)
     }
 

@@ -2,7 +2,12 @@ use std::collections::BTreeMap;
 
 use catalog::{Progress, Replication};
 use coordinator::View;
-use model::{NodeId, TableColumn, TableId, Type, Value, interrupt};
+use model::{
+    NodeId, Table, TableColumn, TableId, Type, Value,
+    acl::{Kind, Privileges},
+    interrupt,
+    role::Actor,
+};
 use sql::SystemTable;
 
 use crate::{Vitals, advice::Advice, entry::Entry, open_transactions, skew::Skew};
@@ -10,6 +15,7 @@ use crate::{Vitals, advice::Advice, entry::Entry, open_transactions, skew::Skew}
 /// All that the views are made from.
 pub struct Facts<'a> {
     pub view: &'a View,
+    pub actor: &'a Actor,
     pub heard: Heard,
 }
 
@@ -26,6 +32,11 @@ pub struct Heard {
 }
 
 impl Facts<'_> {
+    /// What is drawn from a table's values, such as its skew, is shown only to those who could query it.
+    pub fn may_read(&self, table: &Table) -> bool {
+        self.actor.privileges(Kind::Table, &table.properties.acl()).contains(Privileges::SELECT)
+    }
+
     pub fn name(&self, node: NodeId) -> Value {
         self.view.snapshot.member(node).map_or(Value::Null, |member| text(&member.name))
     }

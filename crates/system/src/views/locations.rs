@@ -6,12 +6,11 @@ use model::{
 use sql::SystemTable;
 
 use super::facts::{table, text};
-use crate::Viewer;
 
-/// Those that the viewer may use, and never their credentials.
-pub fn locations(snapshot: &Snapshot, viewer: Option<Viewer>) -> SystemTable {
+/// Those that the role may use, and never their credentials.
+pub fn locations(snapshot: &Snapshot, actor: &model::role::Actor) -> SystemTable {
     let is_shown = |location: &DeclaredLocation| {
-        viewer.is_some_and(|it| it.is_admin || Access::ALL.iter().any(|&access| location.allows(it.user_id, access)))
+        actor.is_admin() || Access::ALL.iter().any(|&access| location.allows(actor, access))
     };
     let granted = |location: &DeclaredLocation, access| {
         let has_own = |id| location.grants.iter().any(|grant| (grant.user, grant.access) == (id, access));

@@ -5,6 +5,7 @@ mod cluster;
 mod definitions;
 mod facts;
 mod locations;
+mod roles;
 
 pub use activity::Reads;
 pub use definitions::objects;
@@ -20,6 +21,7 @@ impl Facts<'_> {
             "bookmarks" => Some(self.bookmarks()),
             "definitions" => Some(definitions::definitions(&self.view.snapshot)),
             "users" => Some(self.users()),
+            "roles" => Some(self.roles()),
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),
             "moves" => Some(self.moves()),

@@ -1,0 +1,104 @@
+//! The checks of a commit that changes owners, grants or roles.
+
+use std::{collections::BTreeSet, io, sync::Arc};
+
+use model::{Error, SqlState, acl::Acl, role::Roles, temporary::is_temporary};
+
+use super::{
+    Fault,
+    draft::Draft,
+    objects::{Kind, NEWEST, Object, ObjectKey, Objects, Overlay},
+    rows::{ReadRows, Rows},
+};
+use crate::{
+    change::{conflict, dropped_meanwhile},
+    records::{Key, Records},
+};
+
+/// All roles' memberships and settings together, encoded. Every node keeps them in memory, at several times this.
+const MAX_ATTRIBUTE_BYTES: usize = 512 << 10;
+
+impl<R: ReadRows> Objects<'_, R> {
+    /// That of a schema, or else of the database.
+    pub fn acl(&self, schema: Option<&str>) -> io::Result<Arc<Acl>> {
+        Ok(match self.get(&ObjectKey::Acl(schema.map(String::from)))? {
+            Some(Object::Acl(acl)) => acl,
+            _ => Arc::new(Acl::unrecorded(schema)),
+        })
+    }
+}
+
+pub(super) fn set_acl(
+    rows: &Rows,
+    draft: &mut Overlay,
+    schema: Option<String>,
+    old: &Acl,
+    new: Arc<Acl>,
+) -> Result<(), Fault> {
+    let objects = draft.over(rows, NEWEST);
+    if let Some(name) = &schema
+        && !objects.has_schema(name)?
+    {
+        return Err(dropped_meanwhile("schema", name).into());
+    }
+    // Tools repeat one GRANT from many connections at once.
+    if ![old, &new].contains(&&*objects.acl(schema.as_deref())?) {
+        return Err(conflict("the same privileges were changed by another statement").into());
+    }
+    draft.put(ObjectKey::Acl(schema), Object::Acl(new));
+    Ok(())
+}
+
+/// For a schema that is dropped.
+pub(super) fn forget_acl(rows: &Rows, draft: &mut Overlay, schema: &str) -> io::Result<()> {
+    let key = ObjectKey::Acl(Some(schema.into()));
+    if draft.over(rows, NEWEST).get(&key)?.is_some() {
+        draft.remove(key);
+    }
+    Ok(())
+}
+
+/// Every owner and grantee must exist, and no role may be its own member. The writer has checked this on its snapshot, so
+/// only a race makes it fail. The roles that a piece of a stage names may come with the stage's last commit.
+pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: bool) -> Result<(), Fault> {
+    let changed = Vec::from_iter(draft.keys().filter_map(|key| match key {
+        Key::User(name) => Some((Draft::default().user(base, name.clone()).cloned(), draft.user(base, name.clone()))),
+        _ => None,
+    }));
+    let written = draft.objects.changes().filter_map(|(_, object)| acl_of(object.as_ref()?)).filter(|_| !is_piece);
+    let mut named = BTreeSet::from_iter(written.flat_map(Acl::roles));
+    let ended = changed.iter().filter_map(|(old, new)| old.as_ref().filter(|old| new.is_none_or(|it| it.id != old.id)));
+    let dropped = BTreeSet::from_iter(ended.map(|user| user.id));
+    for kind in [Kind::Table, Kind::View, Kind::Acl].into_iter().filter(|_| !dropped.is_empty()) {
+        for found in draft.objects.over(rows, NEWEST).all(kind) {
+            named.extend(acl_of(&found?.1).into_iter().flat_map(Acl::roles).filter(|id| dropped.contains(id)));
+        }
+    }
+    let with_attributes = Vec::from_iter(changed.iter().filter_map(|it| it.1).filter(|it| !it.attributes.is_empty()));
+    if named.is_empty() && with_attributes.is_empty() {
+        return Ok(());
+    }
+    let roles = Roles::new(draft.users(base).map(|user| user.role.clone()));
+    if named.iter().any(|&id| roles.get(id).is_none()) {
+        return Err(conflict("a role was dropped while another statement gave it an object or a privilege").into());
+    }
+    if with_attributes.iter().any(|user| user.memberships().any(|(role, _)| roles.containing(role).contains(&user.id)))
+    {
+        return Err(conflict("another statement has granted roles that would now be members of each other").into());
+    }
+    if roles.all().iter().map(|role| model::encoded_len(&role.attributes)).sum::<usize>() > MAX_ATTRIBUTE_BYTES {
+        let message = format!("the memberships and settings of all roles may take {} KiB", MAX_ATTRIBUTE_BYTES >> 10);
+        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into());
+    }
+    Ok(())
+}
+
+/// Temporary tables keep no role from being dropped, since they go with its sessions.
+fn acl_of(object: &Object) -> Option<&Acl> {
+    match object {
+        Object::Table(table) if !is_temporary(&table.schema) => table.properties.acl.as_deref(),
+        Object::View(view) => view.properties.acl.as_deref(),
+        Object::Acl(acl) => Some(acl),
+        _ => None,
+    }
+}

@@ -1,0 +1,130 @@
+//! The objects whose owners or grants a statement changes.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{
+    Error, FullName, Result, SqlState,
+    acl::{Acl, Kind},
+    interrupt,
+    role::RoleId,
+    temporary::is_temporary,
+};
+
+use super::{
+    Binder,
+    drop::depended_on,
+    fail,
+    relations::{Named, permission_denied},
+};
+use crate::{
+    Statement,
+    parse::{Name, Targets},
+    rights::{AclCommand, DATABASE, Secured},
+};
+
+impl Binder<'_> {
+    pub fn acl_command(&mut self, tag: &'static str, command: &AclCommand, targets: &Targets) -> Result<Statement> {
+        let mut dropped = None;
+        let objects = match targets {
+            Targets::Relations(names) => names.iter().map(|name| self.secured(name)).try_collect()?,
+            Targets::Altered { name, if_exists: true } if self.look_up(name).is_none() => {
+                self.check_database(name).map(|()| Vec::new())?
+            }
+            Targets::Altered { name, .. } => match self.secured(name)? {
+                Secured::Table(_) if tag == "ALTER VIEW" => {
+                    return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
+                }
+                object => vec![object],
+            },
+            Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
+            Targets::Schemas(names) => {
+                names.iter().try_for_each(|name| self.check_permanent_schema(name, "changing the privileges of"))?;
+                names.iter().cloned().map(Secured::Schema).collect()
+            }
+            Targets::Database(names) => match names.iter().find(|it| !self.is_our_database(it) && *it != DATABASE) {
+                Some(name) => {
+                    return fail(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
+                }
+                None => vec![Secured::Database],
+            },
+            Targets::OfRoles => {
+                let identity = self.schema.identity().ok_or_else(|| Error::unsupported(format!("{tag} here")))?;
+                let (AclCommand::DropOwned { roles, .. } | AclCommand::ReassignOwned { from: roles, .. }) = command
+                else {
+                    return Err(Error::internal("the statement names no roles"));
+                };
+                let roles = identity.standing_for(roles)?;
+                if let AclCommand::DropOwned { cascade, .. } = command {
+                    let is_built_in = |&id: &RoleId| identity.actor.roles.get(id).is_some_and(|it| it.is_built_in());
+                    super::refuse(&[(roles.iter().any(is_built_in), "DROP OWNED BY a built-in role")])?;
+                    dropped = Some(Box::new(self.drop_owned(&roles, *cascade)?));
+                }
+                let naming = self.all_secured().filter(|(.., acl)| acl.roles().any(|id| roles.contains(&id)));
+                naming.map(|(object, ..)| object).collect()
+            }
+        };
+        Ok(Statement::Acl { tag, command: Box::new(command.clone()), objects, dropped })
+    }
+
+    fn secured(&mut self, name: &Name) -> Result<Secured> {
+        name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
+        match self.source(name)? {
+            (_, Named::Table(table)) => Ok(Secured::Table(table.origin)),
+            (source, Named::View(_)) => Ok(Secured::View(source.name)),
+            (source, Named::System(_) | Named::Catalog(_)) => permission_denied(&source.name.schema),
+        }
+    }
+
+    fn all_in(&self, kind: Kind, schemas: &[String]) -> Result<Vec<Secured>> {
+        for schema in schemas {
+            self.check_permanent_schema(schema, "changing the privileges of")?;
+            self.check_usage(&Name { database: None, schema: Some(schema.clone()), name: String::new() })?;
+        }
+        let found =
+            self.all_relations().filter(|(object, name, _)| object.kind() == kind && schemas.contains(&name.schema));
+        Ok(found.map(|(object, ..)| object).collect())
+    }
+
+    fn all_relations(&self) -> impl Iterator<Item = (Secured, FullName, Arc<Acl>)> {
+        let tables = self.schema.tables().map(|it| (Secured::Table(it.origin), it.full_name(), it.properties.acl()));
+        let views =
+            self.schema.views().map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
+        tables.chain(views).inspect(|_| interrupt::poll())
+    }
+
+    fn permanent_schemas(&self) -> impl Iterator<Item = String> {
+        self.schema.surroundings().schemas.into_iter().filter(|name| !is_temporary(name))
+    }
+
+    fn all_secured(&self) -> impl Iterator<Item = (Secured, Arc<Acl>)> {
+        let schemas =
+            self.permanent_schemas().map(|name| (Secured::Schema(name.clone()), self.schema.acl(Some(&name))));
+        let relations = self.all_relations().map(|(object, _, acl)| (object, acl));
+        relations.chain(schemas).chain([(Secured::Database, self.schema.acl(None))])
+    }
+
+    fn drop_owned(&self, roles: &[RoleId], cascade: bool) -> Result<Statement> {
+        let schemas =
+            self.permanent_schemas().filter(|it| roles.contains(&self.schema.acl(Some(it)).owner)).collect_vec();
+        super::refuse(&[(schemas.iter().any(|name| name == model::PUBLIC), "dropping the schema public")])?;
+        let (mut tables, mut views, mut foreign) = (Vec::new(), Vec::new(), None);
+        for (object, name, acl) in self.all_relations() {
+            match (roles.contains(&acl.owner), schemas.contains(&name.schema)) {
+                (false, false) => continue,
+                (false, true) => foreign = Some(name.clone()),
+                (true, _) => {}
+            }
+            match object {
+                Secured::Table(origin) => tables.extend(self.schema.table_by_origin(origin)),
+                _ => views.push(name),
+            }
+        }
+        let own = views.len();
+        self.add_dependents(&tables, &mut views);
+        if let (Some(name), false) = (foreign.as_ref().or(views.get(own)), cascade) {
+            return Err(depended_on("what", "the role owns", name));
+        }
+        Ok(Statement::Drop { tag: "DROP OWNED", dependents: views.split_off(own), views, tables, schemas })
+    }
+}

@@ -1,0 +1,163 @@
+//! Roles, owners and grants, as the catalog's rows and as its functions' maps.
+
+use std::fmt::Display;
+
+use itertools::Itertools;
+use model::{
+    Result, Right, SYSTEM_SCHEMAS,
+    acl::{Acl, AclItem, Kind, Privileges},
+    role::{Actor, Attribute, EVERYBODY, RoleId},
+    temporary::is_temporary,
+};
+
+use super::{
+    Directory, NULL,
+    directory::{Described, hashed_oid},
+    maps::array_text,
+    rows::Rows,
+};
+
+impl Directory<'_> {
+    pub(super) fn role_oid(&self, id: RoleId) -> u32 {
+        self.role_oids.get(&id).copied().unwrap_or_default()
+    }
+
+    fn role_name(&self, id: RoleId) -> &str {
+        self.roles.get(&self.role_oid(id)).map_or("", |role| &role.name)
+    }
+
+    /// As PostgreSQL prints an array of `aclitem`.
+    pub(super) fn acl_text(&self, grants: Option<&Vec<AclItem>>) -> String {
+        let name = |id| match self.role_name(id) {
+            plain if plain.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') => plain.into(),
+            other => crate::quote(other),
+        };
+        let item = |item: &AclItem| {
+            let letters = item.privileges.each().flat_map(|(_, letter, option)| [Some(letter), option.then_some('*')]);
+            format!("{}={}/{}", name(item.grantee), String::from_iter(letters.flatten()), name(item.grantor))
+        };
+        grants.map_or(NULL.into(), |all| array_text(all.iter().map(item).collect_vec().iter().map(String::as_str)))
+    }
+
+    /// None if the table is about something else.
+    pub(super) fn fill_with_rights(&self, table: &str, rows: &mut Rows) -> Option<Result<()>> {
+        Some(match table {
+            "pg_roles" => self.roles.iter().try_for_each(|(oid, role)| {
+                let is_admin = role.right == Right::Admin;
+                let (inherits, logs_in) = (!role.has(Attribute::NoInherit), !role.has(Attribute::NoLogin));
+                let (roles, databases) = (is_admin || role.has(Attribute::CreateRole), role.has(Attribute::CreateDb));
+                let settings = match role.settings().map(|(name, value)| format!("{name}={value}")).collect_vec() {
+                    none if none.is_empty() => NULL.into(),
+                    all => array_text(all.iter().map(String::as_str)),
+                };
+                let bypasses = role.has(Attribute::BypassRls);
+                rows.add(&[&role.name, &is_admin, &inherits, &roles, &databases, &logs_in, &bypasses, &settings, oid])
+            }),
+            "pg_auth_members" => self.roles.iter().try_for_each(|(oid, role)| {
+                let mut granted =
+                    role.memberships().filter_map(|(id, option)| Some((self.role_oids.get(&id)?, option)));
+                granted.try_for_each(|(granted, option)| rows.add(&[granted, oid, &option]))
+            }),
+            "pg_default_acl" => {
+                let schemas = self.schemas.iter().map(|(name, &oid)| (Some(name.as_str()), oid));
+                schemas.chain([(None, 0)]).try_for_each(|(name, oid)| self.default_grants(name, oid, rows))
+            }
+            "pg_table_grants()" => self.each_relation(|Described { name, properties, .. }| {
+                let acl = properties.acl();
+                let is_shown = |item: &&AclItem| {
+                    item.grantee == EVERYBODY
+                        || [item.grantee, item.grantor].iter().any(|&id| self.actor.has_privileges_of(id))
+                };
+                acl.items(Kind::Table).iter().filter(is_shown).try_for_each(|item| {
+                    let grantee = if item.grantee == EVERYBODY { "PUBLIC" } else { self.role_name(item.grantee) };
+                    let is_owner = self.actor.other(item.grantee).has_privileges_of(acl.owner);
+                    item.privileges.each().try_for_each(|(privilege, _, option)| {
+                        let (grantor, grantable) =
+                            (self.role_name(item.grantor), if option || is_owner { "YES" } else { "NO" });
+                        rows.add(&[&grantor, &grantee, &name.schema, &name.name, &privilege, &grantable])
+                    })
+                })
+            }),
+            _ => return None,
+        })
+    }
+
+    fn default_grants(&self, schema: Option<&str>, schema_oid: u32, rows: &mut Rows) -> Result<()> {
+        self.schema.acl(schema).defaults.iter().try_for_each(|defaults| {
+            let kind = match defaults.kind {
+                Kind::Table => 'r',
+                Kind::Schema => 'n',
+                Kind::Database => 'd',
+                Kind::Sequence => 'S',
+                Kind::Function => 'f',
+                Kind::Type => 'T',
+            };
+            let (creator, grants) = (self.role_oid(defaults.creator), self.acl_text(Some(&defaults.grants)));
+            rows.add(&[&hashed_oid(&format!("{creator}.{schema_oid}.{kind}")), &creator, &schema_oid, &kind, &grants])
+        })
+    }
+
+    /// None if the map is about something else. The builtin `holds` says what most of these values mean.
+    pub(super) fn map_of_rights(
+        &self,
+        map: &str,
+        is_wanted: impl Fn(&str) -> bool,
+        mut add: impl FnMut(&dyn Display, &dyn Display) -> Result<()>,
+    ) -> Option<Result<()>> {
+        let wanted = self.roles.iter().filter(|(oid, _)| is_wanted(&oid.to_string()));
+        let actors = wanted.map(|(&oid, role)| (oid, Actor::new(role.clone(), self.actor.roles.clone())));
+        let mut actors = actors.chain([(0, self.actor.other(EVERYBODY))]).inspect(|_| model::interrupt::poll());
+        Some(match map {
+            "holder" => actors.try_for_each(|(oid, actor)| {
+                let own = actor.inherited.iter().map(|&id| (id, Privileges::EVERY));
+                add(&oid, &self.bits(actor.on_everything(), own.chain([(EVERYBODY, actor.through_public())])))
+            }),
+            "member" => actors.try_for_each(|(oid, actor)| {
+                let all = [
+                    (actor.roles.containing(actor.role.id), Privileges::MEMBER),
+                    (actor.inherited.clone(), Privileges::USAGE),
+                    (actor.administered(), Privileges::EVERY.options()),
+                ];
+                let all = all.into_iter().flat_map(|(ids, bits)| ids.into_iter().map(move |id| (id, bits)));
+                add(&oid, &self.bits(Privileges::EVERY.only_if(actor.is_admin()), all))
+            }),
+            "role grants" => self.roles.iter().try_for_each(|(oid, role)| {
+                let all = (Privileges::MEMBER | Privileges::USAGE).with_options();
+                add(oid, &self.bits(all, [(role.id, all)]))
+            }),
+            "table grants" => {
+                let readable = self.open_grants(Kind::Table, Privileges::SELECT);
+                super::RELATIONS.values().try_for_each(|relation| add(&relation.oid, &readable)).and_then(|()| {
+                    self.each_relation(|it| add(&it.oid, &self.grants(Kind::Table, &it.properties.acl())))
+                })
+            }
+            "schema grants" => self.schemas.iter().try_for_each(|(name, oid)| match name.as_str() {
+                name if SYSTEM_SCHEMAS.contains(&name) => add(oid, &self.open_grants(Kind::Schema, Privileges::USAGE)),
+                name if is_temporary(name) => add(oid, &self.open_grants(Kind::Schema, Kind::Schema.privileges())),
+                name => add(oid, &self.grants(Kind::Schema, &self.schema.acl(Some(name)))),
+            }),
+            "database grants" => add(&"", &self.grants(Kind::Database, &self.schema.acl(None))),
+            // It lists only the exceptions, so that it is empty for those who read everything.
+            "is hidden" if self.actor.on_everything().contains(Privileges::SELECT) => Ok(()),
+            "is hidden" => self.each_relation(|it| match self.actor.privileges(Kind::Table, &it.properties.acl()) {
+                Privileges::NONE => add(&it.oid, &true),
+                _ => Ok(()),
+            }),
+            _ => return None,
+        })
+    }
+
+    fn grants(&self, kind: Kind, acl: &Acl) -> String {
+        let grantees = acl.items(kind).iter().map(|it| it.grantee).chain([acl.owner]).unique().collect_vec();
+        self.bits(kind.privileges().with_options(), grantees.into_iter().map(|id| (id, acl.held_by(kind, id))))
+    }
+
+    fn open_grants(&self, kind: Kind, public: Privileges) -> String {
+        self.bits(kind.privileges().with_options(), [(EVERYBODY, public)])
+    }
+
+    fn bits(&self, first: Privileges, others: impl IntoIterator<Item = (RoleId, Privileges)>) -> String {
+        let others = others.into_iter().map(|(id, bits)| format!(" {}:{}", self.role_oid(id), bits.0));
+        format!(":{}{}", first.0, String::from_iter(others))
+    }
+}

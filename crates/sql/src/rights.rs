@@ -1,0 +1,178 @@
+//! The statements on roles, owners and privileges, and what any statement needs of those.
+
+use std::{fmt, sync::Arc};
+
+use model::{
+    Error, FullName, Result, Right, SqlState, TableId,
+    acl::{Acl, Kind, Privileges},
+    role::{Actor, Attribute, EVERYBODY, Role, RoleId},
+};
+
+/// The one database has other names too, but this one for every client.
+pub const DATABASE: &str = "shardline";
+
+/// What has an owner and grants.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Secured {
+    /// By its origin.
+    Table(TableId),
+    View(FullName),
+    Schema(String),
+    Database,
+}
+
+impl Secured {
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Table(_) | Self::View(_) => Kind::Table,
+            Self::Schema(_) => Kind::Schema,
+            Self::Database => Kind::Database,
+        }
+    }
+
+    /// As errors call it.
+    pub fn kind_name(&self) -> &'static str {
+        if let Self::View(_) = self { "view" } else { self.kind().name() }
+    }
+}
+
+/// Something without which a statement may not run.
+#[derive(Clone, Debug)]
+pub struct Need {
+    /// The owner of the view that names the object. None is the statement's own role.
+    pub role: Option<RoleId>,
+    /// None asks for ownership.
+    pub privileges: Option<Privileges>,
+    pub object: Secured,
+    pub name: String,
+    /// As the statement sees it.
+    pub acl: Arc<Acl>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum RoleName {
+    Named(String),
+    Current,
+    Session,
+    Public,
+}
+
+/// Who runs a statement.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub actor: Actor,
+    /// The role before any SET ROLE.
+    pub session: Arc<Role>,
+}
+
+impl Identity {
+    pub fn role(&self, name: &RoleName) -> Result<&Arc<Role>> {
+        match name {
+            // A client that is taken on trust has a name, but no role of its own.
+            RoleName::Named(name) if *name == self.session.name => self.actor.roles.named(name).or(Ok(&self.session)),
+            RoleName::Named(name) => self.actor.roles.named(name),
+            RoleName::Current => Ok(&self.actor.role),
+            RoleName::Session => Ok(&self.session),
+            RoleName::Public => Err(Error::new(SqlState::UNDEFINED_OBJECT, "role \"public\" does not exist")),
+        }
+    }
+
+    pub fn grantee(&self, name: &RoleName) -> Result<RoleId> {
+        if *name == RoleName::Public { Ok(EVERYBODY) } else { self.role(name).map(|role| role.id) }
+    }
+
+    /// The roles of a DROP OWNED or a REASSIGN OWNED.
+    pub fn standing_for(&self, names: &[RoleName]) -> Result<Vec<RoleId>> {
+        let id = |name| match self.role(name)? {
+            role if self.actor.has_privileges_of(role.id) => Ok(role.id),
+            role => Err(model::role::denied(format!("must have the privileges of role \"{}\"", role.name))),
+        };
+        names.iter().map(id).collect()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum UserCommand {
+    Create {
+        name: String,
+        options: Box<RoleOptions>,
+    },
+    Alter {
+        name: RoleName,
+        options: Box<RoleOptions>,
+    },
+    /// No setting means all, and no value resets it.
+    Set {
+        name: RoleName,
+        setting: Option<String>,
+        value: Option<String>,
+    },
+    Drop {
+        names: Vec<String>,
+        if_exists: bool,
+        says_user: bool,
+    },
+    /// To revoke `admin_option` leaves the membership.
+    Membership {
+        revokes: bool,
+        roles: Vec<RoleName>,
+        members: Vec<RoleName>,
+        admin_option: bool,
+    },
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RoleOptions {
+    pub password: Option<Password>,
+    pub right: Option<Right>,
+    pub is_superuser: Option<bool>,
+    /// Each with whether it is to hold.
+    pub attributes: Vec<(Attribute, bool)>,
+    pub member_of: Vec<RoleName>,
+    pub members: Vec<RoleName>,
+    pub admins: Vec<RoleName>,
+    /// It was not asked for, but is the default of CREATE USER.
+    pub is_right_implied: bool,
+}
+
+#[derive(Clone)]
+pub struct Password(pub String);
+
+impl fmt::Debug for Password {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("***")
+    }
+}
+
+/// What a statement does to the owner and the grants of each of its objects.
+#[derive(Clone, Debug)]
+pub enum AclCommand {
+    Grant(Granting),
+    /// No creator means the current role.
+    Defaults {
+        creators: Vec<RoleName>,
+        kind: Kind,
+        granting: Granting,
+    },
+    SetOwner(RoleName),
+    ReassignOwned {
+        from: Vec<RoleName>,
+        to: RoleName,
+    },
+    DropOwned {
+        roles: Vec<RoleName>,
+        cascade: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Granting {
+    pub revokes: bool,
+    /// None is ALL.
+    pub privileges: Option<Privileges>,
+    pub grantees: Vec<RoleName>,
+    /// To revoke it leaves the privilege.
+    pub grant_option: bool,
+    pub grantor: Option<RoleName>,
+    pub cascade: bool,
+}

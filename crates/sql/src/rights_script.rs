@@ -1,0 +1,84 @@
+//! Roles, owners and grants, written back as the statements that an admin's restore runs.
+
+use itertools::Itertools;
+use model::{
+    acl::{Acl, AclItem},
+    role::{Attribute, Role, RoleId, Roles},
+};
+
+use crate::{quote, rights::DATABASE};
+
+/// Without its password, which may be appended.
+pub fn role_definition(role: &Role) -> String {
+    let options = [
+        (!role.has(Attribute::NoLogin), " LOGIN"),
+        (role.has(Attribute::NoInherit), " NOINHERIT"),
+        (role.has(Attribute::CreateRole), " CREATEROLE"),
+        (role.has(Attribute::CreateDb), " CREATEDB"),
+        (role.has(Attribute::BypassRls), " BYPASSRLS"),
+    ];
+    let options = String::from_iter(options.into_iter().filter_map(|(holds, word)| holds.then_some(word)));
+    format!("CREATE ROLE {}{options} RIGHTS {}", quote(&role.name), role.right)
+}
+
+/// Its memberships and settings, for when all roles exist.
+pub fn role_additions(role: &Role, roles: &Roles) -> String {
+    let name = quote(&role.name);
+    let memberships = role.memberships().filter_map(|(granted, has_option)| {
+        let option = if has_option { " WITH ADMIN OPTION" } else { "" };
+        Some(format!("GRANT {} TO {name}{option}", quote(&roles.get(granted)?.name)))
+    });
+    let settings = role.settings().map(|(setting, value)| {
+        let listed = crate::names_in_list(value).ok().filter(|names| setting == "search_path" && !names.is_empty());
+        let values =
+            listed.unwrap_or(vec![value.into()]).iter().map(|it| format!("'{}'", it.replace('\'', "''"))).join(", ");
+        format!("ALTER ROLE {name} SET {} TO {values}", quote(setting))
+    });
+    memberships.chain(settings).join(";\n")
+}
+
+/// `name` is SQL already.
+pub fn relation_rights(name: &str, acl: &Acl, roles: &Roles) -> String {
+    let owner = format!("ALTER TABLE {name} OWNER TO {}", role_text(roles, acl.owner));
+    [owner].into_iter().chain(grants(&format!("TABLE {name}"), acl, roles)).join(";\n")
+}
+
+/// Those of a schema, or else of the database.
+pub fn container_rights(schema: Option<&str>, acl: &Acl, roles: &Roles) -> String {
+    // What was never changed must not undo what the other cluster has granted.
+    if *acl == Acl::unrecorded(schema) && schema.is_none_or(|name| name == model::PUBLIC) {
+        return String::new();
+    }
+    let object = schema.map_or(format!("DATABASE {DATABASE}"), |name| format!("SCHEMA {}", quote(name)));
+    let owner = schema.map(|_| format!("ALTER {object} OWNER TO {}", role_text(roles, acl.owner)));
+    let place = schema.map(|_| format!(" IN {object}")).unwrap_or_default();
+    let defaults = acl.defaults.iter().flat_map(|defaults| {
+        let start = format!("ALTER DEFAULT PRIVILEGES FOR ROLE {}{place}", role_text(roles, defaults.creator));
+        let listed = Acl { grants: Some(defaults.grants.clone()), ..Acl::owned_by(defaults.creator) };
+        grants(&format!("{}S", defaults.kind.name().to_uppercase()), &listed, roles)
+            .into_iter()
+            .map(move |it| format!("{start} {it}"))
+    });
+    owner.into_iter().chain(grants(&object, acl, roles)).chain(defaults).join(";\n")
+}
+
+fn grants(object: &str, acl: &Acl, roles: &Roles) -> Vec<String> {
+    let Some(items) = &acl.grants else { return Vec::new() };
+    let mut statements = vec![format!("REVOKE ALL ON {object} FROM PUBLIC, {}", role_text(roles, acl.owner))];
+    for (AclItem { grantee, grantor, privileges }, option) in items.iter().cartesian_product(["", " WITH GRANT OPTION"])
+    {
+        let names = privileges.each().filter(|it| it.2 != option.is_empty()).map(|it| it.0).join(", ");
+        let [grantee, grantor] = [grantee, grantor].map(|&id| role_text(roles, id));
+        let grant = format!("GRANT {names} ON {object} TO {grantee}{option} GRANTED BY {grantor}");
+        statements.extend((!names.is_empty()).then_some(grant));
+    }
+    statements
+}
+
+fn role_text(roles: &Roles, id: RoleId) -> String {
+    match roles.get(id) {
+        Some(role) => quote(&role.name),
+        None if id == model::role::EVERYBODY => "PUBLIC".into(),
+        None => quote(&format!("dropped role {id}")),
+    }
+}

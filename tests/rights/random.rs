@@ -1,0 +1,211 @@
+//! Random grants and statements by random roles. A real PostgreSQL must allow the same ones, and end with the same grants.
+
+use fuzzer::PrivatePostgres;
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::harness::{Client, Cluster, patiently};
+
+const ROUNDS: u64 = 6;
+const STEPS: usize = 150;
+
+/// `#` stands for the round, so that each has roles and schemas of its own.
+const SETUP: &str = "CREATE ROLE a#; CREATE ROLE b#; CREATE ROLE c# NOINHERIT; CREATE ROLE d#;
+    CREATE SCHEMA s# AUTHORIZATION a#; CREATE SCHEMA z# AUTHORIZATION b#; SET search_path = z#, s#;
+    GRANT ALL ON SCHEMA s# TO PUBLIC; GRANT USAGE ON SCHEMA z# TO a#, c#;
+    SET ROLE a#; CREATE TABLE s#.t (k int, n int CHECK (n > 0)); CREATE VIEW s#.v AS SELECT k, n FROM s#.t;
+    GRANT SELECT, UPDATE ON s#.t TO b# WITH GRANT OPTION;
+    SET ROLE b#; CREATE TABLE z#.t (k int, n int); CREATE VIEW z#.v AS SELECT k, n FROM s#.v; RESET ROLE";
+
+/// Each word in capitals after a `$` is replaced by one of its choices.
+const CHOICES: &[(&str, &[&str])] = &[
+    ("$STATEMENT", &["$GRANTING", "$GRANTING", "$USING", "$USING", "$USING", "$DEFINING", "$MANAGING"]),
+    (
+        "$GRANTING",
+        &[
+            "GRANT $PRIVILEGE ON $RELATION TO $GRANTEE $OPTION",
+            "GRANT $PRIVILEGE ON $RELATION TO $ROLE WITH GRANT OPTION",
+            "REVOKE $ONLY $PRIVILEGE ON $RELATION FROM $GRANTEE $CASCADE",
+            "GRANT $USAGE ON SCHEMA $SCHEMA TO $GRANTEE $OPTION",
+            "REVOKE $ONLY $USAGE ON SCHEMA $SCHEMA FROM $ROLE $CASCADE",
+        ],
+    ),
+    (
+        "$USING",
+        &[
+            "SELECT count(*) FROM $RELATION",
+            "SELECT 1 FROM $RELATION x WHERE EXISTS (SELECT 1 FROM $RELATION y WHERE x.k = y.k)",
+            "EXPLAIN SELECT * FROM $RELATION",
+            "INSERT INTO $TABLE VALUES (1, 1)",
+            "INSERT INTO $TABLE SELECT k, n FROM $RELATION LIMIT 1",
+            "UPDATE $TABLE SET k = 2",
+            "UPDATE $TABLE SET n = n + 1",
+            "UPDATE $TABLE x SET n = y.n FROM $RELATION y WHERE y.k = 7",
+            "DELETE FROM $TABLE",
+            "DELETE FROM $TABLE x WHERE EXISTS (SELECT 1 WHERE x.k = 1)",
+            "EXPLAIN DELETE FROM $TABLE WHERE k = 1",
+            "TRUNCATE $TABLE",
+        ],
+    ),
+    (
+        "$DEFINING",
+        &[
+            "CREATE TABLE $SCHEMA.new@ (LIKE $RELATION)",
+            "CREATE TABLE new@ AS SELECT * FROM $RELATION",
+            "CREATE OR REPLACE VIEW $SCHEMA.v AS SELECT k, n FROM $TABLE",
+            "DROP TABLE s#.t CASCADE; CREATE TABLE s#.t (k int, n int)",
+            "ALTER TABLE z#.t RENAME TO away; ALTER TABLE z#.away RENAME TO t",
+            "ALTER TABLE $TABLE ALTER k SET DEFAULT 1",
+            "COMMENT ON TABLE $TABLE IS 'x'",
+            "COMMENT ON SCHEMA $SCHEMA IS 'x'",
+            "CREATE INDEX ON $TABLE (k)",
+            "CREATE SCHEMA new@#",
+            "CREATE TEMP TABLE scratch (k int); DROP TABLE scratch",
+        ],
+    ),
+    (
+        "$MANAGING",
+        &[
+            "GRANT $ROLE TO $ROLE",
+            "GRANT $ROLE TO $ROLE WITH ADMIN OPTION",
+            "RESET ROLE; GRANT $ROLE TO $ROLE",
+            "REVOKE $ROLE FROM $ROLE",
+            "REVOKE ADMIN OPTION FOR $ROLE FROM $ROLE",
+            "GRANT pg_$ALL_all_data TO $ROLE",
+            "RESET ROLE; GRANT $PRIVILEGE ON ALL TABLES IN SCHEMA $SCHEMA TO $GRANTEE",
+            "RESET ROLE; GRANT CREATE ON DATABASE postgres TO $ROLE",
+            "ALTER TABLE $RELATION OWNER TO $ROLE",
+            "ALTER SCHEMA $SCHEMA OWNER TO $ROLE",
+            "ALTER DEFAULT PRIVILEGES FOR ROLE $ROLE $WITHIN GRANT $PRIVILEGE ON TABLES TO $GRANTEE",
+            "RESET ROLE; ALTER DEFAULT PRIVILEGES FOR ROLE $ROLE $WITHIN GRANT $PRIVILEGE ON TABLES TO $ROLE $OPTION",
+            "ALTER DEFAULT PRIVILEGES FOR ROLE $ROLE $WITHIN REVOKE SELECT ON TABLES FROM $GRANTEE",
+            "ALTER DEFAULT PRIVILEGES FOR ROLE $ROLE GRANT USAGE ON SCHEMAS TO $GRANTEE",
+            "REASSIGN OWNED BY $ROLE TO $ROLE",
+            "RESET ROLE; DROP OWNED BY d# $CASCADE",
+            "DROP ROLE d#; CREATE ROLE d#",
+        ],
+    ),
+    ("$RELATION", &["$TABLE", "$SCHEMA.v"]),
+    ("$TABLE", &["s#.t", "$SCHEMA.t", "t"]),
+    ("$WITHIN", &["", "IN SCHEMA $SCHEMA"]),
+    ("$SCHEMA", &["s#", "z#"]),
+    ("$GRANTEE", &["$ROLE", "$ROLE", "$ROLE", "PUBLIC"]),
+    ("$ROLE", &["a#", "b#", "c#", "d#"]),
+    ("$PRIVILEGE", &["SELECT", "SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "ALL"]),
+    ("$USAGE", &["USAGE", "CREATE", "ALL"]),
+    ("$OPTION", &["", "WITH GRANT OPTION"]),
+    ("$ONLY", &["", "", "GRANT OPTION FOR"]),
+    ("$CASCADE", &["", "CASCADE"]),
+    ("$ALL", &["read", "write"]),
+];
+
+/// PostgreSQL sorts some lists by OID, so the order of their items does not count.
+pub const GRANTS: &str = "SELECT concat_ws(' ', name, pg_get_userbyid(owner), acl IS NULL, item) FROM (
+        SELECT nspname || '.' || relname AS name, relowner AS owner, relacl::text[] AS acl
+        FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname ~ '#$' AND relkind IN ('r', 'v', 'm')
+        UNION ALL SELECT nspname, nspowner, nspacl::text[] FROM pg_namespace WHERE nspname ~ '#$'
+        UNION ALL SELECT defaclnamespace::regnamespace::text || defaclobjtype::text, defaclrole, defaclacl::text[]
+        FROM pg_default_acl WHERE pg_get_userbyid(defaclrole) ~ '#$'
+        UNION ALL SELECT pg_get_userbyid(roleid) || admin_option::text, member, NULL
+        FROM pg_auth_members WHERE pg_get_userbyid(member) ~ '#$'
+    ) objects LEFT JOIN unnest(acl) item ON true";
+
+const ANSWERS: &[&str] = &[
+    "SELECT rolname, nspname, relname, p, has_table_privilege(r.oid, c.oid, p)
+        FROM pg_roles r, pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+            unnest(ARRAY['select', 'INSERT, DELETE', 'TRUNCATE', 'UPDATE WITH GRANT OPTION']) p
+        WHERE rolname ~ '#$' AND nspname ~ '#$' AND relkind IN ('r', 'v')",
+    "SELECT rolname, nspname, p, has_schema_privilege(rolname, nspname, p), has_database_privilege(rolname, 'postgres', 'CREATE')
+        FROM pg_roles, pg_namespace, unnest(ARRAY['USAGE', 'CREATE', 'USAGE WITH GRANT OPTION']) p
+        WHERE rolname ~ '#$' AND nspname ~ '#$'",
+    "SELECT a.rolname, b.rolname, p, pg_has_role(a.rolname, b.oid, p)
+        FROM pg_roles a, pg_roles b, unnest(ARRAY['USAGE', 'MEMBER', 'MEMBER WITH ADMIN OPTION']) p
+        WHERE a.rolname ~ '#$' AND b.rolname ~ '#$'",
+    "SELECT * FROM information_schema.table_privileges WHERE table_schema ~ '#$'",
+    "SELECT * FROM information_schema.role_table_grants WHERE table_schema ~ '#$'",
+    "SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema ~ '#$'",
+    "SELECT schema_name, schema_owner FROM information_schema.schemata WHERE schema_name ~ '#$'",
+    "SELECT * FROM information_schema.applicable_roles WHERE grantee ~ '#$'",
+    "SELECT current_user, session_user, current_schemas(false)",
+];
+
+fn expanded(mut text: String, random: &mut StdRng) -> String {
+    for (word, choices) in CHOICES {
+        while text.contains(word) {
+            text = text.replacen(word, choices.choose(random).unwrap(), 1);
+        }
+    }
+    text
+}
+
+async fn outcome(client: &Client, sql: &str) -> String {
+    patiently(client.simple_query(sql)).await.map_or_else(|error| error.code().unwrap().code().into(), |_| "ok".into())
+}
+
+pub async fn sorted(client: &Client, sql: &str) -> Vec<String> {
+    let mut rows = client.rows(sql).await;
+    rows.sort();
+    rows
+}
+
+/// `RIGHTS_SEED=100` runs other rounds.
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn random_grants_agree_with_postgres() {
+    let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(1).await);
+    let dsn = format!("postgresql://shardline:{}@{}/postgres", cluster.password(), cluster.node(1).sql);
+    let (postgres, ours) = (Client::connect(&server.dsn()).await.unwrap(), Client::connect(&dsn).await.unwrap());
+    let on_both = async |sql: &str| drop(tokio::join!(postgres.rows(sql), ours.rows(sql)));
+    postgres.run("SET jit = off").await;
+    on_both("CREATE ROLE boss SUPERUSER; SET SESSION AUTHORIZATION boss").await;
+    let (first, mut outcomes) = (std::env::var("RIGHTS_SEED").map_or(0, |seed| seed.parse().unwrap()), Vec::new());
+    for seed in first..first + ROUNDS {
+        let (random, own) = (&mut StdRng::seed_from_u64(seed), |text: &str| text.replace('#', &format!("_r{seed}")));
+        let compare = async |query: &str, log: &str| {
+            let query = own(query);
+            let (expected, found) = tokio::join!(sorted(&postgres, &query), sorted(&ours, &query));
+            let [lacking, extra] = [(&expected, &found), (&found, &expected)]
+                .map(|(these, others)| Vec::from_iter(these.iter().filter(|row| !others.contains(row))));
+            assert!(expected == found, "{log}{query}\nlacking: {lacking:?}\nextra: {extra:?}");
+        };
+        let mut log = own(SETUP) + ";\n";
+        on_both(&log).await;
+        for step in 0..STEPS {
+            let role = own(["a#", "a#", "b#", "b#", "c#", "d#", "NONE"].choose(random).unwrap());
+            let sql = own(&expanded("$STATEMENT".into(), random)).replace('@', &step.to_string());
+            on_both(&format!("SET ROLE {role}")).await;
+            let is_grant = (sql.starts_with("GRANT") || sql.starts_with("REVOKE")) && sql.contains(" ON ");
+            let found = outcome(&ours, &sql).await;
+            log += &format!("SET ROLE {role}; {sql}; -- {found}\n");
+            if is_grant && found == "42501" {
+                check_has_no_effect(&postgres, &sql, &own(GRANTS), &log).await;
+            } else {
+                assert_eq!(outcome(&postgres, &sql).await, found, "{log}");
+            }
+            if found == "ok"
+                && !["SELECT", "EXPLAIN", "INSERT", "UPDATE", "DELETE"].iter().any(|it| sql.starts_with(it))
+            {
+                compare(GRANTS, &log).await;
+            }
+            for query in ANSWERS.iter().filter(|_| step % 30 == 29) {
+                compare(query, &log).await;
+            }
+            outcomes.push(found);
+        }
+        on_both("RESET ROLE").await;
+    }
+    for state in ["ok", "42501"] {
+        assert!(outcomes.iter().filter(|it| *it == state).count() > outcomes.len() / 5, "few end as {state}");
+    }
+}
+
+/// Where we refuse a GRANT or a REVOKE, PostgreSQL may only warn. It then writes out the owner's privileges, and no more.
+async fn check_has_no_effect(postgres: &Client, sql: &str, grants: &str, log: &str) {
+    let grants = grants
+        .replace("relacl", "coalesce(relacl, acldefault('r', relowner))")
+        .replace("nspacl", "coalesce(nspacl, acldefault('n', nspowner))");
+    let before = sorted(postgres, &grants).await;
+    if outcome(postgres, &format!("BEGIN; {sql}")).await == "ok" {
+        assert_eq!(sorted(postgres, &grants).await, before, "{log}");
+    }
+    postgres.run("ROLLBACK").await;
+}
