@@ -17,13 +17,13 @@ def psql(cluster, *commands, input=None):
 
 
 def test_lists(shop):
-    tables = ["public|Mixed Case|table|cluster", "public|orders|table|cluster"]
+    tables = ["public|Mixed Case|table|shardline", "public|orders|table|shardline"]
     assert psql(shop, r"\dt") == tables
-    assert psql(shop, r"\dv") == ["public|big|view|cluster"]
-    assert psql(shop, r"\d") == [tables[0], "public|big|view|cluster", tables[1]]
-    assert psql(shop, r"\dt sales.*") == ["sales|regions|table|cluster"]
-    assert psql(shop, "set search_path to sales", r"\dt") == ["SET", "sales|regions|table|cluster"]
-    assert psql(shop, r"\dn") == ["public|cluster", "sales|cluster"]
+    assert psql(shop, r"\dv") == ["public|big|view|shardline"]
+    assert psql(shop, r"\d") == [tables[0], "public|big|view|shardline", tables[1]]
+    assert psql(shop, r"\dt sales.*") == ["sales|regions|table|shardline"]
+    assert psql(shop, "set search_path to sales", r"\dt") == ["SET", "sales|regions|table|shardline"]
+    assert psql(shop, r"\dn") == ["public|pg_database_owner", "sales|shardline"]
     [user], [database] = psql(shop, "select current_user"), psql(shop, "select current_database()")
     assert psql(shop, r"\l") == [f"{database}|cluster|UTF8|C|C.UTF-8||libc|"]
     assert any(line.startswith(f"{user}|Superuser") for line in psql(shop, r"\du"))
@@ -104,3 +104,12 @@ def test_defaults_checks_comments_and_hints(shop):
     for shown in ["\nn|integer|||5|plain|||a count\n", '"ruled_n_check" CHECK (n > 0)', "|with rules\n", "|of the shop\n"]:
         assert shown in done.stdout
     assert "dropped" not in done.stdout
+
+
+def test_roles_and_grants(shop):
+    psql(shop, "create role analysts", "create role ann login in role analysts", "grant select on big to analysts")
+    psql(shop, "alter default privileges in schema sales grant select on tables to ann")
+    assert psql(shop, r"\du an*") == ["analysts|Cannot login|{}", "ann||{analysts}"]
+    assert psql(shop, r"\dp big") == ["public|big|view|shardline=arwdDxt/shardline", "analysts=r/shardline||"]
+    assert psql(shop, r"\ddp") == ["shardline|sales|table|ann=r/shardline"]
+    assert psql(shop, r"\dn+ public")[1] == "=U/pg_database_owner|"
