@@ -92,4 +92,8 @@ CREATE USER former PASSWORD 'the password of former' RIGHTS admin
 ALTER USER writer PASSWORD 'the password of writer';
 DROP USER former
 
+CREATE ROLE analysts ROLE reader;
+GRANT SELECT ON every_type TO analysts WITH GRANT OPTION;
+ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO analysts
+
 ANALYZE every_type

@@ -22,6 +22,7 @@ STORED_FORMATS = ("catalog", "segment", "launcher", "backup")
 SYSTEM_VIEWS = (
     "advice", "definitions", "memory", "moves", "nodes", "queries", "replication", "shards", "tables", "transactions",
     "users",
+    "roles",
 )
 
 # A voter cuts its log once it has 2,048 entries, and each commit makes two.
