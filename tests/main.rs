@@ -21,6 +21,7 @@ mod copy;
 mod damage;
 mod deadlocks;
 mod definitions;
+mod derived;
 mod durability;
 mod faults;
 mod files;
@@ -63,6 +64,7 @@ mod stopping;
 mod temporary;
 mod transactions;
 mod types;
+mod unique_keys;
 mod unwell;
 #[cfg(target_os = "linux")]
 mod upgrades;

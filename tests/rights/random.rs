@@ -14,7 +14,8 @@ const SETUP: &str = "CREATE ROLE a#; CREATE ROLE b#; CREATE ROLE c# NOINHERIT; C
     GRANT ALL ON SCHEMA s# TO PUBLIC; GRANT USAGE ON SCHEMA z# TO a#, c#;
     SET ROLE a#; CREATE TABLE s#.t (k int, n int CHECK (n > 0)); CREATE VIEW s#.v AS SELECT k, n FROM s#.t;
     GRANT SELECT, UPDATE ON s#.t TO b# WITH GRANT OPTION;
-    SET ROLE b#; CREATE TABLE z#.t (k int, n int); CREATE VIEW z#.v AS SELECT k, n FROM s#.v; RESET ROLE";
+    SET ROLE b#; CREATE TABLE z#.t (k int, n int, u int UNIQUE); CREATE VIEW z#.v AS SELECT k, n FROM s#.v;
+    GRANT INSERT, UPDATE, DELETE ON z#.t TO c#; RESET ROLE";
 
 /// Each word in capitals after a `$` is replaced by one of its choices.
 const CHOICES: &[(&str, &[&str])] = &[
@@ -44,6 +45,15 @@ const CHOICES: &[(&str, &[&str])] = &[
             "DELETE FROM $TABLE x WHERE EXISTS (SELECT 1 WHERE x.k = 1)",
             "EXPLAIN DELETE FROM $TABLE WHERE k = 1",
             "TRUNCATE $TABLE",
+            "INSERT INTO $TABLE VALUES (1, 1) RETURNING $RETURNED",
+            "UPDATE $TABLE SET k = 2 RETURNING $RETURNED",
+            "DELETE FROM $TABLE RETURNING $RETURNED",
+            "INSERT INTO z#.t VALUES (1, 1) ON CONFLICT DO NOTHING",
+            "INSERT INTO z#.t VALUES (1, 1) ON CONFLICT (u) DO NOTHING",
+            "INSERT INTO z#.t VALUES (1, 1) ON CONFLICT (u) DO UPDATE SET n = 2",
+            "MERGE INTO $TABLE x USING (SELECT 1 AS k) y ON x.k = y.k WHEN MATCHED THEN DELETE",
+            "MERGE INTO $TABLE x USING (SELECT 1 AS k) y ON x.k = y.k WHEN MATCHED THEN UPDATE SET n = 3 \
+             WHEN NOT MATCHED THEN INSERT VALUES (1, 1)",
         ],
     ),
     (
@@ -96,6 +106,7 @@ const CHOICES: &[(&str, &[&str])] = &[
     ("$ONLY", &["", "", "GRANT OPTION FOR"]),
     ("$CASCADE", &["", "CASCADE"]),
     ("$ALL", &["read", "write"]),
+    ("$RETURNED", &["1", "k", "*"]),
 ];
 
 /// PostgreSQL sorts some lists by OID, so the order of their items does not count.

@@ -5,9 +5,10 @@ use std::{
     sync::Arc,
 };
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, Type, ViewClock, acl::Acl};
+use crate::{ClusterVersion, FullName, Type, Version, ViewClock, acl::Acl};
 
 /// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,10 @@ pub struct Properties {
     pub written_names: BTreeMap<usize, FullName>,
     /// The columns that loads and compaction sort rows by. No reader relies on it.
     pub cluster_by: Vec<usize>,
+    /// Primary keys, unique constraints and unique indexes, by name.
+    pub keys: BTreeMap<String, UniqueKey>,
+    /// No statement has said how the table is distributed, so its keys may decide that.
+    pub has_undeclared_distribution: bool,
     /// None stands for the default.
     pub acl: Option<Arc<Acl>>,
 }
@@ -42,6 +47,8 @@ enum Property {
     Hidden(usize),
     WrittenName(usize, FullName),
     ClusterBy(Vec<usize>),
+    Key(String, UniqueKey),
+    UndeclaredDistribution,
     Acl(Arc<Acl>),
 }
 
@@ -59,6 +66,28 @@ pub struct CheckConstraint {
     pub condition: Formula,
     /// Those that the condition names.
     pub columns: Vec<usize>,
+}
+
+/// Columns in which no two rows are equal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UniqueKey {
+    pub kind: KeyKind,
+    pub columns: Vec<usize>,
+    /// Whether a row with a NULL in one of the columns differs from every other row.
+    pub nulls_distinct: bool,
+    /// If not, it is only the user's word, and nothing may rely on it.
+    pub is_enforced: bool,
+    /// The snapshot of the transaction that made it. A key that was dropped and added again is another key, since the
+    /// writes in between did not heed it.
+    pub made_at: Version,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KeyKind {
+    Primary,
+    Unique,
+    /// Made by CREATE UNIQUE INDEX, and so no constraint to the statements that name one.
+    Index,
 }
 
 /// What a CREATE INDEX asked for. No index is built.
@@ -119,9 +148,11 @@ impl Properties {
             hidden: _,
             written_names: _,
             cluster_by,
+            keys,
+            has_undeclared_distribution,
             acl,
         } = self;
-        if !cluster_by.is_empty() || acl.is_some() {
+        if !cluster_by.is_empty() || !keys.is_empty() || *has_undeclared_distribution || acl.is_some() {
             return ClusterVersion::V3;
         }
         if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
@@ -134,6 +165,11 @@ impl Properties {
     /// Whether the column gets anything but NULL where a statement leaves it out.
     pub fn fills(&self, position: usize) -> bool {
         self.defaults.contains_key(&position) || self.sequences.contains_key(&position)
+    }
+
+    /// With their names. The primary key comes first.
+    pub fn enforced_keys(&self) -> impl Iterator<Item = (&String, &UniqueKey)> {
+        self.keys.iter().filter(|(_, key)| key.is_enforced).sorted_by_key(|(_, key)| key.kind)
     }
 
     pub fn counters(&self) -> impl Iterator<Item = CounterId> {
@@ -186,6 +222,8 @@ impl From<Vec<Property>> for Properties {
                 Property::Hidden(column) => drop(all.hidden.insert(column)),
                 Property::WrittenName(source, name) => drop(all.written_names.insert(source, name)),
                 Property::ClusterBy(columns) => all.cluster_by = columns,
+                Property::Key(name, key) => drop(all.keys.insert(name, key)),
+                Property::UndeclaredDistribution => all.has_undeclared_distribution = true,
                 Property::Acl(acl) => all.acl = Some(acl),
             }
         }
@@ -195,7 +233,19 @@ impl From<Vec<Property>> for Properties {
 
 impl From<Properties> for Vec<Property> {
     fn from(
-        Properties { comments, defaults, sequences, checks, indexes, hidden, written_names, cluster_by, acl }: Properties,
+        Properties {
+            comments,
+            defaults,
+            sequences,
+            checks,
+            indexes,
+            hidden,
+            written_names,
+            cluster_by,
+            keys,
+            has_undeclared_distribution,
+            acl,
+        }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
         stored.extend(defaults.into_iter().map(|(column, value)| Property::Default(column, value)));
@@ -205,6 +255,8 @@ impl From<Properties> for Vec<Property> {
         stored.extend(hidden.into_iter().map(Property::Hidden));
         stored.extend(written_names.into_iter().map(|(source, name)| Property::WrittenName(source, name)));
         stored.extend((!cluster_by.is_empty()).then_some(Property::ClusterBy(cluster_by)));
+        stored.extend(keys.into_iter().map(|(name, key)| Property::Key(name, key)));
+        stored.extend(has_undeclared_distribution.then_some(Property::UndeclaredDistribution));
         stored.extend(acl.map(Property::Acl));
         stored
     }

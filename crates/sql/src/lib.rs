@@ -31,6 +31,7 @@ pub use script::{
     quote_full_name, schema_definition, table_definition, view_definition,
 };
 pub use statement::{
-    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, LocationCommand, Motion,
-    Numbering, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, TransactionModes,
+    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, KeyUse, LocationCommand,
+    Motion, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, Step, TransactionModes, Write,
 };
+pub use statement::{DerivedCommand, NewDerived};

@@ -14,6 +14,7 @@ use sql::{Bound, Parameters, Parsed, Schema, Surroundings, SystemTable, rights::
 
 use crate::{
     Caller, System, advice,
+    archive::Search,
     history::{Selection, coordinator_of},
     peers::{Question, share_bytes},
     skew,
@@ -51,7 +52,7 @@ pub async fn bind(
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok((bound, None));
     }
-    let Reads { profiles, skew, shard_states, only_query } = names.facts.reads(&mut bound.statement);
+    let Reads { profiles, skew, shard_states, only_query, in_history } = names.facts.reads(&mut bound.statement);
     drop(bound);
     let (node, heard) = (&scope.node, &mut names.facts.heard);
     let mut nodes: Vec<_> = view.snapshot.members().iter().map(|member| member.id).collect();
@@ -68,6 +69,9 @@ pub async fn bind(
                     let limit_bytes = share_bytes(nodes.len());
                     heard.transactions = peers.gather(&nodes, || Question::Transactions { limit_bytes }).await;
                 }
+                "derived" => {
+                    heard.savings = peers.gather(&Vec::from_iter(node.catalog.leader()), || Question::Savings).await
+                }
                 "memory" => heard.vitals = peers.gather(&nodes, || Question::Vitals).await,
                 "tables" if skew => heard.skews = skew::measure(peers, view).await,
                 "advice" => heard.advice = advice::advise(caller, viewer, peers, view, &nodes).await?,
@@ -80,12 +84,17 @@ pub async fn bind(
                     };
                     heard.queries = peers.gather(&nodes, || Question::Entries(selection)).await;
                 }
+                "history" => {
+                    let (condition, limit_bytes) = (in_history.clone(), share_bytes(nodes.len()));
+                    let search = Search { viewer, condition, with_profiles: profiles, limit_bytes };
+                    heard.history = peers.search(&nodes, search).await?;
+                }
                 _ => {}
             }
         }
         Ok(())
     };
-    let reading = match ["queries", "advice", "transactions"].iter().any(|name| named.contains(*name)) {
+    let reading = match ["queries", "history", "advice", "transactions"].iter().any(|name| named.contains(*name)) {
         true => {
             // This may take seconds, for which other statements can have the ticket.
             *ticket = None;
@@ -218,7 +227,10 @@ impl Schema for Visible<'_> {
         if name.name == "locations" {
             return Some(crate::views::locations(&self.facts.view.snapshot, &self.identity.actor));
         }
-        let table = self.facts.view_named(&name.name);
+        let table = match name.name.as_str() {
+            "derived" => Some(self.facts.derived(&self.caller.scope.node.reuse)),
+            other => self.facts.view_named(other),
+        };
         self.named.lock().extend(table.is_some().then(|| name.name.clone()));
         table
     }

@@ -16,6 +16,12 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// For work that no client has asked for. Only admins see it.
+    pub fn of_upkeep(scope: Scope, is_hidden: bool) -> Self {
+        let environment = Environment { user: scope.user.to_string(), ..Environment::default() };
+        Self { scope, environment, user_id: None, is_hidden, settings: Box::new(Vec::new), cursors: Vec::new() }
+    }
+
     pub fn viewer(&self, identity: &sql::rights::Identity) -> Viewer {
         Viewer { user_id: self.user_id, is_admin: identity.actor.is_admin() }
     }

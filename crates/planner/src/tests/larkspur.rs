@@ -66,7 +66,7 @@ impl Warehouse {
         let bound = sql::bind(&sql::parse(text).unwrap()[0], &self.schema, &Environment::default(), Parameters::NONE);
         match bound.unwrap().statement {
             Statement::Query { query, .. } => (query, Goal::Answer),
-            Statement::Insert { query, table, .. } => (query, Goal::Write(table)),
+            Statement::Write(write) => (write.query, Goal::Write(write.table)),
             other => panic!("{other:?} needs no plan"),
         }
     }

@@ -126,13 +126,18 @@ impl Binder<'_> {
     /// Adds the needs of what the statement changes to those of what it reads, and gives what it creates an owner.
     pub fn needs_of(&self, statement: &mut Statement) -> Result<()> {
         match statement {
-// One who may read every table learns nothing from a plan, and has always been able to ask for any.
-Statement::Explain { analyze: false, .. } if self.schema.identity().is_some_and(|it| it.actor.role.right >= model::Right::Read) => {
-self.rights.needs.take();
-}
+            // One who may read every table learns nothing from a plan, and has always been able to ask for any.
+            Statement::Explain { analyze: false, .. }
+                if self.schema.identity().is_some_and(|it| it.actor.role.right >= model::Right::Read) =>
+            {
+                self.rights.needs.borrow_mut().retain(|need| need.role.is_some());
+            }
             Statement::Explain { statement, .. } | Statement::Load(statement) => self.needs_of(statement)?,
-            Statement::Insert { table, .. } | Statement::Copy { table, .. } => self.need(table, Privileges::INSERT),
-            Statement::Modify { tag, table, .. } => self.need(table, Privileges::named(tag)),
+            Statement::Copy { table, .. } => self.need(table, Privileges::INSERT),
+            // Each clause of a MERGE or an ON CONFLICT has added its own.
+            Statement::Write(write) => {
+                Privileges::named(write.tag).into_iter().for_each(|it| self.need(&write.table, it))
+            }
             Statement::Truncate { tables, restarts } => {
                 tables.iter().for_each(|table| self.need(table, Privileges::TRUNCATE));
                 let restarted = tables.iter().filter(|table| *restarts && !table.properties.sequences.is_empty());
@@ -180,6 +185,7 @@ self.rights.needs.take();
             | Statement::Export { .. }
             | Statement::AlterTable(None)
             | Statement::DrainNode { .. }
+            | Statement::Derived(_)
             | Statement::CancelQuery(_)
             | Statement::Bookmark { .. }
             | Statement::Session(_)

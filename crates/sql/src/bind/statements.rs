@@ -32,9 +32,8 @@ impl Binder<'_> {
                 };
                 Ok(Statement::Query { query, columns: names.into_iter().zip(types).collect() })
             }
-            Syntax::Insert { table, columns, overriding, source } => {
-                self.insert(self.table(table)?, columns.as_deref(), *overriding, source)
-            }
+            Syntax::Insert(insert) => self.insert(insert),
+            Syntax::Merge(merge) => self.merge(merge),
             Syntax::Modify(modify) => self.modify(modify),
             Syntax::Copy { table, columns, options } => {
                 self.copy(self.table(table)?, columns.as_deref(), options.clone())
@@ -68,6 +67,7 @@ impl Binder<'_> {
             }
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
+            Syntax::Derived(command) => self.derived_command(command).map(Statement::Derived),
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
             Syntax::Explain { analyze, statement } => {
@@ -78,7 +78,7 @@ impl Binder<'_> {
         }
     }
 
-    fn finish(&mut self, Rows { mut plan, outputs, order }: Rows) -> Result<(Query, Vec<String>)> {
+    pub(super) fn finish(&mut self, Rows { mut plan, outputs, order }: Rows) -> Result<(Query, Vec<String>)> {
         let (names, exprs) = outputs.into_iter().unzip();
         let output = self.compute(&mut plan, exprs)?;
         Ok((self.builder.finish(plan, output, order.shown_keys())?, names))

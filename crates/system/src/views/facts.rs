@@ -10,7 +10,7 @@ use model::{
 };
 use sql::SystemTable;
 
-use crate::{Vitals, advice::Advice, entry::Entry, open_transactions, skew::Skew};
+use crate::{Vitals, advice::Advice, ended::Ended, entry::Entry, open_transactions, skew::Skew};
 
 /// All that the views are made from.
 pub struct Facts<'a> {
@@ -27,8 +27,10 @@ pub struct Heard {
     pub replication: Replication,
     pub transactions: Vec<open_transactions::Entry>,
     pub queries: Vec<Entry>,
+    pub history: Vec<Ended>,
     pub skews: BTreeMap<TableId, Skew>,
     pub advice: Vec<Advice>,
+    pub savings: Vec<super::Savings>,
 }
 
 impl Facts<'_> {
