@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
+use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View, acl::Acl};
 use serde::{Deserialize, Serialize};
 
 use crate::{Inlined, IntentId, KeyClaim, Segment, SegmentId, Tally, UserChange};
@@ -125,6 +125,12 @@ pub enum Change {
     /// added one of them, it fails with `UNCHECKED_KEYS`. During another writer's turn, it fails with `NOT_ITS_TURN`.
     ClaimKeys(KeyClaim),
     Derived(Box<crate::DerivedChange>),
+    /// Gives a schema, or else the database, an owner and grants. It fails with 40001 unless those are still `old`.
+    SetAcl {
+        schema: Option<String>,
+        old: Arc<Acl>,
+        new: Arc<Acl>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

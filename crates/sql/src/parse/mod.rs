@@ -10,6 +10,7 @@ mod derived;
 mod dialect;
 mod escapes;
 mod files;
+mod grants;
 mod insert;
 mod keys;
 mod merge;
@@ -32,6 +33,7 @@ pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
 pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
+pub use grants::Targets;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
 pub use keys::KeyDefinition;
@@ -48,8 +50,9 @@ pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
 use crate::{
-    CopyOptions, Declaration, LocationCommand, Part, SessionCommand, UserCommand,
+    CopyOptions, Declaration, LocationCommand, Part, SessionCommand,
     limits::{MAX_TEXT_BYTES, on_large_stack, too_complex},
+    rights::{AclCommand, RoleName, UserCommand},
 };
 
 /// Splits `text` into its statements, of which there may be none.
@@ -140,8 +143,13 @@ impl Parsed {
 
     /// What its client is to be told if it succeeds.
     pub fn notice(&self) -> Option<&'static str> {
-        matches!(self.syntax(), Syntax::CreateIndex(index) if index.unique.is_none())
-            .then_some("no index is built: it is recorded as a hint")
+        match self.syntax() {
+            Syntax::CreateIndex(index) if index.unique.is_none() => Some("no index is built: it is recorded as a hint"),
+            Syntax::User(UserCommand::Create { options, .. }) if options.is_right_implied => {
+                Some("the user may read every table: for one with only what is granted, say RIGHTS none")
+            }
+            _ => None,
+        }
     }
 
     /// Whether it is an INSERT with ON CONFLICT.
@@ -194,14 +202,13 @@ impl Parsed {
         )
     }
 
-    /// The least that its user must have. What a change of users takes depends on whose they are.
+    /// The least that its role must have in the whole cluster. `Bound::needs` says what it takes on single objects.
     pub fn right(&self) -> Right {
         match self.syntax() {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
-            Syntax::User(_) => Right::Read,
-            _ if self.writes() => Right::Write,
-            _ => Right::Read,
+            Syntax::Bookmark { .. } => Right::Write,
+            _ => Right::None,
         }
     }
 
@@ -228,7 +235,7 @@ pub enum Syntax {
     CreateView(ViewDefinition),
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
     AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },
-    CreateSchema { name: String, if_not_exists: bool },
+    CreateSchema { name: String, if_not_exists: bool, owner: Option<RoleName> },
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
     CreateIndex(IndexDefinition),
     DropIndex { names: Vec<Name>, if_exists: bool },
@@ -242,6 +249,7 @@ pub enum Syntax {
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),
     User(UserCommand),
+    Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
 }
 

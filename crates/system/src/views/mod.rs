@@ -6,6 +6,7 @@ mod definitions;
 mod derived;
 mod facts;
 mod locations;
+mod roles;
 
 pub use activity::Reads;
 pub use definitions::objects;
@@ -22,6 +23,7 @@ impl Facts<'_> {
             "bookmarks" => Some(self.bookmarks()),
             "definitions" => Some(definitions::definitions(&self.view.snapshot)),
             "users" => Some(self.users()),
+            "roles" => Some(self.roles()),
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),
             "moves" => Some(self.moves()),
