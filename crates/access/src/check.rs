@@ -38,7 +38,9 @@ fn check_one(need: &Need, actor: &Actor, acl: impl FnOnce() -> Arc<Acl>) -> Resu
 
 pub fn acl_of(snapshot: &Snapshot, object: &Secured) -> Option<Arc<Acl>> {
     match object {
-        Secured::Table(origin) => snapshot.table_by_origin(*origin).map(|table| table.properties.acl()),
+        Secured::Table(origin) | Secured::Sequence(origin) => {
+            snapshot.table_by_origin(*origin).map(|table| table.properties.acl())
+        }
         Secured::View(name) => snapshot.view(name).map(|view| view.properties.acl()),
         Secured::Schema(name) => snapshot.has_schema(name).then(|| snapshot.acl(Some(name))),
         Secured::Database => Some(snapshot.acl(None)),

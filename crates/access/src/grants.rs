@@ -60,7 +60,7 @@ impl<'a> Edit<'a> {
                     _ if !identity.standing_for(from)?.contains(&self.acl.owner) => {}
                     Secured::Database => {}
                     Secured::Schema(_) => self.set_owner(to)?,
-                    Secured::Table(_) | Secured::View(_) => self.hand_to(owner),
+                    Secured::Table(_) | Secured::Sequence(_) | Secured::View(_) => self.hand_to(owner),
                 }
                 Ok(())
             }
@@ -186,7 +186,7 @@ impl<'a> Edit<'a> {
     fn into_change(self, old: Arc<Acl>) -> Option<(Option<Change>, Change)> {
         let new = Arc::new(self.acl);
         Some(match self.object {
-            Secured::Table(origin) => {
+            Secured::Table(origin) | Secured::Sequence(origin) => {
                 let old = self.snapshot.table_by_origin(*origin)?;
                 let mut table = Table::clone(&old);
                 table.properties.acl = Some(new);
@@ -206,7 +206,9 @@ impl<'a> Edit<'a> {
 
 fn relation_name(snapshot: &Snapshot, object: &Secured) -> Option<model::FullName> {
     match object {
-        Secured::Table(origin) => snapshot.table_by_origin(*origin).map(|table| table.full_name()),
+        Secured::Table(origin) | Secured::Sequence(origin) => {
+            snapshot.table_by_origin(*origin).map(|table| table.full_name())
+        }
         Secured::View(name) => Some(name.clone()),
         Secured::Schema(_) | Secured::Database => None,
     }

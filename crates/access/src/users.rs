@@ -196,7 +196,7 @@ impl Edit<'_> {
     /// The objects whose owner or grants name the role.
     fn naming(&self, role: RoleId) -> impl Iterator<Item = Secured> {
         let snapshot = &self.snapshot;
-        let tables = snapshot.tables().filter(|it| !is_temporary(&it.schema)).map(|it| Secured::Table(it.origin));
+        let tables = snapshot.tables().filter(|it| !is_temporary(&it.schema)).map(|it| Secured::of(&it));
         let relations = tables.chain(snapshot.views().map(|view| Secured::View(view.name.clone())));
         let all = relations.chain(snapshot.schemas().map(Secured::Schema)).chain([Secured::Database]);
         let all = all.inspect(|_| model::interrupt::poll());

@@ -13,7 +13,7 @@ pub enum Change {
     /// It must be empty by now.
     DropSchema(String),
     /// The id comes from `Catalog::reserve_table_id`. A schema's tables and views share one set of names (42P07).
-    CreateTable(Table),
+    CreateTable(Arc<Table>),
     /// Changes nothing. The commit fails with 40001 unless the table is still defined like this.
     Expect(Arc<Table>),
     /// Gives the table with this id another definition, under which its segments read as before.
@@ -82,7 +82,7 @@ pub enum Change {
         name: String,
         text: Option<String>,
     },
-    /// For a sequence that the commit has made or restarted. It is passed over unless the table still has that.
+    /// For a sequence that the commit has made, restarted or set. It is passed over unless the table still has that.
     CreateCounter {
         origin: TableId,
         counter: CounterId,

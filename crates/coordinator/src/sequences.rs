@@ -1,17 +1,20 @@
-//! Gives rows their values of identity and serial columns, on their way through the coordinator.
+//! Gives rows their values from sequences, on their way through the coordinator.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::{
+    array::{Array, ArrayRef, AsArray, Int64Builder, RecordBatch},
+    datatypes::Int64Type,
+};
 use catalog::Change;
 use futures::{StreamExt, TryStreamExt};
-use model::{Batches, CounterId, Error, Result, SqlState, Table, TableId};
+use model::{Batches, CounterId, Error, Result, Sequence, SequenceId, SqlState, Table, TableId};
 use sql::Draw;
 
 use crate::Coordinator;
@@ -42,7 +45,9 @@ impl NewCounters {
     }
 
     pub fn drawer(&self, node: &Arc<Coordinator>, table: &Arc<Table>, draws: Vec<Draw>) -> Drawer {
-        let at_hand = table.properties.counters().filter_map(|id| Some((id, self.0.get(&id)?.1.clone()))).collect();
+        let owners = draws.iter().map(|draw| draw.owner.as_ref().unwrap_or(table));
+        let counters = owners.flat_map(|owner| owner.properties.counters());
+        let at_hand = counters.filter_map(|id| Some((id, self.0.get(&id)?.1.clone()))).collect();
         Drawer { node: node.clone(), table: table.clone(), draws, at_hand }
     }
 }
@@ -56,28 +61,44 @@ pub struct Drawer {
     at_hand: BTreeMap<CounterId, Arc<AtomicU64>>,
 }
 
+/// A draw, with its sequence.
+struct Source<'a> {
+    draw: &'a Draw,
+    owner: &'a Table,
+    sequence: &'a Sequence,
+    counter: CounterId,
+    limits: (i64, i64),
+}
+
 impl Drawer {
     /// Takes the values for all of these rows, which are about to be numbered, in one round of Raft for each sequence.
     pub async fn draw_ahead(&mut self, mut batches: Batches) -> Result<()> {
-        let mut counts = vec![0; self.draws.len()];
-        while !self.draws.is_empty()
+        let (sources, mut counts) = (self.sources()?, BTreeMap::new());
+        let shares = |it: &Source| sources.iter().filter(|other| other.counter == it.counter).count() > 1;
+        if sources.iter().any(|source| source.draw.sets.is_some() && shares(source)) {
+            return Err(Error::unsupported("setval in a statement that has another call for the same sequence"));
+        }
+        while !sources.is_empty()
             && let Some(batch) = batches.try_next().await?
         {
-            counts.iter_mut().zip(&self.draws).for_each(|(count, draw)| *count += values_needed(draw, &batch));
+            count_needed(&sources, &batch, &mut counts);
         }
-        for (draw, count) in self.draws.iter().zip(counts) {
-            let counter = self.counter(draw)?;
-            if let (Entry::Vacant(place), Ok(count @ 1..)) = (self.at_hand.entry(counter), u32::try_from(count)) {
-                place.insert(Arc::new(self.node.catalog.draw(counter, count).await?.into()));
+        for (counter, count) in counts {
+            if let (false, Ok(count)) = (self.at_hand.contains_key(&counter), u32::try_from(count)) {
+                self.at_hand.insert(counter, Arc::new(self.node.catalog.draw(counter, count).await?.into()));
             }
         }
         Ok(())
     }
 
-    fn counter(&self, draw: &Draw) -> Result<CounterId> {
-        self.table.properties.sequences[&draw.position]
-            .counter
-            .ok_or_else(|| Error::internal("a sequence has no counter"))
+    fn sources<'a>(&'a self) -> Result<Vec<Source<'a>>> {
+        let source = |draw: &'a Draw| {
+            let owner = draw.owner.as_ref().unwrap_or(&self.table);
+            let sequence = &owner.properties.sequences[&draw.position];
+            let counter = sequence.counter.ok_or_else(|| Error::internal("a sequence has no counter"))?;
+            Ok(Source { draw, owner, sequence, counter, limits: sequence.limits(owner.columns[draw.position].ty) })
+        };
+        self.draws.iter().map(source).collect()
     }
 
     /// A write keeps its input for a second attempt, so that one gets the same values.
@@ -89,38 +110,103 @@ impl Drawer {
     }
 
     async fn with_values(self: Arc<Self>, batch: RecordBatch) -> Result<RecordBatch> {
+        let (sources, mut next) = (self.sources()?, BTreeMap::new());
+        count_needed(&sources, &batch, &mut next);
+        for (&counter, count) in &mut next {
+            *count = match self.at_hand.get(&counter) {
+                Some(drawn) => drawn.fetch_add(*count, Relaxed),
+                None => self.node.catalog.draw(counter, u32::try_from(*count).map_err(Error::internal)?).await?,
+            };
+        }
+        // Row by row, as two calls for one sequence take turns.
+        let mut drawn = Vec::from_iter(sources.iter().map(|_| Int64Builder::with_capacity(batch.num_rows())));
+        for row in 0..batch.num_rows() {
+            for (source, values) in sources.iter().zip(&mut drawn) {
+                let is_wanted = source.draw.only_where.is_none_or(|at| batch.column(at).as_boolean().value(row));
+                match (source.draw.sets, next.get_mut(&source.counter)) {
+                    (Some(columns), _) if is_wanted && batch.column(columns[0]).is_valid(row) => {
+                        let [value, is_called] =
+                            columns.map(|at| batch.column(at).as_primitive::<Int64Type>().value(row));
+                        Box::pin(self.set(source, value, is_called == 1)).await?;
+                        values.append_value(value);
+                    }
+                    (None, Some(count)) if is_wanted => {
+                        values.append_value(source.value(std::mem::replace(count, count.wrapping_add(1)))?)
+                    }
+                    _ => values.append_null(),
+                }
+            }
+        }
         let mut columns = batch.columns().to_vec();
-        for draw in &self.draws {
-            columns.push(self.values(draw, &batch).await?);
+        for (source, values) in sources.iter().zip(drawn.iter_mut().map(Int64Builder::finish)) {
+            let last = values.iter().flatten().next_back().filter(|_| source.draw.sets.is_none());
+            last.into_iter().for_each(|value| source.note(value));
+            columns.push(Arc::new(values) as ArrayRef);
         }
         let named = columns.into_iter().enumerate().map(|(at, array)| (format!("c{at}"), array, true));
         Ok(RecordBatch::try_from_iter_with_nullable(named)?)
     }
 
-    async fn values(&self, draw: &Draw, batch: &RecordBatch) -> Result<ArrayRef> {
-        let (column, sequence) = (&self.table.columns[draw.position], &self.table.properties.sequences[&draw.position]);
-        let counter = self.counter(draw)?;
-        let wanted = draw.only_where.map(|at| batch.column(at).as_boolean());
-        let count = values_needed(draw, batch);
-        let mut drawn = match self.at_hand.get(&counter) {
-            _ if count == 0 => 0,
-            Some(drawn) => drawn.fetch_add(count as u64, Relaxed),
-            None => self.node.catalog.draw(counter, count.try_into().map_err(Error::internal)?).await?,
-        }..;
-        let (min, max) = sequence.limits(column.ty);
-        let value = |drawn| {
-            let value = i64::try_from(sequence.value(drawn)).ok().filter(|value| (min..=max).contains(value));
-            value.ok_or_else(|| {
-                let (end, limit) = if sequence.increment > 0 { ("maximum", max) } else { ("minimum", min) };
-                let message = format!("reached {end} value of the sequence of column \"{}\" ({limit})", column.name);
-                Error::new(SqlState::SEQUENCE_LIMIT_EXCEEDED, message)
-            })
-        };
-        let of_row = |row| wanted.is_none_or(|it| it.value(row)).then(|| drawn.next()).flatten().map(value).transpose();
-        Ok(Arc::new((0..batch.num_rows()).map(of_row).collect::<Result<Int64Array>>()?))
+    /// As in PostgreSQL, no rollback undoes it. It is a commit of its own, since a command that is sent twice could set the
+    /// count back after others have drawn.
+    async fn set(&self, source: &Source<'_>, value: i64, is_called: bool) -> Result<()> {
+        let (counter, drawn, catalog) =
+            (source.counter, source.count_before(value)?.wrapping_add(is_called.into()), &self.node.catalog);
+        match self.at_hand.get(&counter) {
+            Some(count) => count.store(drawn, Relaxed),
+            None => {
+                let change = Change::CreateCounter { origin: source.owner.origin, counter, drawn };
+                catalog.commit(&catalog.begin_write().await?, vec![change]).await?;
+            }
+        }
+        if is_called {
+            source.note(value);
+        }
+        Ok(())
     }
 }
 
-fn values_needed(draw: &Draw, batch: &RecordBatch) -> usize {
-    draw.only_where.map_or(batch.num_rows(), |at| batch.column(at).as_boolean().true_count())
+impl Source<'_> {
+    fn name(&self) -> String {
+        self.owner.sequence_name(self.draw.position)
+    }
+
+    fn note(&self, value: i64) {
+        self.draw.session.note(SequenceId { origin: self.owner.origin, position: self.draw.position }, value);
+    }
+
+    fn value(&self, drawn: u64) -> Result<i64> {
+        let (min, max) = self.limits;
+        let value = i64::try_from(self.sequence.value(drawn)).ok().filter(|value| (min..=max).contains(value));
+        value.ok_or_else(|| {
+            let (end, limit) = if self.sequence.increment > 0 { ("maximum", max) } else { ("minimum", min) };
+            let message = format!("nextval: reached {end} value of sequence \"{}\" ({limit})", self.name());
+            Error::new(SqlState::SEQUENCE_LIMIT_EXCEEDED, message)
+        })
+    }
+
+    /// The count at which `value` is the next.
+    fn count_before(&self, value: i64) -> Result<u64> {
+        let ((min, max), increment) = (self.limits, i128::from(self.sequence.increment));
+        if !(min..=max).contains(&value) {
+            let message =
+                format!("setval: value {value} is out of bounds for sequence \"{}\" ({min}..{max})", self.name());
+            return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message));
+        }
+        let distance = i128::from(value) - self.sequence.first;
+        let count = i64::try_from(distance / increment).ok().filter(|_| distance % increment == 0);
+        count.map(|count| count as u64).ok_or_else(|| {
+            Error::unsupported("setval to a value that the sequence's increments pass over")
+                .with_hint("Use ALTER SEQUENCE .. RESTART WITH.")
+        })
+    }
+}
+
+/// Adds to each counter how many values the batch takes from it, unless that is none.
+fn count_needed(sources: &[Source], batch: &RecordBatch, counts: &mut BTreeMap<CounterId, u64>) {
+    for Source { draw, counter, .. } in sources.iter().filter(|source| source.draw.sets.is_none()) {
+        if let count @ 1.. = draw.only_where.map_or(batch.num_rows(), |at| batch.column(at).as_boolean().true_count()) {
+            *counts.entry(*counter).or_default() += count as u64;
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use catalog::{Change, FollowRename, Member, MemberState, TextDigest};
 use futures::StreamExt;
-use model::{ClusterVersion, Column, Error, NodeId, Result, SqlState, Type, logical::Query};
+use model::{Batches, ClusterVersion, Column, Error, NodeId, Result, SqlState, Type, logical::Query};
 use planner::Goal;
 use sql::Statement;
 
@@ -31,7 +31,7 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
 /// Those of the statement's answer, if it has one.
 pub fn columns_of(statement: Statement) -> Option<Vec<(String, Type)>> {
     match statement {
-        Statement::Query { columns, .. } => Some(columns),
+        Statement::Query { columns, .. } | Statement::Drawing { columns, .. } => Some(columns),
         Statement::Write(write) if !write.returning.is_empty() => {
             Some(write.returning.into_iter().map(|it| it.0).collect())
         }
@@ -54,6 +54,7 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
 pub fn query_of(statement: Statement) -> Result<(Query, Goal)> {
     match statement {
         Statement::Query { query, .. } => Ok((query, Goal::Answer)),
+        Statement::Drawing { step, .. } => Ok((step.query, Goal::Answer)),
         // Of a write in several steps, the first that reads a table.
         Statement::Write(mut write) => {
             Ok(match write.steps.iter().position(|step| run::reads_any_source(&step.query)) {
@@ -75,10 +76,12 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
     };
     match statement {
         Statement::Query { query, columns } => {
-            let changed = |(own, &(_, ty)): (&Column, &(String, Type))| (own.ty != ty).then_some(ty);
-            let changes: Vec<_> = query.output.iter().zip(&columns).map(changed).collect();
-            let batches = run.answer(query).await?.map(move |batch| as_described(batch?, &changes));
-            Ok(Outcome::Rows { columns, batches: batches.boxed() })
+            let output = query.output.clone();
+            Ok(described(run.answer(query).await?, &output, columns))
+        }
+        Statement::Drawing { step, query, columns } => {
+            let output = query.output.clone();
+            Ok(described(Box::pin(writes::answer_after(run, transaction, *step, query)).await?, &output, columns))
         }
         Statement::Write(write) => writes::execute(run, transaction, *write).await,
         Statement::Load(insert) => Ok(match Box::pin(perform(run, transaction, *insert)).await? {
@@ -203,8 +206,14 @@ fn node_named(members: &[Member], name: &str, id: Option<NodeId>) -> Result<Node
     })
 }
 
+/// An answer with these columns of a query, in the types that the client is told of.
+pub(crate) fn described(batches: Batches, output: &[Column], columns: Vec<(String, Type)>) -> Outcome {
+    let changes = Vec::from_iter(output.iter().zip(&columns).map(|(own, &(_, ty))| (own.ty != ty).then_some(ty)));
+    Outcome::Rows { columns, batches: batches.map(move |batch| as_described(batch?, &changes)).boxed() }
+}
+
 /// `changes` has a type for each column that the client gets as the other kind of numeric.
-pub(crate) fn as_described(batch: RecordBatch, changes: &[Option<Type>]) -> Result<RecordBatch> {
+fn as_described(batch: RecordBatch, changes: &[Option<Type>]) -> Result<RecordBatch> {
     if changes.iter().all(Option::is_none) {
         return Ok(batch);
     }

@@ -25,10 +25,11 @@ pub async fn create(
         table.schema = Box::pin(transaction.temporary.admit(&run.scope.node.catalog, id, on_commit)).await?;
     }
     transaction.counters.supply(&run.scope.node, &mut table).await?;
-    transaction.change(Change::CreateTable(table.clone()));
+    transaction.change(Change::CreateTable(table.clone().into()));
     // Fails if the name is taken, before any row is computed.
     run.view = transaction.peek(&run.scope.node).await?;
-    let (Some(query), table) = (query, Arc::new(table)) else { return Ok(Outcome::done("CREATE TABLE")) };
+    let tag = if table.properties.is_sequence { "CREATE SEQUENCE" } else { "CREATE TABLE" };
+    let (Some(query), table) = (query, Arc::new(table)) else { return Ok(Outcome::done(tag)) };
     let written = run.write(query, table.clone(), None).await?;
     Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
 }

@@ -439,8 +439,8 @@ fn change_bytes(change: &Change) -> usize {
         Change::CommentOnSchema { text, .. } => text.as_ref().map_or(0, String::len),
         Change::SetAcl { .. } | Change::User(_) => 2 * model::encoded_len(change),
         Change::FollowRename(_) => CHANGE_BYTES,
-        Change::CreateTable(table) => columns(&table.columns) + properties(&table.properties),
-        Change::AlterTable(table)
+        Change::CreateTable(table)
+        | Change::AlterTable(table)
         | Change::ReplaceTable { new: table, .. }
         | Change::Expect(table)
         | Change::ExpectToDrop(table) => columns(&table.columns) + properties(&table.properties),

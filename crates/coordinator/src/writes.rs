@@ -5,14 +5,16 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 use model::{
-    Batches, Column, Result, Table, Value,
+    Batches, Column, Error, Result, SqlState, Table, Value,
     logical::{Logical, Query},
 };
 use planner::Goal;
 use shards::Written;
 use sql::{Step, Write};
 
-use crate::{Outcome, Run, Transaction, keys, replay::Replay, retry::Work, statement::as_described, tables_read};
+use crate::{
+    Outcome, Run, Transaction, keys, replay::Replay, retry::Work, sequences::Drawer, statement::described, tables_read,
+};
 
 /// As `shards::gather` counts it, this much of a step's rows is written into the next query as a list of values.
 const LISTED_BYTES: usize = 32 << 10;
@@ -28,15 +30,13 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: Wr
     let Write { tag, table, steps, query, keys, returning } = statement;
     let (columns, places): (Vec<_>, Vec<_>) = returning.into_iter().unzip();
     let computed = steps.last().map_or(&[][..], |step| &step.query.output);
-    let changes =
-        Vec::from_iter(columns.iter().zip(&places).map(|(&(_, ty), &at)| (computed[at].ty != ty).then_some(ty)));
+    let output = Vec::from_iter(places.iter().map(|&at| computed[at]));
 
     let (written, last_step) = write(run, transaction, &table, steps, query).await?;
     let rows = Some(written.rows + written.dropped_rows);
     keys::add_rows(run, transaction, table, written, keys).await?;
     let Some(answer) = last_step.filter(|_| !columns.is_empty()) else { return Ok(Outcome::Done { tag, rows }) };
-    let batches = answer.read(run).map(move |batch| as_described(batch?.project(&places)?, &changes));
-    Ok(Outcome::Rows { columns, batches: batches.boxed() })
+    Ok(described(answer.read(run).map(move |batch| Ok(batch?.project(&places)?)).boxed(), &output, columns))
 }
 
 /// Also gives the answer of the last step.
@@ -52,9 +52,8 @@ pub async fn write(
         transaction.note_read(&tables_read(&query));
         let rows = Box::pin(StepRows::of(run, query, input)).await?;
         explained.append(&mut run.explanation);
-        let mut drawer = transaction.counters.drawer(&run.scope.node, table, draws);
-        drawer.draw_ahead(rows.clone().read(run)).await?;
-        (input, last) = (Some(Arc::new(drawer).number(rows.clone().read(run))), Some(rows));
+        let drawer = transaction.counters.drawer(&run.scope.node, table, draws);
+        (input, last) = (Some(rows.numbered(run, drawer).await?), Some(rows));
     }
     if !only_computes_columns(&query.root) {
         input = feed(&mut query, input).await?;
@@ -63,6 +62,19 @@ pub async fn write(
     let written = run.write(query, table.clone(), input).await?;
     run.explanation.splice(..0, explained);
     Ok((written, last))
+}
+
+/// For `Statement::Drawing`.
+pub async fn answer_after(run: &mut Run, transaction: &mut Transaction, step: Step, query: Query) -> Result<Batches> {
+    if transaction.read_only == Some(true) {
+        return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot change a sequence in a read-only transaction"));
+    }
+    let owner = step.draws.iter().find_map(|draw| draw.owner.clone());
+    let owner = owner.ok_or_else(|| Error::internal("a query draws from no sequence"))?;
+    transaction.note_read(&tables_read(&step.query));
+    let drawer = transaction.counters.drawer(&run.scope.node, &owner, step.draws);
+    let input = StepRows::of(run, step.query, None).await?.numbered(run, drawer).await?;
+    Ok(StepRows::of(run, query, Some(input)).await?.read(run))
 }
 
 impl StepRows {
@@ -74,6 +86,11 @@ impl StepRows {
             None if let Some(rows) = run.values_here(&query)? => Self::Computed(rows),
             None => Self::Spooled(run.spool(query).await?),
         })
+    }
+
+    async fn numbered(&self, run: &mut Run, mut drawer: Drawer) -> Result<Batches> {
+        drawer.draw_ahead(self.clone().read(run)).await?;
+        Ok(Arc::new(drawer).number(self.clone().read(run)))
     }
 
     fn read(self, run: &Run) -> Batches {

@@ -1,6 +1,8 @@
 //! The connection's clock and time zone.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{Arc, Mutex, atomic::AtomicBool};
+
+use model::SequenceId;
 
 use crate::TimeZone;
 
@@ -27,6 +29,31 @@ pub struct Environment {
     pub literal_clock: Option<Arc<LiteralClock>>,
     /// Whether the client wants an answer's numerics in one scale for each column, as Arrow and Parquet have them.
     pub decimals: bool,
+    pub last_values: LastValues,
+}
+
+/// What each sequence last gave a session, for `currval` and `lastval`. The latest comes last.
+#[derive(Clone, Debug, Default)]
+pub struct LastValues(Arc<Mutex<Vec<(SequenceId, i64)>>>);
+
+impl LastValues {
+    /// Beyond this, the session forgets the sequences that it has not used for longest.
+    const MOST_SEQUENCES: usize = 256;
+
+    pub fn note(&self, sequence: SequenceId, value: i64) {
+        let mut all = self.0.lock().expect("nothing panics under it");
+        all.retain(|(other, _)| *other != sequence);
+        if all.len() == Self::MOST_SEQUENCES {
+            all.remove(0);
+        }
+        all.push((sequence, value));
+    }
+
+    /// Without a sequence, that of any.
+    pub fn of(&self, sequence: Option<SequenceId>) -> Option<i64> {
+        let all = self.0.lock().expect("nothing panics under it");
+        all.iter().rfind(|(own, _)| sequence.is_none_or(|wanted| wanted == *own)).map(|&(_, value)| value)
+    }
 }
 
 /// The time and the zone by which quoted times are read, in place of the connection's.
@@ -75,6 +102,7 @@ impl Default for Environment {
             search_path,
             literal_clock: None,
             decimals: false,
+            last_values: LastValues::default(),
         }
     }
 }

@@ -63,7 +63,11 @@ pub fn scalar_types() -> impl Iterator<Item = Type> {
 }
 
 pub fn oid(ty: Type) -> u32 {
-    if ty.is_array() { entry(ty).4 } else { entry(ty).1 }
+    match ty {
+        Type::VECTOR => 22,
+        Type::Array(_) => entry(ty).4,
+        _ => entry(ty).1,
+    }
 }
 
 pub fn length(ty: Type) -> i16 {

@@ -26,6 +26,8 @@ pub struct Manifest {
     pub taken_at: String,
     /// Statements, each list in an order that works.
     pub schemas: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sequences: Vec<String>,
     pub tables: Vec<SavedTable>,
     pub views: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -98,7 +100,11 @@ impl Manifest {
     }
 
     pub fn statements(&self) -> impl Iterator<Item = &String> {
-        self.schemas.iter().chain(self.tables.iter().map(|table| &table.statement)).chain(&self.views)
+        self.schemas
+            .iter()
+            .chain(&self.sequences)
+            .chain(self.tables.iter().map(|table| &table.statement))
+            .chain(&self.views)
     }
 
     pub fn bytes(&self) -> u64 {

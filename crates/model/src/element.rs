@@ -33,6 +33,8 @@ pub enum Element {
     Name,
     Letter,
     Reg(Registry),
+    /// A smallint of the catalog's `int2vector`, which is written without braces and counts its elements from zero.
+    OfVector,
 }
 
 // Every column, expression and parameter has a type, and limits on their numbers are set by their bytes.
@@ -81,6 +83,7 @@ macro_rules! twins {
             pub fn ty(self) -> Type {
                 match self {
                     $(Self::$name $(($($field),*))? => Type::$name $(($($field.into()),*))?,)*
+                    Self::OfVector => Type::SmallInt,
                 }
             }
         }

@@ -8,7 +8,7 @@ use std::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, Type, Version, ViewClock, acl::Acl};
+use crate::{ClusterVersion, FullName, TableId, Type, Version, ViewClock, acl::Acl};
 
 /// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,14 @@ pub struct Properties {
     pub keys: BTreeMap<String, UniqueKey>,
     /// No statement has said how the table is distributed, so its keys may decide that.
     pub has_undeclared_distribution: bool,
+    /// It is a named sequence, and no table to the user: it has no rows, and one column with a sequence.
+    pub is_sequence: bool,
+    /// Those of `sequences`, where they are not what `Table::sequence_name` would make up.
+    pub sequence_names: BTreeMap<usize, String>,
+    /// For each default that calls `nextval`, the sequence that it means. If that is gone, so is the default.
+    pub drawn_from: BTreeMap<usize, SequenceId>,
+    /// The origins of the named sequences that go with the table, each with the column that owns it.
+    pub owned_sequences: BTreeMap<TableId, usize>,
     /// None stands for the default.
     pub acl: Option<Arc<Acl>>,
 }
@@ -49,6 +57,10 @@ enum Property {
     ClusterBy(Vec<usize>),
     Key(String, UniqueKey),
     UndeclaredDistribution,
+    IsSequence,
+    SequenceName(usize, String),
+    DrawnFrom(usize, SequenceId),
+    OwnedSequence(TableId, usize),
     Acl(Arc<Acl>),
 }
 
@@ -120,8 +132,15 @@ pub struct Sequence {
     pub max: Option<i64>,
 }
 
-/// Names the catalog's count of the values that a sequence has given out. A restart takes a new counter, so none is ever
-/// set back, and a restart that is rolled back leaves the old one as it was.
+/// A sequence, by the origin of its table and the position of its column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SequenceId {
+    pub origin: TableId,
+    pub position: usize,
+}
+
+/// Names the catalog's count of the values that a sequence has given out. A restart takes a new counter, so only `setval`
+/// sets one back, and a restart that is rolled back leaves the old one as it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CounterId(pub u32);
 
@@ -151,8 +170,18 @@ impl Properties {
             keys,
             has_undeclared_distribution,
             acl,
+            is_sequence,
+            sequence_names,
+            drawn_from,
+            owned_sequences,
         } = self;
-        if !cluster_by.is_empty() || !keys.is_empty() || *has_undeclared_distribution || acl.is_some() {
+        let names_sequences = *is_sequence || sequence_names.len() + drawn_from.len() + owned_sequences.len() > 0;
+        if names_sequences
+            || !cluster_by.is_empty()
+            || !keys.is_empty()
+            || *has_undeclared_distribution
+            || acl.is_some()
+        {
             return ClusterVersion::V3;
         }
         if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
@@ -182,9 +211,9 @@ impl Sequence {
         Self { generated, counter: None, start: 1, first: 1, increment: 1, min: None, max: None }
     }
 
-    /// The value that follows `drawn` others.
+    /// The value that follows `drawn` others. The count has a sign, since `setval` can go back beyond the first.
     pub fn value(&self, drawn: u64) -> i128 {
-        self.first.saturating_add(i128::from(drawn) * i128::from(self.increment))
+        self.first.saturating_add(i128::from(drawn as i64) * i128::from(self.increment))
     }
 
     pub fn restart(&mut self, first: Option<i128>) {
@@ -224,6 +253,10 @@ impl From<Vec<Property>> for Properties {
                 Property::ClusterBy(columns) => all.cluster_by = columns,
                 Property::Key(name, key) => drop(all.keys.insert(name, key)),
                 Property::UndeclaredDistribution => all.has_undeclared_distribution = true,
+                Property::IsSequence => all.is_sequence = true,
+                Property::SequenceName(column, name) => drop(all.sequence_names.insert(column, name)),
+                Property::DrawnFrom(column, sequence) => drop(all.drawn_from.insert(column, sequence)),
+                Property::OwnedSequence(origin, column) => drop(all.owned_sequences.insert(origin, column)),
                 Property::Acl(acl) => all.acl = Some(acl),
             }
         }
@@ -245,6 +278,10 @@ impl From<Properties> for Vec<Property> {
             keys,
             has_undeclared_distribution,
             acl,
+            is_sequence,
+            sequence_names,
+            drawn_from,
+            owned_sequences,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -257,6 +294,10 @@ impl From<Properties> for Vec<Property> {
         stored.extend((!cluster_by.is_empty()).then_some(Property::ClusterBy(cluster_by)));
         stored.extend(keys.into_iter().map(|(name, key)| Property::Key(name, key)));
         stored.extend(has_undeclared_distribution.then_some(Property::UndeclaredDistribution));
+        stored.extend(is_sequence.then_some(Property::IsSequence));
+        stored.extend(sequence_names.into_iter().map(|(column, name)| Property::SequenceName(column, name)));
+        stored.extend(drawn_from.into_iter().map(|(column, sequence)| Property::DrawnFrom(column, sequence)));
+        stored.extend(owned_sequences.into_iter().map(|(origin, column)| Property::OwnedSequence(origin, column)));
         stored.extend(acl.map(Property::Acl));
         stored
     }

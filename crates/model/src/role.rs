@@ -204,7 +204,10 @@ impl Actor {
     }
 
     pub fn privileges(&self, kind: Kind, acl: &Acl) -> Privileges {
-        let own = self.inherited.iter().fold(self.on_everything(), |all, &id| all | acl.held_by(kind, id));
+        // One who may use every schema may not therefore draw from every sequence.
+        let blanket =
+            self.on_everything() - Privileges::USAGE.only_if(kind == Kind::Sequence && self.role.right < Right::Write);
+        let own = self.inherited.iter().fold(blanket, |all, &id| all | acl.held_by(kind, id));
         (own | acl.held_by(kind, EVERYBODY) & self.through_public()) & kind.privileges().with_options()
     }
 

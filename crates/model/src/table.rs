@@ -167,6 +167,19 @@ impl Table {
         }
     }
 
+    /// That of the sequence of the column at this position, in the table's schema.
+    pub fn sequence_name(&self, position: usize) -> String {
+        match self.properties.sequence_names.get(&position) {
+            _ if self.properties.is_sequence => self.name.clone(),
+            Some(name) => name.clone(),
+            None => self.usual_sequence_name(position),
+        }
+    }
+
+    pub fn usual_sequence_name(&self, position: usize) -> String {
+        format!("{}_{}_seq", self.name, self.columns[position].name)
+    }
+
     /// Whether all rows that are equal in these columns are in one shard.
     pub fn keeps_together(&self, columns: &[usize]) -> bool {
         self.key().iter().all(|at| columns.contains(at))

@@ -83,6 +83,7 @@ pub struct Numeric {
 
 impl Type {
     pub const TEXTS: Self = Self::Array(Element::Text);
+    pub const VECTOR: Self = Self::Array(Element::OfVector);
 
     pub const fn numeric(precision: u8, scale: u8) -> Self {
         Self::Numeric(Numeric { precision, scale })

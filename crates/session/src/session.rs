@@ -46,6 +46,7 @@ pub struct Session {
     is_hidden: bool,
     /// The latest statement has committed, although its client has yet to get all of its answer.
     has_committed_early: bool,
+    last_values: expression::LastValues,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
     pub backend_pid: i32,
 }
@@ -95,6 +96,7 @@ impl Session {
             latest: (Deadline::default(), Instant::now()),
             is_hidden: false,
             has_committed_early: false,
+            last_values: Default::default(),
             backend_pid: 0,
         }
     }
@@ -158,6 +160,7 @@ impl Session {
             statement_start: self.requested_micros.max(now),
             literal_clock: None,
             decimals: self.settings.decimals,
+            last_values: self.last_values.clone(),
             time_zone: self.settings.time_zone,
             zone_was_used: Arc::default(),
             user: self.login.name().into(),

@@ -81,7 +81,7 @@ impl Cluster {
             Table::new(catalog.reserve_table_id().await.unwrap(), model::FullName::public("t"), columns, distribution);
         let intent = catalog.begin_write().await.unwrap();
         nodes[0]
-            .commit(&intent, model::Version(0), Vec::new(), vec![Change::CreateTable(table.clone())])
+            .commit(&intent, model::Version(0), Vec::new(), vec![Change::CreateTable(table.clone().into())])
             .await
             .unwrap();
         let all_started = catalog.latest().version();

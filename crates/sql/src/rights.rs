@@ -16,15 +16,21 @@ pub const DATABASE: &str = "shardline";
 pub enum Secured {
     /// By its origin.
     Table(TableId),
+    Sequence(TableId),
     View(FullName),
     Schema(String),
     Database,
 }
 
 impl Secured {
+    pub fn of(table: &model::Table) -> Self {
+        if table.properties.is_sequence { Self::Sequence(table.origin) } else { Self::Table(table.origin) }
+    }
+
     pub fn kind(&self) -> Kind {
         match self {
             Self::Table(_) | Self::View(_) => Kind::Table,
+            Self::Sequence(_) => Kind::Sequence,
             Self::Schema(_) => Kind::Schema,
             Self::Database => Kind::Database,
         }

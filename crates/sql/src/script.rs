@@ -19,18 +19,31 @@ pub fn schema_definition(name: &str, schema: &dyn Schema) -> String {
 }
 
 pub fn table_definition(table: &Table, schema: &dyn Schema) -> String {
-    table_statements(table, |counter| schema.drawn(counter)).join(";\n")
+    table_statements(table, |counter| schema.drawn(counter), schema).join(";\n")
 }
 
 /// CREATE TABLE, and then what that cannot say.
-fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<String> {
+fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dyn Schema) -> Vec<String> {
+    let next = |sequence: &Sequence| sequence.value(sequence.counter.map_or(0, &drawn));
     let (name, properties) = (quote_full_name(&table.full_name()), &table.properties);
+    if properties.is_sequence {
+        let (ty, sequence) = (table.columns[0].ty, &properties.sequences[&0]);
+        let create =
+            format!("CREATE SEQUENCE {name} AS {ty} {} RESTART WITH {}", sequence_options(sequence), next(sequence));
+        return [vec![create], comments("SEQUENCE", &name, &table.columns, properties)].concat();
+    }
     let (mut elements, mut later) = (Vec::new(), Vec::new());
     for (at, column) in table.visible() {
         let mut alter =
             |change| later.push(format!("ALTER TABLE {name} ALTER COLUMN {} {change}", quote(&column.name)));
         let sequence = properties.sequences.get(&at);
-        elements.push(match (sequence, properties.defaults.get(&at)) {
+        let mut default = crate::bind::default_as_written_now(table, at, schema, quote_full_name);
+        if let Some(default) =
+            default.take_if(|_| properties.drawn_from.get(&at).is_some_and(|it| it.origin == table.origin))
+        {
+            alter(format!("SET DEFAULT {}{}", default.sql, clock_text(&default)));
+        }
+        elements.push(match (sequence, &default) {
             (Some(Sequence { generated: Generated::Serial, .. }), _) => {
                 if !column.not_null {
                     alter("DROP NOT NULL".into());
@@ -41,7 +54,9 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<Stri
             (_, Some(default)) => format!("{} DEFAULT {}{}", column_text(column), default.sql, clock_text(default)),
             (None, None) => column_text(column),
         });
-        let next = |sequence: &Sequence| sequence.value(sequence.counter.map_or(0, &drawn));
+        if let (Some(element), Some(own)) = (elements.last_mut(), sequence.and(properties.sequence_names.get(&at))) {
+            *element += &format!(" SEQUENCE NAME {}", quote(own));
+        }
         if let Some(sequence) = sequence.filter(|sequence| next(sequence) != sequence.start.into()) {
             alter(format!("RESTART WITH {}", next(sequence)));
         }
@@ -55,6 +70,12 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<Stri
             KeyKind::Index => later.push(unique_index_definition(own, key, &table.full_name(), &table.columns, quote)),
             _ => elements.push(format!("CONSTRAINT {} {}", quote(own), key_definition(key, &table.columns, quote))),
         }
+    }
+    for (sequence, &at) in
+        properties.owned_sequences.iter().filter_map(|(&it, at)| Some((schema.table_by_origin(it)?, at)))
+    {
+        let (sequence, column) = (quote_full_name(&sequence.full_name()), quote(&table.columns[at].name));
+        later.push(format!("ALTER SEQUENCE {sequence} OWNED BY {name}.{column}"));
     }
     let indexes = properties.indexes.iter();
     later.extend(indexes.map(|(own, index)| index_definition(own, index, &table.full_name(), &table.columns, quote)));
@@ -71,11 +92,14 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<Stri
     [create].into_iter().chain(later).collect()
 }
 
-fn identity_text(Sequence { generated, start, increment, min, max, .. }: &Sequence) -> String {
-    let when = if *generated == Generated::Always { "ALWAYS" } else { "BY DEFAULT" };
+fn identity_text(sequence: &Sequence) -> String {
+    let when = if sequence.generated == Generated::Always { "ALWAYS" } else { "BY DEFAULT" };
+    format!("GENERATED {when} AS IDENTITY ({})", sequence_options(sequence))
+}
+
+fn sequence_options(Sequence { start, increment, min, max, .. }: &Sequence) -> String {
     let limit = |word, value: &Option<i64>| value.map(|value| format!(" {word} {value}")).unwrap_or_default();
-    let limits = limit("MINVALUE", min) + &limit("MAXVALUE", max);
-    format!("GENERATED {when} AS IDENTITY (START WITH {start} INCREMENT BY {increment}{limits})")
+    format!("START WITH {start} INCREMENT BY {increment}{}{}", limit("MINVALUE", min), limit("MAXVALUE", max))
 }
 
 fn clock_text(formula: &Formula) -> String {
@@ -185,7 +209,8 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
         }
         Ok(())
     };
-    let check_table = |table| check(table_statements(table, |_| u64::MAX), MAX_PIECE_BYTES);
+    let check_table =
+        |table| check(table_statements(table, |_| i64::MAX as u64, &crate::MemorySchema::default()), MAX_PIECE_BYTES);
     match statement {
         Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),
         Statement::CreateTable { table, .. } => check_table(table),

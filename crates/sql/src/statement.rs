@@ -11,9 +11,16 @@ use crate::rights::{AclCommand, Need, Secured, UserCommand};
 
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a session has one at a time")]
 pub enum Statement {
     /// `columns` is what the client is told of each of the query's outputs. A numeric may be of the other kind there.
     Query {
+        query: Query,
+        columns: Vec<(String, Type)>,
+    },
+    /// A query that calls `nextval` or `setval`, in its step.
+    Drawing {
+        step: Box<Step>,
         query: Query,
         columns: Vec<(String, Type)>,
     },
@@ -192,10 +199,15 @@ pub struct Step {
 }
 
 /// A column of bigints from a sequence.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Draw {
-    /// That of the table's column whose sequence it is.
+    /// The table that has the sequence, unless it is the one that is written.
+    pub owner: Option<Arc<Table>>,
+    /// That of the column whose sequence it is.
     pub position: usize,
+    /// For a `setval`, the columns of the input with the value, and with 1 if that counts as given out.
+    pub sets: Option<[usize; 2]>,
+    pub session: expression::LastValues,
     /// A boolean column of the input. Rows in which it is false get NULL, and use up no value.
     pub only_where: Option<usize>,
 }

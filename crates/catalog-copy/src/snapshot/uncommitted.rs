@@ -53,7 +53,7 @@ impl Snapshot {
             }
             Change::CreateTable(table) => {
                 self.claim_name(&table.full_name(), false)?;
-                self.overlay.create_table(Arc::new(table.clone()));
+                self.overlay.create_table(table.clone());
                 self.clear(table.id)?;
             }
             Change::Expect(_)
@@ -71,7 +71,7 @@ impl Snapshot {
             }
             Change::ReplaceTable { old, new, .. } => {
                 self.overlay(&Change::DropTable(*old))?;
-                self.overlay(&Change::CreateTable(Table::clone(new)))?;
+                self.overlay(&Change::CreateTable(new.clone()))?;
             }
             Change::DropTable(table) => {
                 let table = self.clear(*table)?;

@@ -82,7 +82,7 @@ fn a_late_duplicate_of_a_join_does_not_undo_an_upgrade() {
 fn a_command_is_refused_below_its_version() {
     for command in catalog_state::state::parts::commands(
         IntentId(1),
-        vec![Change::CreateTable(table(ORDERS, "orders")); 20],
+        vec![Change::CreateTable(table(ORDERS, "orders").into()); 20],
         Limits::SMALL,
     ) {
         assert_eq!(refusal(command.check_allowed_in(ClusterVersion(0))), SqlState::NOT_IN_PREREQUISITE_STATE);
@@ -97,7 +97,7 @@ fn a_column_of_a_newer_type_needs_its_version() {
         let mut table = table(ORDERS, "orders");
         table.columns.push(model::TableColumn { name: "c".into(), ty, not_null: false });
         for command in
-            catalog_state::state::parts::commands(IntentId(1), vec![Change::CreateTable(table)], Limits::SMALL)
+            catalog_state::state::parts::commands(IntentId(1), vec![Change::CreateTable(table.into())], Limits::SMALL)
         {
             assert_eq!(refusal(command.check_allowed_in(ClusterVersion::V1)), SqlState::NOT_IN_PREREQUISITE_STATE);
             command.check_allowed_in(ClusterVersion::V2).unwrap();

@@ -25,7 +25,7 @@ fn create_view(name: &str, text_bytes: usize) -> Change {
 }
 
 fn create_table(id: u32) -> Change {
-    Change::CreateTable(table(TableId(id), &format!("t{id}")))
+    Change::CreateTable(table(TableId(id), &format!("t{id}")).into())
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn a_snapshot_stays_as_it_was_after_the_gc_watermark_has_passed_it() {
     bench.load(ORDERS);
     bench.pull(NodeId(1), &mut mirror);
     let (old, name) = (mirror.latest(), FullName::new("public", "orders"));
-    bench.write(|_| vec![Change::DropTable(ORDERS), Change::CreateTable(table(TableId(9), "orders"))]).unwrap();
+    bench.write(|_| vec![Change::DropTable(ORDERS), Change::CreateTable(table(TableId(9), "orders").into())]).unwrap();
     bench.pull(NodeId(1), &mut mirror);
     for id in 10..13 {
         bench.collect();

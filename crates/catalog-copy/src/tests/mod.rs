@@ -51,7 +51,9 @@ impl Bench {
         let mut bench = Self { state, piece_bytes: Limits::SMALL.piece_bytes, transaction, _database: database };
         (1..=nodes).for_each(|node| drop(bench.join(node.into(), node)));
         let regions = Table { distribution: Distribution::Replicated, ..table(REGIONS, "regions") };
-        bench.write(|_| vec![Change::CreateTable(table(ORDERS, "orders")), Change::CreateTable(regions)]).unwrap();
+        bench
+            .write(|_| vec![Change::CreateTable(table(ORDERS, "orders").into()), Change::CreateTable(regions.into())])
+            .unwrap();
         bench
     }
 
@@ -276,7 +278,7 @@ fn a_commit_spans_tables_and_applies_its_parts_in_order() {
     let mut bench = Bench::new(3);
     bench.load(ORDERS);
     let (intent, shard) = (bench.begin(), bench.shard());
-    let mut changes = vec![Change::DropTable(ORDERS), Change::CreateTable(table(TableId(3), "orders"))];
+    let mut changes = vec![Change::DropTable(ORDERS), Change::CreateTable(table(TableId(3), "orders").into())];
     changes.push(Change::AddSegments(vec![segment(intent, TableId(3), &shard), segment(intent, REGIONS, &shard)]));
     let version = Version(bench.commit(intent, changes).unwrap());
     assert_eq!([1, 2, 3].map(|table| bench.followed().rows(TableId(table))), [0, 1, 1]);

@@ -5,7 +5,7 @@ use super::*;
 /// Commits a new table with a segment as a piece of the stage.
 fn piece(bench: &mut Bench, stage: IntentId, id: u32) -> Outcome {
     let (id, shard) = (TableId(id), bench.shard());
-    let create = [Change::Stage(stage), Change::CreateTable(table(id, &format!("t{id}")))];
+    let create = [Change::Stage(stage), Change::CreateTable(table(id, &format!("t{id}")).into())];
     bench.write(|intent| [&create[..], &add(&segment(intent, id, &shard))].concat())
 }
 
@@ -53,7 +53,7 @@ fn a_counter_lasts_as_long_as_its_sequence() {
     let mut numbered = table(origin, "numbered");
     let sequence = model::Sequence { counter: Some(counter), ..model::Sequence::new(model::Generated::Serial) };
     numbered.properties.sequences.insert(0, sequence);
-    let create = [Change::CreateTable(numbered.clone()), Change::CreateCounter { origin, counter, drawn: 5 }];
+    let create = [Change::CreateTable(numbered.clone().into()), Change::CreateCounter { origin, counter, drawn: 5 }];
     let draw = |bench: &mut Bench| bench.apply(Command::Draw { counter, count: 2 }).ok();
 
     bench.write(|_| [&[Change::Stage(stage)], &create[..]].concat()).unwrap();

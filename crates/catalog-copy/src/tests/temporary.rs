@@ -6,8 +6,9 @@ use super::*;
 fn a_temporary_schema_is_hidden_and_leaves_nothing_behind() {
     let mut bench = Bench::new(3);
     let (usage, owner, shard) = (bench.state.usage(), bench.begin(), bench.shard());
-    let create =
-        |id| Change::CreateTable(model::Table { schema: owner.temporary_schema(), ..table(id, &format!("t{id}")) });
+    let create = |id| {
+        Change::CreateTable(model::Table { schema: owner.temporary_schema(), ..table(id, &format!("t{id}")) }.into())
+    };
     bench.write(|_| vec![Change::TemporarySchema(owner)]).unwrap();
     for id in (100..200).map(TableId) {
         bench.write(|intent| [&[create(id)][..], &add(&segment(intent, id, &shard))].concat()).unwrap();

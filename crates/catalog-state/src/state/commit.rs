@@ -123,7 +123,7 @@ impl<'base> Commit<'base> {
         match change {
             Change::CreateSchema(name) => definitions::create_schema(rows, &mut self.draft.objects, name)?,
             Change::DropSchema(name) => definitions::drop_schema(rows, &mut self.draft.objects, name)?,
-            Change::CreateTable(table) => definitions::create_table(rows, &mut self.draft.objects, Arc::new(table))?,
+            Change::CreateTable(table) => definitions::create_table(rows, &mut self.draft.objects, table)?,
             Change::CommentOnSchema { name, text } => {
                 definitions::comment_on_schema(rows, &mut self.draft.objects, name, text)?
             }

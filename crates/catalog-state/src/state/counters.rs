@@ -1,6 +1,6 @@
 //! The counts of the values that sequences have given out.
 //!
-//! A count rises by a command of its own, outside any transaction, and never falls. So a value is on a majority of the
+//! A count rises by a command of its own, outside any transaction, and only `setval` lowers it. So a value is on a majority of the
 //! voters' disks before any row has it, and a snapshot that sees the row sees a count that covers it.
 
 use std::io;
@@ -22,7 +22,7 @@ impl State {
         let Some(Object::Count(drawn)) = draft.objects.over(rows, NEWEST).get(&key)? else {
             return Err(conflict("the column's sequence was restarted or dropped by another statement").into());
         };
-        draft.objects.put(key, Object::Count(drawn + u64::from(count)));
+        draft.objects.put(key, Object::Count(drawn.wrapping_add(count.into())));
         self.publish(rows, draft)?;
         Ok(drawn)
     }

@@ -93,7 +93,7 @@ mod tests {
         let rows = &mut Rows(transaction.open_table(ROWS).unwrap());
         let state = &mut State::load(rows, Limits::SMALL).unwrap();
         state.apply(rows, Command::Join { token: 1, profile: profile(1) }).unwrap().unwrap();
-        write(state, rows, |_| Change::CreateTable(table(ORDERS, "orders")));
+        write(state, rows, |_| Change::CreateTable(table(ORDERS, "orders").into()));
         let shard = Draft::default().shards(&state.records).next().unwrap().shard.clone();
         let checked = state.records.version;
         for side in [0, 1] {

@@ -159,7 +159,10 @@ impl Cluster {
     pub async fn create_table(&self, node: usize, name: &str) -> Table {
         let catalog = self.node(node);
         let table = table(catalog.reserve_table_id().await.unwrap(), name);
-        catalog.commit(&catalog.begin_write().await.unwrap(), vec![Change::CreateTable(table.clone())]).await.unwrap();
+        catalog
+            .commit(&catalog.begin_write().await.unwrap(), vec![Change::CreateTable(table.clone().into())])
+            .await
+            .unwrap();
         table
     }
 

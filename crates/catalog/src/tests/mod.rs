@@ -179,7 +179,7 @@ async fn a_drained_leader_hands_over_and_once_removed_is_refused() {
 async fn a_name_is_taken_once() {
     let cluster = Cluster::start(2).await;
     cluster.create_table(0, "orders").await;
-    let again = Change::CreateTable(table(cluster.node(1).reserve_table_id().await.unwrap(), "orders"));
+    let again = Change::CreateTable(table(cluster.node(1).reserve_table_id().await.unwrap(), "orders").into());
     let error = cluster.node(1).commit(&cluster.node(1).begin_write().await.unwrap(), vec![again]).await.unwrap_err();
     assert_eq!(error.state, SqlState::DUPLICATE_TABLE);
 }
@@ -201,10 +201,10 @@ async fn a_transaction_sees_its_own_changes_and_nobody_else_does() {
     assert_eq!(seen(&[add(orders.id)], &orders).await, (2, 5));
     assert_eq!(seen(&[Change::Truncate(orders.id), add(orders.id)], &orders).await, (1, 1));
     assert_eq!(seen(&[add(orders.id), Change::Truncate(orders.id)], &orders).await, (0, 0));
-    assert_eq!(seen(&[Change::CreateTable(fresh.clone()), add(fresh.id)], &fresh).await, (1, 1));
+    assert_eq!(seen(&[Change::CreateTable(fresh.clone().into()), add(fresh.id)], &fresh).await, (1, 1));
     let ids = vec![catalog.segments(base, &orders, shard.id).await.unwrap()[0].id];
     assert_eq!(seen(&[Change::RemoveSegments { table: orders.id, shard: shard.id, ids }], &orders).await.0, 0);
     assert_eq!(seen(&[], &orders).await, (1, 4));
-    let taken = base.with_uncommitted(&[Change::CreateTable(table(fresh.id, "orders"))]);
+    let taken = base.with_uncommitted(&[Change::CreateTable(table(fresh.id, "orders").into())]);
     assert_eq!(taken.unwrap_err().state, SqlState::DUPLICATE_TABLE);
 }

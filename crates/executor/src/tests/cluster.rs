@@ -94,7 +94,7 @@ impl Cluster {
         let columns = vec![TableColumn { name: "n".into(), ty: Type::BigInt, not_null: true }];
         let (id, intent) = (catalog.reserve_table_id().await.unwrap(), catalog.begin_write().await.unwrap());
         let table = Table::new(id, FullName::public("t"), columns, Distribution::Hashed(vec![0]));
-        shards.commit(&intent, Version(0), Vec::new(), vec![Change::CreateTable(table.clone())]).await.unwrap();
+        shards.commit(&intent, Version(0), Vec::new(), vec![Change::CreateTable(table.clone().into())]).await.unwrap();
         table
     }
 

@@ -178,6 +178,7 @@ pub struct ArrayWriter {
     zone: TimeZone,
     /// The elements of all rows, unless the column is large. They can take 16 times what their items do.
     decoded: Option<(ColumnWriter, OffsetBuffer<i32>)>,
+    is_vector: bool,
 }
 
 impl ArrayWriter {
@@ -185,7 +186,11 @@ impl ArrayWriter {
     pub fn new(arrays: &ArrayRef, ty: Type, zone: TimeZone) -> Self {
         let decoded = (crate::values_bytes(arrays) <= BATCH_BYTES).then(|| to_elements(arrays, ty));
         let decoded = decoded.map(|(elements, ends)| (ColumnWriter::new(&elements, ty, zone), ends));
-        Self { arrays: arrays.clone(), ty, zone, decoded }
+        Self { arrays: arrays.clone(), ty, zone, decoded, is_vector: false }
+    }
+
+    pub fn of(arrays: &ArrayRef, element: model::Element, zone: TimeZone) -> Self {
+        Self { is_vector: element == model::Element::OfVector, ..Self::new(arrays, element.ty(), zone) }
     }
 
     /// Gives `visit` each element of a row in turn, as a row of some column.
@@ -203,6 +208,13 @@ impl ArrayWriter {
     }
 
     pub fn write_text(&self, row: usize, out: &mut Vec<u8>) {
+        if self.is_vector {
+            let start = out.len();
+            return self.each(row, |elements, at| {
+                out.extend((out.len() > start).then_some(b' '));
+                elements.write_text(at, out);
+            });
+        }
         out.push(b'{');
         self.each(row, |elements, at| {
             let start = out.len();
@@ -229,7 +241,7 @@ impl ArrayWriter {
     pub fn write_binary(&self, row: usize, out: &mut Vec<u8>) {
         let mut items = items(self.arrays.as_binary::<i64>().value(row));
         let (length, has_null) = (items.clone().count() as u32, items.any(|item| item.is_null()));
-        let header = [length.min(1), has_null.into(), oids::oid(self.ty), length, 1];
+        let header = [length.min(1), has_null.into(), oids::oid(self.ty), length, (!self.is_vector).into()];
         header[..if length == 0 { 3 } else { 5 }].iter().for_each(|word| out.extend(word.to_be_bytes()));
         self.each(row, |elements, at| {
             out.extend((-1_i32).to_be_bytes());

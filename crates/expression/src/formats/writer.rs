@@ -73,7 +73,7 @@ impl ColumnWriter {
             Type::Timestamp => Values::Timestamp(array.as_primitive().clone(), None),
             Type::TimestampTz => Values::Timestamp(array.as_primitive().clone(), Some(time_zone)),
             Type::Interval => Values::Interval(array.as_primitive().clone()),
-            Type::Array(element) => Values::Array(Box::new(ArrayWriter::new(&array, element.ty(), time_zone))),
+            Type::Array(element) => Values::Array(Box::new(ArrayWriter::of(&array, element, time_zone))),
             Type::Jsonb => Values::Jsonb(array.as_binary().clone()),
             Type::Oid => Values::Oid(array.as_primitive().clone()),
             Type::Letter => Values::Letter(array.as_string().clone()),

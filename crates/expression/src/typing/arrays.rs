@@ -138,7 +138,11 @@ pub fn subscript(value: Expr, mut positions: Vec<Expr>, environment: &Environmen
         // No array has so many dimensions.
         Type::Array(element) if positions.len() > 1 => Ok(Expr::Literal(Value::Null, element.ty())),
         Type::Array(element) => {
-            Ok(special("subscript", vec![value, position(positions.remove(0), environment)?], element.ty()))
+            let mut at = position(positions.remove(0), environment)?;
+            if value.ty() == Type::VECTOR {
+                at = super::call("+", vec![at, Expr::Literal(Value::Int(1), Type::Integer)], environment)?;
+            }
+            Ok(special("subscript", vec![value, at], element.ty()))
         }
         ty => Err(no_subscripts(ty)),
     }

@@ -47,7 +47,11 @@ pub fn set_call(name: &str, args: Vec<Expr>, environment: &Environment) -> Resul
                 return Err(unknown_type());
             }
             let length = call("array_length", args[..2].to_vec(), environment).map_err(|_| undefined(name, &types))?;
-            let ends = [(integer(1), length.clone()), (length, integer(1)), (integer(1), integer(-1))];
+            let (first, last) = match array.ty() {
+                Type::VECTOR => (integer(0), call("-", vec![length, integer(1)], environment)?),
+                _ => (integer(1), length),
+            };
+            let ends = [(first.clone(), last.clone()), (last, first), (integer(1), integer(-1))];
             let end = |(rising, falling)| match rest {
                 [reverse] => {
                     let forward = call("not", vec![reverse.clone()], environment)?;

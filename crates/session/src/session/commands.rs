@@ -67,6 +67,7 @@ impl Session {
             SessionCommand::DiscardAll => {
                 self.discard_temporary_tables().await?;
                 self.cursors.close(None)?;
+                self.last_values = Default::default();
                 let startup = self.startup.clone();
                 self.change_settings(false, |settings| {
                     settings.clone_from(&startup);

@@ -30,7 +30,7 @@ pub struct Altering<'a> {
     pub new: Table,
     /// What a scan of `old` delivers.
     pub row: Vec<Column>,
-    /// What such a row has in the visible columns of `new`, but for those that it is to draw from a sequence.
+    /// What such a row has in the visible columns of `new`.
     pub values: Values,
     /// Whether the segments of `old` would not read as `values`.
     pub rewrites: bool,
@@ -75,10 +75,14 @@ impl Binder<'_> {
         distribute(&mut altering.new, &Distributed::Unsaid)?;
         check_keys(&altering.new)?;
         check_columns(&altering.new)?;
+        self.keep_sequence_names(&altering.old, &mut altering.new);
+        let cascades = actions.iter().any(|action| matches!(action, Action::DropColumn { cascade: true, .. }));
+        let goes = |at| !cascades && !altering.new.properties.sequences.contains_key(&at);
+        self.check_no_default_draws("a sequence of", std::slice::from_ref(&altering.old), goes)?;
         let only_renames = matches!(actions, [Action::RenameColumn { .. } | Action::RenameConstraint { .. }]);
         let rows = if only_renames { OldRows::Keep } else { self.old_rows(&altering)? };
         let mut dropped_views = altering.dropped_views.into_iter().unique().collect();
-        if actions.iter().any(|action| matches!(action, Action::DropColumn { cascade: true, .. })) {
+        if cascades {
             self.add_dependents(&[], &mut dropped_views);
         }
         Ok(Statement::AlterTable(Some(Box::new(Alteration {
@@ -151,9 +155,7 @@ impl Binder<'_> {
                 None => {
                     let at = table.columns.len();
                     self.add_column(table, definition)?;
-                    if definition.sequence.is_none() {
-                        altering.values.insert(at, self.default_of(table, at)?);
-                    }
+                    altering.values.insert(at, self.default_of(table, at)?);
                     // A segment that lacks a column reads as NULL in it.
                     altering.rewrites |= table.properties.fills(at);
                     altering.constraints.extend(&definition.constraints);
@@ -190,7 +192,7 @@ impl Binder<'_> {
         let columns = old.visible().map(|(at, _)| (at, row[at])).collect();
         let mut plan = Logical::Scan { source: Source::Table(old.clone()), alias: old.name.clone(), columns };
         if *rewrites || new.distribution != old.distribution {
-            let given = Given { plan, values: values.clone(), draws_where: Values::new(), order: Vec::new() };
+            let given = Given { plan, values: values.clone(), order: Vec::new() };
             return self.numbered_rows(new, given).map(|(steps, query)| OldRows::Rewrite(steps, query));
         }
         let value = |at: usize| values.get(&at).cloned().unwrap_or_else(|| tree::null(new.columns[at].ty));

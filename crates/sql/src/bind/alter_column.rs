@@ -34,6 +34,8 @@ impl Binder<'_> {
         properties.comments.remove(&Some(at));
         properties.defaults.remove(&at);
         properties.sequences.remove(&at);
+        properties.drawn_from.remove(&at);
+        properties.owned_sequences.retain(|_, owner| *owner != at);
         properties.cluster_by.retain(|&key| key != at);
         properties.checks.retain(|_, check| !check.columns.contains(&at));
         properties.keys.retain(|_, key| !key.columns.contains(&at));
@@ -61,6 +63,7 @@ impl Binder<'_> {
             (ColumnChange::Default(default), _) => {
                 table.properties.sequences.remove(&at);
                 table.properties.defaults.remove(&at);
+                table.properties.drawn_from.remove(&at);
                 default.iter().try_for_each(|default| self.set_default(table, at, default))
             }
             (ColumnChange::NotNull(false), _) if table.properties.keys.values().any(is_in_primary_key) => {
@@ -78,7 +81,7 @@ impl Binder<'_> {
             (ColumnChange::AddIdentity(_), _) if table.properties.fills(at) => {
                 unfit(table, "already has a default value")
             }
-            (ColumnChange::AddIdentity(sequence), _) => self.set_sequence(table, at, sequence.clone()),
+            (ColumnChange::AddIdentity(definition), _) => self.add_sequence(table, at, definition),
             (ColumnChange::DropIdentity { if_exists }, _) if is_identity || *if_exists => {
                 table.properties.sequences.retain(|own, _| *own != at || !is_identity);
                 Ok(())
@@ -87,7 +90,7 @@ impl Binder<'_> {
                 table.properties.sequences.insert(at, Sequence { generated, ..sequence });
                 Ok(())
             }
-            // There is no `setval`, so this serves a serial column too.
+            // Backups say this of a serial column too.
             (ColumnChange::Restart(first), Some(mut sequence)) => {
                 sequence.restart(*first);
                 self.set_sequence(table, at, sequence)

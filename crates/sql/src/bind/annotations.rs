@@ -84,13 +84,20 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// For a new hint or key: the name that was `given`, if it is free, or else one that is made of its columns.
+    /// For a new hint, key or sequence: the name that was `given`, if it is free, or else one that is made of its columns.
     pub fn index_name(&self, table: &Table, given: Option<String>, columns: &[usize], label: &str) -> Result<String> {
         // A restore takes the names as they are. It would otherwise read every table for each hint.
         let is_new = !self.schema.is_being_restored();
         let others = is_new.then(|| self.tables_in(&table.schema)).into_iter().flatten();
-        let names =
-            |table: &Table| table.properties.indexes.keys().chain(table.properties.keys.keys()).cloned().collect_vec();
+        let names = |table: &Table| {
+            let Properties { indexes, keys, sequences, .. } = &table.properties;
+            indexes
+                .keys()
+                .chain(keys.keys())
+                .cloned()
+                .chain(sequences.keys().map(|&at| table.sequence_name(at)))
+                .collect_vec()
+        };
         let others = others.filter(|other| other.name != table.name);
         let taken: BTreeSet<_> = others.flat_map(|other| names(&other)).chain(names(table)).collect();
         let is_taken =
@@ -133,7 +140,7 @@ impl Binder<'_> {
         Ok(Statement::Annotate { tag: "DROP INDEX", tables })
     }
 
-    fn tables_in(&self, schema: &str) -> impl Iterator<Item = Arc<Table>> {
+    pub fn tables_in(&self, schema: &str) -> impl Iterator<Item = Arc<Table>> {
         self.schema.tables().inspect(|_| interrupt::poll()).filter(move |table| table.schema == schema)
     }
 }

@@ -1,8 +1,8 @@
 //! The definition of a new table, and the parts of it that ALTER TABLE shares.
 
 use model::{
-    Distribution, Error, FullName, Generated, IndexHint, Result, Sequence, SqlState, Table, TableColumn, Type,
-    UniqueKey, logical::Query,
+    Distribution, Error, Formula, FullName, Generated, IndexHint, Result, Sequence, SequenceId, SqlState, Table,
+    TableColumn, Type, UniqueKey, logical::Query,
 };
 
 use super::{
@@ -17,6 +17,7 @@ use crate::{
     lower::tree,
     parse::{
         CheckDefinition, ColumnDefinition, Contents, Distributed, Element, Including, KeyDefinition, Layout, Name,
+        SequenceDefinition,
     },
 };
 
@@ -93,9 +94,7 @@ impl Binder<'_> {
     pub fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
         let position = table.columns.len();
         table.columns.push(definition.column.clone());
-        if let Some(sequence) = &definition.sequence {
-            self.set_sequence(table, position, sequence.clone())?;
-        }
+        definition.sequence.iter().try_for_each(|sequence| self.add_sequence(table, position, sequence))?;
         definition.default.iter().try_for_each(|default| self.set_default(table, position, default))
     }
 
@@ -138,15 +137,17 @@ impl Binder<'_> {
             table.properties.comments.extend(comment.map(|text| (Some(new), text.clone())));
             let default = properties.defaults.get(old).filter(|_| including.defaults);
             table.properties.defaults.extend(default.map(|formula| (new, formula.clone())));
-            match properties.sequences.get(old).cloned() {
-                Some(Sequence { generated: Generated::Serial, .. }) if including.defaults => {
-                    return Err(Error::unsupported("LIKE with the default of a serial column")
-                        .with_detail("Both tables would have to draw from one sequence.")
-                        .with_hint("Say EXCLUDING DEFAULTS, or make the column an identity column."));
+            let drawn_from = properties.drawn_from.get(old).filter(|_| including.defaults);
+            table.properties.drawn_from.extend(drawn_from.map(|&sequence| (new, sequence)));
+            match (properties.sequences.get(old).cloned(), &named) {
+                (Some(Sequence { generated: Generated::Serial, .. }), Named::Table(source)) if including.defaults => {
+                    // The text gets the sequence's name whenever it is shown.
+                    table.properties.drawn_from.insert(new, SequenceId { origin: source.origin, position: *old });
+                    self.set_default(table, new, &Formula { sql: "nextval(''::regclass)".into(), written: None })?;
                 }
-                Some(mut sequence) if including.identity && sequence.generated != Generated::Serial => {
+                (Some(mut sequence), _) if including.identity && sequence.generated != Generated::Serial => {
                     sequence.restart(None);
-                    table.properties.sequences.insert(new, sequence);
+                    self.add_sequence(table, new, &SequenceDefinition { sequence, name: None })?;
                 }
                 _ => {}
             }

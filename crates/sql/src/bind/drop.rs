@@ -24,12 +24,16 @@ impl Binder<'_> {
                     return fail(SqlState::UNDEFINED_TABLE, format!("{kind} \"{name}\" does not exist"));
                 }
                 Some((full, Named::System(_) | Named::Catalog(_))) => return permission_denied(&full.schema),
-                Some((_, Named::Table(table))) if !of_views => tables.push(table),
+                Some((_, Named::Table(table))) if !of_views && !table.properties.is_sequence => tables.push(table),
                 Some((full, Named::View(_))) if of_views => views.push(full),
                 Some(_) => return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}")),
             }
         }
-        let tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
+        let mut tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
+        self.add_owned_sequences(&mut tables);
+        if !cascade {
+            self.check_no_default_draws(kind, &tables, |_| true)?;
+        }
         let mut views = views.into_iter().unique().collect_vec();
         let named = views.len();
         self.add_dependents(&tables, &mut views);

@@ -16,7 +16,7 @@ use super::{
     Binder, fail,
     formulas::scope_of,
     scope::Scope,
-    writes::{Values, generated_always, targets},
+    writes::{generated_always, targets},
 };
 use crate::{
     KeyUse, Statement, Write,
@@ -43,17 +43,11 @@ pub struct Chosen {
     pub are_few: bool,
 }
 
+/// A new row has a value for each of the table's columns.
 pub enum Effect {
-    Insert(NewRow),
-    Update(NewRow),
+    Insert(Vec<Expr>),
+    Update(Vec<Expr>),
     Delete,
-}
-
-pub struct NewRow {
-    /// One for each of the table's columns.
-    pub values: Vec<Expr>,
-    /// The columns that take the next value of their sequence instead.
-    pub draws: Vec<usize>,
 }
 
 impl Target {
@@ -73,12 +67,12 @@ impl Target {
 }
 
 impl Effect {
-    fn new_row(&self) -> Option<&NewRow> {
+    fn new_row(&self) -> Option<&[Expr]> {
         if let Self::Insert(row) | Self::Update(row) = self { Some(row) } else { None }
     }
 
     fn updates_any(&self, positions: &[usize], target: &Target) -> bool {
-        matches!(self, Self::Update(new) if positions.iter().any(|&at| new.values[at] != target.row[at].into()))
+        matches!(self, Self::Update(new) if positions.iter().any(|&at| new[at] != target.row[at].into()))
     }
 }
 
@@ -112,16 +106,13 @@ impl Binder<'_> {
             let is_dropped = table.properties.hidden.contains(&at) && table.random_key() != Some(at);
             if is_dropped { tree::null(column.ty) } else { column.into() }
         };
-        let mut new = NewRow { values: row.iter().enumerate().map(kept).collect(), draws: Vec::new() };
+        let mut new = row.iter().enumerate().map(kept).collect_vec();
         for (position, (_, cell)) in izip!(targets(table, Some(&names))?, assignments) {
-            match (cell, table.properties.sequences.get(&position)) {
-                (Cell::Default, Some(_)) => new.draws.push(position),
-                (_, Some(sequence)) if sequence.generated == Generated::Always => {
-                    return Err(generated_always("cannot update", &table.columns[position].name));
-                }
-                _ => {}
+            let generated = table.properties.sequences.get(&position).map(|sequence| sequence.generated);
+            if generated == Some(Generated::Always) && !matches!(cell, Cell::Default) {
+                return Err(generated_always("cannot update", &table.columns[position].name));
             }
-            new.values[position] = self.cell(cell, table, position)?;
+            new[position] = self.cell(cell, table, position)?;
         }
         Ok(Effect::Update(new))
     }
@@ -146,21 +137,17 @@ impl Binder<'_> {
             );
         }
         let value = |at: usize| {
-            by_effect(&effects, |it| {
-                it.new_row().map_or_else(|| target.deleted_value(at), |new| new.values[at].clone())
-            })
+            by_effect(&effects, |it| it.new_row().map_or_else(|| target.deleted_value(at), |new| new[at].clone()))
         };
-        let draws = |at| by_effect(&effects, |it| boolean(it.new_row().is_some_and(|new| new.draws.contains(&at))));
-        let drawing = effects.iter().filter_map(|(_, effect)| effect.new_row()).flat_map(|new| &new.draws);
-        let mut values: Values = (0..table.columns.len()).map(|at| (at, value(at))).collect();
+        let mut values = (0..table.columns.len()).map(value).collect_vec();
         let adds = by_effect(&effects, |effect| boolean(effect.new_row().is_some()));
 
         let mut kept = [target.address(), adds.columns(), order.iter().map(|key| key.column).collect()].concat();
         if !returning.is_empty() {
             kept.extend(plan.columns().into_iter().filter(|&column| others.has(column)));
         }
-        self.draw(table, &mut plan, &mut values, drawing.map(|&at| (at, draws(at))).collect(), (&kept, &order))?;
-        let new = self.compute(&mut plan, values.into_values().collect())?;
+        self.draw(&mut plan, values.iter_mut(), (&kept, &order))?;
+        let new = self.compute(&mut plan, values)?;
         let only_deletes = adds == Expr::FALSE;
         let is_added =
             if only_deletes { adds } else { tree::choose(adds, self.checked(Expr::TRUE, table, &new)?, Expr::FALSE) };

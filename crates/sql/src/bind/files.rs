@@ -136,7 +136,7 @@ impl Binder<'_> {
         };
         let (columns, values) = read.map(column).unzip();
         let plan = Logical::Scan { alias: found.name.clone(), source: Source::Files(found), columns };
-        let given = Given { plan, values, draws_where: Default::default(), order: Vec::new() };
+        let given = Given { plan, values, order: Vec::new() };
         let (steps, query) = self.numbered_rows(&self.as_copied(&table), given)?;
         let insert =
             crate::Write { tag: "INSERT", table, steps, query, keys: crate::KeyUse::Adds, returning: Vec::new() };
@@ -149,7 +149,7 @@ impl Binder<'_> {
         self.environment.decimals =
             !options.get("format").map_or_else(is_named_csv, |it| it.eq_ignore_ascii_case("csv"));
         let Statement::Query { query, columns } = self.statement(query)? else {
-            return Err(Error::internal("what is exported is no query"));
+            return Err(Error::unsupported("drawing from a sequence in a COPY to files"));
         };
         check_unique(columns.iter().map(|(name, _)| name))?;
         refuse(&[(columns.is_empty(), "COPY of no columns to a file")])?;

@@ -4,17 +4,23 @@ use std::{ops::ControlFlow, sync::atomic::Ordering::Relaxed};
 
 use expression::Constraint;
 use itertools::Itertools;
-use model::{CheckConstraint, Column, Error, Expr, Formula, Result, SqlState, Table, TableColumn};
+use model::{
+    CheckConstraint, Column, Error, Expr, Formula, FullName, Result, SequenceId, SqlState, Table, TableColumn,
+};
 use sqlparser::{ast, tokenizer::Span};
 
 use super::{
     Binder,
+    draws::sequence_name_in,
     expr::{is_call, string, unnested},
     fail,
+    function::plain_call,
     scope::{Clause, Field, Scope},
+    sequences::Found,
     views::literal_clock,
 };
 use crate::{
+    Schema,
     lower::tree,
     parse::{CheckDefinition, MAX_NAME_BYTES, expr_in, identifier, quote_name, respelled},
 };
@@ -36,7 +42,15 @@ impl Binder<'_> {
             table.properties.defaults.remove(&position);
             return Ok(());
         }
-        let (value, mut formula) = self.default(written, column)?;
+        self.draws.meant = table.properties.drawn_from.get(&position).and_then(|&id| Found::by_id(self.schema, id));
+        let ((value, mut formula), sequence) = self.without_drawing(|binder| binder.default(written, column))?;
+        if let Some(found) = sequence {
+            self.check_may_draw(table, &found)?;
+            table
+                .properties
+                .drawn_from
+                .insert(position, SequenceId { origin: found.table.origin, position: found.position });
+        }
         // A quoted value must keep its meaning if the column gets another type.
         if literal.is_some_and(|literal| string(literal).is_ok()) {
             let typed = Formula { sql: format!("{}::{}", formula.sql, column.ty), ..formula.clone() };
@@ -48,12 +62,22 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// What a new row has in a column that its statement leaves out. The values of a sequence come from a `Step`.
+    /// What a new row has in a column that its statement leaves out. It may need `Binder::draw`.
     pub fn default_of(&mut self, table: &Table, position: usize) -> Result<Expr> {
+        if table.properties.sequences.contains_key(&position) {
+            let next = self.own_next_value(table, position);
+            return self.assign(next, &table.columns[position]);
+        }
+        let drawn_from = table.properties.drawn_from.get(&position).map(|&id| Found::by_id(self.schema, id));
         let random = (table.random_key() == Some(position)).then(|| Formula { sql: RANDOM_KEY.into(), written: None });
         match random.as_ref().or(table.properties.defaults.get(&position)) {
-            Some(formula) => Ok(self.default(formula, &table.columns[position])?.0),
-            None => Ok(tree::null(table.columns[position].ty)),
+            Some(formula) if !matches!(drawn_from, Some(None)) => {
+                self.draws.meant = drawn_from.flatten();
+                let bound = self.default(formula, &table.columns[position]);
+                self.draws.meant = None;
+                Ok(bound?.0)
+            }
+            _ => Ok(tree::null(table.columns[position].ty)),
         }
     }
 
@@ -66,7 +90,8 @@ impl Binder<'_> {
 
     pub fn add_check(&mut self, table: &mut Table, definition: &CheckDefinition) -> Result<()> {
         let row = self.row_of(table, &table.name);
-        let mut condition = self.check(&definition.condition, table, &row)?.1;
+        let ((_, mut condition), sequence) = self.without_drawing(|it| it.check(&definition.condition, table, &row))?;
+        super::refuse(&[(sequence.is_some(), "nextval in a CHECK")])?;
         let named = names_in(&expr_in(&condition.sql)?, "check constraint")?;
         let columns = named.iter().filter_map(|named| table.position(&named.column)).unique().collect_vec();
         // Without the table's name, the text survives a change of that.
@@ -127,6 +152,27 @@ impl Binder<'_> {
     pub fn row_of(&mut self, table: &Table, label: &str) -> Vec<Column> {
         table.columns.iter().map(|own| self.builder.names.column(format!("{label}.{}", own.name), own.ty)).collect()
     }
+}
+
+/// A column's default, if it has one, with the present name of the sequence that it draws from. `spell` writes that name.
+pub fn default_as_written_now(
+    table: &Table,
+    position: usize,
+    schema: &dyn Schema,
+    spell: impl Fn(&FullName) -> String,
+) -> Option<Formula> {
+    let formula = table.properties.defaults.get(&position)?.clone();
+    let Some(&id) = table.properties.drawn_from.get(&position) else { return Some(formula) };
+    let (owner, mut places) = (Found::by_id(schema, id)?.table, Vec::new());
+    let name = spell(&FullName::new(&owner.schema, &owner.sequence_name(id.position))).replace('\'', "''");
+    let _ = ast::visit_expressions(&expr_in(&formula.sql).ok()?, |part| {
+        let args = plain_call(part, "nextval").into_iter().flatten().map(sequence_name_in);
+        places.extend(args.filter_map(|arg| {
+            if let ast::Expr::Value(it) = arg { Some((it.span, format!("'{name}'"))) } else { None }
+        }));
+        ControlFlow::<()>::Continue(())
+    });
+    Some(Formula { sql: respelled(&formula.sql, places.into_iter().sorted()), ..formula })
 }
 
 /// The names by which an expression reads `row`.

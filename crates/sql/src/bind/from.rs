@@ -114,7 +114,7 @@ impl Binder<'_> {
             let order = order.renamed(&renaming);
             return self.relation(Rows { plan, outputs, order }, &name.name, alias);
         }
-        let (source, named) = self.source(name)?;
+        let (source, named) = self.source_or_sequence(name)?;
         self.need_to_read(&named);
         self.respell(written, alias.is_some(), &source, &named);
         let mut fields_for = |columns: &[model::TableColumn]| -> Vec<_> {
@@ -124,6 +124,12 @@ impl Binder<'_> {
             };
             izip!(&source.columns, columns).map(field).collect()
         };
+        let primary_key = named
+            .properties()
+            .enforced_keys()
+            .next()
+            .filter(|it| it.1.kind == model::KeyKind::Primary)
+            .map(|it| it.1.columns.clone());
         let mut relation = match named {
             Named::Table(table) => {
                 let fields = fields_for(&table.columns).into_iter().enumerate();
@@ -162,6 +168,10 @@ impl Binder<'_> {
             }
         };
         relation.scope.tables[0].schema = alias.is_none().then_some(source.name.schema);
+        if let (Some(key), Logical::Scan { columns, .. }) = (primary_key, &relation.plan) {
+            let column = |at: &usize| columns.iter().find(|(own, _)| own == at).map(|&(_, column)| column);
+            relation.scope.tables[0].primary_key = key.iter().map(column).collect();
+        }
         Ok(relation)
     }
 

@@ -82,8 +82,6 @@ impl Binder<'_> {
         }
         let call = Call::new(function)?;
         let name = call.name.as_str();
-        // Their argument names a sequence, and ours have no names.
-        refuse(&[(matches!(name, "nextval" | "currval" | "setval"), name)])?;
         refuse(&[(OTHER_AGGREGATES.contains(&name), &format!("the aggregate {name}"))])?;
         ordered_set::check_syntax(&call)?;
         if let Some(over) = call.over {
@@ -101,6 +99,8 @@ impl Binder<'_> {
         }
         if name == "grouping" {
             return self.grouping(&call);
+        } else if let Some(value) = self.sequence_function(&call)? {
+            return Ok(value);
         }
         let borrowed_type = call.args.first().filter(|_| name == "pg_typeof").and_then(|arg| catalog_type(arg));
         let args = self.arguments(&call)?;

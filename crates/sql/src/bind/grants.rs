@@ -37,6 +37,9 @@ impl Binder<'_> {
                 }
                 object => vec![object],
             },
+            Targets::Sequences(names) => {
+                names.iter().map(|name| self.sequence(name).and_then(|_| self.secured(name))).try_collect()?
+            }
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
             Targets::Schemas(names) => {
                 names.iter().try_for_each(|name| self.check_permanent_schema(name, "changing the privileges of"))?;
@@ -69,8 +72,9 @@ impl Binder<'_> {
 
     fn secured(&mut self, name: &Name) -> Result<Secured> {
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
+        self.refuse_sequence_of_column(name, "an owner or a privilege for")?;
         match self.source(name)? {
-            (_, Named::Table(table)) => Ok(Secured::Table(table.origin)),
+            (_, Named::Table(table)) => Ok(Secured::of(&table)),
             (source, Named::View(_)) => Ok(Secured::View(source.name)),
             (source, Named::System(_) | Named::Catalog(_)) => permission_denied(&source.name.schema),
         }
@@ -87,7 +91,7 @@ impl Binder<'_> {
     }
 
     fn all_relations(&self) -> impl Iterator<Item = (Secured, FullName, Arc<Acl>)> {
-        let tables = self.schema.tables().map(|it| (Secured::Table(it.origin), it.full_name(), it.properties.acl()));
+        let tables = self.schema.tables().map(|it| (Secured::of(&it), it.full_name(), it.properties.acl()));
         let views =
             self.schema.views().map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
         tables.chain(views).inspect(|_| interrupt::poll())
@@ -116,7 +120,9 @@ impl Binder<'_> {
                 (true, _) => {}
             }
             match object {
-                Secured::Table(origin) => tables.extend(self.schema.table_by_origin(origin)),
+                Secured::Table(origin) | Secured::Sequence(origin) => {
+                    tables.extend(self.schema.table_by_origin(origin))
+                }
                 _ => views.push(name),
             }
         }

@@ -104,6 +104,20 @@ impl Binder<'_> {
         Ok(GroupBy { keys: keys.into_iter().map(|(key, _)| key).collect(), sets })
     }
 
+    /// A table's primary key determines its other columns. So where it is among the keys, those that are `read` may be too.
+    pub fn add_determined_keys<'e>(&mut self, by: &mut GroupBy, read: impl Iterator<Item = &'e Expr>) {
+        let is_grouped = |key: &Vec<Column>| key.iter().all(|&column| by.keys.contains(&column.into()));
+        let items = self.block().scope.tables.iter().filter(|item| item.primary_key.as_ref().is_some_and(is_grouped));
+        let determined: Columns = items.flat_map(|item| &item.fields).map(|field| field.column).collect();
+        let ([set], false) = (&mut by.sets[..], determined.is_empty()) else { return };
+        for column in read.flat_map(|expr| self.reads(expr)).filter(|column| determined.contains(column)) {
+            if !by.keys.contains(&column.into()) {
+                set.push(by.keys.len());
+                by.keys.push(column.into());
+            }
+        }
+    }
+
     /// A constant that is written out again means the first output that has it.
     pub fn constant_output(&self, key: &Expr, outputs: &[(String, Expr)]) -> Option<Expr> {
         let same = outputs.iter().map(|(_, output)| output).find(|output| self.original(output) == key);

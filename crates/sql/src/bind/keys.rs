@@ -16,6 +16,7 @@ impl Binder<'_> {
             match constraint {
                 Constraint::Check(check) => self.add_check(table, check)?,
                 Constraint::Key(key) => keys.push(key),
+                Constraint::Unenforced => {}
             }
         }
         keys.sort_by_key(|key| (key.kind, key.name.is_none()));

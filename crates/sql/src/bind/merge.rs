@@ -9,7 +9,7 @@ use model::{
 
 use super::{
     Binder,
-    effects::{Chosen, Effect, NewRow, Target, is_listed},
+    effects::{Chosen, Effect, Target, is_listed},
     join::Kind,
     scope::{Clause, Scope},
     writes::{Values, fit, is_default, overridden, targets},
@@ -114,7 +114,7 @@ impl Binder<'_> {
         listed: Option<&[String]>,
         overriding: Overriding,
         row: &[Cell],
-    ) -> Result<NewRow> {
+    ) -> Result<Vec<Expr>> {
         let (mut targets, mut given) = (targets(table, listed)?, Values::new());
         fit(&mut targets, row.len(), listed.is_some())?;
         for (cell, at) in izip!(row, targets).filter(|(cell, _)| !is_default(cell)) {
@@ -123,7 +123,6 @@ impl Binder<'_> {
                 given.insert(at, value);
             }
         }
-        let draws = table.properties.sequences.keys().copied().filter(|at| !given.contains_key(at)).collect();
-        Ok(NewRow { values: self.with_defaults(table, given)?, draws })
+        self.with_defaults(table, given)
     }
 }

@@ -15,6 +15,7 @@ mod decimals;
 mod deferred;
 mod definition;
 mod derived;
+mod draws;
 mod drop;
 mod effects;
 mod expr;
@@ -44,6 +45,7 @@ mod row_order;
 mod sample;
 mod scope;
 mod select;
+mod sequences;
 mod series;
 mod set_functions;
 mod set_operation;
@@ -63,9 +65,11 @@ pub use aggregate::NAMES as AGGREGATES;
 pub use definition::definition;
 pub use expr::signed_number;
 use expression::Environment;
+pub use formulas::default_as_written_now;
 use model::{Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, logical::Logical};
 pub use naming::column_name;
 use row_order::RowOrder;
+pub use sequences::Found as FoundSequence;
 pub use window::NAMES as WINDOW_FUNCTIONS;
 
 use crate::{
@@ -84,7 +88,8 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         .retain(|name| schema.has_schema(name) && rights::may_use(schema, name) || is_built_in(name));
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
-        let mut statement = binder.statement(parsed.syntax())?;
+        let statement = binder.statement(parsed.syntax());
+        let mut statement = binder.unless_draws_are_left(statement)?;
         binder.needs_of(&mut statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
     })
@@ -97,6 +102,7 @@ struct Binder<'a> {
     builder: Builder,
     /// Those of a write that come before the query that is being built.
     steps: Vec<crate::Step>,
+    draws: draws::State,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
@@ -139,6 +145,7 @@ impl<'a> Binder<'a> {
             parameters: parameters::Inference::new(parameters),
             builder: Builder::default(),
             steps: Vec::new(),
+            draws: Default::default(),
             blocks: Vec::new(),
             ctes: Vec::new(),
             mentions: Vec::new(),

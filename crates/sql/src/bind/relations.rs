@@ -136,6 +136,9 @@ impl Binder<'_> {
         self.check_database(name)?;
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
         match self.look_up(name) {
+            Some((_, Named::Table(table))) if table.properties.is_sequence => {
+                fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))
+            }
             Some((_, Named::Table(table))) => Ok(table),
             Some((_, Named::View(_))) => Err(Error::unsupported(format!("changing the view \"{name}\""))),
             Some((full, Named::System(_) | Named::Catalog(_))) => permission_denied(&full.schema),

@@ -54,7 +54,7 @@ impl Binder<'_> {
     }
 
     pub fn need(&self, table: &Table, privileges: impl Into<Option<Privileges>>) {
-        self.need_on(Secured::Table(table.origin), &table.name, table.properties.acl(), privileges.into());
+        self.need_on(Secured::of(table), &table.name, table.properties.acl(), privileges.into());
     }
 
     fn need_on_view(&self, view: &View, privileges: Option<Privileges>) {
@@ -139,13 +139,14 @@ impl Binder<'_> {
                 Privileges::named(write.tag).into_iter().for_each(|it| self.need(&write.table, it))
             }
             Statement::Truncate { tables, restarts } => {
-                tables.iter().for_each(|table| self.need(table, Privileges::TRUNCATE));
+                let emptied = tables.iter().filter(|table| !table.properties.is_sequence);
+                emptied.for_each(|table| self.need(table, Privileges::TRUNCATE));
                 let restarted = tables.iter().filter(|table| *restarts && !table.properties.sequences.is_empty());
                 restarted.for_each(|table| self.need(table, None));
             }
             Statement::CreateTable { table, .. } => {
                 self.need_to_create_in(&table.schema);
-                table.properties.acl = self.acl_of_new(Kind::Table, Some(&table.schema), None);
+                table.properties.acl = self.acl_of_new(Secured::of(table).kind(), Some(&table.schema), None);
             }
             Statement::CreateView { view, or_replace } => {
                 self.need_to_create_in(&view.name.schema);
@@ -182,6 +183,7 @@ impl Binder<'_> {
             }
             // These only read, or take `Parsed::right`, or check for themselves.
             Statement::Query { .. }
+            | Statement::Drawing { .. }
             | Statement::Export { .. }
             | Statement::AlterTable(None)
             | Statement::DrainNode { .. }

@@ -55,6 +55,8 @@ pub struct Item {
     /// It is a function with one column, for which its own name stands too.
     pub is_scalar: bool,
     pub presence: Presence,
+    /// Of a table that has one which is enforced.
+    pub primary_key: Option<Vec<Column>>,
 }
 
 /// How to tell whether an item has a row, or an outer join has put NULLs in its place.
@@ -75,7 +77,14 @@ impl Scope {
     pub fn of_table(name: String, fields: Vec<Field>) -> Self {
         Self {
             fields: fields.clone(),
-            tables: vec![Item { schema: None, name, fields, is_scalar: false, presence: Presence::Always }],
+            tables: vec![Item {
+                schema: None,
+                name,
+                fields,
+                is_scalar: false,
+                presence: Presence::Always,
+                primary_key: None,
+            }],
         }
     }
 

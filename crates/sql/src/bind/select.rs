@@ -72,7 +72,7 @@ impl Binder<'_> {
         )])?;
         let mut compared = outputs.iter().map(|(_, expr)| expr).filter(|_| distinct).chain(&distinct_on);
         compared.try_for_each(|expr| expression::require_order(expr.ty()))?;
-        let keys = self.group_by(group_by, &outputs)?;
+        let mut keys = self.group_by(group_by, &outputs)?;
         self.check_origins(&keys)?;
         if group_by.is_empty() {
             self.reuse_window_keys(&mut outputs, &mut order, &mut distinct_on);
@@ -100,7 +100,12 @@ impl Binder<'_> {
             self.check_folded_keys(&keys, &selected.clone().chain(sorted).chain(others).collect_vec())?;
             let compared = compared.chain(selected.clone().filter(|_| distinct)).collect_vec();
             let computed = selected.chain(&having).chain(of_windows).chain(windows.iter().flat_map(|it| it.args()));
-            self.check_constant_keys(select, &keys, &order, &compared, &computed.collect_vec())?;
+            let computed = computed.collect_vec();
+            self.check_constant_keys(select, &keys, &order, &compared, &computed)?;
+            self.add_determined_keys(
+                &mut keys,
+                computed.into_iter().chain(&distinct_on).chain(order.iter().map(|key| &key.expr)),
+            );
             let mut grouped = self.group(&mut plan, keys, &arrival)?;
             arrival = arrival.through(&plan);
             let exprs = outputs.iter_mut().map(|(_, expr)| expr).chain(order.iter_mut().map(|key| &mut key.expr));

@@ -23,16 +23,26 @@ impl Binder<'_> {
     pub fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {
         match syntax {
             Syntax::Query(query) => {
-                let rows = self.query(query)?;
+                let mut rows = self.query(query)?;
                 let scales = rows.outputs.iter().map(|(_, output)| self.scale_of(output)).collect_vec();
+                let (shown, order) = (
+                    rows.order.shown_keys().iter().map(|key| key.column).collect_vec(),
+                    rows.order.breaking_ties_of(&[]),
+                );
+                self.draw(&mut rows.plan, rows.outputs.iter_mut().map(|(_, output)| output), (&shown, &order))?;
                 let (query, names) = self.finish(rows)?;
                 let types = match self.environment.decimals {
                     true => decimal_types(&query),
                     false => query.output.iter().zip(scales).map(|(it, scale)| declared_type(it.ty, scale)).collect(),
                 };
-                Ok(Statement::Query { query, columns: names.into_iter().zip(types).collect() })
+                let columns = names.into_iter().zip(types).collect();
+                Ok(match self.steps.pop() {
+                    Some(step) => Statement::Drawing { step: Box::new(step), query, columns },
+                    None => Statement::Query { query, columns },
+                })
             }
             Syntax::Insert(insert) => self.insert(insert),
+            Syntax::Sequence(command) => self.sequence_command(command),
             Syntax::Merge(merge) => self.merge(merge),
             Syntax::Modify(modify) => self.modify(modify),
             Syntax::Copy { table, columns, options } => {
@@ -63,7 +73,11 @@ impl Binder<'_> {
             Syntax::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists),
             Syntax::Comment { on, text } => self.comment(on, text),
             Syntax::Truncate { names, restarts } => {
-                Ok(Statement::Truncate { tables: self.named_tables(names)?, restarts: *restarts })
+                let mut tables = self.named_tables(names)?;
+                if *restarts {
+                    self.add_owned_sequences(&mut tables);
+                }
+                Ok(Statement::Truncate { tables, restarts: *restarts })
             }
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),

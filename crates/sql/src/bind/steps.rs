@@ -1,7 +1,7 @@
 //! The parts of a write whose rows pass through the coordinator: to draw from sequences, and for RETURNING.
 
-use itertools::{Itertools, izip};
-use model::{Column, Result, SortKey, Table, Type, logical::Logical};
+use itertools::izip;
+use model::{Column, Result, SortKey, Type, logical::Logical};
 use sqlparser::ast;
 
 use super::{
@@ -9,9 +9,8 @@ use super::{
     decimals::decimal_types,
     scope::{Clause, Scope},
     stored_types::declared_type,
-    writes::Values,
 };
-use crate::{Draw, Step, lower::tree};
+use crate::{Step, lower::tree};
 
 /// As `Write::returning`.
 pub type Returned = Vec<((String, Type), usize)>;
@@ -24,37 +23,6 @@ impl Binder<'_> {
         let query = self.builder.finish_step(root, columns, order.to_vec())?;
         self.steps.push(Step { query, draws: Vec::new() });
         Ok(self.steps.last_mut().expect("one was just added"))
-    }
-
-    /// Gives each column of `draws_where` the next value of its sequence, in the rows that meet its condition. There it
-    /// must be NULL in `values`, or missing. Of its other columns, `plan` then has only the `kept` ones.
-    pub fn draw(
-        &mut self,
-        table: &Table,
-        plan: &mut Logical,
-        values: &mut Values,
-        draws_where: Values,
-        (kept, order): (&[Column], &[SortKey]),
-    ) -> Result<()> {
-        if draws_where.is_empty() {
-            return Ok(());
-        }
-        let given = self.compute(plan, values.values().chain(draws_where.values()).cloned().collect())?;
-        izip!(values.values_mut(), &given).for_each(|(value, &column)| *value = column.into());
-        let drawn = draws_where.keys().map(|_| self.builder.names.column("nextval()", Type::BigInt)).collect_vec();
-
-        let Step { query, draws } = self.end_step(plan, [&given, kept].concat(), order)?;
-        for (&position, flag) in izip!(draws_where.keys(), &given[values.len()..]) {
-            draws.push(Draw { position, only_where: query.output.iter().position(|column| column == flag) });
-        }
-        *plan = Logical::Input { columns: [&query.output[..], &drawn].concat() };
-
-        for (&position, drawn) in izip!(draws_where.keys(), drawn) {
-            let drawn = self.assign(drawn.into(), &table.columns[position])?;
-            let value = values.remove(&position).into_iter().fold(drawn, tree::or_else);
-            values.insert(position, value);
-        }
-        Ok(())
     }
 
     /// Computes the client's rows in one step with the columns that are `written`. So both come from one run of `plan`,

@@ -10,7 +10,7 @@ use model::{
 
 use super::{
     Binder,
-    effects::{Chosen, Effect, NewRow, Target},
+    effects::{Chosen, Effect, Target},
     fail,
     formulas::scope_of,
     scope::{Clause, Scope},
@@ -133,7 +133,7 @@ impl Binder<'_> {
                 let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
                 acts = expression::checked(acts, Constraint::Once, vec![(is_alone, message.into())]);
             }
-            let new = NewRow { values: row.iter().copied().map(Expr::from).collect(), draws: Vec::new() };
+            let new = row.iter().copied().map(Expr::from).collect();
             let effects = vec![(is_absent.clone(), Effect::Insert(new)), (tree::not(is_absent), update)];
             let chosen = Chosen { plan: tree::filter(plan, [acts]), effects, order, are_few };
             binder.change_rows("INSERT", target, chosen, (&insert.returning, Scope::default()))

@@ -1,6 +1,9 @@
 //! INSERT and COPY, as queries that deliver whole rows of their table.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
 
 use expression::{Coercion, Constraint};
 use itertools::{Itertools, izip};
@@ -11,6 +14,7 @@ use model::{
 
 use super::{
     Binder,
+    draws::calls_a_sequence,
     effects::is_listed,
     expr::{is_mismatch, number_for, quoted},
     fail,
@@ -19,10 +23,13 @@ use super::{
     values::{IN_VALUES, unequal_lengths},
 };
 use crate::{
-    CopyOptions, Draw, KeyUse, Statement, Step, Write,
+    CopyOptions, KeyUse, Statement, Step, Write,
     lower::{bigint, tree},
     parse::{Cell, Insert, OnConflict, Overriding, Source},
 };
+
+/// Each adds a column to every row of its list.
+const MAX_DRAWING_CELLS: usize = 64;
 
 /// Expressions for some of a table's columns, by their positions.
 pub type Values = BTreeMap<usize, Expr>;
@@ -31,18 +38,8 @@ pub type Values = BTreeMap<usize, Expr>;
 pub struct Given {
     pub plan: Logical,
     pub values: Values,
-    /// For the columns that have a sequence and also a value: the condition under which a row draws all the same.
-    pub draws_where: Values,
     /// The order in which the rows draw.
     pub order: Vec<SortKey>,
-}
-
-impl Given {
-    fn drawing_what_is_left_out(mut self, table: &Table) -> Self {
-        let left_out = table.properties.sequences.keys().filter(|at| !self.values.contains_key(at));
-        self.draws_where.extend(left_out.map(|&at| (at, Expr::TRUE)));
-        self
-    }
 }
 
 /// The whole rows that an INSERT would add if none had a conflict.
@@ -81,9 +78,9 @@ impl Binder<'_> {
 
     fn proposed(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Proposed> {
         let keeps_order = insert.on_conflict.is_some() || !insert.returning.is_empty();
-        let Given { mut plan, mut values, draws_where, order } = self.given(&table, insert, keeps_order)?;
+        let Given { mut plan, mut values, order } = self.given(&table, insert, keeps_order)?;
         let (are_few, kept) = (is_listed(&plan), order.iter().filter(|_| keeps_order).map(|key| key.column));
-        self.draw(&table, &mut plan, &mut values, draws_where, (&kept.collect_vec(), &order))?;
+        self.draw_for_row(&table, &mut plan, &mut values, (&kept.collect_vec(), &order))?;
         // A row that has a conflict never reaches the writer, and must be refused for a NULL all the same.
         let row = self.checked_row(&table, &mut plan, values, insert.on_conflict.is_some())?;
         let is_one = matches!(&insert.source, Source::Rows(rows) if rows.len() == 1);
@@ -108,7 +105,7 @@ impl Binder<'_> {
                 fit(&mut targets, rows.outputs.len(), columns.is_some())?;
                 let value = |((_, value), &at): (_, &usize)| Ok((at, self.assign(value, &table.columns[at])?));
                 let values = izip!(rows.outputs, &targets).map(value).collect::<Result<_>>()?;
-                Given { plan: rows.plan, values, draws_where: Values::new(), order: rows.order.breaking_ties_of(&[]) }
+                Given { plan: rows.plan, values, order: rows.order.breaking_ties_of(&[]) }
             }
         };
         for (index, at) in targets.into_iter().enumerate() {
@@ -118,7 +115,7 @@ impl Binder<'_> {
                 given.values.remove(&at);
             }
         }
-        Ok(given.drawing_what_is_left_out(table))
+        Ok(given)
     }
 
     fn listed_rows(
@@ -128,25 +125,36 @@ impl Binder<'_> {
         rows: &[Vec<Cell>],
         keeps_order: bool,
     ) -> Result<Given> {
-        let draws = |&(index, at): &(usize, &usize)| {
-            table.properties.sequences.contains_key(at) && rows.iter().any(|row| is_default(&row[index]))
+        // A cell that draws is bound once for all rows that have it, and a flag says which those are.
+        let draws = |&(cell, at): &(&Cell, usize)| match cell {
+            Cell::Default => default_draws(table, at),
+            Cell::Expr(expr) => calls_a_sequence(expr),
+            _ => false,
         };
-        let drawing = targets.iter().enumerate().filter(draws).collect_vec();
-        let (columns, values) = self.columns_for(table, targets);
+        let drawing =
+            rows.iter().flat_map(|row| row.iter().zip(targets.iter().copied())).filter(draws).unique().collect_vec();
+        super::refuse(&[(drawing.len() > MAX_DRAWING_CELLS, "so many different calls of nextval in one list")])?;
+        let (columns, mut values) = self.columns_for(table, targets);
         let flags = drawing.iter().map(|_| self.builder.names.column("draws", Type::Boolean)).collect_vec();
-        let is_ordered = rows.len() > 1 && (keeps_order || !table.properties.sequences.is_empty());
+        let is_ordered = rows.len() > 1 && (keeps_order || !drawing.is_empty());
         let number = is_ordered.then(|| self.builder.names.column("row number", Type::BigInt));
         let bind_row = |binder: &mut Self, (at, row): (u64, &Vec<Cell>)| {
-            let flag = |&(index, _): &(usize, _)| Expr::Literal(Value::Boolean(is_default(&row[index])), Type::Boolean);
+            let cells = || row.iter().zip(targets.iter().copied());
+            let flag = |&wanted| Expr::Literal(Value::Boolean(cells().any(|cell| cell == wanted)), Type::Boolean);
             let more = drawing.iter().map(flag).chain(number.map(|_| bigint(at)));
-            izip!(row, targets).map(|(cell, &target)| binder.cell(cell, table, target)).chain(more.map(Ok)).collect()
+            let value =
+                |(cell, at)| binder.cell(if drawing.contains(&(cell, at)) { &Cell::Null } else { cell }, table, at);
+            cells().map(value).chain(more.map(Ok)).collect()
         };
         let all = [&columns[..], &flags, number.as_slice()].concat();
         let plan =
             self.within(Scope::default(), IN_VALUES, |binder| binder.list_rows(all, (0..).zip(rows), bind_row))?;
         let order = Vec::from_iter(number.map(|column| SortKey { column, descending: false, nulls_first: false }));
-        let draws_where = izip!(&drawing, flags).map(|(&(_, &at), flag)| (at, flag.into())).collect();
-        Ok(Given { plan, values, draws_where, order })
+        for ((cell, at), flag) in izip!(drawing, flags) {
+            let drawn = self.within(Scope::default(), IN_VALUES, |binder| binder.cell(cell, table, at))?;
+            values.insert(at, tree::choose(flag.into(), drawn, values[&at].clone()));
+        }
+        Ok(Given { plan, values, order })
     }
 
     pub fn copy(&mut self, table: Arc<Table>, listed: Option<&[String]>, options: CopyOptions) -> Result<Statement> {
@@ -156,9 +164,11 @@ impl Binder<'_> {
         if let Some(name) = forced.find(|name| !columns.iter().any(|column| column.name == **name)) {
             return fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" is not among those of the COPY"));
         }
-        let left_out = table.properties.sequences.keys().filter(|at| !targets.contains(at));
-        let draws = left_out.map(|&position| Draw { position, only_where: None }).collect_vec();
-        let query = self.input_rows(&self.as_copied(&table), &targets, &draws)?;
+        let (mut input, mut values) = self.columns_for(&table, &targets);
+        self.add_drawing_defaults(&table, &mut values)?;
+        let (drawn, draws): (Vec<_>, _) = std::mem::take(&mut self.draws.pending).into_iter().unzip();
+        input.extend(drawn);
+        let query = self.whole_rows(&self.as_copied(&table), Logical::Input { columns: input }, values)?;
         Ok(Statement::Copy { columns, table, options, query, draws })
     }
 
@@ -170,17 +180,6 @@ impl Binder<'_> {
             Arc::make_mut(&mut table).properties.checks.clear();
         }
         table
-    }
-
-    /// Whole rows from an input that has the columns at `targets`, and then what `draws` gave.
-    fn input_rows(&mut self, table: &Table, targets: &[usize], draws: &[Draw]) -> Result<Query> {
-        let (mut columns, mut values) = self.columns_for(table, targets);
-        for &Draw { position, .. } in draws {
-            let drawn = self.builder.names.column("nextval()", Type::BigInt);
-            columns.push(drawn);
-            values.insert(position, self.assign(drawn.into(), &table.columns[position])?);
-        }
-        self.whole_rows(table, Logical::Input { columns }, values)
     }
 
     fn columns_for(&mut self, table: &Table, targets: &[usize]) -> (Vec<model::Column>, Values) {
@@ -217,9 +216,30 @@ impl Binder<'_> {
 
     /// As `whole_rows`, for rows that may have to draw from the table's sequences.
     pub fn numbered_rows(&mut self, table: &Table, given: Given) -> Result<(Vec<Step>, Query)> {
-        let Given { mut plan, mut values, draws_where, order } = given.drawing_what_is_left_out(table);
-        self.draw(table, &mut plan, &mut values, draws_where, (&[], &order))?;
+        let Given { mut plan, mut values, order } = given;
+        self.draw_for_row(table, &mut plan, &mut values, (&[], &order))?;
         Ok((std::mem::take(&mut self.steps), self.whole_rows(table, plan, values)?))
+    }
+
+    /// As `draw`, and for the columns that `values` lacks too.
+    fn draw_for_row(
+        &mut self,
+        table: &Table,
+        plan: &mut Logical,
+        values: &mut Values,
+        kept: (&[Column], &[SortKey]),
+    ) -> Result<()> {
+        self.add_drawing_defaults(table, values)?;
+        self.draw(plan, values.values_mut(), kept)
+    }
+
+    fn add_drawing_defaults(&mut self, table: &Table, values: &mut Values) -> Result<()> {
+        for at in (0..table.columns.len()).filter(|&at| default_draws(table, at)) {
+            if let Entry::Vacant(place) = values.entry(at) {
+                place.insert(self.default_of(table, at)?);
+            }
+        }
+        Ok(())
     }
 
     /// Fills in the defaults of the columns that `values` lacks, and tests the constraints.
@@ -254,6 +274,10 @@ impl Binder<'_> {
         row[carrier] = self.compute(plan, vec![checked])?[0];
         Ok(row)
     }
+}
+
+fn default_draws(table: &Table, position: usize) -> bool {
+    table.properties.sequences.contains_key(&position) || table.properties.drawn_from.contains_key(&position)
 }
 
 /// Whether a column draws from its sequence in spite of the values that an INSERT has for it.

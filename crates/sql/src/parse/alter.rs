@@ -1,9 +1,9 @@
 //! The grammar of ALTER TABLE and ALTER VIEW.
 
-use model::{Error, Formula, Generated, Result, Sequence, Type};
+use model::{Error, Formula, Generated, Result, Type};
 use sqlparser::{ast, tokenizer::Token};
 
-use super::{ColumnDefinition, Constraint, Distributed, Syntax, reader::Reader, sql_type};
+use super::{ColumnDefinition, Constraint, Distributed, SequenceDefinition, Syntax, reader::Reader, sql_type};
 
 #[derive(Debug)]
 pub enum Action {
@@ -25,7 +25,7 @@ pub enum ColumnChange {
     Default(Option<Formula>),
     NotNull(bool),
     Type { ty: Type, using: Option<Box<ast::Expr>> },
-    AddIdentity(Sequence),
+    AddIdentity(SequenceDefinition),
     DropIdentity { if_exists: bool },
     Generated(Generated),
     Restart(Option<i128>),
@@ -106,8 +106,7 @@ impl Reader<'_> {
         } else if self.eat("set generated") {
             ColumnChange::Generated(self.generated()?)
         } else if self.eat("restart") {
-            let has_value = self.eat("with") || matches!(self.peek(0), Token::Number(..) | Token::Minus);
-            ColumnChange::Restart(has_value.then(|| self.whole_number()).transpose()?)
+            ColumnChange::Restart(self.restart_value()?)
         } else {
             let words = [self.word()?, self.word().unwrap_or_default()].join(" ").to_uppercase();
             return Err(Error::unsupported(format!("ALTER COLUMN .. {}", words.trim_end())));

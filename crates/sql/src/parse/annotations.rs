@@ -1,9 +1,11 @@
 //! The grammar of COMMENT and CREATE INDEX.
 
-use model::{Error, IndexOrder, KeyKind, Result, SqlState};
-use sqlparser::tokenizer::Token;
+use std::{convert::Infallible, ops::ControlFlow};
 
-use super::{KeyDefinition, Name, Syntax, reader::Reader};
+use model::{Error, IndexOrder, KeyKind, Result, SqlState};
+use sqlparser::{ast, tokenizer::Token};
+
+use super::{KeyDefinition, Name, Syntax, identifier, reader::Reader};
 
 #[derive(Debug)]
 pub enum Commented {
@@ -31,13 +33,10 @@ impl Reader<'_> {
         self.expect("on")?;
         let on = match self.word()?.as_str() {
             "schema" => Commented::Schema(self.word()?),
-            kind @ ("table" | "view") => Commented::Relation { name: self.name()?, is_view: kind == "view" },
-            "column" => match self.dotted_words()?.split_last() {
-                Some((name, relation @ [_, ..])) => {
-                    Commented::Column { relation: Name::from_parts(relation.into())?, name: name.clone() }
-                }
-                _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "column name must be qualified")),
-            },
+            kind @ ("table" | "sequence" | "view") => {
+                Commented::Relation { name: self.name()?, is_view: kind == "view" }
+            }
+            "column" => self.column_name().map(|(relation, name)| Commented::Column { relation, name })?,
             other => return Err(Error::unsupported(format!("COMMENT ON {}", other.to_uppercase()))),
         };
         self.expect("is")?;
@@ -53,6 +52,14 @@ impl Reader<'_> {
         Ok(Syntax::Comment { on, text: Some(text).filter(|text| !text.is_empty()) })
     }
 
+    /// `table.column`
+    pub fn column_name(&mut self) -> Result<(Name, String)> {
+        match self.dotted_words()?.split_last() {
+            Some((name, relation @ [_, ..])) => Ok((Name::from_parts(relation.into())?, name.clone())),
+            _ => Err(Error::new(SqlState::SYNTAX_ERROR, "column name must be qualified")),
+        }
+    }
+
     /// After CREATE INDEX.
     pub fn create_index(&mut self, is_unique: bool) -> Result<Syntax> {
         self.eat("concurrently");
@@ -65,12 +72,15 @@ impl Reader<'_> {
         if !INDEX_METHODS.contains(&method.as_str()) {
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, format!("access method \"{method}\" does not exist")));
         }
-        let keys = self.in_parentheses(Self::index_key)?;
+        let keys = self.in_parentheses(|reader| reader.index_key(is_unique))?.concat();
+        // These columns only make an index faster to read.
+        self.eat("include").then(|| self.in_parentheses(Self::word)).transpose()?;
         let nulls_distinct = !is_unique || self.nulls_distinct();
         if self.eat("with") {
             self.storage_parameters()?;
         }
-        self.refuse(&["include", "nulls", "tablespace", "where"], "CREATE INDEX")?;
+        (!is_unique).then(|| self.where_clause()).transpose()?;
+        self.refuse(&["nulls", "tablespace", "where"], if is_unique { "CREATE UNIQUE INDEX" } else { "CREATE INDEX" })?;
         if is_unique && method != INDEX_METHODS[0] {
             return Err(Error::unsupported(format!("a unique index with the access method \"{method}\"")));
         }
@@ -81,16 +91,24 @@ impl Reader<'_> {
         Ok(Syntax::CreateIndex(IndexDefinition { name, if_not_exists, table, method, keys, unique }))
     }
 
-    fn index_key(&mut self) -> Result<(String, IndexOrder)> {
-        if *self.peek(0) == Token::LParen || matches!(self.peek(1), Token::LParen | Token::Period) {
-            return Err(Error::unsupported("an index on an expression"));
+    /// A hint on an expression is one on the columns that it names.
+    fn index_key(&mut self, is_unique: bool) -> Result<Vec<(String, IndexOrder)>> {
+        let is_expression = *self.peek(0) == Token::LParen || matches!(self.peek(1), Token::LParen | Token::Period);
+        let mut names = Vec::from_iter((!is_expression).then(|| self.word()).transpose()?);
+        if is_expression {
+            let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions(&self.expr()?, |part| {
+                names.extend(if let ast::Expr::Identifier(name) = part { Some(identifier(name)) } else { None });
+                ControlFlow::Continue(())
+            });
         }
-        let name = self.word()?;
+        let collation = self.eat("collate").then(|| self.name()).transpose()?;
+        let has_class = matches!(self.peek(0), Token::Word(_)) && !self.at_any(&["asc", "desc", "nulls"]);
+        has_class.then(|| self.name()).transpose()?;
+        if is_unique && (is_expression || has_class || collation.is_some()) {
+            return Err(Error::unsupported("an expression, a collation or an operator class in a unique index"));
+        }
         let descending = self.eat_any(&["asc", "desc"]) == Some("desc");
         let nulls_first = self.eat_any(&["nulls first", "nulls last"]).map_or(descending, |it| it == "nulls first");
-        if matches!(self.peek(0), Token::Word(_)) {
-            return Err(Error::unsupported("a collation or an operator class in CREATE INDEX"));
-        }
-        Ok((name, IndexOrder { descending, nulls_first }))
+        Ok(names.into_iter().map(|name| (name, IndexOrder { descending, nulls_first })).collect())
     }
 }

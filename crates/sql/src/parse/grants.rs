@@ -13,6 +13,7 @@ use crate::rights::{AclCommand, Granting, RoleName, UserCommand};
 #[derive(Debug)]
 pub enum Targets {
     Relations(Vec<Name>),
+    Sequences(Vec<Name>),
     /// Of an ALTER TABLE or one of its kin.
     Altered {
         name: Name,
@@ -38,7 +39,7 @@ const PLURALS: [(&str, Kind); 7] = [
 
 #[rustfmt::skip]
 const OTHER_OBJECTS: &[&str] = &[
-    "sequence", "function", "procedure", "routine", "type", "domain", "language", "large object", "tablespace", "foreign",
+    "function", "procedure", "routine", "type", "domain", "language", "large object", "tablespace", "foreign",
     "parameter",
 ];
 
@@ -72,7 +73,7 @@ impl Reader<'_> {
     }
 
     fn new_owner(&mut self) -> Result<Option<Syntax>> {
-        let tags = ["ALTER TABLE", "ALTER VIEW", "ALTER SCHEMA"];
+        let tags = ["ALTER TABLE", "ALTER SEQUENCE", "ALTER VIEW", "ALTER SCHEMA"];
         let Some(tag) = tags.into_iter().find(|tag| self.eat(tag)) else { return Ok(None) };
         let targets = if tag == "ALTER SCHEMA" {
             Targets::Schemas(vec![self.word()?])
@@ -140,7 +141,8 @@ impl Reader<'_> {
         // A table may be called `schema` or `type`.
         if matches!(self.peek(1), Token::Word(_)) && !tokens::is_any(self.peek(1), &["to", "from"]) {
             self.refuse(OTHER_OBJECTS, "GRANT and REVOKE")?;
-            match self.eat_any(&["all", "schema", "database", "table"]) {
+            match self.eat_any(&["all", "schema", "database", "sequence", "table"]) {
+                Some("sequence") => return Ok((Kind::Sequence, Targets::Sequences(self.list(Self::name)?))),
                 Some("all") => {
                     let (kind, _) = (self.plural()?, self.expect("in schema")?);
                     return Ok((kind, Targets::AllIn(kind, self.list(Self::word)?)));

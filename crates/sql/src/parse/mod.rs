@@ -18,6 +18,7 @@ mod modify;
 mod names;
 mod offsets;
 mod reader;
+mod sequences;
 mod session;
 mod split;
 mod statements;
@@ -43,6 +44,7 @@ pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
+pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
@@ -225,6 +227,7 @@ pub enum Syntax {
     Query(Box<ast::Query>),
     Insert(Box<Insert>),
     Merge(Box<Merge>),
+    Sequence(Box<SequenceCommand>),
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
@@ -268,7 +271,7 @@ pub enum Overriding {
 }
 
 /// One value of an INSERT. Most are literals, which take a tenth of the room of a syntax tree's node.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub enum Cell {
     Default,
     Null,

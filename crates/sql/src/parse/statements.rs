@@ -62,6 +62,8 @@ impl Reader<'_> {
             Ok(Syntax::Derived(command))
         } else if let Some(syntax) = self.acl_command()? {
             Ok(syntax)
+        } else if let Some(syntax) = self.sequence_command()? {
+            Ok(syntax)
         } else if self.eat("copy") {
             self.copy()
         } else if let Some(phrase) = self.eat_any(BOOKMARK) {
@@ -142,6 +144,7 @@ impl Reader<'_> {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
+            | Syntax::Sequence(_)
             | Syntax::Location(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
@@ -155,7 +158,8 @@ impl Reader<'_> {
         if self.eat("view") {
             // One that is well formed has been read in its parts.
             self.view_name().and_then(|_| Err(self.unexpected()))
-        } else if !or_replace && self.eat("table") {
+        } else if !or_replace && self.eat_any(&["table", "unlogged table"]).is_some() {
+            // UNLOGGED allows a crash to lose the rows, and does not promise that it will.
             self.create_table(false)
         } else if self.eat_any(TEMPORARY).is_some() {
             match !or_replace && self.eat("table") {

@@ -4,7 +4,7 @@ use model::{Error, Formula, Generated, Result, Sequence, SqlState, TableColumn, 
 use sqlparser::tokenizer::Token;
 
 use super::{
-    Contents, Distributed, KeyDefinition, Layout, Name, Syntax,
+    Contents, Distributed, KeyDefinition, Layout, Name, SequenceDefinition, Syntax,
     reader::{Reader, switch},
     sql_type,
 };
@@ -22,7 +22,7 @@ pub enum Element {
 pub struct ColumnDefinition {
     pub column: TableColumn,
     pub default: Option<Formula>,
-    pub sequence: Option<Sequence>,
+    pub sequence: Option<SequenceDefinition>,
     pub constraints: Vec<Constraint>,
 }
 
@@ -30,6 +30,8 @@ pub struct ColumnDefinition {
 pub enum Constraint {
     Check(CheckDefinition),
     Key(KeyDefinition),
+    /// A foreign key that is NOT ENFORCED.
+    Unenforced,
 }
 
 #[derive(Debug)]
@@ -203,8 +205,10 @@ impl Reader<'_> {
     /// `[CONSTRAINT name]`, and a CHECK or a key. It also takes the name from before a NOT NULL or a DEFAULT.
     fn constraint(&mut self, column: Option<&str>, place: &str) -> Result<Option<Constraint>> {
         let name = self.eat("constraint").then(|| self.word()).transpose()?;
-        self.refuse(&["references", "foreign key", "exclude using"], place)?;
-        if let Some(key) = self.key(name.clone(), column, place)? {
+        self.refuse(&["exclude using"], place)?;
+        if self.foreign_key(column.is_some())? {
+            return Ok(Some(Constraint::Unenforced));
+        } else if let Some(key) = self.key(name.clone(), column, place)? {
             return Ok(Some(Constraint::Key(key)));
         } else if !self.eat("check") {
             return Ok(None);
@@ -228,8 +232,11 @@ impl Reader<'_> {
             ty = Type::LongNumeric;
         }
         let conflict = |what| Err(Error::new(SqlState::SYNTAX_ERROR, format!("{what} for column \"{name}\"")));
-        let (mut default, mut sequence, mut constraints) =
-            (None, serial.map(|_| Sequence::new(Generated::Serial)), vec![]);
+        let (mut default, mut sequence, mut constraints) = (
+            None,
+            serial.map(|_| SequenceDefinition { sequence: Sequence::new(Generated::Serial), name: None }),
+            vec![],
+        );
         let (mut says_null, mut says_not_null) = (false, false);
         loop {
             if let Some(constraint) = self.constraint(Some(&name), place)? {
@@ -244,6 +251,8 @@ impl Reader<'_> {
                 default = Some(self.default_value()?);
             } else if self.eat("generated") {
                 sequence = Some(self.identity()?);
+            } else if let Some(definition) = sequence.as_mut().filter(|_| self.eat("sequence name")) {
+                definition.name = Some(self.word()?);
             } else if self.eat("encoding") {
                 self.storage_parameters()?;
             } else {
@@ -270,40 +279,6 @@ impl Reader<'_> {
         } else {
             self.expect("by default").map(|()| Generated::ByDefault)
         }
-    }
-
-    /// After GENERATED.
-    pub fn identity(&mut self) -> Result<Sequence> {
-        let (mut sequence, mut start) = (Sequence::new(self.generated()?), None);
-        self.expect("as")?;
-        if !self.eat("identity") {
-            return Err(Error::unsupported("a column that is GENERATED from an expression"));
-        }
-        let has_options = self.eat_token(Token::LParen);
-        while has_options && !self.eat_token(Token::RParen) {
-            if self.eat_any(&["start with", "start"]).is_some() {
-                start = Some(self.whole_number()?);
-            } else if self.eat_any(&["increment by", "increment"]).is_some() {
-                sequence.increment = self.whole_number()?;
-            } else if self.eat("minvalue") {
-                sequence.min = Some(self.whole_number()?);
-            } else if self.eat("maxvalue") {
-                sequence.max = Some(self.whole_number()?);
-            } else if self.eat("cache") {
-                // It allows gaps, and promises none.
-                self.whole_number::<i64>()?;
-            } else if self.eat("sequence name") {
-                // pg_dump says it. No statement here can name a sequence.
-                self.name()?;
-            } else if self.eat_any(&["no minvalue", "no maxvalue", "no cycle"]).is_none() {
-                self.refuse(&["cycle"], "an identity column")?;
-                return Err(self.unexpected());
-            }
-        }
-        let end = if sequence.increment > 0 { sequence.min.unwrap_or(1) } else { sequence.max.unwrap_or(-1) };
-        sequence.start = start.unwrap_or(end);
-        sequence.restart(None);
-        Ok(sequence)
     }
 
     pub fn whole_number<T: std::str::FromStr>(&mut self) -> Result<T> {

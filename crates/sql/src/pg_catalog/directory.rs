@@ -36,6 +36,9 @@ pub struct Directory<'a> {
     pub(super) relations: HashMap<FullName, u32>,
     /// By the OID of their table, and their name.
     pub(super) constraints: HashMap<(u32, String), u32>,
+    pub(super) parts: HashMap<(u32, String), u32>,
+    /// The origins of the tables that have keys or sequences.
+    pub(super) with_parts: Vec<model::TableId>,
 }
 
 /// A table or a view of the users'.
@@ -46,6 +49,8 @@ pub(super) struct Described<'a> {
     pub properties: &'a Properties,
     pub table: Option<&'a Table>,
     pub view: Option<&'a Arc<View>>,
+    /// As `relkind`.
+    pub kind: char,
 }
 
 impl<'a> Directory<'a> {
@@ -71,10 +76,18 @@ impl<'a> Directory<'a> {
             roles.insert(free_oid('u', &environment.user), nobody().role);
         }
         let (mut relations, mut constraints) = (HashMap::new(), HashMap::new());
+        let (mut parts, mut with_parts) = (HashMap::new(), Vec::new());
         for table in schema.tables().inspect(|_| model::interrupt::poll()) {
             let oid = table_oid(&table);
             relations.insert(FullName::new(&table.schema, &table.name), oid);
-            for name in table.properties.checks.keys() {
+            for name in super::keys::part_names(&table) {
+                let own = free_oid('v', &format!("{oid} {name}"));
+                relations.entry(FullName::new(&table.schema, &name)).or_insert(own);
+                parts.insert((oid, name), own);
+            }
+            let Properties { checks, keys, sequences, owned_sequences, .. } = &table.properties;
+            with_parts.extend((keys.len() + sequences.len() + owned_sequences.len() > 0).then_some(table.origin));
+            for name in checks.keys().chain(keys.keys()) {
                 constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));
             }
         }
@@ -92,17 +105,36 @@ impl<'a> Directory<'a> {
             actor,
             relations,
             constraints,
+            parts,
+            with_parts,
         }
     }
 
     pub(super) fn each_relation(&self, mut visit: impl FnMut(Described) -> Result<()>) -> Result<()> {
         for table in self.schema.tables().inspect(|_| model::interrupt::poll()) {
             let (name, Table { columns, properties, .. }) = (&FullName::new(&table.schema, &table.name), &*table);
-            visit(Described { oid: table_oid(&table), name, columns, properties, table: Some(&table), view: None })?;
+            let kind = if properties.is_sequence { 'S' } else { 'r' };
+            visit(Described {
+                oid: table_oid(&table),
+                name,
+                columns,
+                properties,
+                table: Some(&table),
+                view: None,
+                kind,
+            })?;
         }
         self.schema.views().inspect(|_| model::interrupt::poll()).try_for_each(|view| {
             let View { name, columns, properties, .. } = &*view;
-            visit(Described { oid: self.relations[name], name, columns, properties, table: None, view: Some(&view) })
+            visit(Described {
+                oid: self.relations[name],
+                name,
+                columns,
+                properties,
+                table: None,
+                view: Some(&view),
+                kind: 'v',
+            })
         })
     }
 

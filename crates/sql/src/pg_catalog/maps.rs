@@ -25,6 +25,9 @@ impl Directory<'_> {
             _ => Ok(()),
         };
         let functions = || FUNCTIONS.iter().zip(1_u32..);
+        if let Some(added) = self.map_of_parts(map, &mut add) {
+            return added;
+        }
         match map {
             "relation oid" => self.all_relations().try_for_each(|(name, oid)| {
                 let is_temporary = self.schema.temporary_schema() == Some(&name.schema);
@@ -105,7 +108,7 @@ impl Directory<'_> {
     }
 }
 
-fn qualified(name: &FullName) -> String {
+pub(super) fn qualified(name: &FullName) -> String {
     format!("{}.{}", quote_ident(&name.schema), quote_ident(&name.name))
 }
 
@@ -118,7 +121,7 @@ fn descriptions(
     Described { table, columns, properties, .. }: &Described,
 ) -> std::collections::BTreeMap<Option<usize>, String> {
     let mut texts = std::collections::BTreeMap::new();
-    match table.map(|table| &table.distribution) {
+    match table.filter(|_| !properties.is_sequence).map(|table| &table.distribution) {
         None => {}
         Some(Distribution::Replicated) => texts.extend([(None, "distributed replicated".into())]),
         Some(Distribution::Hashed(key)) if properties.hidden.contains(&key[0]) => {

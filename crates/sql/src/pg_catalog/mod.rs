@@ -9,6 +9,7 @@
 
 mod built_in;
 mod directory;
+mod keys;
 mod maps;
 mod rights;
 mod rows;
@@ -74,6 +75,7 @@ fn column(text: &'static str) -> (TableColumn, Option<&'static str>) {
 fn column_type(name: &str) -> Type {
     match name.strip_prefix('_') {
         Some(element) => column_type(element).array(),
+        None if name == "int2vector" => Some(Type::VECTOR),
         None if name == "any" => Some(Type::Unknown),
         None => type_named(name),
     }
@@ -124,8 +126,7 @@ mod tests {
     #[test]
     fn every_relation_and_function_binds() {
         let environment = Environment::default();
-        let definitions =
-            "CREATE TABLE t (a serial CHECK (a > 0), b text[] DEFAULT '{}'); CREATE VIEW v AS SELECT * FROM t";
+        let definitions = "CREATE TABLE t (a serial PRIMARY KEY CHECK (a > 0), b text[] DEFAULT '{}'); CREATE VIEW v AS SELECT * FROM t";
         let schema = MemorySchema::new(definitions, &environment).unwrap();
         let calls = FUNCTIONS.iter().filter(|function| !function.name.starts_with('_')).map(|function| {
             let argument = |&ty: &Type| format!("a::text::{}", crate::declaration(ty));

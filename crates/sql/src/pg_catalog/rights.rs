@@ -128,7 +128,8 @@ impl Directory<'_> {
             "table grants" => {
                 let readable = self.open_grants(Kind::Table, Privileges::SELECT);
                 super::RELATIONS.values().try_for_each(|relation| add(&relation.oid, &readable)).and_then(|()| {
-                    self.each_relation(|it| add(&it.oid, &self.grants(Kind::Table, &it.properties.acl())))
+                    let kind = |it: &Described| if it.kind == 'S' { Kind::Sequence } else { Kind::Table };
+                    self.each_relation_or_part(|it| add(&it.oid, &self.grants(kind(&it), &it.properties.acl())))
                 })
             }
             "schema grants" => self.schemas.iter().try_for_each(|(name, oid)| match name.as_str() {
@@ -139,10 +140,12 @@ impl Directory<'_> {
             "database grants" => add(&"", &self.grants(Kind::Database, &self.schema.acl(None))),
             // It lists only the exceptions, so that it is empty for those who read everything.
             "is hidden" if self.actor.on_everything().contains(Privileges::SELECT) => Ok(()),
-            "is hidden" => self.each_relation(|it| match self.actor.privileges(Kind::Table, &it.properties.acl()) {
-                Privileges::NONE => add(&it.oid, &true),
-                _ => Ok(()),
-            }),
+            "is hidden" => {
+                self.each_relation_or_part(|it| match self.actor.privileges(Kind::Table, &it.properties.acl()) {
+                    Privileges::NONE => add(&it.oid, &true),
+                    _ => Ok(()),
+                })
+            }
             _ => return None,
         })
     }

@@ -10,12 +10,14 @@ use model::{Generated, Result, TableColumn, Type, Value};
 
 use super::{
     Directory, built_in,
-    directory::{Described, hashed_oid, oid_of_origin},
+    directory::{Described, oid_of_origin},
 };
 
 const PAGE_BYTES: u64 = 8192;
-const PG_CLASS: u32 = 1259;
+pub(super) const PG_CLASS: u32 = 1259;
 const PG_NAMESPACE: u32 = 2615;
+const PG_REWRITE: u32 = 2618;
+const BTREE: u32 = 403;
 
 /// A piece ends at this much text, so that it makes a batch of the usual size at most.
 const PIECE_BYTES: usize = 64 << 10;
@@ -81,9 +83,9 @@ impl Directory<'_> {
 
     fn fill(&self, table: &str, rows: &mut Rows) -> Result<()> {
         match table {
-            "pg_attrdef" => self.each_relation(|relation| defaults(relation, rows)),
-            "pg_attribute" => self.each_relation(|relation| attributes(relation, rows)),
-            "pg_class" => self.each_relation(|relation| self.class(relation, rows)),
+            "pg_attrdef" => self.each_relation(|it| it.table.map_or(Ok(()), |table| self.defaults(table, rows))),
+            "pg_attribute" => self.each_relation_or_part(|relation| attributes(relation, rows)),
+            "pg_class" => self.each_relation_or_part(|relation| self.class(relation, rows)),
             "pg_constraint" => self.each_relation(|relation| self.constraints(relation, rows)),
             "pg_cursors" => self.cursors.iter().try_for_each(|(name, with_hold)| rows.add(&[name, with_hold])),
             // A cluster is one database, under whatever name the client asked for.
@@ -99,13 +101,15 @@ impl Directory<'_> {
                 self.schema_comments().try_for_each(|(oid, text)| rows.add(&[&oid, &PG_NAMESPACE, &0, &text]))
             }
             // Hints are not in `pg_index` or `pg_class`, where tools would take them for indexes.
-            "pg_indexes" => self.each_relation(|Described { name: table, columns, properties, .. }| {
-                properties.indexes.iter().try_for_each(|(name, index)| {
-                    let definition =
-                        crate::index_definition(name, index, table, columns, |name| quote_ident(name).into());
-                    rows.add(&[&table.schema, &table.name, name, &definition])
+            "pg_indexes" => self
+                .each_relation(|Described { name: table, columns, properties, .. }| {
+                    properties.indexes.iter().try_for_each(|(name, index)| {
+                        let definition =
+                            crate::index_definition(name, index, table, columns, |name| quote_ident(name).into());
+                        rows.add(&[&table.schema, &table.name, name, &definition])
+                    })
                 })
-            }),
+                .and_then(|()| self.index_definitions(rows)),
             "pg_namespace" => self.schemas.iter().try_for_each(|(name, oid)| {
                 let acl = self.schema.acl(Some(name));
                 rows.add(&[oid, name, &self.role_oid(acl.owner), &self.acl_text(acl.grants.as_ref())])
@@ -113,6 +117,7 @@ impl Directory<'_> {
             // To PostgreSQL a view is a rule, which here has the OID of its view.
             "pg_rewrite" => self.each_relation(|it| it.view.map_or(Ok(()), |_| rows.add(&[&it.oid, &it.oid]))),
             "pg_settings" => self.settings().try_for_each(|(name, value)| rows.add(&[name, value])),
+            _ if let Some(filled) = self.fill_with_parts(table, rows) => filled,
             _ => self.fill_with_rights(table, rows).unwrap_or_else(|| built_in::fill(table, rows)),
         }
     }
@@ -132,10 +137,11 @@ impl Directory<'_> {
     }
 
     fn class(&self, relation: Described, rows: &mut Rows) -> Result<()> {
-        let (schema, Described { oid, name, columns, properties, table, .. }) = (self.schema_oid(&relation), relation);
-        let (tuples, pages, kind, identity) = match table.map(|table| self.schema.size(table.id)) {
-            Some((tuples, bytes)) => (tuples as f32, bytes.div_ceil(PAGE_BYTES).min(i32::MAX as u64), 'r', 'd'),
-            None => (-1.0, 0, 'v', 'n'),
+        let (schema, Described { oid, name, columns, properties, table, kind, .. }) =
+            (self.schema_oid(&relation), relation);
+        let (tuples, pages, identity) = match table.map(|table| self.schema.size(table.id)) {
+            Some((tuples, bytes)) => (tuples as f32, bytes.div_ceil(PAGE_BYTES).min(i32::MAX as u64), 'd'),
+            None => (-1.0, 0, 'n'),
         };
         let persistence = if model::temporary::is_temporary(&name.schema) { 't' } else { 'p' };
         let (checks, acl) = (properties.checks.len(), properties.acl());
@@ -145,8 +151,10 @@ impl Directory<'_> {
             &name.name,
             &schema,
             &owner,
+            &if kind == 'i' { BTREE } else { 0 },
             &pages,
             &tuples,
+            &properties.enforced_keys().next().is_some(),
             &persistence,
             &kind,
             &columns.len(),
@@ -157,31 +165,23 @@ impl Directory<'_> {
     }
 
     fn constraints(&self, relation: Described, rows: &mut Rows) -> Result<()> {
+        relation.table.iter().try_for_each(|table| self.key_constraints(table, self.schema_oid(&relation), rows))?;
         relation.properties.checks.iter().try_for_each(|(name, check)| {
             let (oid, schema) = (self.constraints[&(relation.oid, name.clone())], self.schema_oid(&relation));
-            let numbers = format!("{{{}}}", check.columns.iter().map(|at| at + 1).join(","));
-            rows.add(&[&oid, name, &schema, &relation.oid, &numbers, &format!("({})", check.condition.sql)])
+            let (numbers, condition) = (super::keys::numbers(&check.columns), format!("({})", check.condition.sql));
+            rows.add(&[&oid, name, &schema, &'c', &true, &relation.oid, &0, &false, &numbers, &condition])
         })
     }
 
     /// A view's rule is part of the view, and depends on what it reads. Tools learn from this what a CASCADE drops.
-    fn dependencies(&self, Described { oid, view, .. }: Described, rows: &mut Rows) -> Result<()> {
+    fn dependencies(&self, Described { oid, table, view, .. }: Described, rows: &mut Rows) -> Result<()> {
+        table.iter().try_for_each(|table| self.part_dependencies(table, rows))?;
         let Some(view) = view else { return Ok(()) };
         let read =
             view.sources.iter().filter_map(|it| it.table.map(oid_of_origin).or(self.relations.get(&it.name).copied()));
         let all: BTreeSet<_> = read.map(|read| (read, 'n')).chain([(oid, 'i')]).collect();
-        all.iter().try_for_each(|(read, kind)| rows.add(&[&oid, read, kind]))
+        all.iter().try_for_each(|(read, kind)| rows.add(&[&PG_REWRITE, &oid, &PG_CLASS, read, &0, kind]))
     }
-}
-
-fn defaults(Described { oid, name, columns, properties, .. }: Described, rows: &mut Rows) -> Result<()> {
-    let mut add = |at: usize, text: &str| rows.add(&[&hashed_oid(&format!("{oid}.{at}")), &oid, &(at + 1), &text]);
-    properties.defaults.iter().try_for_each(|(&at, default)| add(at, &default.sql))?;
-    // Tools know a serial column by this default.
-    properties.sequences.iter().filter(|(_, it)| it.generated == Generated::Serial).try_for_each(|(&at, _)| {
-        let sequence = quote_ident(&format!("{}_{}_seq", name.name, columns[at].name)).replace('\'', "''");
-        add(at, &format!("nextval('{sequence}'::regclass)"))
-    })
 }
 
 fn attributes(Described { oid, columns, properties, table, .. }: Described, rows: &mut Rows) -> Result<()> {

@@ -2,7 +2,7 @@
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::text AS tablespace,
-    false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+    relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
@@ -53,7 +53,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
     NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema, NULL::text AS user_defined_type_name,
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE _is_shown(c.oid);
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v') AND _is_shown(c.oid);
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
@@ -85,22 +85,42 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
     JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE _is_shown(c.oid);
+WHERE relkind IN ('r', 'v') AND _is_shown(c.oid);
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
-    current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, 'CHECK' AS constraint_type,
-    'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+    current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+    CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK' END AS constraint_type,
+    'NO' AS is_deferrable, 'NO' AS initially_deferred, CASE WHEN convalidated THEN 'YES' ELSE 'NO' END AS enforced
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace;
 
 CREATE VIEW information_schema.check_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
     '(' || conbin || ')' AS check_clause
-FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace;
+FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace WHERE contype = 'c';
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog, '' AS table_schema,
-    '' AS table_name, '' AS column_name, 0::int AS ordinal_position, 0::int AS position_in_unique_constraint WHERE false;
+SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
+    current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
+    array_position(conkey, attnum) AS ordinal_position, NULL::int AS position_in_unique_constraint
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace
+    JOIN pg_attribute ON attrelid = conrelid
+WHERE contype <> 'c' AND attnum = ANY (conkey);
+
+CREATE VIEW pg_catalog.pg_sequences AS
+SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
+    seqtypid::regtype AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
+    seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, pg_sequence_last_value(c.oid) AS last_value
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace;
+
+CREATE VIEW information_schema.sequences AS
+SELECT current_database() AS sequence_catalog, nspname AS sequence_schema, relname AS sequence_name,
+    format_type(seqtypid, NULL) AS data_type, (typlen * 8)::int AS numeric_precision, 2 AS numeric_precision_radix,
+    0 AS numeric_scale, seqstart::text AS start_value, seqmin::text AS minimum_value, seqmax::text AS maximum_value,
+    seqincrement::text AS increment, 'NO' AS cycle_option
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace
+    JOIN pg_type t ON t.oid = seqtypid
+WHERE _is_shown(c.oid) AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 1259 AND deptype = 'i');
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,

@@ -160,22 +160,23 @@ impl Facts<'_> {
             ("shard_skew", Type::Double),
             ("node_skew", Type::Double),
         ];
-        let rows = snapshot.tables().filter(|table| self.may_read(table)).map(|table| {
-            let size = snapshot.size(table.id);
-            let skew = self.heard.skews.get(&table.id).filter(|_| table.distribution != Distribution::Replicated);
-            let rounded = |skew: f64| float((skew * 100.0).round() / 100.0);
-            [
-                text(&table.schema),
-                text(&table.name),
-                text(distribution(&table)),
-                int(snapshot.rows(table.id)),
-                int(size.deleted_rows),
-                int(size.segments),
-                int(size.bytes),
-                skew.map_or(Value::Null, |skew| rounded(skew.of_shards)),
-                skew.map_or(Value::Null, |skew| rounded(skew.of_nodes)),
-            ]
-        });
+        let rows =
+            snapshot.tables().filter(|table| !table.properties.is_sequence && self.may_read(table)).map(|table| {
+                let size = snapshot.size(table.id);
+                let skew = self.heard.skews.get(&table.id).filter(|_| table.distribution != Distribution::Replicated);
+                let rounded = |skew: f64| float((skew * 100.0).round() / 100.0);
+                [
+                    text(&table.schema),
+                    text(&table.name),
+                    text(distribution(&table)),
+                    int(snapshot.rows(table.id)),
+                    int(size.deleted_rows),
+                    int(size.segments),
+                    int(size.bytes),
+                    skew.map_or(Value::Null, |skew| rounded(skew.of_shards)),
+                    skew.map_or(Value::Null, |skew| rounded(skew.of_nodes)),
+                ]
+            });
         table(columns, rows)
     }
 
