@@ -16,7 +16,7 @@ const TOTALS: &str = "SELECT store, count(*), sum(amount) FROM orders JOIN lines
 const EXTREMES: &str = "SELECT amount, max(id) FROM lines GROUP BY amount";
 const LARGE: &str = "SELECT amount, id FROM lines WHERE amount > 97";
 
-async fn connect(cluster: &Cluster, number: usize) -> Client {
+pub async fn connect(cluster: &Cluster, number: usize) -> Client {
     let client = cluster.connect(number).await;
     client.run("SET shardline.reuse = always").await;
     client
@@ -37,7 +37,7 @@ async fn sorted(client: &Client, sql: &str) -> Vec<String> {
 }
 
 /// Checks the answer against that of the base tables, and says whether a derived table gave it.
-async fn is_derived(client: &Client, sql: &str) -> bool {
+pub async fn is_derived(client: &Client, sql: &str) -> bool {
     let expected = sorted(client, &format!("SET shardline.reuse = off; {sql}; SET shardline.reuse = always")).await;
     assert_eq!(sorted(client, sql).await, expected, "{sql}");
     reads_derived(client, sql).await

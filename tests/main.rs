@@ -39,6 +39,7 @@ mod lake;
 mod large_catalog;
 mod launcher;
 mod lookups;
+mod matching;
 mod memory;
 mod monitoring;
 mod moves;

@@ -147,6 +147,8 @@ pub(crate) struct Offered {
     pub tables: Vec<Available>,
     /// Those that its latest plan reads. None while there is no plan.
     pub used: Option<Vec<TableId>>,
+    /// The copies that would have helped the plan that ran.
+    wanted: Vec<Demand>,
 }
 
 impl Run {
@@ -169,6 +171,12 @@ impl Run {
             pins.push(Box::pin(self.scope.node.catalog.hold_earlier(lag.after)).await?);
         }
         Ok(pins)
+    }
+
+    pub(crate) fn note_wanted_copies(&mut self, planner: &planner::Planner) {
+        if self.scope.settings.reuse && self.totals.cost_seconds > LEAST_COST_SECONDS {
+            self.derived.wanted = self.scope.watched_aside(|| Ok(planner.wanted_copies())).unwrap_or_default();
+        }
     }
 
     /// Says whether the query is to be tried again on its base tables alone. A derived table may have lost a file, its
@@ -201,7 +209,12 @@ impl Run {
             let stats = |table| (table, self.scope.node.shards.table_stats(snapshot, table));
             Ok(planner::derived::demands(query, &tables_read(query).into_iter().map(stats).collect()))
         });
-        for demand in demands.into_iter().flatten().filter(|demand| model::encoded_len(demand) <= DEMAND_BYTES) {
+        for demand in demands
+            .into_iter()
+            .flatten()
+            .chain(self.derived.wanted.clone())
+            .filter(|demand| model::encoded_len(demand) <= DEMAND_BYTES)
+        {
             reuse.note(|notes| notes.demands.push((demand, seconds)));
         }
     }

@@ -94,6 +94,7 @@ impl Run {
         if self.explain {
             self.explanation = self.explained(&planner);
         }
+        self.note_wanted_copies(&planner);
         last.ok_or_else(|| Error::internal("a plan has no stage"))
     }
 
