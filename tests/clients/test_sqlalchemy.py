@@ -4,6 +4,7 @@ import pandas as pd
 import psycopg
 import pytest
 import sqlalchemy as sa
+from sqlalchemy.dialects import postgresql
 
 pytestmark = pytest.mark.filterwarnings("error::sqlalchemy.exc.SAWarning")
 
@@ -88,3 +89,25 @@ def test_defaults_checks_and_comments_are_reflected(engine):
     assert (table.comment, table.c.n.comment, table.c.n.server_default.arg.text) == ("with rules", "a count", "5")
     checks = [(it.name, it.sqltext.text) for it in table.constraints if isinstance(it, sa.CheckConstraint)]
     assert checks == [("positive", "n > 0")]
+
+
+def test_keys_are_reflected_and_writes_return_them(engine):
+    metadata = sa.MetaData()
+    keyed = sa.Table(
+        "keyed",
+        metadata,
+        sa.Column("id", sa.Integer, primary_key=True),
+        sa.Column("name", sa.Text, unique=True),
+        sa.Column("rank", sa.Integer),
+        sa.Index("by_rank", "rank", "id", unique=True),
+    )
+    with engine.connect() as connection:
+        metadata.create_all(connection)
+        inspector = sa.inspect(connection)
+        assert inspector.get_pk_constraint("keyed")["constrained_columns"] == ["id"]
+        assert [key["column_names"] for key in inspector.get_unique_constraints("keyed")] == [["name"]]
+        assert inspector.get_indexes("keyed")[0]["column_names"] == ["rank", "id"]
+        insert = keyed.insert().returning(keyed.c.id, sort_by_parameter_order=True)
+        assert connection.execute(insert, [{"name": name} for name in "cab"]).scalars().all() == [1, 2, 3]
+        upsert = postgresql.insert(keyed).values(name="a").on_conflict_do_update(index_elements=["name"], set_={"rank": 1})
+        assert connection.execute(upsert.returning(keyed)).all() == [(2, "a", 1)]

@@ -63,6 +63,10 @@ impl Binder<'_> {
                 .recall(Some(id), &format!("currval of sequence \"{}\"", table.sequence_name(position)))
                 .map(Some);
         }
+        // A subquery may be computed once, or for each row.
+        if self.blocks.len() > 1 && self.draws.meant.is_none() {
+            return Err(misplaced());
+        }
         // Its columns are filled in with the step.
         let sets = (!rest.is_empty()).then_some([0; 2]);
         let placeholder = self.placeholder_for(Some(table), id, sets);
@@ -203,7 +207,7 @@ impl Binder<'_> {
     }
 }
 
-fn misplaced() -> Error {
+pub fn misplaced() -> Error {
     Error::unsupported("nextval or setval in this place")
         .with_hint("Call it in the outermost select list, in the VALUES of an INSERT, in SET or in a default.")
 }

@@ -43,7 +43,12 @@ impl Found {
         let valid = |drawn| i64::try_from(sequence.value(drawn)).ok().filter(|value| (min..=max).contains(value));
         match (valid(drawn.wrapping_sub(1)), valid(drawn)) {
             (Some(last), next) if drawn != 0 || next.is_none() => (last, true),
-            (_, next) => (next.unwrap_or(sequence.start), false),
+            (_, Some(next)) => (next, false),
+            // Draws that failed have counted on beyond its end.
+            (_, None) => {
+                let end = i128::from(if sequence.increment > 0 { max } else { min });
+                ((end - (end - sequence.first) % i128::from(sequence.increment)) as i64, true)
+            }
         }
     }
 
