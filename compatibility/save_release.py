@@ -175,7 +175,7 @@ def main() -> None:
             save_backup(cluster, client, release)
             if not arguments.backup_only:
                 (release / "formats").write_bytes(cluster.shardline("formats"))
-                for name in STORED_FORMATS:
+                for name in ["wire", *STORED_FORMATS]:
                     show = ["git", "-C", str(HERE), "show", f"{arguments.commit}:./{name}.txt"]
                     (release / f"{name}.txt").write_bytes(subprocess.check_output(show))
                 save_system_columns(client, release)

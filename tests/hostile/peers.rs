@@ -13,7 +13,7 @@ use super::{Target, crowd, dice, garbage, mutate, say};
 use crate::harness::{Cluster, patiently};
 
 /// From a node that has no id, to whoever listens.
-const HELLO: &[u8] = &hello(transport::WIRE.version);
+const HELLO: &[u8] = &hello(transport::WIRE.oldest);
 const NONCE: &[u8] = b"sixteen  letters";
 
 const OPEN: u64 = 0;
@@ -174,7 +174,7 @@ async fn a_member_that_has_gone_mad_harms_no_other() {
 
 #[tokio::test]
 async fn a_member_of_another_version_is_told_ours_and_nothing_else() {
-    let (cluster, ours) = (Cluster::start(1).await, transport::WIRE.version);
+    let (cluster, ours) = (Cluster::start(1).await, transport::WIRE.oldest);
     for version in [ours + 256, ours + 1, ours - 1] {
         let mut stream = proven_after(&cluster, &[&[0xd6], NONCE, &hello(version)].concat()).await;
         stream.write_all(&frame(PING, 0, &[])).await.unwrap();

@@ -87,6 +87,7 @@ impl Voter {
         let answers = join_all(others.iter().zip(others.iter().cycle().skip(1)).map(survey)).await;
         let (voters, round_trips): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
         let own = Delays { disk: own_disk_delay(node), link: round_trips.into_iter().min()? };
+        tracing::debug!(?own, ?voters, "the leader has compared its delays with the voters'");
         choose_heir(own, voters, self.raft.voter_ids().count())
     }
 }

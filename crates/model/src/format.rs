@@ -36,7 +36,7 @@ impl Format {
         Self { name, version, oldest: version }
     }
 
-    /// Also reads the versions from `oldest` on. That is the first release's, and is never raised.
+    /// Also reads the versions from `oldest` on. For what is stored, that is the first release's, and is never raised.
     pub const fn read_from(self, oldest: u16) -> Self {
         Self { oldest, ..self }
     }

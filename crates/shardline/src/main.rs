@@ -115,6 +115,7 @@ fn run() -> ExitCode {
             let formats = [server::WIRE, CATALOG, SEGMENT, cluster::FORMAT, loader::BACKUP_FORMAT];
             formats.iter().for_each(|format| println!("{} {}", format.name, format.version));
             println!("cluster {}", model::ClusterVersion::NEWEST);
+            println!("oldest_wire {}", server::WIRE.oldest);
             Ok(())
         }
     });

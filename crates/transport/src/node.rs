@@ -310,7 +310,7 @@ impl TransportNode {
         };
         // A call to an address names no node, so that a node of another cluster can answer that it is one.
         let from = if connection.peer == UNIDENTIFIED { UNIDENTIFIED } else { state.me };
-        let hello = Hello { version: WIRE.version, cluster: state.cluster, from, to, urgent: connection.urgent };
+        let hello = Hello { version: WIRE.oldest, cluster: state.cluster, from, to, urgent: connection.urgent };
         state.all.push(connection.clone());
         connection.state.lock().dialed_at = Some(address).filter(|_| connection.peer != UNIDENTIFIED);
         match self.detours.relay_to(connection.peer) {

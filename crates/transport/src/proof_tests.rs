@@ -22,7 +22,7 @@ use crate::{
 };
 
 const HELLO: Hello =
-    Hello { version: crate::WIRE.version, cluster: 0, from: UNIDENTIFIED, to: UNIDENTIFIED, urgent: false };
+    Hello { version: crate::WIRE.oldest, cluster: 0, from: UNIDENTIFIED, to: UNIDENTIFIED, urgent: false };
 
 /// A node that echoes calls, and counts them.
 struct Echo {

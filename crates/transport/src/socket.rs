@@ -82,13 +82,13 @@ async fn greet(mut stream: TcpStream, node: Weak<TransportNode>) -> Option<(Arc<
             stream.read_exact(&mut bytes).await.ok()?;
             let hello = Hello::read(&bytes)?;
             // No tag vouches for it, and one damaged bit could make the dialer pass for another node.
-            if hello.version == WIRE.version && stream.read_u32_le().await.ok()? != crc32fast::hash(&bytes) {
+            if hello.version == WIRE.oldest && stream.read_u32_le().await.ok()? != crc32fast::hash(&bytes) {
                 return None;
             }
             (hello, Proven { stream, seal: None, unsent: Vec::new() })
         }
     };
-    if hello.version != WIRE.version {
+    if hello.version != WIRE.oldest {
         OtherVersion(hello.version).refuse(proven).await.ok();
         return None;
     }

@@ -17,7 +17,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::proof::Proven;
 
 /// All that nodes send each other. That includes the catalog's records and segments.
-pub const WIRE: Format = Format::new("wire", include_str!("../../../compatibility/wire.versions"));
+///
+/// It has only grown since its oldest version, and the cluster version holds back what is new. So the hello names the
+/// oldest, and all builds that agree on that can be in one cluster. Raising it makes the next upgrade a full stop.
+pub const WIRE: Format = Format::new("wire", include_str!("../../../compatibility/wire.versions")).read_from(20);
 
 /// The head of a frame of the last kind, which no other frame will ever have, and its length. The version follows.
 const REFUSAL: [u8; 2] = [0x0f, 2];
@@ -41,7 +44,7 @@ impl OtherVersion {
     /// Tells the dialer our version.
     pub async fn refuse(self, Proven { mut stream, seal, .. }: Proven) -> io::Result<()> {
         self.log(stream.peer_addr()?);
-        let mut refusal = [REFUSAL, WIRE.version.to_be_bytes()].concat();
+        let mut refusal = [REFUSAL, WIRE.oldest.to_be_bytes()].concat();
         seal.map(|mut seal| seal.encrypt(&mut refusal)).transpose()?;
         stream.write_all(&refusal).await?;
         // Closing with its first frames unread would reset the connection, and the refusal might never be read.
@@ -63,7 +66,7 @@ impl fmt::Display for OtherVersion {
         write!(
             f,
             "its build speaks version {} of the wire format, and this one speaks version {}",
-            self.0, WIRE.version
+            self.0, WIRE.oldest
         )
     }
 }

@@ -1,6 +1,6 @@
 //! Fails when a stored format has changed in a way that would misread what a release wrote.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{collections::{BTreeMap, BTreeSet}, fs, path::PathBuf};
 
 use model::{ClusterVersion, TableColumn, Type};
 use serde::Serialize;
@@ -27,7 +27,7 @@ const STORED: [(&str, Fields); 4] = [
 const LASTING_LINES: [&str; 2] = ["key hashes of ", "library "];
 
 /// The feed's message, which is declared among stored types. A node takes it apart, and stores only what is in it.
-const ONLY_SENT: &str = "struct Update";
+const ONLY_SENT: &str = "`struct Update`";
 
 /// A declaration, or one of the `LASTING_LINES`.
 #[derive(PartialEq)]
@@ -90,7 +90,20 @@ fn complaints(released: &str, present: &str, fields: Fields) -> Vec<String> {
         let reasons: Vec<_> = namesakes.map(|new| complaint(&old, new, fields)).collect::<Option<_>>()?;
         Some(format!("`{}` {}", old.head, reasons.first().map_or("has changed or is gone", String::as_str)))
     };
-    items(released).into_iter().filter(|old| old.head != ONLY_SENT).filter_map(check).collect()
+    items(released).into_iter().filter_map(check).collect()
+}
+
+/// Why nodes with these two descriptions of the wire cannot be in one cluster. Unlike a disk, a peer also reads what the
+/// newer build writes, so encodings and meanings must be the same.
+fn reasons_for_a_full_stop(released: &str, present: &str) -> Vec<String> {
+    let [old, new] = [released, present].map(|description| {
+        let samples = description.lines().take_while(|line| !line.starts_with("Unicode "));
+        let lines = description.lines().take(samples.count() + 1);
+        BTreeSet::from_iter(lines.filter(|line| !line.starts_with("the catalog: ")))
+    });
+    let added = new.difference(&old).filter(|line| !line.starts_with("function "));
+    let changed = old.difference(&new).chain(added).map(|line| format!("only one has `{line}`"));
+    changed.chain(complaints(released, present, Fields::ByPosition)).collect()
 }
 
 /// Applies each line `old => new` to the description, wherever `old` is not a part of a longer name.
@@ -127,12 +140,40 @@ fn stored_formats_have_only_grown_since_each_release() {
         let renames = fs::read_to_string(folder.join("renames")).unwrap_or_default();
         for (name, fields) in STORED {
             let released = renamed(fs::read_to_string(folder.join(format!("{name}.txt"))).unwrap(), &renames);
-            for complaint in complaints(&released, &present[name], fields) {
+            for complaint in complaints(&released, &present[name], fields).iter().filter(|it| !it.starts_with(ONLY_SENT)) {
                 report += &format!("the {name} format of {}: {complaint}\n", folder.file_name().unwrap().display());
             }
         }
     }
     assert!(report.is_empty(), "{report}What a release stored must stay readable. See compatibility/README.md.");
+}
+
+#[test]
+fn the_wire_has_only_grown_since_each_release_that_may_share_a_cluster_with_this_build() {
+    let present = fs::read_to_string(root().join("compatibility/wire.txt")).unwrap();
+    assert!(transport::WIRE.oldest <= transport::WIRE.version);
+    for (folder, _) in releases().into_iter().filter(|(_, released)| released["wire"] >= transport::WIRE.oldest) {
+        let renames = fs::read_to_string(folder.join("renames")).unwrap_or_default();
+        let released = renamed(fs::read_to_string(folder.join("wire.txt")).unwrap(), &renames);
+        let reasons = reasons_for_a_full_stop(&released, &present).join("\n");
+        assert!(reasons.is_empty(), "{reasons}\nNo upgrade from {folder:?} can roll. See compatibility/README.md.");
+    }
+
+    for (old, new, can_roll) in [
+        ("    Hangup\n", "    Hangup,\n    Wave\n", true),
+        ("time zones of", "function new(): FunctionId([0, 0, 0])\ntime zones of", true),
+        ("the catalog: digest ", "the catalog: digest 0", true),
+        ("    Hangup\n", "    Wave,\n    Hangup\n", false),
+        ("struct Update {\n", "struct Update {\n    more:u8,\n", false),
+        ("function abs(", "function absolute(", false),
+        ("time zones of 2", "time zones of 3", false),
+        ("Unicode 1", "Unicode 2", false),
+        ("exchanged rows of Int32: ", "exchanged rows of Int32: 1", false),
+        ("segments: digest ", "A function has another meaning.\nsegments: digest ", false),
+    ] {
+        assert!(present.contains(old), "{old}");
+        assert_eq!(reasons_for_a_full_stop(&present, &present.replace(old, new)).is_empty(), can_roll, "{new}");
+    }
 }
 
 #[test]
