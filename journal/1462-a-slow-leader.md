@@ -17,7 +17,14 @@ Raft refuses a write at once while the majority's last acknowledgment is old, an
 
 Statements then still waited for the former leader as an owner, until the new judge had found it slow. So it tells its heir, which quarantines it.
 
-**Still open.** Of eight seeds with a slow disk, seven keep the promised 10 seconds. Of eight with a slow link, two do. In the other six the handover comes after 12 to 21 seconds.
-Probably the first survey fails while the transport changes to detours, and the leader then rests for five seconds. That is not confirmed.
+It then still missed the promised 10 seconds in most seeds with a slow link. We guessed that the first survey failed while the transport changed to detours. Logging the survey's figures showed that it succeeded, and found the leader fast.
+
+| change, each on top of the last | seeds that keep the promise |
+|---|---|
+| none | link 2 of 8, disk 7 of 8 |
+| Time two calls in a row. The link delivers in bursts, and a single call took 0.09 to 0.36 s | link 8 of 8, disk 7 of 8 |
+| Read the leader's own disk after the five commits. Before them its probe may show nothing yet | 28 of 32 |
+| Tell all voters, since the handover often fails and another wins the election | 28 of 32, and 52 of 64 |
+| The new judge publishes that in a bulletin, so that running statements start again | 64 of 64 |
 
 **Test.** `sluggish::a_leader_that_is_slow_is_replaced` in the simulation.

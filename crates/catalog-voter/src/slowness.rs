@@ -44,14 +44,19 @@ impl Voter {
                 continue;
             }
             // Over a slow link the survey takes seconds too, so it does not wait for the other commits.
-            let survey = self.faster_voter(node).map(Ok);
-            let Ok(((), heir)) = tokio::try_join!(self.slow_commits(SLOW_COMMITS - 1).map(|it| it.ok_or(())), survey)
+            let survey = self.survey(node).map(Ok);
+            let Ok(((), others)) = tokio::try_join!(self.slow_commits(SLOW_COMMITS - 1).map(|it| it.ok_or(())), survey)
             else {
                 continue;
             };
-            if let Some(heir) = heir {
+            // Its own disk is judged last, since its probe takes a moment to show a delay.
+            let (others, round_trips): (Vec<_>, Vec<_>) = others.into_iter().unzip();
+            let own = Delays { disk: own_disk_delay(node), link: round_trips.into_iter().min().unwrap_or_default() };
+            tracing::debug!(?own, ?others, "the leader has compared its delays with the other voters'");
+            if let Some(heir) = choose_heir(own, others, self.raft.voter_ids().count()) {
                 tracing::warn!(%heir, "this node is too slow to lead the catalog");
-                own_up(node, heir);
+                // A handover from a slow node often fails, and any voter may win the election that follows.
+                self.possible_heirs(node).into_iter().for_each(|voter| own_up(node, voter));
                 timeout_in_ticks(HAND_OVER_TIMEOUT, self.hand_over_to(heir)).await;
             }
             sleep(VITALS_WINDOW / 2).await;
@@ -71,28 +76,31 @@ impl Voter {
         Some(())
     }
 
-    /// Each of the other voters times its link to the next.
-    async fn faster_voter(&self, node: &CatalogNode) -> Option<NodeId> {
+    /// Each of the other voters times its link to the next. Beside its delays stands this node's round trip to it.
+    async fn survey(&self, node: &CatalogNode) -> Vec<((NodeId, Delays), Duration)> {
         let others = self.possible_heirs(node);
         let survey = async |(&voter, &next): (&NodeId, &NodeId)| {
-            let (asked, time_link) = (Instant::now(), Request::TimeLink(next));
-            let vitals = async {
+            let time_link = Request::TimeLink(next);
+            let ask = async || {
+                let asked = Instant::now();
                 let readings: Vec<Reading> = call(node, voter, &Request::Vitals, PROMISED_DELAY).await?;
                 Some((disk_delay(&readings), asked.elapsed()))
+            };
+            // On a link that delivers in bursts, one call can be prompt by luck. The next, sent right after it, cannot.
+            let vitals = async {
+                let ((_, first), (disk, second)) = (ask().await?, ask().await?);
+                Some((disk, first.max(second)))
             };
             let (vitals, link) = tokio::join!(vitals, call(node, voter, &time_link, PROMISED_DELAY));
             let (disk, round_trip) = vitals?;
             Some(((voter, Delays { disk, link: link? }), round_trip))
         };
         let answers = join_all(others.iter().zip(others.iter().cycle().skip(1)).map(survey)).await;
-        let (voters, round_trips): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
-        let own = Delays { disk: own_disk_delay(node), link: round_trips.into_iter().min()? };
-        tracing::debug!(?own, ?voters, "the leader has compared its delays with the voters'");
-        choose_heir(own, voters, self.raft.voter_ids().count())
+        answers.into_iter().flatten().collect()
     }
 }
 
-/// Tells the heir that this node is slow, or statements would wait for it until the new judge had found that out again.
+/// Tells a possible heir that this node is slow, or statements would wait for it until the new judge had found that out again.
 /// The heir listens only once it leads, and an answer takes long, so the word is repeated without waiting for one.
 fn own_up(node: &CatalogNode, heir: NodeId) {
     for turn in 0..timeouts::ticks(HAND_OVER_TIMEOUT, NOTICE_EVERY) {

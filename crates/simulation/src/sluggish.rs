@@ -29,8 +29,7 @@ fn a_leader_that_is_slow_is_replaced() {
             let due = (struck + PROMISED_AVOIDANCE).max(*sent + PROMISED_DELAY);
             reply.get().is_some_and(|(ended, outcome)| outcome.is_ok() && *ended <= due)
         });
-        assert!(were_prompt || !is_disk_slow, "statements did not go around a leader with a slow disk in 10 seconds");
-        known_bug::may_show("statements go around a slow leader within 10 seconds", were_prompt);
+        assert!(were_prompt, "statements did not go around a slow leader in 10 seconds");
     });
 }
 

@@ -34,7 +34,7 @@ pub struct Judge {
     behind: BTreeMap<NodeId, Duration>,
     /// The last bulletin's list, and its time.
     published: (Vec<(NodeId, Ailment)>, Duration),
-    /// Nodes on lossy links that no bulletin has named yet.
+    /// Nodes on lossy links, and slow former leaders, that no bulletin has named yet.
     unpublished: Vec<NodeId>,
 }
 
@@ -78,7 +78,10 @@ impl Judge {
             Evidence::Serving => self.notices.retain(|node, notice| (*node, &notice.0) != (from, &Verdict::Starting)),
             Evidence::Stopping => drop(self.notices.insert(from, (Verdict::Stopping, now + NOTICE_LASTS))),
             Evidence::Slow => {
-                drop(self.notices.insert(from, (Verdict::Straggler, now + timeouts::STRAGGLER_QUARANTINE)))
+                // Statements that already wait for it start again, as they do for a lossy link.
+                if self.notices.insert(from, (Verdict::Straggler, now + timeouts::STRAGGLER_QUARANTINE)).is_none() {
+                    self.unpublished.extend([from]);
+                }
             }
             Evidence::Behind => drop(self.behind.insert(from, now + BEHIND_LASTS)),
         }
