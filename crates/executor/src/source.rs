@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use model::{
     Batches, Column, Expr, Result, ShardId, SplitId,
-    plan::{Scan, Source},
+    plan::{ChangedRows, Changes, Scan, Source},
 };
 use operators::{Keys, ProbeFilter};
 use shards::ScanRequest;
@@ -42,10 +42,15 @@ pub fn open(
                     .scan(snapshot, table, request(scan.filter)?, shards, node.workers_per_operator, account)
                     .await?
             }
+            Source::Changes(table, Changes { rows: ChangedRows::Own(first), .. }) => {
+                let request = shards::only_own_rows(request(scan.filter)?, snapshot, table, first);
+                let shards = splits.into_iter().map(ShardId::from).collect();
+                node.shards.scan(snapshot, table, request, shards, node.workers_per_operator, account).await?
+            }
             Source::Changes(table, changes) => {
                 let (shards, request) = (splits.into_iter().map(ShardId::from), move || request(scan.filter.clone()));
-                let rows = node.shards.scan_changes(snapshot, (table, changes), request, shards.collect(), account);
-                return Ok(vec![rows.await?]);
+                let (shards, workers) = (shards.collect(), node.workers_per_operator);
+                return node.shards.scan_changes(snapshot, (table, changes), request, shards, workers, account).await;
             }
             Source::Files(files) => {
                 let location = snapshot.location(&files.location)?;

@@ -125,6 +125,7 @@ impl Server {
         let history_dir = data_dir.join("history");
         let (engine, governor) = assemble(config, transport).await?;
         engine.keep_history_in(&history_dir);
+        engine.start_deriving(&session_threads);
         if engine.authenticator().lets_nobody_in() {
             tracing::info!("nobody can log in until `shardline admin` has made the first user");
         }

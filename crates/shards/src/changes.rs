@@ -68,8 +68,9 @@ impl Shards {
         (table, changes): (TableId, Changes),
         request: impl Fn() -> Result<ScanRequest> + Send + 'static,
         mut shards: Vec<ShardId>,
+        workers: usize,
         account: &Account,
-    ) -> Result<Batches> {
+    ) -> Result<Vec<Batches>> {
         let version = if changes.rows == ChangedRows::Added { changes.through } else { changes.after };
         let read = self.0.catalog.at(version).await?;
         let (table, then) = (snapshot.table_by_id(table).zip(read.table_by_id(table)))
@@ -87,8 +88,7 @@ impl Shards {
         let was_split = table.distribution != Distribution::Replicated && ours.iter().any(|it| !shards.contains(it));
 
         if changes.rows == ChangedRows::Earlier && !was_split {
-            let (streams, _) = self.scan(&read, table.id, request()?, ours, 1, account).await?;
-            return Ok(futures::stream::iter(streams).flatten().boxed());
+            return Ok(self.scan(&read, table.id, request()?, ours, workers, account).await?.0);
         }
         let (node, account) = (self.clone(), account.clone());
         let reader = Arc::new(Reader { node, table, snapshot: read, hashes, shards: ours, account });
@@ -96,7 +96,7 @@ impl Shards {
         if was_split && changes.rows != ChangedRows::Deleted {
             ids = reader.clone().with_our_hashes(ids);
         }
-        Ok(reader.rows(ids, request))
+        Ok(vec![reader.rows(ids, request)])
     }
 }
 
@@ -108,10 +108,13 @@ impl Reader {
                 yield Vec::from_iter(RowIds::of([RowId::default(), RowId { write: i64::MAX as u64, number: u64::MAX }]));
                 return;
             }
+            let (catalog, table) = (&self.node.0.catalog, self.table.id);
+            let mut written = catalog.at(after).await?.size(table).written;
+            let through = catalog.at(through).await?.size(table).written;
             while after < through {
-                let page = self.node.0.catalog.log(self.table.id, after, through).await?;
-                after = page.through;
-                for (_, (logged, vectors)) in page.commits {
+                let page = self.node.log_page(table, (written, after), through).await?;
+                (written, after) = (page.through, page.through);
+                for (_, (logged, vectors)) in &page.commits {
                     if rows == ChangedRows::Added {
                         let ends = |write| RowIds::of([0, u64::MAX].map(|number| RowId { write, number }));
                         yield Vec::from_iter(logged.write.and_then(ends));
@@ -123,7 +126,7 @@ impl Reader {
                             if vector.hashes.1 < low || high < vector.hashes.0 {
                                 continue;
                             }
-                            let file = self.node.placed(&self.snapshot, [&vector]);
+                            let file = self.node.placed(&self.snapshot, [vector]);
                             let mut named = self.node.read_vectors(file, &self.table, &self.account)?;
                             while let Some(batch) = named.try_next().await? {
                                 let ours = deletions_within(&batch, (low, high))?;
@@ -177,6 +180,13 @@ impl Reader {
     fn is_ours(&self, hash: KeyHash) -> bool {
         self.hashes.iter().any(|&range| hash.is_within(range))
     }
+}
+
+/// Narrows a request to the rows of one write, from `first` on.
+pub fn only_own_rows(request: ScanRequest, snapshot: &Snapshot, table: TableId, first: RowId) -> ScanRequest {
+    let own = IdFilter::only(vec![RowIds { first, last: RowId { number: u64::MAX, ..first } }]);
+    // The scan fails if there is no such table.
+    request.with_ids(snapshot.table_by_id(table).map_or(0, |table| table.columns.len()), Arc::new(own))
 }
 
 /// Ids that follow one another make one range.

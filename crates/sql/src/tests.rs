@@ -112,10 +112,10 @@ fn what_we_lack_is_refused() {
         "SELECT percentile_cont(id) WITHIN GROUP (ORDER BY k) FROM a GROUP BY id",
         "SELECT rank(1) WITHIN GROUP (ORDER BY k) FROM a",
         "SELECT count(generate_series(1, 2))",
-        "CREATE TABLE c (k integer PRIMARY KEY)",
+        "CREATE TABLE c (k integer PRIMARY KEY DEFERRABLE)",
         "CREATE TABLE c (k integer UNIQUE)",
         "CREATE TEMP VIEW c AS SELECT 1",
-        "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING",
+        "INSERT INTO a VALUES (1) ON CONFLICT (abs(k)) DO NOTHING",
         "COPY a FROM STDIN WHERE k > 1",
     ] {
         assert_eq!(state(text), "0A000", "{text}");
@@ -148,8 +148,8 @@ fn runaway_statements_are_errors_and_long_ones_are_not() {
 fn a_long_insert_becomes_plain_values() {
     let rows = (0..30_000).map(|n| format!("({n}, NULL, 1.5, '),(;')")).join(", ");
     let insert = bound(&format!("INSERT INTO a VALUES {rows}"), Parameters::NONE).unwrap().statement;
-    let Statement::Insert { query, .. } = insert else { panic!() };
-    assert!(matches!(query.root, Logical::Values { rows, .. } if rows.len() == 30_000));
+    let Statement::Write(write) = insert else { panic!() };
+    assert!(matches!(write.query.root, Logical::Values { rows, .. } if rows.len() == 30_000));
 }
 
 #[test]

@@ -30,6 +30,7 @@ pub enum Question {
     Cancel { id: QueryId, viewer: Viewer },
     Transactions { limit_bytes: usize },
     Ended(Search),
+    Savings,
 }
 
 /// Each node's part of what the answers may take.

@@ -24,6 +24,7 @@ pub struct Heard {
     pub history: Vec<Ended>,
     pub skews: BTreeMap<TableId, Skew>,
     pub advice: Vec<Advice>,
+    pub savings: Vec<super::Savings>,
 }
 
 impl Facts<'_> {
