@@ -63,11 +63,7 @@ impl OtherVersion {
 
 impl fmt::Display for OtherVersion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "its build speaks version {} of the wire format, and this one speaks version {}",
-            self.0, WIRE.oldest
-        )
+        write!(f, "its build speaks version {} of the wire format, and this one speaks version {}", self.0, WIRE.oldest)
     }
 }
 

@@ -1,6 +1,10 @@
 //! Fails when a stored format has changed in a way that would misread what a release wrote.
 
-use std::{collections::{BTreeMap, BTreeSet}, fs, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::PathBuf,
+};
 
 use model::{ClusterVersion, TableColumn, Type};
 use serde::Serialize;
@@ -140,7 +144,9 @@ fn stored_formats_have_only_grown_since_each_release() {
         let renames = fs::read_to_string(folder.join("renames")).unwrap_or_default();
         for (name, fields) in STORED {
             let released = renamed(fs::read_to_string(folder.join(format!("{name}.txt"))).unwrap(), &renames);
-            for complaint in complaints(&released, &present[name], fields).iter().filter(|it| !it.starts_with(ONLY_SENT)) {
+            for complaint in
+                complaints(&released, &present[name], fields).iter().filter(|it| !it.starts_with(ONLY_SENT))
+            {
                 report += &format!("the {name} format of {}: {complaint}\n", folder.file_name().unwrap().display());
             }
         }
@@ -151,7 +157,7 @@ fn stored_formats_have_only_grown_since_each_release() {
 #[test]
 fn the_wire_has_only_grown_since_each_release_that_may_share_a_cluster_with_this_build() {
     let present = fs::read_to_string(root().join("compatibility/wire.txt")).unwrap();
-    assert!(transport::WIRE.oldest <= transport::WIRE.version);
+    const { assert!(transport::WIRE.oldest <= transport::WIRE.version) };
     for (folder, _) in releases().into_iter().filter(|(_, released)| released["wire"] >= transport::WIRE.oldest) {
         let renames = fs::read_to_string(folder.join("renames")).unwrap_or_default();
         let released = renamed(fs::read_to_string(folder.join("wire.txt")).unwrap(), &renames);
