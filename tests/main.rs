@@ -17,6 +17,7 @@ mod clones;
 mod compaction;
 mod copies;
 mod copy;
+mod crowds;
 #[cfg(target_os = "linux")]
 mod damage;
 mod deadlocks;

@@ -1,5 +1,6 @@
 //! What a node and the leader say to each other about an admission ticket.
 
+use model::Tenant;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -9,6 +10,31 @@ pub struct Claim {
     pub gives_way: bool,
     /// The statement is running already, on a loan or by leave of an earlier leader.
     pub held: bool,
+    pub tenant: Tenant,
+    pub room: Room,
+}
+
+/// What a heavy statement needs of each node, beside its ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Room {
+    /// Of the memory or of the spill quota, whichever is more.
+    Percent(u8),
+    /// It has run out of one of them beside other statements.
+    Alone,
+}
+
+impl Claim {
+    /// For a user in no resource group, and a statement that needs little.
+    pub fn new(user: &str, class: Class, gives_way: bool) -> Self {
+        Self {
+            user: user.into(),
+            class,
+            gives_way,
+            held: false,
+            tenant: Tenant::ungrouped(user),
+            room: Room::Percent(0),
+        }
+    }
 }
 
 /// What the leader says to a claim.

@@ -121,6 +121,7 @@ pub enum Change {
         old: Option<Version>,
         new: Option<Version>,
     },
+    ResourceGroup(Box<crate::GroupChange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ pub mod member;
 mod overlaps;
 pub mod quorum;
 pub mod records;
+mod resource_groups;
 pub mod samples;
 pub mod segment;
 mod since;
@@ -29,6 +30,7 @@ pub use member::{Member, MemberState};
 pub use overlaps::Overlaps;
 pub use quorum::wanted_copies;
 pub use records::Size;
+pub use resource_groups::{GroupChange, ResourceGroups};
 pub use segment::{IntentId, Segment, SegmentId};
 pub use state::{
     inlined::Wanted,

@@ -74,6 +74,7 @@ pub enum Key {
     ClusterVersion,
     Build(NodeId),
     Location(String),
+    ResourceGroups,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,6 +90,7 @@ pub enum Record {
     /// The newest cluster version of the build that a member last started with.
     Build(ClusterVersion),
     Location(Arc<model::files::DeclaredLocation>),
+    ResourceGroups(Arc<crate::ResourceGroups>),
 }
 
 /// Until the first write there are no shard records: the map follows from this and the active members. Sending a new

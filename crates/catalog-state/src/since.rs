@@ -75,6 +75,7 @@ impl Change {
             | Self::TemporarySchema(_)
             | Self::FollowRename(_)
             | Self::DropDependent { .. } => V2,
+            Self::ResourceGroup(_) => V3,
             Self::Location(_) | Self::Inline { .. } | Self::Flush { .. } | Self::Bookmark { .. } => V3,
         }
     }

@@ -1,8 +1,10 @@
-use std::collections::VecDeque;
-
-use catalog_copy::claim::{Claim, Class, TicketLimits, Word};
+use catalog_copy::claim::{Claim, Class, Room, TicketLimits, Word};
+use fairness::{
+    ClaimId, FairSemaphore, Limits,
+    Standing::{Holding, Waiting},
+};
 use itertools::Itertools;
-use model::NodeId;
+use model::{NodeId, TenantId};
 use tokio::sync::watch;
 
 /// Statements of one class that may wait, in the whole cluster. Each costs the leader a channel and a task.
@@ -23,9 +25,12 @@ const CROWDED_OVERSTAY_TICKS: usize = 30;
 const STANDSTILL_TICKS: usize = 10;
 const MOST_USERS_AT_STANDSTILL: usize = 8;
 
-/// Who may run, and who is next. Each class has its own admission tickets. The next goes to the user who holds
-/// fewest, and among that user's statements to the first that came. While one user holds all, perhaps for ever, there is
-/// one more for somebody else. If several users do, that one comes after a wait.
+/// One that is to run alone stops waiting for earlier statements when none of them has ended for this many ticks.
+const ALONE_PATIENCE_TICKS: usize = timeouts::WAIT_TO_RUN_ALONE.as_secs() as usize;
+
+/// Who may run, and who is next. Each class has its own admission tickets. The next goes to the tenant who holds
+/// fewest for its weight. While one tenant holds all, perhaps for ever, there is one more for somebody else. If several do,
+/// that one comes after a wait. Statements that need much memory or spill space also share the `Room`, by the same rules.
 ///
 /// A statement holds one ticket or waits for one, never both, and a ticket is good on every node. So nobody waits for
 /// something that a waiter holds. Only the leader knows the queue: its successor hears from holders and waiters again.
@@ -38,13 +43,10 @@ pub struct Queue {
     loans: Vec<(NodeId, usize)>,
 }
 
-#[derive(Default)]
 struct Line {
-    tickets: usize,
+    tickets: FairSemaphore<TenantId, Claimant>,
     /// Of these, how many may go to those that give way. Among heavy statements they are the loads, which may last for hours.
     giving_tickets: usize,
-    holders: Vec<Claimant>,
-    waiting: VecDeque<Claimant>,
     /// How many ticks ago a holder last ended by itself.
     still_ticks: usize,
     /// For how many ticks some have waited, and none of them has got a ticket.
@@ -54,15 +56,25 @@ struct Line {
 /// A statement that holds a ticket or waits for one. It ends when the receiver of `word` is dropped.
 struct Claimant {
     word: watch::Sender<Word>,
-    user: String,
     gives_way: bool,
-    held_ticks: usize,
+    concurrency: Option<u16>,
+    room: Room,
+    /// Since it got its ticket. For a waiter, since it came or an earlier statement ended.
+    ticks: usize,
+}
+
+type Entry = fairness::Claim<TenantId, Claimant>;
+
+impl Default for Line {
+    fn default() -> Self {
+        Self { tickets: FairSemaphore::new(Limits::default()), giving_tickets: 0, still_ticks: 0, stuck_ticks: 0 }
+    }
 }
 
 impl Queue {
     /// Until this is called, nothing is granted.
     pub fn open(&mut self, limits: TicketLimits) {
-        (self.short.tickets, self.heavy.tickets) = (limits.short, limits.heavy);
+        (self.short.tickets.limits.common, self.heavy.tickets.limits.common) = (limits.short, limits.heavy);
         (self.short.giving_tickets, self.heavy.giving_tickets) = (limits.short, limits.heavy.div_ceil(2));
         self.advance();
     }
@@ -76,21 +88,20 @@ impl Queue {
             !is_ended
         });
         self.advance();
-        let Line { tickets, holders, .. } = &self.short;
-        let lent = self.loans.len() < tickets / 2 && self.loans.len() + holders.len() < *tickets;
+        let tickets = &self.short.tickets;
+        let lent = self.loans.len() < (tickets.limits.common / 2).min(tickets.available());
         self.loans.extend(lent.then_some((node, 0)));
         lent
     }
 
     /// Call `advance` after dropping the receiver.
-    pub fn claim(&mut self, Claim { user, class, gives_way, held }: Claim) -> watch::Receiver<Word> {
+    pub fn claim(&mut self, Claim { class, gives_way, held, tenant, room, .. }: Claim) -> watch::Receiver<Word> {
         let line = if class == Class::Short { &mut self.short } else { &mut self.heavy };
         let (word, heard) = watch::channel(Word::Wait);
-        let claimant = Claimant { word, user, gives_way, held_ticks: 0 };
+        let claimant = Claimant { word, gives_way, concurrency: tenant.limits.concurrency, room, ticks: 0 };
+        let id = line.tickets.enqueue(tenant.id, tenant.limits.weight, 1, claimant);
         if held {
-            line.holders.push(claimant);
-        } else {
-            line.waiting.push_back(claimant);
+            line.tickets.grant(id);
         }
         self.advance();
         self.short.shorten();
@@ -109,50 +120,93 @@ impl Queue {
             *ticks < LOAN_TICKS
         });
         self.advance();
-        self.short.tick(self.short.tickets / 2, true);
+        self.short.tick(self.short.tickets.limits.common / 2, true);
         self.heavy.tick(self.heavy.giving_tickets / 2, false);
     }
 }
 
 impl Line {
     fn advance(&mut self, lent: usize) {
-        for ended in self.holders.extract_if(.., |claimant| claimant.word.is_closed()) {
-            if ended.gives_way && *ended.word.borrow() == Word::Granted {
+        let ended = Vec::from_iter(self.tickets.values_mut().filter(|(_, it)| it.word.is_closed()).map(|(id, _)| id));
+        for id in ended {
+            if self.tickets[id].standing() == Holding {
+                let later = Vec::from_iter(self.tickets.claims(Waiting).map(|it| it.id).filter(|&other| other > id));
+                later.into_iter().for_each(|other| self.tickets[other].value.ticks = 0);
+            }
+            if self.tickets.remove(id).is_some_and(|it| it.gives_way && *it.word.borrow() == Word::Granted) {
                 self.still_ticks = 0;
             }
         }
-        self.waiting.retain(|claimant| !claimant.word.is_closed());
-        let waited = self.waiting.len();
-        while let Some(claimant) = self.next(lent).and_then(|at| self.waiting.remove(at)) {
-            claimant.word.send_replace(Word::Granted);
-            self.holders.push(claimant);
+        let waited = self.tickets.waiting();
+        while let Some(id) = self.next(lent) {
+            self.tickets.grant(id);
+            self.tickets[id].value.ticks = 0;
+            self.tickets[id].value.word.send_replace(Word::Granted);
         }
-        if self.waiting.len() < waited {
+        if self.tickets.waiting() < waited {
             self.stuck_ticks = 0;
         }
     }
 
     /// The waiter that may have a ticket now.
-    fn next(&self, lent: usize) -> Option<usize> {
-        let held = self.holders.iter().counts_by(|claimant| &claimant.user);
-        let is_free = self.holders.len() + lent < self.tickets;
-        let is_stuck = self.stuck_ticks >= STANDSTILL_TICKS && held.len() < MOST_USERS_AT_STANDSTILL;
-        if !is_free && (held.len() != 1 && !is_stuck || self.tickets == 0) {
+    fn next(&self, lent: usize) -> Option<ClaimId> {
+        if self.tickets.waiting() == 0 || self.tickets.limits.common == 0 {
             return None;
         }
-        let is_full = self.holders.iter().filter(|claimant| claimant.gives_way).count() >= self.giving_tickets;
-        let waiting =
-            self.waiting.iter().enumerate().filter(|(_, claimant)| !(claimant.gives_way && is_full && is_free));
-        let (own, at) = waiting.map(|(at, claimant)| (held.get(&claimant.user).copied().unwrap_or(0), at)).min()?;
-        (is_free || own == 0).then_some(at)
+        let holders = self.tickets.claims(Holding).collect_vec();
+        let tenants = holders.iter().map(|it| &it.key).dedup().count();
+        let is_free = lent < self.tickets.available();
+        let is_stuck = self.stuck_ticks >= STANDSTILL_TICKS && tenants < MOST_USERS_AT_STANDSTILL;
+        if !is_free && tenants != 1 && !is_stuck {
+            return None;
+        }
+        let is_full = holders.iter().filter(|it| it.value.gives_way).count() >= self.giving_tickets;
+        let has_ticket = |it: &Entry| {
+            let own = self.tickets.held_by(&it.key);
+            it.value.concurrency.is_none_or(|most| own < most.into())
+                && if is_free { !(it.value.gives_way && is_full) } else { own == 0 }
+        };
+        // A tenant's later statements stay behind one that is to run alone, or its turn might never come.
+        let alone =
+            holders.iter().copied().chain(self.tickets.claims(Waiting)).filter(|it| it.value.room == Room::Alone);
+        let first_alone = alone.map(|it| (&it.key, it.id)).into_grouping_map().min();
+        let is_ready = |it: &Entry| has_ticket(it) && first_alone.get(&it.key).is_none_or(|&first| it.id <= first);
+        // So that smaller statements cannot pass a large one for ever, free room goes only to the next that needs any.
+        let next_for_room = self.tickets.in_turn(|it| self.percent(it) > 0 && is_ready(it)).first().copied();
+        let has_room = |it: &Entry| self.has_room(it, &holders, Some(it.id) == next_for_room);
+        self.tickets.in_turn(|it| is_ready(it) && has_room(it)).first().copied()
     }
 
-    /// A line that is too long loses the last of the user who has most in it.
+    /// A ticket includes its own part of a node, so only a statement that needs more is counted.
+    fn percent(&self, entry: &Entry) -> usize {
+        match entry.value.room {
+            Room::Percent(percent) if usize::from(percent) * self.tickets.limits.common <= 100 => 0,
+            Room::Percent(percent) => percent.into(),
+            Room::Alone => 100,
+        }
+    }
+
+    fn has_room(&self, waiter: &Entry, holders: &[&Entry], is_next: bool) -> bool {
+        if self.percent(waiter) == 0 {
+            return true;
+        }
+        let large = || holders.iter().filter(|it| self.percent(it) > 0);
+        let fits = is_next && large().map(|it| self.percent(it)).sum::<usize>() + self.percent(waiter) <= 100;
+        if waiter.value.room == Room::Alone {
+            let is_clear = holders.iter().all(|it| it.id > waiter.id && it.key != waiter.key);
+            let follows_own = large().any(|it| it.key == waiter.key && it.value.room == Room::Alone);
+            return fits && is_clear || waiter.value.ticks >= ALONE_PATIENCE_TICKS && !follows_own;
+        }
+        let tenants = large().map(|it| &it.key).dedup().count();
+        let is_overdue = waiter.value.ticks >= STANDSTILL_TICKS && tenants < MOST_USERS_AT_STANDSTILL;
+        fits || large().all(|it| it.key != waiter.key) && (tenants <= 1 || is_overdue)
+    }
+
+    /// A line that is too long loses the last of the tenant who has most in it.
     fn shorten(&mut self) {
-        if self.waiting.len() > MAX_WAITING {
-            let counts = self.waiting.iter().counts_by(|claimant| &claimant.user);
-            let last = self.waiting.iter().position_max_by_key(|claimant| counts[&claimant.user]);
-            if let Some(refused) = last.and_then(|at| self.waiting.remove(at)) {
+        if self.tickets.waiting() > MAX_WAITING {
+            let last = self.tickets.of_greediest(Waiting).next_back();
+            if let Some(refused) = last.and_then(|id| self.tickets.remove(id)) {
                 refused.word.send_replace(Word::Full);
             }
         }
@@ -161,15 +215,16 @@ impl Line {
     /// While others that give way wait, `spared` of those that overstay keep their tickets. The latest give way, as
     /// they lose the least.
     fn tick(&mut self, spared: usize, may_be_crowded: bool) {
-        self.holders.iter_mut().for_each(|claimant| claimant.held_ticks += 1);
+        self.tickets.values_mut().for_each(|(_, claimant)| claimant.ticks += 1);
         self.still_ticks += 1;
-        self.stuck_ticks = if self.waiting.is_empty() { 0 } else { self.stuck_ticks + 1 };
+        self.stuck_ticks = if self.tickets.waiting() == 0 { 0 } else { self.stuck_ticks + 1 };
         let is_moving = may_be_crowded && self.still_ticks < OVERSTAY_TICKS;
         let limit = if is_moving { CROWDED_OVERSTAY_TICKS } else { OVERSTAY_TICKS };
-        let overstaying = self.holders.iter().filter(|claimant| claimant.gives_way && claimant.held_ticks >= limit);
-        for claimant in overstaying.skip(spared).take(self.waiting.iter().filter(|claimant| claimant.gives_way).count())
-        {
-            claimant.word.send_replace(Word::GiveWay);
+        let giving = |standing| self.tickets.claims(standing).filter(|it| it.value.gives_way);
+        let overstaying = giving(Holding).filter(|it| it.value.ticks >= limit);
+        let overstaying = overstaying.sorted_by_key(|it| (std::cmp::Reverse(it.value.ticks), it.id));
+        for holder in overstaying.skip(spared).take(giving(Waiting).count()) {
+            holder.value.word.send_replace(Word::GiveWay);
         }
     }
 }
@@ -190,7 +245,7 @@ mod tests {
     }
 
     fn claim_as(user: &str, queue: &mut Queue, class: Class, count: usize) -> Vec<watch::Receiver<Word>> {
-        let claim = Claim { user: user.into(), class, gives_way: class == Class::Short, held: false };
+        let claim = Claim::new(user, class, class == Class::Short);
         (0..count).map(|_| queue.claim(claim.clone())).collect()
     }
 
@@ -289,9 +344,7 @@ mod tests {
     #[test]
     fn loads_leave_half_of_the_heavy_tickets_to_queries_and_give_way_only_to_each_other() {
         let mut queue = queue();
-        let load = |queue: &mut Queue| {
-            queue.claim(Claim { user: "ann".into(), class: Class::Heavy, gives_way: true, held: false })
-        };
+        let load = |queue: &mut Queue| queue.claim(Claim::new("ann", Class::Heavy, true));
         let (mut loads, mut queries) = (vec![load(&mut queue)], claim(&mut queue, Class::Heavy, 2));
         (0..10).for_each(|_| queue.tick());
         assert_eq!((words(&loads), words(&queries)), (vec![Granted], vec![Granted, Wait]));
@@ -302,11 +355,46 @@ mod tests {
         assert_eq!(words(&claim(&mut queue, Class::Heavy, 1)), [Granted]);
     }
 
+    fn needing(user: &str, queue: &mut Queue, rooms: &[Room]) -> Vec<watch::Receiver<Word>> {
+        queue.open(TicketLimits { short: 4, heavy: 8 });
+        rooms.iter().map(|&room| queue.claim(Claim { room, ..Claim::new(user, Class::Heavy, false) })).collect()
+    }
+
+    #[test]
+    fn large_statements_wait_for_room_and_hold_up_neither_small_ones_nor_another_user() {
+        let mut queue = queue();
+        let mut hog = needing("hog", &mut queue, &[60, 60, 30, 10].map(Room::Percent));
+        assert_eq!(words(&hog), [Granted, Wait, Wait, Granted]);
+        assert_eq!(words(&needing("ann", &mut queue, &[Room::Percent(60); 2])), [Granted, Wait]);
+        hog.remove(0);
+        queue.advance();
+        assert_eq!(words(&hog), [Granted; 3]);
+    }
+
+    #[test]
+    fn one_that_is_to_run_alone_waits_for_all_before_it_but_not_for_ever() {
+        let (mut queue, little) = (queue(), Room::Percent(0));
+        let _endless = needing("bob", &mut queue, &[little]);
+        let mut ann = needing("ann", &mut queue, &[Room::Alone, Room::Alone, little]);
+        assert_eq!(words(&needing("eve", &mut queue, &[little])), [Granted]);
+        (0..ALONE_PATIENCE_TICKS).for_each(|_| queue.tick());
+        assert_eq!(words(&ann), [Wait; 3]);
+        (0..2 * ALONE_PATIENCE_TICKS).for_each(|_| queue.tick());
+        assert_eq!(words(&ann), [Granted, Wait, Wait]);
+        drop((_endless, ann.remove(0)));
+        queue.advance();
+        assert_eq!(words(&ann), [Granted, Wait]);
+    }
+
+    #[test]
+    fn upkeep_runs_one_statement_at_a_time() {
+        assert_eq!(words(&claim_as(model::UPKEEP_USER, &mut queue(), Class::Heavy, 2)), [Granted, Wait]);
+    }
+
     #[test]
     fn a_new_leader_counts_the_tickets_that_the_last_one_granted() {
         let mut queue = queue();
-        let _held = [(); 3]
-            .map(|()| queue.claim(Claim { user: "ann".into(), class: Class::Heavy, gives_way: false, held: true }));
+        let _held = [(); 3].map(|()| queue.claim(Claim { held: true, ..Claim::new("ann", Class::Heavy, false) }));
         assert_eq!(words(&claim(&mut queue, Class::Heavy, 1)), [Wait]);
     }
 }

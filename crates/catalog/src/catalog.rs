@@ -34,7 +34,7 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    Intent, Pin,
+    Claim, Intent, Pin,
     config::Config,
     host::Host,
     spare_intents::SpareIntents,
@@ -142,13 +142,13 @@ impl Catalog {
 
     /// Waits in the cluster's queue. Hold no other ticket meanwhile. `gives_way` promises to heed
     /// `Ticket::wanted_back`.
-    pub async fn ticket(&self, user: &str, class: Class, gives_way: bool) -> Result<Ticket> {
-        Ticket::wait_for(self.node.clone(), user, class, gives_way).await
+    pub async fn ticket(&self, claim: Claim) -> Result<Ticket> {
+        Ticket::wait_for(self.node.clone(), claim).await
     }
 
     /// A short ticket, even if all are taken.
     pub fn ticket_out_of_turn(&self, user: &str) -> Ticket {
-        Ticket::kept(self.node.clone(), user, Class::Short, true, None)
+        Ticket::kept(self.node.clone(), Claim::new(user, Class::Short, true), None)
     }
 
     /// While a user's statements get no thread on this node, their tickets and their places in the queue go to others.

@@ -25,12 +25,16 @@ mod wellness;
 
 pub use admission::{appoint, write_off};
 pub use catalog::{Catalog, unknown_outcome};
-pub use catalog_copy::{Class, HistoryMark, Needed, Snapshot, TicketLimits, owner_of};
+pub use catalog_copy::{
+    Class, HistoryMark, Needed, Snapshot, TicketLimits,
+    claim::{Claim, Room},
+    owner_of,
+};
 pub use catalog_state::{
-    Change, Deleted, Deletions, FollowRename, Inlined, IntentId, KeyHash, KeyRows, LocationAlteration, LocationChange,
-    LogEntry, Logged, Member, MemberState, Overlaps, Page, Premise, Progress, Replication, Segment, SegmentId,
-    Shortfall, Size, Step, Tally, Task, TextDigest, Unflushed, User, UserChange, Verifier, Wanted, concurrent_update,
-    no_such_user, wanted_copies,
+    Change, Deleted, Deletions, FollowRename, GroupChange, Inlined, IntentId, KeyHash, KeyRows, LocationAlteration,
+    LocationChange, LogEntry, Logged, Member, MemberState, Overlaps, Page, Premise, Progress, Replication, Segment,
+    SegmentId, Shortfall, Size, Step, Tally, Task, TextDigest, Unflushed, User, UserChange, Verifier, Wanted,
+    concurrent_update, no_such_user, wanted_copies,
 };
 pub use config::{Config, Start};
 pub use holdings::{Intent, Pin};

@@ -49,22 +49,16 @@ impl Ticket {
         self.wanted_back.clone().cancelled_owned()
     }
 
-    pub(crate) async fn wait_for(node: Arc<CatalogNode>, user: &str, class: Class, gives_way: bool) -> Result<Self> {
+    pub(crate) async fn wait_for(node: Arc<CatalogNode>, claim: Claim) -> Result<Self> {
         let (tell, outcome) = oneshot::channel();
-        let ticket = Self::kept(node, user, class, gives_way, Some(tell));
+        let ticket = Self::kept(node, claim, Some(tell));
         outcome.await.map_err(Error::internal)?.map(|()| ticket)
     }
 
     /// Without a `waiter` it is not asked for, and the leader is only told of it.
-    pub(crate) fn kept(
-        node: Arc<CatalogNode>,
-        user: &str,
-        class: Class,
-        gives_way: bool,
-        waiter: Option<Waiter>,
-    ) -> Self {
-        let (user, wanted_back) = (user.into(), CancellationToken::new());
-        let keeper = Keeper { node, user, class, gives_way, waiter, wanted_back: wanted_back.clone() };
+    pub(crate) fn kept(node: Arc<CatalogNode>, claim: Claim, waiter: Option<Waiter>) -> Self {
+        let (class, wanted_back) = (claim.class, CancellationToken::new());
+        let keeper = Keeper { node, claim, waiter, wanted_back: wanted_back.clone() };
         Self { class, wanted_back, _keeper: AbortOnDropHandle::new(memory::spawn(TheNode, keeper.run())) }
     }
 }
@@ -79,16 +73,11 @@ impl Loan {
 
     pub fn into_ticket(self, user: &str) -> Ticket {
         let (class, wanted_back) = (Class::Short, CancellationToken::new());
-        let keeper = Keeper {
-            node: self.0.clone(),
-            user: user.into(),
-            class,
-            gives_way: true,
-            waiter: None,
-            wanted_back: wanted_back.clone(),
-        };
+        let (user, cancel) = (user.to_owned(), wanted_back.clone());
         let keeper = memory::spawn(TheNode, async move {
             sleep(LOAN_LASTS).await;
+            let claim = Claim::new(&user, class, true);
+            let keeper = Keeper { node: self.0.clone(), claim, waiter: None, wanted_back: cancel };
             drop(self);
             keeper.run().await;
         });
@@ -105,9 +94,7 @@ impl Drop for Loan {
 /// Keeps a claim before whichever node leads.
 struct Keeper {
     node: Arc<CatalogNode>,
-    user: String,
-    class: Class,
-    gives_way: bool,
+    claim: Claim,
     /// Until the ticket is granted.
     waiter: Option<Waiter>,
     wanted_back: CancellationToken,
@@ -115,7 +102,7 @@ struct Keeper {
 
 impl Keeper {
     async fn run(mut self) {
-        let (user, mut held_up) = (self.user.clone(), self.node.held_up_users.subscribe());
+        let (user, mut held_up) = (self.claim.user.clone(), self.node.held_up_users.subscribe());
         loop {
             held_up.wait_for(|users| !users.contains(&user)).await.ok();
             if let Some(leader) = self.node.client.leader() {
@@ -141,12 +128,7 @@ impl Keeper {
 
     /// Returns when the leader refuses the claim, or is the leader no more.
     async fn claim(&mut self, mut channel: Channel) -> Result<Option<Error>> {
-        let claim = Claim {
-            user: self.user.clone(),
-            class: self.class,
-            gives_way: self.gives_way,
-            held: self.waiter.is_none(),
-        };
+        let claim = Claim { held: self.waiter.is_none(), ..self.claim.clone() };
         channel.send(model::encode(&claim)).await?;
         while let Some(word) = channel.recv().await? {
             match model::decode(&word)? {

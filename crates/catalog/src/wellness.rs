@@ -58,4 +58,9 @@ impl Catalog {
     pub fn complain_of(&self, nodes: Vec<NodeId>, took: Duration) {
         self.node.tell(Request::Evidence(vec![Evidence::Late { nodes, took }]));
     }
+
+    /// A query has measured this node as far slower than the others, so later ones had better avoid it.
+    pub fn name_straggler(&self, node: NodeId) {
+        self.node.tell(Request::Evidence(vec![Evidence::Outrun(node)]));
+    }
 }

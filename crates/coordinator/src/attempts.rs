@@ -71,6 +71,22 @@ impl Run {
                     has_left_point_plan = true;
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
+                Err(Setback::Failed(error)) if let (SqlState::STRAGGLER, Some(slow)) = (error.state, error.culprit) => {
+                    tracing::warn!(query = %self.id, node = %slow, "a statement starts again without a slow node");
+                    self.stragglers_avoided += 1;
+                    retries.failover.avoid_if_spare(vec![slow]);
+                    node.catalog.name_straggler(slow);
+                    clocks.attempt.restart();
+                }
+                Err(Setback::Failed(error))
+                    if matches!(work, Work::Query(..))
+                        && memory::is_from_crowding(&error)
+                        && memory::check().is_ok()
+                        && self.ticket.ask_to_run_alone() =>
+                {
+                    tracing::warn!(query = %self.id, %error, "a statement waits for more room, and starts again");
+                    clocks.attempt.restart();
+                }
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;
                     if self.use_later_replicas(&latest, &[retries.avoided(), &[culprit]].concat()) {
@@ -121,7 +137,12 @@ impl Run {
 
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
-        let mut admitted = pin!(self.wait_for_ticket(planned.planner.rows_per_node(), false));
+        let rows_per_node = planned.planner.rows_per_node();
+        if self.ticket.class_for(rows_per_node) == Class::Heavy {
+            let needs = planned.planner.needs();
+            self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor);
+        }
+        let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));
         if let Ok(ticket) = timeout(PLAN_KEPT, &mut admitted).await {
             return Ok((ticket?, Some(planned)));
         }

@@ -255,7 +255,7 @@ impl<'a> Failover<'a> {
     }
 
     /// They are not yet known to have failed, so they are the first to get another chance.
-    fn avoid_if_spare(&mut self, nodes: Vec<NodeId>) {
+    pub fn avoid_if_spare(&mut self, nodes: Vec<NodeId>) {
         if Assignment::new(&self.map, &[&self.avoided[..], &nodes].concat()).is_ok() {
             self.considered.extend(&nodes);
             self.avoided.splice(..0, nodes);

@@ -34,6 +34,8 @@ pub struct Run {
     pub(crate) account: Account,
     /// This node has failed an attempt, because it could not get a file that it lacks.
     pub(crate) lacks_files: bool,
+    /// How many attempts it has dropped to go around a slow node.
+    pub(crate) stragglers_avoided: usize,
 }
 
 impl Run {
@@ -58,6 +60,7 @@ impl Run {
             id,
             account,
             lacks_files: false,
+            stragglers_avoided: 0,
         }
     }
 

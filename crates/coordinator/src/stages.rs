@@ -19,6 +19,9 @@ use tokio::time::Instant;
 
 use crate::{Run, Scope, part, tables_read};
 
+/// A statement starts again for so many slow nodes at most. If there are more, it is not their fault.
+const MAX_STRAGGLERS: usize = 2;
+
 /// An attempt that is ready to run.
 pub struct Planned {
     pub planner: Planner,
@@ -64,6 +67,7 @@ impl Run {
         let class = if self.ticket.holds(Class::Short) && input.is_none() { Class::Short } else { Class::Heavy };
         let mut attempt = self.start_attempt(class, avoided, target.as_deref(), &tables)?;
         self.tables = tables;
+        attempt.leaves_stragglers = input.is_none() && self.stragglers_avoided < MAX_STRAGGLERS;
         attempt.set_input(input);
         let (mut last, mut late, started) = (None, BTreeSet::new(), Instant::now());
         while let Some(mut stage) = next {
@@ -133,6 +137,7 @@ impl Run {
             inline_bytes: target.map_or(0, |_| self.inline_bytes()),
             explain: self.explain,
             memory_kib: self.scope.memory_kib,
+            tenant: (class == Class::Heavy).then(|| self.ticket.tenant()),
             seconds_left: Deadline::current().left().max(2 * timeouts::VOTER_CATCH_UP).as_secs() as u8,
         };
         let attempt = self.scope.node.executor.attempt(terms, self.view.snapshot.clone(), self.account.clone())?;

@@ -178,6 +178,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         | Statement::Session(_)
         | Statement::User(_)
         | Statement::Location(_)
+        | Statement::ResourceGroup(_)
         | Statement::Export { .. }
         | Statement::CancelQuery(_) => Err(Error::unsupported("EXPLAIN of this statement")),
     }

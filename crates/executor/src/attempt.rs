@@ -43,6 +43,8 @@ pub struct Attempt {
     last_exchange: ExchangeId,
     /// Their open channels keep the attempt, and so its held results, alive on the other nodes.
     past_runs: Vec<Branch>,
+    /// Whether it fails with `STRAGGLER` when one node is far slower than the others, and they could do without it.
+    pub leaves_stragglers: bool,
 }
 
 /// How a run of a stage ended, unless it failed. A failure is an error, and ends the attempt too.
@@ -70,7 +72,7 @@ impl Executor {
     pub fn attempt(&self, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Attempt> {
         let participant = Participant::new(&self.0, terms, snapshot, account, None)?;
         let (held, freed, input, last_exchange, past_runs) = Default::default();
-        Ok(Attempt { participant, held, freed, input, last_exchange, past_runs })
+        Ok(Attempt { participant, held, freed, input, last_exchange, past_runs, leaves_stragglers: false })
     }
 }
 
@@ -137,6 +139,7 @@ impl Attempt {
         drop(packed);
         let mut branch = Branch::start(run.clone(), orders, subtree);
         let (mut stop, mut reason) = (pin!(stop), None);
+        let mut inquiry = None;
         let ended = loop {
             let up = tokio::select! {
                 biased;
@@ -181,6 +184,18 @@ impl Attempt {
                     if judge.as_mut().map_or(Ok(false), |(judge, _)| judge.wants_stop(&readings))? {
                         reason = judge.take().map(|(_, reason)| reason);
                         branch.stop().await?;
+                    }
+                }
+                Up::Slow(suspect)
+                    if self.leaves_stragglers && reason.is_none() && self.participant.can_do_without(suspect.node) =>
+                {
+                    inquiry = Some(branch.inquire(suspect).await?);
+                }
+                Up::Slow(_) => {}
+                Up::Pace(pace) => {
+                    if let Some(node) = inquiry.as_mut().and_then(|inquiry| inquiry.hear(pace)) {
+                        let message = format!("node {node} is far slower than the others");
+                        return Err(Error::new(SqlState::STRAGGLER, message).blaming(node));
                     }
                 }
                 Up::Failed(error) => return Err(error),

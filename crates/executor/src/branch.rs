@@ -27,6 +27,7 @@ use crate::{
     meter::Usage,
     participant::Participant,
     report::Report,
+    straggler::{Inquiry, Pace, Reports, slow_paces},
     tree::{self, Subtree, blame},
 };
 
@@ -49,6 +50,7 @@ pub struct Branch {
     unfinished: usize,
     report: Report,
     polls: Polls,
+    slow: Reports,
     /// To the children.
     sent_bytes: u64,
     /// Of rows, to and from the children.
@@ -104,6 +106,7 @@ impl Branch {
             unfinished: 0,
             report: Report::default(),
             polls: Polls::default(),
+            slow: Reports::default(),
             sent_bytes,
             piggybacked_bytes: BTreeMap::new(),
             keeps_little: false,
@@ -127,6 +130,7 @@ impl Branch {
         let fragments = fragments::run(run.clone(), orders, watch.clone()).map_err(move |error| own_up(me, error));
         let interrupted = async move { Err(watch.stopped().await) };
         let fragments = stream::select(run.alarms.clone().overruns().map(|it| Ok(Up::Overrun(it))), fragments);
+        let fragments = stream::select(slow_paces(self.participant.clone()).map(|it| Ok(Up::Slow(it))), fragments);
         let (events, fragments) = stream::abortable(stream::select(fragments, interrupted.into_stream()));
         self.events.push(events.map(move |up| (me, up)).boxed());
         self.running = Some(Running { run, fragments, stop });
@@ -156,6 +160,21 @@ impl Branch {
         Ok(())
     }
 
+    /// Asks this node and its children for their paces, which `next` will give one by one.
+    pub async fn inquire(&mut self, suspect: Pace) -> Result<Inquiry> {
+        let me = self.participant.me();
+        self.tell_pace();
+        for child in 0..self.children.len() {
+            self.tell(child, &Down::Pace).await?;
+        }
+        Ok(Inquiry::new(suspect, self.children.iter().map(|(_, part)| self.nodes[part.start]).chain([me]).collect()))
+    }
+
+    /// `next` will give this node's pace, if it has worked enough to have one.
+    pub fn tell_pace(&mut self) {
+        self.events.push(stream::iter(self.participant.pace().map(|own| (own.node, Ok(Up::Pace(own))))).boxed());
+    }
+
     /// Ends the attempt below this node and stops the fragments, which is quick. Dropping the branch frees the rest.
     /// Says whether that can wait.
     pub fn hang_up(&mut self) -> bool {
@@ -182,6 +201,9 @@ impl Branch {
                 Up::Failed(error) => return Err(error),
                 // These crossed the order to stop.
                 Up::Sent(..) | Up::Done(_) | Up::Readings(_) if self.running.is_none() => {}
+                Up::Slow(pace) if self.slow.passes_on(pace, self.participant.pace()) => return Ok(Up::Slow(pace)),
+                Up::Slow(_) => {}
+                Up::Pace(pace) => return Ok(Up::Pace(pace)),
                 Up::Overrun(overrun) => self.polls.hear(overrun),
                 Up::Readings(readings) => {
                     if let Some(sum) = self.polls.answer(readings)? {

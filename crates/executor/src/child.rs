@@ -114,6 +114,10 @@ async fn obey(node: &ExecutorState, branch: &mut Branch, down: Down) -> Result<(
             branch.stop().await
         }
         Down::Poll { operator } => branch.poll(operator).await,
+        Down::Pace => {
+            branch.tell_pace();
+            Ok(())
+        }
         Down::Start { .. } => Err(Error::internal("a stage began twice")),
     }
 }

@@ -22,6 +22,7 @@ mod report;
 mod roaming;
 mod sink;
 mod source;
+mod straggler;
 #[cfg(test)]
 mod tests;
 mod tree;

@@ -17,7 +17,7 @@ use model::{
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{alarm::Overrun, meter::Usage, report::Report};
+use crate::{alarm::Overrun, meter::Usage, report::Report, straggler::Pace};
 
 /// A stage with a huge list of values or keys fits, and garbage cannot make us allocate more.
 const MAX_ORDERS_BYTES: usize = 64 << 20;
@@ -39,6 +39,8 @@ pub enum Down {
     Stop,
     /// Asks for `Readings`, since this operator has overrun on some node. Nodes that are done answer too.
     Poll { operator: u32 },
+    /// Asks for the child's own `Pace`, if it has one.
+    Pace,
 }
 
 /// Each speaks for the child and all nodes below it.
@@ -53,6 +55,10 @@ pub enum Up {
     Overrun(Overrun),
     /// One for each of `Stage::operators`.
     Readings(Vec<Reading>),
+    /// One node finds itself slow.
+    Slow(Pace),
+    /// Of the child alone.
+    Pace(Pace),
 }
 
 /// What holds for all stages of an attempt.
@@ -77,6 +83,8 @@ pub struct Terms {
     pub explain: bool,
     /// What the session allows it on each node, if that is less than its share.
     pub memory_kib: Option<u32>,
+    /// Whose share of each node it uses. A short statement has none, and goes first.
+    pub tenant: Option<model::Tenant>,
     /// What the statement's deadline has left, for a node that must first catch up with `version`.
     pub seconds_left: u8,
 }

@@ -1,12 +1,12 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Segment, Snapshot};
-use memory::{Account, Reservation, Spooled};
+use memory::{Account, Reservation, Spooled, Tenancy};
 use model::{Assignment, Error, HeldId, NodeId, Result, ShardMap, SqlState, plan::Nodes};
 use parking_lot::Mutex;
 use timeouts::{Deadline, STAGE_CATCH_UP};
 
-use crate::{ExecutorState, Progress, Terms};
+use crate::{ExecutorState, Progress, Terms, straggler::Pace};
 
 /// About two thousand segments, which fit in the slack of the smallest node.
 const SMALL_LISTINGS_BYTES: usize = 1 << 20;
@@ -18,6 +18,7 @@ pub struct Participant {
     pub snapshot: Arc<Snapshot>,
     pub assignment: Arc<Assignment>,
     pub account: Account,
+    pub tenancy: Option<Arc<Tenancy>>,
     pub exchanges: exchange::Attempt,
     pub progress: Progress,
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
@@ -58,6 +59,7 @@ impl Participant {
         let participant = Arc::new(Self {
             node: node.clone(),
             exchanges: node.exchanges.attempt(terms.id, account.clone(), assignment.clone()),
+            tenancy: terms.tenant.as_ref().map(|tenant| account.join(tenant)),
             terms,
             snapshot,
             assignment,
@@ -72,6 +74,17 @@ impl Participant {
 
     pub fn me(&self) -> NodeId {
         self.node.catalog.me()
+    }
+
+    pub fn pace(&self) -> Option<Pace> {
+        let slowdown = self.tenancy.as_ref()?.pace.slowdown()?;
+        Some(Pace { node: self.me(), slowdown, has_spilled: self.account.spilled_bytes() > 0 })
+    }
+
+    /// Whether the node owns shards, and other replicas could take all of them.
+    pub fn can_do_without(&self, node: NodeId) -> bool {
+        self.assignment.owners().contains(&node)
+            && Assignment::new(self.snapshot.shard_map(), &[&self.terms.avoided[..], &[node]].concat()).is_ok()
     }
 
     pub fn is_among(&self, nodes: &Nodes) -> bool {

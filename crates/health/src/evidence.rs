@@ -28,4 +28,6 @@ pub enum Evidence {
     Behind,
     /// The sender has just given up the leadership, because its disk or its link is slow.
     Slow,
+    /// A query has measured that this node works several times slower than most others.
+    Outrun(NodeId),
 }

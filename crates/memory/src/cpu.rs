@@ -88,7 +88,7 @@ fn switch_to(next: Option<CpuMeter>) -> Option<CpuMeter> {
     last.inspect(|meter| _ = meter.0.fetch_add(used.as_nanos() as u64, Relaxed))
 }
 
-fn estimated_cpu_time() -> Duration {
+pub(crate) fn estimated_cpu_time() -> Duration {
     let ((read_at, reading), now) = (TRUE_READING.get(), Instant::now());
     if now - read_at < TRUE_READING_EVERY {
         return reading + (now - read_at);

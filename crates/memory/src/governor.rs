@@ -4,24 +4,34 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
-use model::Result;
+use model::{Result, Tenant};
 use parking_lot::Mutex;
 
-use crate::{Backstop, SpillFile, Spooled, Watch, file_calls::await_lock, hot_cache::Spare, spill_file::Disk, watch};
+use crate::{
+    Backstop, SpillFile, Spooled, Tenancy, Watch, crowding,
+    file_calls::await_lock,
+    hot_cache::Spare,
+    spill_file::{Disk, Spilled},
+    tenants::{Tenants, memory_share},
+    watch,
+};
 
 /// An account that was refused counts as wanting a full share for this long. One that still needs memory asks again
 /// far sooner, with its next batch.
 const CLAIM_LASTS: Duration = Duration::from_millis(500);
 
+/// Others are in a statement's way if they have reserved this part of the pool.
+const CROWD_DIVISOR: usize = 4;
+
 /// The one count of what a node's queries, writes and buffers hold.
 ///
 /// Memory is shared max-min fairly: an account may have all that the others do not want, and when several want more
-/// than there is, each may have the same.
+/// than there is, each may have the same. Those of heavy statements are first grouped by their tenants.
 #[derive(Debug)]
 pub struct Governor {
     pool_bytes: usize,
@@ -37,6 +47,7 @@ pub struct Governor {
     withheld_bytes: AtomicUsize,
     admits: AtomicBool,
     demands: Mutex<Vec<Arc<Demand>>>,
+    tenants: Arc<Tenants>,
     disk: Arc<Disk>,
 }
 
@@ -46,6 +57,9 @@ struct Demand {
     used_bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
     refused_at: Mutex<Option<Instant>>,
+    tenancy: Mutex<Weak<Tenancy>>,
+    /// Its tenant has a quota, which holds even while memory is ample.
+    has_quota: AtomicBool,
     /// Work that is running for the account, and would stop if it were told to.
     watches: Mutex<Vec<Weak<watch::State>>>,
 }
@@ -65,6 +79,7 @@ impl Governor {
             withheld_bytes: AtomicUsize::new(0),
             admits: AtomicBool::new(true),
             demands: Mutex::default(),
+            tenants: Arc::default(),
             disk: Arc::new(Disk::new(spill_dir)),
         }))
     }
@@ -79,12 +94,7 @@ impl Governor {
         let limit_bytes = limit_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
         let demand = Arc::new(Demand { limit_bytes, ..Demand::default() });
         self.demands.lock().push(demand.clone());
-        Account(Arc::new(Ledger {
-            governor: self.clone(),
-            demand,
-            spilled_bytes: Arc::default(),
-            files: Arc::default(),
-        }))
+        Account(Arc::new(Ledger { governor: self.clone(), demand, spilled: Arc::default(), files: Arc::default() }))
     }
 
     pub fn pool_bytes(&self) -> usize {
@@ -165,6 +175,11 @@ impl Governor {
         self.disk.follows_free_space.store(true, Relaxed);
     }
 
+    /// As of the last spill, if it follows the disk's free space.
+    pub fn spill_quota_bytes(&self) -> u64 {
+        self.disk.quota_bytes.load(Relaxed)
+    }
+
     /// The size of all spill files that are open.
     pub fn spill_bytes(&self) -> u64 {
         self.disk.used_bytes.load(Relaxed)
@@ -205,7 +220,9 @@ impl Governor {
         let demands = self.demands.lock().clone();
         let largest = demands.iter().filter_map(running).max_by_key(|(bytes, _)| *bytes);
         let detail = "A node came near its budget even after spilling, and this was its largest statement.";
-        largest.iter().flat_map(|(_, watches)| watches).for_each(|watch| watch.stop(watch::out_of_memory(detail)));
+        for (bytes, watch) in largest.iter().flat_map(|(bytes, watches)| watches.iter().map(move |it| (*bytes, it))) {
+            watch.stop(crowding::marked(watch::out_of_memory(detail), watch.0.account.is_crowded(bytes)));
+        }
     }
 
     fn open_bytes(&self) -> usize {
@@ -221,7 +238,7 @@ pub struct Account(Arc<Ledger>);
 struct Ledger {
     governor: Arc<Governor>,
     demand: Arc<Demand>,
-    spilled_bytes: Arc<AtomicU64>,
+    spilled: Arc<Spilled>,
     /// Each of its open files has a clone.
     files: Arc<()>,
 }
@@ -263,18 +280,31 @@ impl Account {
             _ => demand.used_bytes.load(Relaxed),
         };
         let governor = &self.0.governor;
-        let mut others: Vec<_> =
-            governor.demands.lock().iter().filter(|other| !Arc::ptr_eq(other, &self.0.demand)).map(wanted).collect();
-        others.sort_unstable();
-        let (mut left_bytes, mut claimants) = (governor.open_bytes(), others.len() + 1);
-        for bytes in others {
-            if bytes > left_bytes / claimants {
-                break;
-            }
-            left_bytes -= bytes;
-            claimants -= 1;
-        }
-        self.limit_bytes().min(left_bytes / claimants)
+        let demands = governor.demands.lock();
+        let others = demands.iter().filter(|other| !Arc::ptr_eq(other, &self.0.demand));
+        let others = others.map(|other| (wanted(other), other)).filter(|(bytes, _)| *bytes > 0);
+        let others = Vec::from_iter(others.map(|(bytes, other)| (bytes, other.tenancy.lock().upgrade())));
+        drop(demands);
+        self.limit_bytes().min(memory_share(governor.open_bytes(), self.tenancy(), others.into_iter()))
+    }
+
+    /// Its memory, and the tasks that are spawned for it from now on, count as this tenant's.
+    pub fn join(&self, tenant: &Tenant) -> Arc<Tenancy> {
+        let tenancy = self.0.governor.tenants.join(tenant);
+        *self.0.demand.tenancy.lock() = Arc::downgrade(&tenancy);
+        self.0.demand.has_quota.store(tenant.limits.memory_mib.is_some(), Relaxed);
+        tenancy
+    }
+
+    pub(crate) fn tenancy(&self) -> Option<Arc<Tenancy>> {
+        self.0.demand.tenancy.lock().upgrade()
+    }
+
+    /// Whether others have reserved a good part of the pool, while this one, with `held_bytes`, is within it.
+    pub(crate) fn is_crowded(&self, held_bytes: usize) -> bool {
+        let governor = &self.0.governor;
+        let others_bytes = governor.used_bytes.load(Relaxed).saturating_sub(self.used_bytes());
+        others_bytes > governor.pool_bytes / CROWD_DIVISOR && held_bytes < governor.pool_bytes
     }
 
     pub fn limit_bytes(&self) -> usize {
@@ -294,7 +324,7 @@ impl Account {
     }
 
     pub fn spill_file(&self) -> Result<SpillFile> {
-        SpillFile::new(self.0.governor.disk.clone(), self.0.spilled_bytes.clone(), self.descriptor()?)
+        SpillFile::new(self.0.governor.disk.clone(), self.0.spilled.clone(), self.descriptor()?)
     }
 
     /// For a file that may stay open as long as the statement runs.
@@ -304,7 +334,7 @@ impl Account {
 
     /// All that it ever wrote to spill files.
     pub fn spilled_bytes(&self) -> u64 {
-        self.0.spilled_bytes.load(Relaxed)
+        self.0.spilled.ever_bytes.load(Relaxed)
     }
 }
 
@@ -324,7 +354,7 @@ impl Reservation {
         let open_bytes = governor.open_bytes();
         // While half of the pool is free nobody is short, and shares are not worth working out.
         let is_ample = governor.used_bytes().saturating_add(bytes) <= (open_bytes / 2).min(demand.limit_bytes);
-        let fair = is_ample || bytes <= self.account.spare_bytes();
+        let fair = is_ample && !demand.has_quota.load(Relaxed) || bytes <= self.account.spare_bytes();
         let grown = |used: usize| used.checked_add(bytes).filter(|&used| used <= open_bytes);
         let granted = fair && governor.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok();
         if granted {

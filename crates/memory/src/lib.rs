@@ -8,6 +8,7 @@ mod backstop;
 mod cache;
 mod ceiling;
 mod cpu;
+mod crowding;
 mod descriptors;
 mod disk_space;
 mod file_calls;
@@ -15,17 +16,20 @@ mod governor;
 mod hot_cache;
 mod in_place;
 mod long_steps;
+mod pace;
 pub mod record;
 mod slice;
 mod spawn;
 mod spill_file;
 mod spool;
+mod tenants;
 mod watch;
 
 pub use backstop::Backstop;
 pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
 pub use cpu::{CpuMeter, thread_cpu_time};
+pub use crowding::is_from_crowding;
 pub use descriptors::{FileDescriptor, HeldDescriptor};
 pub use disk_space::DiskSpace;
 pub use file_calls::{
@@ -35,10 +39,12 @@ pub use governor::{Account, Governor, Reservation};
 pub use hot_cache::HotCache;
 pub use in_place::check_in_place;
 pub use long_steps::trace_steps_over;
+pub use pace::PaceMeter;
 pub use slice::{start_time_slice, yield_if_due};
 pub use spawn::{Caller, Owner, Tasks, TheNode, spawn, spawn_blocking, spawn_blocking_on, spawn_on, spawn_thread};
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
+pub use tenants::Tenancy;
 pub use watch::{StopOnDrop, Watch, check, check_every, check_room, check_room_for, interruptible, observe_turns};
 
 use arrow::{

@@ -17,7 +17,7 @@ use tokio::{
 
 use crate::{
     Watch, cpu,
-    watch::{current, poll_for},
+    watch::{current, task_for},
 };
 
 /// Whom some work with an outcome of type `T` is done for: a `Watch`, the `Caller` or `TheNode`.
@@ -52,7 +52,7 @@ impl<T: 'static> Owner<Result<T>> for Watch {
         self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> impl Future<Output = Result<T>> + Send + 'static {
-        poll_for(Some(self), work)
+        task_for(Some(self), work)
     }
 
     fn own_blocking(
@@ -68,7 +68,7 @@ impl<T: 'static> Owner<Result<T>> for Caller {
         self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> impl Future<Output = Result<T>> + Send + 'static {
-        poll_for(current(), cpu::inherited(work))
+        task_for(current(), cpu::inherited(work))
     }
 
     fn own_blocking(

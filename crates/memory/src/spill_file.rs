@@ -10,9 +10,12 @@ use arrow::buffer::{Buffer, MutableBuffer};
 use model::{Error, Result, SqlState};
 
 use crate::{
-    FileDescriptor,
+    FileDescriptor, crowding,
     file_calls::{TemporaryFile, disk_space},
 };
+
+/// Others are in a statement's way if they keep this part of the quota from it.
+const CROWD_DIVISOR: u64 = 32;
 
 /// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
 #[derive(Debug)]
@@ -21,7 +24,14 @@ pub struct SpillFile {
     _descriptor: FileDescriptor,
     bytes: u64,
     disk: Arc<Disk>,
-    account_spilled_bytes: Arc<AtomicU64>,
+    account: Arc<Spilled>,
+}
+
+/// What one account has written to spill files.
+#[derive(Debug, Default)]
+pub(crate) struct Spilled {
+    pub ever_bytes: AtomicU64,
+    open_bytes: AtomicU64,
 }
 
 /// Where one piece lies in a spill file, and what it must be found to hold.
@@ -69,12 +79,8 @@ impl Disk {
 }
 
 impl SpillFile {
-    pub(crate) fn new(
-        disk: Arc<Disk>,
-        account_spilled_bytes: Arc<AtomicU64>,
-        _descriptor: FileDescriptor,
-    ) -> Result<Self> {
-        Ok(Self { file: TemporaryFile::new_in(&disk.dir)?, _descriptor, bytes: 0, disk, account_spilled_bytes })
+    pub(crate) fn new(disk: Arc<Disk>, account: Arc<Spilled>, _descriptor: FileDescriptor) -> Result<Self> {
+        Ok(Self { file: TemporaryFile::new_in(&disk.dir)?, _descriptor, bytes: 0, disk, account })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -102,11 +108,10 @@ impl SpillFile {
         self.disk.look_for_room(bytes)?;
         if !self.disk.try_use(bytes) {
             let quota_bytes = self.disk.quota_bytes.load(Relaxed);
-            return Err(Error::new(
-                SqlState::DISK_FULL,
-                format!("spill files exceed the quota of {quota_bytes} bytes"),
-            )
-            .with_hint("Make the query's joins, groups or sorts smaller, run it later, or add nodes."));
+            let error = Error::new(SqlState::DISK_FULL, format!("spill files exceed the quota of {quota_bytes} bytes"))
+                .with_hint("Make the query's joins, groups or sorts smaller, run it later, or add nodes.");
+            let own_bytes = self.account.open_bytes.load(Relaxed) + bytes;
+            return Err(crowding::marked(error, own_bytes < quota_bytes - quota_bytes / CROWD_DIVISOR));
         }
         Ok(())
     }
@@ -114,7 +119,8 @@ impl SpillFile {
     fn write(&mut self, piece: &[u8]) -> Result<Extent> {
         let extent = Extent::of(piece, self.bytes)?;
         self.bytes += piece.len() as u64;
-        self.account_spilled_bytes.fetch_add(piece.len() as u64, Relaxed);
+        self.account.ever_bytes.fetch_add(piece.len() as u64, Relaxed);
+        self.account.open_bytes.fetch_add(piece.len() as u64, Relaxed);
         self.file.write_all_at(piece, extent.offset)?;
         Ok(extent)
     }
@@ -140,6 +146,7 @@ impl SpillFile {
 impl Drop for SpillFile {
     fn drop(&mut self) {
         self.disk.used_bytes.fetch_sub(self.bytes, Relaxed);
+        self.account.open_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 

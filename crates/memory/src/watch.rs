@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use crate::{
     Account, batch_bytes,
     ceiling::{self, Asked},
+    crowding, tenants,
 };
 
 /// For loops whose steps take a few nanoseconds each.
@@ -49,7 +50,7 @@ pub struct Watch(pub(crate) Arc<State>);
 type Alarm = Box<dyn FnMut(usize) -> Result<()> + Send>;
 
 pub(crate) struct State {
-    account: Account,
+    pub account: Account,
     alarm: Option<Mutex<Alarm>>,
     held_bytes: AtomicUsize,
     reason: OnceLock<Error>,
@@ -233,7 +234,8 @@ impl Watch {
             self.0.held_bytes.update(Relaxed, Relaxed, |held| held.saturating_add_signed(grown_bytes));
         }
         if asked == Asked::Refused && !self.is_stopped() {
-            self.stop(out_of_memory("A node had no room for what this statement needed next."));
+            let error = out_of_memory("A node had no room for what this statement needed next.");
+            self.stop(crowding::marked(error, self.0.account.is_crowded(self.held_bytes())));
         }
         asked
     }
@@ -245,10 +247,15 @@ pub(crate) fn out_of_memory(detail: &str) -> Error {
         .with_hint("Simplify the statement, run it when the cluster is less busy, or give the nodes more memory.")
 }
 
-pub(crate) fn poll_for<T>(
+/// `poll_for` as a whole task, which also takes turns with other tenants' tasks.
+pub(crate) fn task_for<T>(
     watch: Option<Watch>,
     work: impl Future<Output = Result<T>>,
 ) -> impl Future<Output = Result<T>> {
+    tenants::in_turns(watch.as_ref().and_then(|watch| watch.0.account.tenancy()), poll_for(watch, work))
+}
+
+fn poll_for<T>(watch: Option<Watch>, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> + Unpin {
     let mut work = Some(Box::pin(work));
     poll_fn(move |context| {
         let running = work.as_mut().expect("it is not polled after it has failed").as_mut();

@@ -252,6 +252,8 @@ states! {
     PROGRAM_LIMIT_EXCEEDED = b"54000",
     /// A query was planned for few rows, and has met many. Its coordinator plans it again, so no client sees this.
     TOO_MUCH_TO_FETCH = b"54S01",
+    /// The culprit is far slower than the other nodes. The coordinator starts again without it, so no client sees this.
+    STRAGGLER = b"57S01",
     STATEMENT_TOO_COMPLEX = b"54001",
     TOO_MANY_COLUMNS = b"54011",
     TOO_MANY_ARGUMENTS = b"54023",

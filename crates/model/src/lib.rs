@@ -33,6 +33,7 @@ mod stored;
 mod table;
 mod take;
 pub mod temporary;
+mod tenant;
 mod types;
 mod value;
 
@@ -50,6 +51,7 @@ pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
 pub use take::{take, take_bits, take_primitive};
+pub use tenant::{GroupSetting, ResourceLimits, Tenant, TenantId, UPKEEP_USER};
 pub use types::{Numeric, Registry, Temporal, Type, schema_of};
 pub use value::{Float, Value};
 

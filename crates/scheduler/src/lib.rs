@@ -8,12 +8,15 @@
 //! It never knows rows or plans, only their sizes.
 
 mod client_memory;
+mod groups;
 mod quota;
 mod request_limiter;
 mod statement_line;
 mod ticket;
 
 pub use client_memory::{ClientMemory, ClientQuotas, Held, MessageGrant};
-pub use quota::{Grant, Quota, QuotaLimits, first_of_largest_user};
+pub use fairness::Limits as QuotaLimits;
+pub use groups::change_of_groups;
+pub use quota::{Grant, Quota, first_of_largest_user};
 pub use request_limiter::{Reading, RequestLimiter, StatementMemory};
 pub use ticket::AdmissionTicket;

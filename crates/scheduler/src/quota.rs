@@ -1,56 +1,46 @@
 //! A limited amount of something that all users of a node share: sessions, calls or bytes.
 
-use std::{cmp::Reverse, collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
+use fairness::{ClaimId, FairSemaphore, Limits as QuotaLimits, Standing};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 
-/// The common part goes to whoever asks first, so one user may take all of it. Behind it stands a spare part, of which
-/// each user gets only a little. So no user can shut the others out.
+/// A `FairSemaphore` by user, for tasks to share and to wait on.
 #[derive(Clone)]
-pub struct Quota(Arc<Shared>);
+pub struct Quota(Arc<Mutex<Claims>>);
 
-#[derive(Clone, Copy)]
-pub struct QuotaLimits {
-    pub common: usize,
-    pub spare: usize,
-    pub spare_per_user: usize,
-}
-
-struct Shared {
-    limits: QuotaLimits,
-    common: Semaphore,
-    spare_used: Mutex<HashMap<Arc<str>, usize>>,
-}
+/// A claim that waits has the means to tell its task.
+type Claims = FairSemaphore<Arc<str>, Option<oneshot::Sender<()>>>;
 
 /// What one holder has taken. Dropping it gives that back.
 pub struct Grant {
     quota: Quota,
     user: Arc<str>,
-    common: usize,
-    spare: usize,
+    /// Most sessions never take anything, and so never take the lock.
+    claim: Option<ClaimId>,
 }
 
 impl Quota {
     pub fn new(limits: QuotaLimits) -> Self {
-        Self(Arc::new(Shared { limits, common: Semaphore::new(limits.common), spare_used: Mutex::default() }))
+        Self(Arc::new(Mutex::new(Claims::new(limits))))
     }
 
     pub fn limits(&self) -> QuotaLimits {
-        self.0.limits
+        self.0.lock().limits
     }
 
     /// Whether only the spare part is left.
     pub fn is_full(&self) -> bool {
-        self.0.common.available_permits() == 0
+        self.0.lock().available() == 0
     }
 
     pub fn is_unused(&self) -> bool {
-        self.0.common.available_permits() == self.0.limits.common && self.0.spare_used.lock().is_empty()
+        self.0.lock().held() == 0
     }
 
     pub(crate) fn empty_grant(&self, user: &str) -> Grant {
-        Grant { quota: self.clone(), user: user.into(), common: 0, spare: 0 }
+        Grant { quota: self.clone(), user: user.into(), claim: None }
     }
 
     pub fn try_take(&self, user: &str, amount: usize) -> Option<Grant> {
@@ -58,15 +48,23 @@ impl Quota {
         grant.try_resize(amount).then_some(grant)
     }
 
-    /// Waits in the order of arrival. One who asks for more than the common part gets all of it.
+    /// Waits for the user's turn. One who asks for more than the common part gets all of it.
     pub async fn take(&self, user: &str, amount: usize) -> Grant {
-        let mut grant = self.empty_grant(user);
-        if !grant.try_resize(amount) {
-            let permits = u32::try_from(amount.min(self.0.limits.common)).unwrap_or(u32::MAX);
-            self.0.common.acquire_many(permits).await.expect("it is never closed").forget();
-            grant.common = permits as usize;
-        }
+        let (mut grant, (tell, granted)) = (self.empty_grant(user), oneshot::channel());
+        grant.claim =
+            Some(self.change(|it| it.enqueue(grant.user.clone(), 1, amount.min(it.limits.common), Some(tell))));
+        granted.await.expect("only its grant ends a claim");
         grant
+    }
+
+    /// Any change may let waiters in.
+    fn change<T>(&self, change: impl FnOnce(&mut Claims) -> T) -> T {
+        let mut claims = self.0.lock();
+        let outcome = change(&mut claims);
+        let granted = Vec::from_iter(std::iter::from_fn(|| claims.grant_next().map(|id| claims[id].value.take())));
+        drop(claims);
+        granted.into_iter().flatten().for_each(|tell| _ = tell.send(()));
+        outcome
     }
 }
 
@@ -74,53 +72,36 @@ impl Grant {
     /// Shrinking always succeeds.
     #[must_use]
     pub(crate) fn try_resize(&mut self, amount: usize) -> bool {
-        let held = self.common + self.spare;
-        if amount <= held {
-            self.give_back(held - amount);
-            return true;
+        match self.claim {
+            None if amount == 0 => true,
+            Some(id) => self.quota.change(|claims| claims.try_hold(id, amount)),
+            None => {
+                let mut claims = self.quota.0.lock();
+                let id = claims.enqueue(self.user.clone(), 1, amount, None);
+                match claims.try_hold(id, amount) {
+                    true => self.claim = Some(id),
+                    false => drop(claims.remove(id)),
+                }
+                self.claim.is_some()
+            }
         }
-        let (Shared { limits, common, spare_used }, more) = (&*self.quota.0, amount - held);
-        if let Some(permits) = u32::try_from(more).ok().and_then(|more| common.try_acquire_many(more).ok()) {
-            permits.forget();
-            self.common += more;
-            return true;
-        }
-        let mut used = spare_used.lock();
-        let fits = used.get(&self.user).unwrap_or(&0) + more <= limits.spare_per_user
-            && used.values().sum::<usize>() + more <= limits.spare;
-        if fits {
-            *used.entry(self.user.clone()).or_default() += more;
-            self.spare += more;
-        }
-        fits
-    }
-
-    fn give_back(&mut self, amount: usize) {
-        let spare = amount.min(self.spare);
-        if spare > 0 {
-            let mut used = self.quota.0.spare_used.lock();
-            *used.entry(self.user.clone()).or_default() -= spare;
-            used.retain(|_, amount| *amount > 0);
-        }
-        self.quota.0.common.add_permits(amount - spare);
-        (self.spare, self.common) = (self.spare - spare, self.common - (amount - spare));
     }
 }
 
 impl Drop for Grant {
     fn drop(&mut self) {
-        self.give_back(self.common + self.spare);
+        if let Some(id) = self.claim {
+            self.quota.change(|claims| claims.remove(id));
+        }
     }
 }
 
 /// Which entry a full table drops, so that one user cannot push out those of others: the least of the user who has most.
 pub fn first_of_largest_user<'a, T: Ord + Copy>(entries: impl Iterator<Item = (&'a str, T)>) -> Option<T> {
-    let mut users = HashMap::<_, (usize, T)>::new();
-    for (user, entry) in entries {
-        let (count, first) = users.entry(user).or_insert((0, entry));
-        (*count, *first) = (*count + 1, entry.min(*first));
-    }
-    users.into_values().max_by_key(|&(count, first)| (count, Reverse(first))).map(|(_, first)| first)
+    let (mut entries, mut table) = (Vec::from_iter(entries), FairSemaphore::new(QuotaLimits::default()));
+    entries.sort_by_key(|&(_, entry)| entry);
+    entries.into_iter().for_each(|(user, entry)| _ = table.enqueue(user, 1, 1, entry));
+    table.of_greediest(Standing::Waiting).next().map(|id| table[id].value)
 }
 
 #[cfg(test)]

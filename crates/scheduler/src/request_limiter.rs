@@ -258,21 +258,8 @@ impl RequestLimiter {
     }
 
     pub async fn for_copy(&self, user: &str) -> Result<Grant> {
-        let spare = async {
-            loop {
-                sleep(SPARE_AFTER).await;
-                if let Some(place) = self.copies.try_take(user, 1) {
-                    return place;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            place = timeout(PATIENCE, self.copies.take(user, 1)) => {
-                place.map_err(|_| busy("this node is receiving too many COPY statements"))
-            }
-            place = spare => Ok(place),
-        }
+        let place = timeout(PATIENCE, self.copies.take(user, 1)).await;
+        place.map_err(|_| busy("this node is receiving too many COPY statements"))
     }
 }
 

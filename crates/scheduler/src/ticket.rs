@@ -1,11 +1,24 @@
 use std::sync::Arc;
 
-use catalog::{Catalog, Class, Snapshot, Ticket};
-use model::{Assignment, Error, Result};
-use timeouts::{Deadline, QUEUE_CHECK_EVERY, RETRY_PAUSE};
+use catalog::{Catalog, Claim, Class, Room, Snapshot, Ticket};
+use memory::Governor;
+use model::{Assignment, Error, Result, Tenant};
+use timeouts::{Deadline, QUEUE_CHECK_EVERY, RETRY_PAUSE, WAIT_TO_RUN_ALONE};
+use tokio::time::Instant;
+
+use crate::groups::tenant_of;
 
 /// A statement is short if no thread is expected to handle more rows than this, which takes some tens of milliseconds.
 const SHORT_ROWS_PER_WORKER: f64 = 1_000_000.0;
+
+/// Memory that is short only makes statements spill, and a second one uses the cores while the first waits. So two always fit.
+const MOST_MEMORY_PERCENT: f64 = 50.0;
+
+/// Cursors and short statements hold room without a heavy ticket, so even a statement that runs alone may lack it.
+const TRIES_ALONE: usize = 2;
+
+/// After a long wait the leader lets it in beside statements that have yet to end. So many such tries count as one.
+const LATE_TRIES_PER_TRY: usize = 10;
 
 /// One statement's permission to run, kept across its attempts: it holds, or waits for, a `Ticket` from the catalog's
 /// leader. It waits before its first stage, and so while it holds nothing on any other node.
@@ -17,6 +30,9 @@ pub struct AdmissionTicket {
     granted: Option<Ticket>,
     /// Whatever its plan says, it has shown that it is not short.
     overstayed: bool,
+    room: Room,
+    /// Counted in late tries.
+    tries_alone: usize,
     /// The statement waits in vain while a shard of this snapshot has no replica. None if it reads no table.
     pub needs: Option<Arc<Snapshot>>,
 }
@@ -30,7 +46,43 @@ impl AdmissionTicket {
         lent: Option<Ticket>,
         snapshot: &Arc<Snapshot>,
     ) -> Self {
-        Self { catalog, user, workers, granted: lent, overstayed: false, needs: Some(snapshot.clone()) }
+        let (room, needs) = (Room::Percent(0), Some(snapshot.clone()));
+        Self { catalog, user, workers, granted: lent, overstayed: false, room, tries_alone: 0, needs }
+    }
+
+    /// By the latest catalog, so that an open transaction cannot keep its user in a better group.
+    pub fn tenant(&self) -> Tenant {
+        tenant_of(&self.user, &self.catalog.latest())
+    }
+
+    /// Says what the plan would keep in each node's memory, and spill if that does not fit. This node stands for all.
+    pub fn expect(&mut self, memory_bytes: f64, spill_bytes: f64, governor: &Governor) {
+        let memory = 100.0 * memory_bytes / governor.pool_bytes() as f64;
+        let spill = 100.0 * spill_bytes / governor.spill_quota_bytes() as f64;
+        let percent = if memory > MOST_MEMORY_PERCENT { spill.clamp(MOST_MEMORY_PERCENT, 100.0) } else { memory };
+        if self.room != Room::Alone {
+            self.room = Room::Percent(percent as u8);
+        }
+    }
+
+    /// For a statement that has run out of room beside others. It gives its ticket back, and the next is one to run alone,
+    /// unless that has not helped.
+    pub fn ask_to_run_alone(&mut self) -> bool {
+        let may_help = self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY;
+        if may_help {
+            self.room = Room::Alone;
+            self.give_way();
+        }
+        may_help
+    }
+
+    fn claim(&self, class: Class, can_pause: bool) -> Claim {
+        let (mut claim, tenant) = (Claim::new(&self.user, class, class == Class::Short || can_pause), self.tenant());
+        match class {
+            Class::Short => claim.tenant.limits.weight = tenant.limits.weight,
+            Class::Heavy => (claim.tenant, claim.room) = (tenant, self.room),
+        }
+        claim
     }
 
     pub fn class_for(&self, rows_per_node: f64) -> Class {
@@ -48,11 +100,18 @@ impl AdmissionTicket {
         let held = self.granted.take().filter(|ticket| ticket.class() == class);
         let ticket = match held {
             Some(ticket) => ticket,
-            None => tokio::select! {
-                biased;
-                ticket = self.catalog.ticket(&self.user, class, class == Class::Short || can_pause) => ticket?,
-                error = Box::pin(stalled_in_queue(&self.catalog, self.needs.as_deref())) => return Err(error),
-            },
+            None => {
+                let asked = Instant::now();
+                let ticket = tokio::select! {
+                    biased;
+                    ticket = self.catalog.ticket(self.claim(class, can_pause)) => ticket?,
+                    error = Box::pin(stalled_in_queue(&self.catalog, self.needs.as_deref())) => return Err(error),
+                };
+                if self.room == Room::Alone {
+                    self.tries_alone += if asked.elapsed() < WAIT_TO_RUN_ALONE / 2 { LATE_TRIES_PER_TRY } else { 1 };
+                }
+                ticket
+            }
         };
         Ok(self.granted.insert(ticket))
     }

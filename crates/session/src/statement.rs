@@ -132,6 +132,11 @@ impl Request {
                 // Fails here as the commit would.
                 transaction.work.peek(&engine.coordinator).await.map(|_| Outcome::done(tag))
             }
+            Statement::ResourceGroup(command) => {
+                let (tag, change) = scheduler::change_of_groups(command, &run.view.snapshot)?;
+                change.into_iter().for_each(|change| transaction.work.change(Change::ResourceGroup(Box::new(change))));
+                transaction.work.peek(&engine.coordinator).await.map(|_| Outcome::done(tag))
+            }
             Statement::Export { query, columns, path, options } => {
                 let location = self.locate(&run.view, std::slice::from_ref(&path), Access::Write)?;
                 let rows = run.export(query, columns, location, path, options).await;

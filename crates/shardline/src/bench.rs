@@ -16,7 +16,7 @@ use local::{Build, Local};
 use tempfile::TempDir;
 use workloads::{
     Harder, Larkspur, Part, Tpcds, Tpch, Workload,
-    bench::{self, Bench, Event, Launcher, LiveTraffic, Phase, Processes, Traffic},
+    bench::{self, Bench, Event, Launcher, LiveTraffic, Phase, Processes, Traffic, Trouble},
 };
 
 use crate::{cluster, node::budget, size::Size};
@@ -75,6 +75,11 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", conflicts_with = "dsn", help_heading = "The queries")]
     idle: Option<u64>,
 
+    /// Measure the waits beside trouble: hog (another user's twelve heavy queries), burst (67 at once) or straggler (a
+    /// node that runs a tenth of the time)
+    #[arg(long, value_name = "TROUBLE,...", value_delimiter = ',', conflicts_with_all = ["dsn", "per_hour", "at", "connections"], help_heading = "The queries")]
+    beside: Vec<Trouble>,
+
     /// Ask the weighted mix at this rate, instead of each query alone. Several rates make phases [live: 2000]
     #[arg(long, value_name = "RATE,...", value_delimiter = ',', value_parser = rate, help_heading = "The mix")]
     per_hour: Vec<f64>,
@@ -129,6 +134,7 @@ enum Name {
 /// What is asked of the loaded cluster.
 enum Plan {
     Alone,
+    Beside(Duration),
     Mix(Traffic),
     Climb(Traffic),
     Live(LiveTraffic),
@@ -206,6 +212,9 @@ async fn measure(arguments: &Arguments, plan: Plan, dsns: Vec<String>, local: Op
     let launcher = local.map(|local| local as &dyn Launcher);
     let all_right = match plan {
         Plan::Alone => bench::alone(&bench).await?,
+        Plan::Beside(phase) => {
+            bench::crowds(&bench, &arguments.beside, phase, launcher.context("no local cluster")?).await?
+        }
         Plan::Mix(traffic) => bench::mix(&bench, &traffic, launcher).await?,
         Plan::Climb(traffic) => bench::climb(&bench, &traffic).await?,
         Plan::Live(traffic) => bench::live(&bench, Arc::new(larkspur()), &traffic, launcher).await?,
@@ -217,7 +226,7 @@ async fn measure(arguments: &Arguments, plan: Plan, dsns: Vec<String>, local: Op
 impl Plan {
     fn writes(&self) -> bool {
         match self {
-            Self::Alone => false,
+            Self::Alone | Self::Beside(_) => false,
             Self::Mix(traffic) | Self::Climb(traffic) => traffic.events.iter().any(|&(_, event)| event == Event::Loads),
             Self::Live(traffic) => traffic.commits > 0.0,
         }
@@ -234,6 +243,9 @@ fn plan(arguments: &Arguments) -> Result<Plan> {
     let draws_its_own = workload == Name::Live || (workload == Name::Harder && !per_hour.is_empty());
     ensure!(!draws_its_own || arguments.only.is_empty(), "this mix has all of its shapes, and takes no --only");
 
+    if !arguments.beside.is_empty() {
+        return Ok(Plan::Beside(Duration::from_secs(seconds[0])));
+    }
     if workload == Name::Live {
         ensure!(per_hour.len() <= 1 && seconds.len() == 1 && !arguments.climb, "the live workload has one phase");
         ensure!(seconds[0] > 0, "--seconds must be above zero");

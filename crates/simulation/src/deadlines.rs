@@ -84,7 +84,7 @@ fn a_commit_at_the_end_of_a_batch_shares_the_deadline_of_its_statement() {
 /// Claims more tickets of the class than there are, so that statements queue until `time` is over.
 async fn fill_queue(node: &Engine, class: Class, time: Duration) {
     let hold = async || {
-        let _ticket = node.catalog().ticket(USER, class, class == Class::Short).await;
+        let _ticket = node.catalog().ticket(catalog::Claim::new(USER, class, class == Class::Short)).await;
         sleep(time).await;
     };
     let _ = timeout(time, join_all((0..100).map(|_| hold()))).await;
@@ -93,7 +93,9 @@ async fn fill_queue(node: &Engine, class: Class, time: Duration) {
 /// Leaves one short ticket free for a moment. Whoever takes it is the latest holder, and must give way if it overstays.
 async fn crowd_short_tickets(node: Arc<Engine>) {
     let mut held = Vec::new();
-    while let Ok(ticket) = timeout(Duration::from_millis(100), node.catalog().ticket(USER, Class::Short, true)).await {
+    while let Ok(ticket) =
+        timeout(Duration::from_millis(100), node.catalog().ticket(catalog::Claim::new(USER, Class::Short, true))).await
+    {
         held.push(ticket);
     }
     held.pop();

@@ -19,8 +19,8 @@ pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, sign
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{
-    MAX_NAME_BYTES, Parsed, controls_transaction, declared_type, defaulted_columns, has_begin, identifier,
-    memory_needed, names_in_list, parse, quote_name, sql_type, statements_in,
+    GroupCommand, MAX_NAME_BYTES, Parsed, controls_transaction, declared_type, defaulted_columns, has_begin,
+    identifier, memory_needed, names_in_list, parse, quote_name, sql_type, statements_in,
 };
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};
 pub use script::{

@@ -109,6 +109,7 @@ pub enum Statement {
     Session(SessionCommand),
     User(UserCommand),
     Location(LocationCommand),
+    ResourceGroup(crate::GroupCommand),
     /// COPY from files. It is the `Insert` of their rows, under another name.
     Load(Box<Statement>),
     /// COPY to files. `columns` is as for a `Query`. Whether the user may write there is left to the session.

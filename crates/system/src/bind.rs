@@ -199,6 +199,9 @@ impl Schema for Visible<'_> {
         if name.schema != "shardline" {
             return None;
         }
+        if name.name == "resource_groups" {
+            return Some(crate::views::resource_groups(&self.facts.view.snapshot, self.viewer));
+        }
         if name.name == "locations" {
             return Some(crate::views::locations(&self.facts.view.snapshot, self.viewer));
         }

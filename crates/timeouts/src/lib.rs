@@ -329,6 +329,9 @@ pub const RETRY_PAUSE: Duration = millis(500);
 /// A statement in the queue makes sure this often that every shard has a replica. Few statements wait as long.
 pub const QUEUE_CHECK_EVERY: Duration = seconds(8);
 
+/// A statement that has run out of room beside others waits for them to end. If none does for this long, it tries beside them again.
+pub const WAIT_TO_RUN_ALONE: Duration = Duration::from_secs(30);
+
 /// A commit that the catalog keeps refusing gives up with this much time left, to learn for certain that it failed.
 pub const ABORT_COMMIT_WITH: Duration = seconds(5);
 

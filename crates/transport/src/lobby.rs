@@ -8,13 +8,16 @@
 //! Lobbies shrink when clients hold many of the process's descriptors, so that the two together never take all.
 
 use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     net::{IpAddr, Ipv6Addr},
     sync::Arc,
     time::Duration,
 };
 
+use fairness::{
+    ClaimId, FairSemaphore, Limits,
+    Standing::{Holding, Waiting},
+};
 use memory::HeldDescriptor;
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
@@ -79,29 +82,24 @@ pub struct Lobby<S = TcpStream> {
     /// The part of both that it may use just now.
     size: f64,
     patience: Duration,
-    arrivals: u64,
     /// With when each came.
-    line: Crowds<(Instant, S, IpAddr)>,
+    line: BTreeMap<ClaimId, (Instant, S, IpAddr)>,
     inside: Arc<Inside>,
 }
 
-#[derive(Default)]
 struct Inside {
-    /// With when each got its place, and the means to turn it out.
-    holders: Mutex<Crowds<(Instant, Arc<Notify>)>>,
+    places: Mutex<FairSemaphore<IpAddr, Holder>>,
     left: Notify,
 }
 
-/// By host, and then by the order of arrival.
-struct Crowds<T> {
-    from: HashMap<IpAddr, BTreeMap<u64, T>>,
-    len: usize,
+struct Holder {
+    since: Instant,
+    turn_out: Arc<Notify>,
 }
 
 pub struct Place {
     inside: Arc<Inside>,
-    host: IpAddr,
-    arrival: u64,
+    id: ClaimId,
     deadline: Instant,
     turned_out: Arc<Notify>,
 }
@@ -119,12 +117,12 @@ impl Lobby {
             if let Some(admitted) = self.admit(Instant::now()) {
                 return admitted;
             }
-            let may_shrink = self.inside.holders.lock().len > part_of(self.places, LEAST_SIZE);
+            let may_shrink = self.inside.places.lock().held() > part_of(self.places, LEAST_SIZE);
             tokio::select! {
                 biased;
-                () = self.inside.left.notified(), if self.line.len > 0 => {}
+                () = self.inside.left.notified(), if !self.line.is_empty() => {}
                 (socket, from) = accept(listener) => self.arrive(socket, from, Instant::now()),
-                () = sleep(LOOK_EVERY), if self.line.len > 0 || may_shrink => {}
+                () = sleep(LOOK_EVERY), if !self.line.is_empty() || may_shrink => {}
             }
         }
     }
@@ -137,20 +135,22 @@ impl<S> Lobby<S> {
         let descriptors = share_of_descriptors(LINE_DESCRIPTORS_DIVISOR);
         let places = places.min(share_of_descriptors(divisor));
         let longest_line = LEAST_ROOM.saturating_sub(places).max(places / 2).min(descriptors);
-        Self { places, longest_line, size: 1.0, patience, arrivals: 0, line: Crowds::default(), inside: Arc::default() }
+        let inside = Arc::new(Inside { places: FairSemaphore::new(Limits::default()).into(), left: Notify::new() });
+        Self { places, longest_line, size: 1.0, patience, line: BTreeMap::new(), inside }
     }
 
     fn arrive(&mut self, socket: S, from: IpAddr, now: Instant) {
-        self.arrivals += 1;
-        self.line.insert(host_of(from), self.arrivals, (now, socket, from));
+        let id =
+            self.inside.places.lock().enqueue(host_of(from), 1, 1, Holder { since: now, turn_out: Arc::default() });
+        self.line.insert(id, (now, socket, from));
         self.shorten_line();
     }
 
     fn shorten_line(&mut self) {
-        while self.line.len > part_of(self.longest_line, self.size)
-            && let Some((host, arrival, _)) = self.line.first_of_largest()
-        {
-            self.line.remove(host, arrival);
+        let mut places = self.inside.places.lock();
+        while self.line.len() > part_of(self.longest_line, self.size) {
+            let Some(id) = places.of_greediest(Waiting).next() else { break };
+            drop((places.remove(id), self.line.remove(&id)));
         }
     }
 
@@ -158,80 +158,41 @@ impl<S> Lobby<S> {
     fn resize(&mut self, size: f64) {
         self.size = size;
         self.shorten_line();
-        let mut holders = self.inside.holders.lock();
-        while holders.len > part_of(self.places, size)
-            && let Some((host, arrival, (_, turn_out))) = holders.first_of_largest()
-        {
-            turn_out.notify_one();
-            holders.remove(host, arrival);
+        let mut places = self.inside.places.lock();
+        while places.held() > part_of(self.places, size) {
+            let Some(id) = places.of_greediest(Holding).next() else { break };
+            places.remove(id).inspect(|holder| holder.turn_out.notify_one());
         }
     }
 
     fn expire(&mut self, now: Instant) {
-        let Crowds { from, len } = &mut self.line;
-        from.retain(|_, crowd| {
-            while let Some(oldest) = crowd.first_entry().filter(|oldest| oldest.get().0 + self.patience <= now) {
-                oldest.remove();
-                *len -= 1;
-            }
-            !crowd.is_empty()
-        });
+        while let Some(oldest) = self.line.first_entry().filter(|oldest| oldest.get().0 + self.patience <= now) {
+            self.inside.places.lock().remove(oldest.remove_entry().0);
+        }
     }
 
     /// The next in line, if a place is free. If none is, it may tell a holder to leave.
     fn admit(&mut self, now: Instant) -> Option<(S, IpAddr, Place)> {
-        let mut holders = self.inside.holders.lock();
-        let newest = self.line.from.iter().filter_map(|(host, crowd)| Some((*host, *crowd.last_key_value()?.0)));
-        let (host, arrival) = newest.min_by_key(|&(host, arrival)| (holders.count(host), Reverse(arrival)))?;
-        if holders.len >= part_of(self.places, self.size) {
-            let (busiest, first, (since, turn_out)) = holders.first_of_largest()?;
-            if *since + GRACE <= now && (first < arrival || holders.count(busiest) > holders.count(host) + 1) {
-                turn_out.notify_one();
+        let mut places = self.inside.places.lock();
+        let id = places.newest_in_turn()?;
+        if places.held() >= part_of(self.places, self.size) {
+            let first = &places[places.of_greediest(Holding).next()?];
+            let has_more = places.held_by(&first.key) > places.held_by(&places[id].key) + 1;
+            if first.value.since + GRACE <= now && (first.id < id || has_more) {
+                first.value.turn_out.notify_one();
             }
             return None;
         }
-        let ((_, socket, from), turned_out) = (self.line.remove(host, arrival)?, Arc::new(Notify::new()));
-        holders.insert(host, arrival, (now, turned_out.clone()));
-        let deadline = now + self.patience;
-        Some((socket, from, Place { inside: self.inside.clone(), host, arrival, deadline, turned_out }))
+        let (_, socket, from) = self.line.remove(&id)?;
+        places.grant(id);
+        places[id].value.since = now;
+        let (deadline, turned_out) = (now + self.patience, places[id].value.turn_out.clone());
+        Some((socket, from, Place { inside: self.inside.clone(), id, deadline, turned_out }))
     }
 }
 
 fn part_of(count: usize, size: f64) -> usize {
     (count as f64 * size).ceil() as usize
-}
-
-impl<T> Default for Crowds<T> {
-    fn default() -> Self {
-        Self { from: HashMap::new(), len: 0 }
-    }
-}
-
-impl<T> Crowds<T> {
-    fn insert(&mut self, host: IpAddr, arrival: u64, entry: T) {
-        self.from.entry(host).or_default().insert(arrival, entry);
-        self.len += 1;
-    }
-
-    fn remove(&mut self, host: IpAddr, arrival: u64) -> Option<T> {
-        let crowd = self.from.get_mut(&host)?;
-        let entry = crowd.remove(&arrival)?;
-        if crowd.is_empty() {
-            self.from.remove(&host);
-        }
-        self.len -= 1;
-        Some(entry)
-    }
-
-    fn count(&self, host: IpAddr) -> usize {
-        self.from.get(&host).map_or(0, BTreeMap::len)
-    }
-
-    fn first_of_largest(&self) -> Option<(IpAddr, u64, &T)> {
-        let firsts = self.from.iter().filter_map(|(host, crowd)| Some((crowd.len(), host, crowd.first_key_value()?)));
-        let (_, host, (arrival, entry)) = firsts.max_by_key(|&(count, _, (arrival, _))| (count, Reverse(arrival)))?;
-        Some((*host, *arrival, entry))
-    }
 }
 
 impl Place {
@@ -247,7 +208,7 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.inside.holders.lock().remove(self.host, self.arrival);
+        self.inside.places.lock().remove(self.id);
         self.inside.left.notify_one();
     }
 }
@@ -272,7 +233,7 @@ mod tests {
             }
             now += GRACE;
         }
-        (holders.into_keys().collect(), lobby.line.len)
+        (holders.into_keys().collect(), lobby.line.len())
     }
 
     #[test]
@@ -291,7 +252,7 @@ mod tests {
         let holders: Vec<_> = [1].into_iter().chain([9; 30]).filter_map(arrive).collect();
         for (held, places, line) in [(25, 16, 8), (50, 8, 4), (100, 2, 1)] {
             lobby.resize(size_beside(held, 100));
-            assert_eq!((lobby.inside.holders.lock().len, lobby.line.len), (places, line));
+            assert_eq!((lobby.inside.places.lock().held(), lobby.line.len()), (places, line));
         }
         let stays = |(.., place): &(_, _, Place)| !std::pin::pin!(place.turned_out.notified()).enable();
         assert_eq!(

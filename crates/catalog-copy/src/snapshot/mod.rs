@@ -50,6 +50,7 @@ pub struct Snapshot {
     users: Arc<Users>,
     /// All locations, if its transaction has changed any.
     changed_locations: Option<Vec<Arc<DeclaredLocation>>>,
+    changed_groups: Option<Arc<catalog_state::ResourceGroups>>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
 }
 
@@ -74,6 +75,7 @@ struct Cluster {
     builds: BTreeMap<NodeId, ClusterVersion>,
     voters: Vec<NodeId>,
     locations: Vec<Arc<DeclaredLocation>>,
+    groups: Arc<catalog_state::ResourceGroups>,
     lineage: model::Lineage,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<Replica>>,
@@ -245,6 +247,10 @@ impl Snapshot {
 
     pub fn user(&self, name: &str) -> Option<&Arc<User>> {
         self.users.get(name)
+    }
+
+    pub fn resource_groups(&self) -> &catalog_state::ResourceGroups {
+        self.changed_groups.as_ref().unwrap_or(&self.cluster.groups)
     }
 
     pub fn locations(&self) -> &[Arc<DeclaredLocation>] {
@@ -440,6 +446,7 @@ impl Cluster {
                     cluster.builds.insert(*node, *build);
                 }
                 Record::ClusterVersion(version) => cluster.version = *version,
+                Record::ResourceGroups(groups) => cluster.groups = groups.clone(),
                 Record::Location(location) => cluster.locations.push(location.clone()),
                 Record::Layout(layout) => cluster.layout = *layout,
                 Record::Lineage(lineage) => cluster.lineage = lineage.clone(),

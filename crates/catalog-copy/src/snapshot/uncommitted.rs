@@ -113,6 +113,10 @@ impl Snapshot {
                 self.uncommitted.entry(inlined.table).or_default().inlined.push(inlined.clone())
             }
             Change::SetStatistics { .. } | Change::PublishStage | Change::Flush { .. } => {}
+            Change::ResourceGroup(change) => {
+                let changed = self.resource_groups().changed(change, self.users().map(|user| user.id))?;
+                self.changed_groups = Some(changed.into());
+            }
             Change::Location(change) => {
                 let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
                 let others = self.locations().iter().filter(|other| other.name != change.name());

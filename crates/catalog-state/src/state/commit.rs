@@ -191,6 +191,7 @@ impl<'base> Commit<'base> {
             }
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
             Change::Require { premise, since } => premises::check(rows, &premise, since)?,
+            Change::ResourceGroup(change) => self.draft.change_groups(self.base, &change)?,
             Change::Location(change) => self.draft.change_location(self.base, &change)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
             Change::DeleteRows { vectors, checked } => self.delete_rows(rows, vectors, checked)?,

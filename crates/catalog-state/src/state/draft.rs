@@ -48,6 +48,16 @@ impl Draft {
         Ok(())
     }
 
+    pub fn change_groups(&mut self, base: &Records, change: &crate::GroupChange) -> model::Result<()> {
+        let old = match self.get(base, &Key::ResourceGroups) {
+            Some(Record::ResourceGroups(groups)) => groups.clone(),
+            _ => Default::default(),
+        };
+        let new = old.changed(change, self.users(base).map(|user| user.id))?;
+        self.put(Key::ResourceGroups, Record::ResourceGroups(new.into()));
+        Ok(())
+    }
+
     pub fn has_records(&self) -> bool {
         !self.records.is_empty()
     }

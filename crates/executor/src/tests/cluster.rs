@@ -79,6 +79,7 @@ impl Cluster {
             avoided: Vec::new(),
             later_replicas: Vec::new(),
             class: Class::Heavy,
+            tenant: Some(model::Tenant::ungrouped("ann")),
             write,
             inline_bytes: 0,
             explain: false,

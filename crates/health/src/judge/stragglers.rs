@@ -66,8 +66,7 @@ impl Stragglers {
         let usual_count = counts.get(room).map_or(0, |count| count + 1);
 
         for &node in nodes {
-            // Queries that began before the quarantine have nothing new to say.
-            if self.quarantined(now).any(|other| other == node) || self.quarantined(now).count() >= room {
+            if !self.may_quarantine(node, members, now) {
                 continue;
             }
             let suspect = self.suspects.entry(node).or_insert(Suspect { blame: 0, occasions: 1, last_occasion: now });
@@ -77,13 +76,25 @@ impl Stragglers {
             }
             let stands_out = self.counts.get(&node).is_some_and(|&count| count >= TIMES_THE_PEERS * usual_count);
             if suspect.blame >= STRAGGLER_BLAME && suspect.occasions >= STRAGGLER_OCCASIONS && stands_out {
-                let doublings = self.quarantines.get(&node).map_or(0, |last| MOST_DOUBLINGS.min(last.doublings + 1));
-                let length = STRAGGLER_QUARANTINE * (1 << doublings);
-                tracing::warn!(%node, seconds = length.as_secs(), "queries will avoid a node that is slow");
-                self.quarantines.insert(node, Quarantine { doublings, ends: now + length });
-                self.suspects.remove(&node);
+                self.quarantine(node, members, now);
             }
         }
+    }
+
+    pub fn quarantine(&mut self, node: NodeId, members: usize, now: Duration) {
+        if self.may_quarantine(node, members, now) {
+            let doublings = self.quarantines.get(&node).map_or(0, |last| MOST_DOUBLINGS.min(last.doublings + 1));
+            let length = STRAGGLER_QUARANTINE * (1 << doublings);
+            tracing::warn!(%node, seconds = length.as_secs(), "queries will avoid a node that is slow");
+            self.quarantines.insert(node, Quarantine { doublings, ends: now + length });
+            self.suspects.remove(&node);
+        }
+    }
+
+    /// Queries that began before a quarantine have nothing new to say.
+    fn may_quarantine(&self, node: NodeId, members: usize, now: Duration) -> bool {
+        self.quarantined(now).all(|other| other != node)
+            && self.quarantined(now).count() < members.div_ceil(QUARANTINED_ONE_IN)
     }
 
     pub fn count_statement(&mut self) {

@@ -69,7 +69,7 @@ const BUILD_ROWS: f64 = 3.0;
 const SPILL: f64 = 0.25;
 
 /// What a hash table adds to each row.
-const ENTRY_BYTES: f64 = 16.0;
+pub const ENTRY_BYTES: f64 = 16.0;
 
 /// Rows are encoded in frames of about this many at most, which limits what sorting and dictionaries save.
 const FRAME_ROWS: f64 = 65_536.0;

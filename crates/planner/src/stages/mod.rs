@@ -2,6 +2,7 @@
 
 pub mod held;
 pub mod learned;
+mod needs;
 mod projection;
 mod recursion;
 pub mod sample;

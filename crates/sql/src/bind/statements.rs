@@ -43,6 +43,7 @@ impl Binder<'_> {
                 self.copy_from_files(self.table(table)?, columns.as_deref(), paths, options)
             }
             Syntax::CopyToFiles { query, path, options } => self.copy_to_files(query, path, options),
+            Syntax::ResourceGroup(command) => Ok(Statement::ResourceGroup(command.clone())),
             Syntax::Location(command) => Ok(Statement::Location(command.clone())),
             Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => self.statement(query),
             Syntax::CreateTable { name, if_not_exists, contents, layout, lifetime } => {

@@ -13,6 +13,7 @@ mod modify;
 mod names;
 mod offsets;
 mod reader;
+mod resource_groups;
 mod session;
 mod split;
 mod statements;
@@ -33,6 +34,7 @@ pub use modify::Modify;
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
+pub use resource_groups::GroupCommand;
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Element, Including, Lifetime};
@@ -176,6 +178,7 @@ impl Parsed {
         match self.syntax() {
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
             Syntax::User(_) => Right::Read,
+            Syntax::ResourceGroup(_) => Right::Admin,
             _ if self.writes() => Right::Write,
             _ => Right::Read,
         }
@@ -217,6 +220,7 @@ pub enum Syntax {
     Session(SessionCommand),
     User(UserCommand),
     Location(LocationCommand),
+    ResourceGroup(GroupCommand),
 }
 
 #[derive(Debug)]

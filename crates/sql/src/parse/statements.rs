@@ -66,6 +66,8 @@ impl Reader<'_> {
             self.query_or_modify()
         } else if self.at_any(&["delete", "update"]) {
             self.modify()
+        } else if let Some(command) = self.group_command()? {
+            Ok(Syntax::ResourceGroup(command))
         } else if let Some(command) = self.user_command()? {
             Ok(Syntax::User(command))
         } else if let Some(command) = self.location_command()? {
@@ -152,6 +154,7 @@ impl Reader<'_> {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
+            | Syntax::ResourceGroup(_)
             | Syntax::Location(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))

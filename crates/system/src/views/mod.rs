@@ -5,11 +5,13 @@ mod cluster;
 mod definitions;
 mod facts;
 mod locations;
+mod resource_groups;
 
 pub use activity::Reads;
 pub use definitions::objects;
 pub use facts::{Facts, Heard};
 pub use locations::locations;
+pub use resource_groups::resource_groups;
 use sql::SystemTable;
 
 impl Facts<'_> {

@@ -3,6 +3,7 @@
 //! Answers are kept while the clock runs and judged afterwards, so the oracle takes no CPU from the cluster.
 
 mod alone;
+mod crowds;
 mod events;
 mod judge;
 mod live;
@@ -17,6 +18,7 @@ use std::{path::PathBuf, sync::Arc};
 
 pub use alone::{alone, idle};
 use anyhow::{Result, ensure};
+pub use crowds::{Trouble, crowds};
 pub use events::{Event, Launcher};
 pub use live::{LiveTraffic, live};
 pub use mix::{Phase, Traffic, climb, mix};
