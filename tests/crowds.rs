@@ -115,5 +115,4 @@ async fn joins_are_exact_while_a_node_runs_a_tenth_of_the_time() {
     };
     assert_eq!(tokio::join!(client.row(sql), for_a_while).0, expected);
     assert_eq!(client.row(sql).await, expected);
-    println!("{:?}", client.rows("SELECT attempts FROM shardline.queries WHERE query LIKE '%md5%'").await);
 }

@@ -10,7 +10,7 @@ pub fn resource_groups(snapshot: &Snapshot, viewer: Option<Viewer>) -> SystemTab
     let all = snapshot.resource_groups();
     let number = |number: Option<i64>| number.map_or(Value::Null, Value::Int);
     let rows = all.groups.iter().map(|(name, limits)| {
-        let shown = snapshot.users().filter(|user| viewer.is_some_and(|it| it.is_admin || it.user_id == user.id));
+        let shown = snapshot.users().filter(|user| viewer.is_some_and(|it| it.is_admin || it.user_id == Some(user.id)));
         let members = shown.filter(|user| all.members.get(&user.id) == Some(name)).map(|user| user.name.as_str());
         [
             text(name),
@@ -20,6 +20,6 @@ pub fn resource_groups(snapshot: &Snapshot, viewer: Option<Viewer>) -> SystemTab
             text(Vec::from_iter(members).join(", ")),
         ]
     });
-    let [weight, concurrency, memory] = ["cpu_weight", "concurrency", "memory_quota"].map(|name| (name, Type::Int8));
+    let [weight, concurrency, memory] = ["cpu_weight", "concurrency", "memory_quota"].map(|name| (name, Type::BigInt));
     table([("name", Type::Text), weight, concurrency, memory, ("roles", Type::Text)], rows)
 }
