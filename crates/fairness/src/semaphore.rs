@@ -51,6 +51,8 @@ pub struct Claim<K, T> {
 #[derive(Default)]
 struct OfKey {
     held: Held,
+    /// When it was last served. Among equals its claims count as no older than this, so that keys take turns.
+    served_at: ClaimId,
     /// By `Standing`.
     claims: [BTreeSet<ClaimId>; 2],
 }
@@ -123,7 +125,7 @@ impl<K: Ord + Clone, T> FairSemaphore<K, T> {
         let keys = self.keys.values().take_while(|_| self.waiting > 0);
         let mut firsts =
             Vec::from_iter(keys.filter_map(|own| own.ids(Standing::Waiting).find(|&id| is_ready(&self[id]))));
-        firsts.sort_by_cached_key(|&id| (self.rank(id), id));
+        firsts.sort_by_cached_key(|&id| (self.rank(id), id.max(self.keys[&self[id].key].served_at)));
         firsts
     }
 
@@ -192,6 +194,8 @@ impl<K: Ord + Clone, T> FairSemaphore<K, T> {
         if own.claims[Standing::Waiting as usize].remove(&id) {
             own.claims[Standing::Holding as usize].insert(id);
             self.waiting -= 1;
+            self.last.0 += 1;
+            own.served_at = self.last;
         }
         (claim.standing, claim.permits, claim.spare) = (Standing::Holding, new.total(), new.spare);
     }
@@ -257,6 +261,18 @@ mod tests {
         enqueue(&mut semaphore, &"a".repeat(100), 1);
         enqueue(&mut semaphore, &"b".repeat(10), 3);
         assert_eq!(granted(&mut semaphore), "abbbabbb");
+    }
+
+    #[test]
+    fn keys_take_turns_at_a_single_permit() {
+        let mut semaphore = Semaphore::new(Limits { common: 1, ..Limits::default() });
+        enqueue(&mut semaphore, "aaaabbc", 1);
+        let serve = || {
+            let id = semaphore.grant_next()?;
+            let key = semaphore[id].key;
+            semaphore.remove(id).map(|()| key)
+        };
+        assert_eq!(String::from_iter(std::iter::from_fn(serve)), "abcabaa");
     }
 
     #[test]
