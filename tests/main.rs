@@ -22,6 +22,7 @@ mod crowds;
 mod damage;
 mod deadlocks;
 mod definitions;
+mod derived;
 mod durability;
 mod faults;
 mod files;
@@ -63,6 +64,7 @@ mod stopping;
 mod temporary;
 mod transactions;
 mod types;
+mod unique_keys;
 mod unwell;
 #[cfg(target_os = "linux")]
 mod upgrades;

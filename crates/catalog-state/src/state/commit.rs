@@ -9,7 +9,7 @@ use model::{
 };
 
 use super::{
-    Changes, Fault, counters, definitions,
+    Changes, Fault, counters, definitions, derived,
     draft::Draft,
     feed::too_old,
     inlined,
@@ -21,7 +21,7 @@ use super::{
     stages,
 };
 use crate::{
-    Change, Inlined, IntentId, Limits, Overlaps, Segment, SegmentId, TextDigest,
+    Change, Churn, Inlined, IntentId, KeyClaim, Limits, Overlaps, Segment, SegmentId, TextDigest,
     change::{concurrent_update, conflict, dropped_meanwhile, table_dropped},
     quorum,
     records::{Records, Size},
@@ -38,6 +38,7 @@ pub(super) struct Commit<'a> {
     /// The one whose temporary schema it creates.
     pub owner: Option<IntentId>,
     pub draft: Draft,
+    pub claims: Vec<KeyClaim>,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
@@ -74,6 +75,7 @@ impl<'base> Commit<'base> {
             stage: None,
             owner: None,
             draft,
+            claims: Vec::new(),
             named,
             cleared,
             dropped_views,
@@ -199,11 +201,17 @@ impl<'base> Commit<'base> {
                 self.has_removed = true;
                 ids.into_iter().try_for_each(|id| self.remove_segment(rows, table, shard, id))?
             }
+            Change::ClaimKeys(claim) => {
+                self.log(claim.table, |logged| logged.keys = claim.keys.clone());
+                self.claims.push(claim);
+            }
             Change::Inline { inlined, checked } => self.inline(rows, inlined, checked)?,
             Change::Flush { table, after, through, tally } => {
-                inlined::flush(rows, &mut self.draft, table, (after, through), tally)?
+                inlined::flush(rows, &mut self.draft, table, (after, through), tally)?;
+                derived::count(rows, &mut self.draft.objects, table, tally.into())?
             }
             Change::Bookmark { name, old, new } => log::set_bookmark(rows, &mut self.draft.objects, name, old, new)?,
+            Change::Derived(change) => derived::apply(rows, &mut self.draft.objects, *change)?,
             Change::SetStatistics { table, statistics } => {
                 if self.objects(rows).table(table)?.is_some() {
                     self.draft.objects.put(ObjectKey::Statistics(table), Object::Statistics(statistics));
@@ -226,6 +234,7 @@ impl<'base> Commit<'base> {
         let table = self.table(rows, id)?;
         self.clear(rows, &table)?;
         self.draft.objects.drop_table(&table);
+        derived::forget(rows, &mut self.draft.objects, &table)?;
         Ok(())
     }
 
@@ -284,8 +293,12 @@ impl<'base> Commit<'base> {
         !self.has_passed && !self.is_upkeep && !self.cleared.contains(&table)
     }
 
+    fn is_logged(&self) -> bool {
+        !self.is_upkeep && self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V3)
+    }
+
     fn log(&mut self, table: TableId, note: impl FnOnce(&mut Logged)) {
-        if !self.is_upkeep && self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V3) {
+        if self.is_logged() {
             note(self.draft.logged.entry(table).or_default());
         }
     }
@@ -297,6 +310,11 @@ impl<'base> Commit<'base> {
         self.count(rows, &segment, 1)?;
         if segment.kind != SegmentKind::Deletions {
             self.log(segment.table, |logged| logged.write = Some(segment.id.intent.0));
+        }
+        if self.is_logged() {
+            let (added, deleted) =
+                if segment.kind == SegmentKind::Deletions { (0, segment.rows) } else { (segment.rows, 0) };
+            derived::count(rows, &mut self.draft.objects, segment.table, Churn { added, deleted })?;
         }
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())

@@ -35,6 +35,8 @@ pub struct Logged {
     pub deleted: Vec<Deleted>,
     /// Whether it deleted rows by vectors too. Those are among the `removals`.
     pub has_vectors: bool,
+    /// As its `KeyClaim` said.
+    pub keys: crate::NewKeys,
 }
 
 /// An entry, with its deletion vectors.
@@ -105,7 +107,7 @@ fn compare(
     check: impl Fn(Version, &Logged) -> Result<usize, Fault>,
 ) -> Result<(), Fault> {
     let mut compared = 0;
-    for entry in between(rows, table, checked, Version(u64::MAX - 1))? {
+    for entry in since(rows, table, checked)? {
         let (version, theirs) = entry?;
         compared += 1 + theirs.deleted.len() + check(version, &theirs)?;
         if compared > MOST_COMPARED {
@@ -125,6 +127,14 @@ fn vectors(rows: &impl ReadRows, table: TableId, version: Version, logged: &Logg
     Ok(vectors)
 }
 
+pub(super) fn since(
+    rows: &impl ReadRows,
+    table: TableId,
+    after: Version,
+) -> io::Result<impl Iterator<Item = io::Result<(Version, Logged)>>> {
+    between(rows, table, after, Version(u64::MAX - 1))
+}
+
 fn between(
     rows: &impl ReadRows,
     table: TableId,
@@ -141,10 +151,13 @@ fn key(table: TableId, version: Version) -> Vec<u8> {
 }
 
 impl State {
-    /// The versions that bookmarks name.
+    /// The versions that bookmarks name, and those through which derived tables are complete.
     pub fn bookmarks(&self, rows: &impl ReadRows) -> io::Result<Vec<Version>> {
         let version = |(_, object)| if let Object::Version(version) = object { Some(version) } else { None };
-        Overlay::default().over(rows, NEWEST).all(Kind::Bookmark).filter_map_ok(version).collect()
+        let unchanged = Overlay::default();
+        let objects = unchanged.over(rows, NEWEST);
+        let derived = objects.derived_tables()?.into_iter().map(|(_, freshness)| Ok(freshness.through));
+        objects.all(Kind::Bookmark).filter_map_ok(version).chain(derived).collect()
     }
 
     /// A page of the table's commits after one version, through another that the state must have reached.
