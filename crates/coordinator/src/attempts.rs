@@ -98,10 +98,10 @@ impl Run {
                         && self.ticket.ask_to_run_alone() =>
                 {
                     tracing::warn!(query = %self.id, %error, "a statement waits for more room, and starts again");
+                    // Before the next plan is made, since planning may be what lacked the memory.
+                    Box::pin(self.wait_for_ticket(f64::INFINITY, false)).await?;
                     clocks.attempt.restart();
                 }
-clocks.attempt.restart();
-}
                 Err(Setback::Failed(error)) if self.gives_up_derived(&error) => {}
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;

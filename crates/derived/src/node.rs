@@ -20,9 +20,6 @@ use crate::{
     keeper,
 };
 
-/// Jobs queue for admission as this user's statements, so together they get no more turns than one user.
-const USER: &str = "(upkeep)";
-
 /// A node sends the leader at most one message in this time.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
@@ -85,12 +82,12 @@ impl Node {
     }
 
     async fn run(self: Arc<Self>, job: Job) -> Result<Done> {
-        let scope = Scope::of_upkeep(self.coordinator.clone(), USER, Instant::now() + LONGEST_JOB);
+        let scope = Scope::of_upkeep(self.coordinator.clone(), model::UPKEEP_USER, Instant::now() + LONGEST_JOB);
         let caller = Caller::of_upkeep(scope, matches!(job, Job::Advance(_)));
         let (scope, mut transaction) = (&caller.scope, Transaction::default());
         let mut record = self.history.begin(&caller, &job.text(&scope.node.catalog.latest()));
         let work = async {
-            let (view, ticket) = transaction.view(&scope.node, USER, true).await?;
+            let (view, ticket) = transaction.view(&scope.node, model::UPKEEP_USER, true).await?;
             job.run(&mut Run::new(scope.clone(), view, ticket, record.id()), &mut transaction).await
         };
         let done = match scope.guard(Box::pin(work)).await {
