@@ -93,9 +93,8 @@ impl Run {
                 }
                 Err(Setback::Failed(error))
                     if matches!(work, Work::Query(..))
-                        && memory::is_from_crowding(&error)
                         && memory::check().is_ok()
-                        && self.ticket.ask_to_run_alone() =>
+                        && self.ticket.ask_to_run_alone(&error) =>
                 {
                     tracing::warn!(query = %self.id, %error, "a statement waits for more room, and starts again");
                     // Before the next plan is made, since planning may be what lacked the memory.

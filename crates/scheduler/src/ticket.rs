@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use catalog::{Catalog, Claim, Class, Room, Snapshot, Ticket};
 use memory::Governor;
-use model::{Assignment, Error, Result, Tenant};
+use model::{Assignment, Error, Result, SqlState, Tenant};
 use timeouts::{Deadline, QUEUE_CHECK_EVERY, RETRY_PAUSE, WAIT_TO_RUN_ALONE};
 use tokio::time::Instant;
 
@@ -65,10 +65,11 @@ impl AdmissionTicket {
         }
     }
 
-    /// For a statement that has run out of room beside others. It gives its ticket back, and the next is one to run alone,
-    /// unless that has not helped.
-    pub fn ask_to_run_alone(&mut self) -> bool {
-        let may_help = self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY;
+    /// If the statement has failed only for want of room beside others, it gives its ticket back, and the next is one to run alone.
+    pub fn ask_to_run_alone(&mut self, error: &Error) -> bool {
+        // Short statements that a node has no memory for would keep their syntax trees there, in a line that moves one at a time.
+        let may_wait = error.state == SqlState::DISK_FULL || self.holds(Class::Heavy);
+        let may_help = may_wait && memory::is_from_crowding(error) && self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY;
         if may_help {
             self.room = Room::Alone;
             self.give_way();
