@@ -69,7 +69,8 @@ impl AdmissionTicket {
     pub fn ask_to_run_alone(&mut self, error: &Error) -> bool {
         // Short statements that a node has no memory for would keep their syntax trees there, in a line that moves one at a time.
         let may_wait = error.state == SqlState::DISK_FULL || self.holds(Class::Heavy);
-        let may_help = may_wait && memory::is_from_crowding(error) && self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY;
+        let may_help =
+            may_wait && memory::is_from_crowding(error) && self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY;
         if may_help {
             self.room = Room::Alone;
             self.give_way();
