@@ -22,7 +22,7 @@ def test_a_project_is_built_twice_and_then_from_scratch(cluster, tmp_path):
         def build(*options):
             subprocess.run([DBT, "build", *options], cwd=project, env=environment, check=True)
             results = json.loads((project / "target/run_results.json").read_text())["results"]
-            assert sorted(result["status"] for result in results) == ["pass"] * 5 + ["success"] * 10
+            assert sorted(result["status"] for result in results) == ["pass"] * 5 + ["success"] * 11
 
         def rows(query):
             return sorted(connection.execute(query).fetchall())
@@ -37,6 +37,7 @@ def test_a_project_is_built_twice_and_then_from_scratch(cluster, tmp_path):
         build()
         assert rows("TABLE marts.best_customer") == [("south",)]
         assert rows("SELECT id, total FROM marts.latest_orders") == [(1, 30), (2, 25), (3, 5)]
+        assert rows("SELECT id, total FROM marts.merged_orders") == [(1, 30), (2, 25), (3, 5)]
         assert rows("TABLE marts.order_log") == [(1,), (2,), (2,), (3,)]
 
         build("--full-refresh")

@@ -18,6 +18,7 @@ mod modify;
 mod names;
 mod offsets;
 mod reader;
+mod resource_groups;
 mod sequences;
 mod session;
 mod split;
@@ -44,6 +45,7 @@ pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
+pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
@@ -209,6 +211,7 @@ impl Parsed {
         match self.syntax() {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
+            Syntax::ResourceGroup(_) => Right::Admin,
             Syntax::Bookmark { .. } => Right::Write,
             _ => Right::None,
         }
@@ -254,6 +257,7 @@ pub enum Syntax {
     User(UserCommand),
     Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
+    ResourceGroup(GroupCommand),
 }
 
 #[derive(Debug)]

@@ -6,6 +6,7 @@ mod definitions;
 mod derived;
 mod facts;
 mod locations;
+mod resource_groups;
 mod roles;
 
 pub use activity::Reads;
@@ -13,6 +14,7 @@ pub use definitions::objects;
 pub use derived::Savings;
 pub use facts::{Facts, Heard};
 pub use locations::locations;
+pub use resource_groups::resource_groups;
 use sql::SystemTable;
 
 impl Facts<'_> {
