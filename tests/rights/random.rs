@@ -25,7 +25,7 @@ const CHOICES: &[(&str, &[&str])] = &[
         &[
             "GRANT $PRIVILEGE ON $RELATION TO $GRANTEE $OPTION",
             "GRANT $PRIVILEGE ON $RELATION TO $ROLE WITH GRANT OPTION",
-            "REVOKE $ONLY $PRIVILEGE ON $RELATION FROM $GRANTEE $CASCADE",
+            "REVOKE $ONLY $SINGLE ON $RELATION FROM $GRANTEE $CASCADE",
             "GRANT $USAGE ON SCHEMA $SCHEMA TO $GRANTEE $OPTION",
             "REVOKE $ONLY $USAGE ON SCHEMA $SCHEMA FROM $ROLE $CASCADE",
         ],
@@ -90,6 +90,8 @@ const CHOICES: &[(&str, &[&str])] = &[
             "ALTER DEFAULT PRIVILEGES FOR ROLE $ROLE $WITHIN REVOKE SELECT ON TABLES FROM $GRANTEE",
             "ALTER DEFAULT PRIVILEGES FOR ROLE $ROLE GRANT USAGE ON SCHEMAS TO $GRANTEE",
             "REASSIGN OWNED BY $ROLE TO $ROLE",
+            // PostgreSQL also revokes this on each column, and so refuses it to one who may grant only DELETE.
+            "RESET ROLE; REVOKE $ONLY ALL ON $RELATION FROM $GRANTEE $CASCADE",
             "RESET ROLE; DROP OWNED BY d# $CASCADE",
             "DROP ROLE d#; CREATE ROLE d#",
         ],
@@ -100,7 +102,8 @@ const CHOICES: &[(&str, &[&str])] = &[
     ("$SCHEMA", &["s#", "z#"]),
     ("$GRANTEE", &["$ROLE", "$ROLE", "$ROLE", "PUBLIC"]),
     ("$ROLE", &["a#", "b#", "c#", "d#"]),
-    ("$PRIVILEGE", &["SELECT", "SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "ALL"]),
+    ("$PRIVILEGE", &["$SINGLE", "$SINGLE", "$SINGLE", "ALL"]),
+    ("$SINGLE", &["SELECT", "SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE"]),
     ("$USAGE", &["USAGE", "CREATE", "ALL"]),
     ("$OPTION", &["", "WITH GRANT OPTION"]),
     ("$ONLY", &["", "", "GRANT OPTION FOR"]),
