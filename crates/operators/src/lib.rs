@@ -103,7 +103,7 @@ fn run_within(
         (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, as_is(input), limits),
         (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, as_is(input), limits)?]),
         (Operator::TopOfEach(top), [input]) => sort::firsts::run(plan, top, take(input), limits),
-        (Operator::Window(window), [input]) => Ok(vec![window::run(plan, window, take(input), limits)?]),
+        (Operator::Window(window), [input]) => window::run(plan, window, take(input), limits),
         (other, inputs) => Err(Error::internal(format!("cannot run {other:?} on {} inputs", inputs.len()))),
     }
 }

@@ -1,6 +1,6 @@
 //! Rows set aside by the hash of their key, to be dealt with one partition at a time.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use async_stream::try_stream;
@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     batch::{even_out, take_rows},
-    limits::{Budget, Limits},
+    limits::{Budget, Limits, is_ample},
 };
 
 /// More partitions would cut a batch into records too small to be worth a read each.
@@ -85,7 +85,7 @@ struct Content {
     rows: usize,
     bytes: usize,
     last_record: Extent,
-    kept: Vec<(RecordBatch, Arc<Budget>)>,
+    kept: Vec<(Arc<(RecordBatch, Budget)>, Range<usize>)>,
 }
 
 /// One finished partition. Its rows come in the same batches and order every time that it is read.
@@ -150,14 +150,22 @@ impl Partitions {
         if self.limits.account.spare_bytes() < self.kept_bytes() / 2 + 2 * memory::batch_bytes(batch) {
             return Ok(false);
         }
-        for (partition, rows) in rows_of_partitions(assigned, MOST_PARTITIONS).into_iter().enumerate() {
-            if !rows.is_empty() {
-                let (part, mut budget) = (take_rows(batch, rows)?, self.limits.budget(1));
-                budget.resize(memory::held_bytes(&part));
-                let content = &mut self.state.lock().contents[partition];
-                content.rows += part.num_rows();
-                content.bytes += budget.bytes();
-                content.kept.push((part, Arc::new(budget)));
+        let rows = rows_of_partitions(assigned, MOST_PARTITIONS);
+        // One copy for all partitions is cheaper than one for each, but is freed only when the last has been read.
+        let together = if is_ample(&self.limits.account) { rows.len() } else { 1 };
+        for (first, rows) in (0..).step_by(together).zip(rows.chunks(together)) {
+            if rows.iter().all(Vec::is_empty) {
+                continue;
+            }
+            let (copy, mut budget) = (take_rows(batch, rows.concat())?, self.limits.budget(1));
+            budget.resize(memory::held_bytes(&copy));
+            let row_bytes = budget.bytes().div_ceil(copy.num_rows());
+            let (copy, mut start, mut state) = (Arc::new((copy, budget)), 0, self.state.lock());
+            for (content, rows) in state.contents[first..].iter_mut().zip(rows).filter(|(_, rows)| !rows.is_empty()) {
+                content.rows += rows.len();
+                content.bytes += rows.len() * row_bytes;
+                content.kept.push((copy.clone(), start..start + rows.len()));
+                start += rows.len();
             }
         }
         Ok(true)
@@ -202,8 +210,8 @@ impl Partition {
     pub fn read(self) -> Batches {
         let Self { content: Content { mut last_record, kept, .. }, file, schema, limits } = self;
         let records = try_stream! {
-            for (batch, _budget) in kept {
-                yield batch;
+            for (copy, rows) in kept {
+                yield copy.0.slice(rows.start, rows.len());
             }
             while last_record.bytes > 0 {
                 let bytes = file.read().as_ref().expect("records are in the file").read(last_record);

@@ -108,6 +108,15 @@ pub async fn side_by_side<I: Send + 'static, T: Send + 'static>(
     Ok(results.into_iter().map(|(_, result)| result).collect())
 }
 
+/// Starts `work` now, in a task that dies with the future.
+pub fn in_task<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> impl Future<Output = Result<T, Error>> {
+    let mut task = Tasks::default();
+    task.spawn(Caller, async move { work() });
+    async move { task.join_next().await.expect("it has one task").map_err(Error::internal)? }
+}
+
 /// One worker's place at a barrier. Dropping it unused breaks the barrier.
 pub struct Ticket {
     barrier: watch::Sender<Barrier>,

@@ -6,7 +6,10 @@ use arrow::{array::RecordBatch, compute::interleave, row::Rows};
 use futures::{StreamExt, stream};
 use model::{Batches, Result};
 
-use super::order::{Order, Threshold, prefix};
+use super::{
+    order::{Order, Threshold},
+    packed::{Place, sorted_places},
+};
 use crate::{
     batch::{Widths, compact, fitting_rows, new_batch},
     limits::{Budget, Limits},
@@ -20,13 +23,6 @@ pub struct Buffer {
     held_bytes: usize,
     key_bytes: usize,
     budget: Budget,
-}
-
-/// What is moved about while sorting.
-struct Entry {
-    prefix: [u64; 3],
-    batch: u32,
-    row: u32,
 }
 
 impl Buffer {
@@ -50,11 +46,16 @@ impl Buffer {
         let batch = compact(batch)?;
         let keys = self.order.keys(&batch)?;
         self.rows += batch.num_rows();
-        self.held_bytes += memory::held_bytes(&batch) + keys.size() + batch.num_rows() * size_of::<Entry>();
+        self.held_bytes += memory::held_bytes(&batch) + keys.size() + batch.num_rows() * size_of::<Place>();
         self.key_bytes += keys.size();
         self.batches.push(batch);
         self.keys.push(keys);
         Ok(self.fits())
+    }
+
+    /// Whether so many workers could each copy such rows, once their keys are freed.
+    pub fn has_room_for_copy(&self, sharers: usize) -> bool {
+        self.held_bytes.saturating_sub(2 * self.key_bytes) <= self.budget.account().spare_bytes() / sharers
     }
 
     pub fn fits(&mut self) -> bool {
@@ -70,8 +71,8 @@ impl Buffer {
         if copy_bytes > limits.floor_bytes && !self.budget.try_resize(self.held_bytes + copy_bytes) {
             return Ok(None);
         }
-        let mut entries = self.entries();
-        let (_, last, _) = entries.select_nth_unstable_by(count - 1, |a, b| self.compare(a, b));
+        let mut entries = sorted_places(&self.keys)?;
+        let last = entries[count - 1];
         let threshold = Threshold::new(&self.order, &self.batches[last.batch as usize], last.row as usize)?;
         entries.truncate(count);
         self.keys.clear();
@@ -82,32 +83,20 @@ impl Buffer {
     }
 
     /// Sorts now, and copies rows as they are read.
-    pub fn into_sorted(self, limits: &Limits) -> Batches {
-        let mut entries = self.entries();
-        entries.sort_unstable_by(|a, b| self.compare(a, b));
+    pub fn into_sorted(self, limits: &Limits) -> Result<Batches> {
+        let entries = sorted_places(&self.keys)?;
         let Self { batches, mut budget, held_bytes, key_bytes, .. } = self;
         budget.resize(held_bytes - key_bytes);
         let held_until_dropped = move |_: &_| _ = &budget;
-        stream::iter(gather(batches, entries, limits.clone()).inspect(held_until_dropped)).boxed()
-    }
-
-    fn entries(&self) -> Vec<Entry> {
-        let mut entries = Vec::with_capacity(self.rows);
-        for (batch, keys) in (0..).zip(&self.keys) {
-            entries.extend((0..).zip(keys).map(|(row, key)| Entry { prefix: prefix(key.data()), batch, row }));
-        }
-        entries
-    }
-
-    #[inline(always)]
-    fn compare(&self, a: &Entry, b: &Entry) -> std::cmp::Ordering {
-        let key = |entry: &Entry| self.keys[entry.batch as usize].row(entry.row as usize);
-        let words = |entry: &Entry| (u128::from(entry.prefix[0]) << 64 | u128::from(entry.prefix[1]), entry.prefix[2]);
-        words(a).cmp(&words(b)).then_with(|| key(a).cmp(&key(b)))
+        Ok(stream::iter(gather(batches, entries, limits.clone()).inspect(held_until_dropped)).boxed())
     }
 }
 
-fn gather(batches: Vec<RecordBatch>, entries: Vec<Entry>, limits: Limits) -> impl Iterator<Item = Result<RecordBatch>> {
+pub fn gather(
+    batches: Vec<RecordBatch>,
+    entries: Vec<Place>,
+    limits: Limits,
+) -> impl Iterator<Item = Result<RecordBatch>> {
     let widths: Vec<_> = batches.iter().map(|batch| Widths::new(batch.columns())).collect();
     let (most_bytes, mut start) = (widths.iter().map(|widths| widths.most_bytes).max().unwrap_or(0), 0);
     std::iter::from_fn(move || {

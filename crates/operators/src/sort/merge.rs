@@ -1,118 +1,163 @@
 //! Several sorted runs as one.
+//!
+//! The runs are cut into *slabs*: pieces of all of them, whose rows come before those of the next slab. Cutting looks at
+//! only a few keys of each batch. The slabs are then sorted side by side, and delivered in their order.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
-use arrow::{array::RecordBatch, row::Rows};
+use arrow::{array::RecordBatch, row::OwnedRow};
 use async_stream::try_stream;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use model::{Batches, Result};
 
-use super::{buffer::interleave_rows, order::Order};
-use crate::{batch::Widths, limits::Limits};
+use super::{
+    buffer::{gather, interleave_rows},
+    order::Order,
+    packed::{Place, sorted_places},
+};
+use crate::{
+    limits::{Budget, Limits},
+    workers::{in_task, yield_if_due},
+};
 
-pub fn merge(mut runs: Vec<Batches>, order: Arc<Order>, limits: Limits) -> Batches {
+/// At least the first `count` rows. `run_limits` are those by which the runs' batches were made.
+pub fn merge(
+    mut runs: Vec<Batches>,
+    order: Arc<Order>,
+    count: Option<u64>,
+    run_limits: &Limits,
+    limits: Limits,
+) -> Batches {
     if runs.len() == 1 {
         return runs.remove(0);
     }
+    let slab_bytes = runs.len() * run_limits.batch_bytes;
     Box::pin(try_stream! {
-        // The batches that the next output reads: each cursor's, and those that were finished since the last output.
-        let mut batches = Vec::new();
-        let mut cursors = Vec::new();
-        for run in runs {
-            cursors.extend(Cursor::next_batch(run, &order, &mut batches).await?);
-        }
-        let (mut tournament, mut reservation) = (Tournament::new(&cursors), limits.account.reservation());
-        let (mut places, mut bytes) = (Vec::new(), 0);
-        while !cursors.is_empty() {
-            let winner = tournament.winner();
-            let cursor = &mut cursors[winner];
-            places.push((cursor.batch, cursor.row));
-            bytes += cursor.widths.of(cursor.row);
-            cursor.row += 1;
-            if cursor.row < cursor.keys.num_rows() {
-                tournament.replay(&cursors);
-            } else {
-                let run = std::mem::replace(&mut cursor.run, crate::workers::empty());
-                if let Some(next) = Cursor::next_batch(run, &order, &mut batches).await? {
-                    cursors[winner] = next;
-                    tournament.replay(&cursors);
-                } else {
-                    cursors.swap_remove(winner);
-                    tournament = Tournament::new(&cursors);
+        let mut cutter = Cutter::new(runs, order.clone(), slab_bytes, limits.budget(1)).await?;
+        let mut sorting = FuturesOrdered::<BoxFuture<Result<(Vec<RecordBatch>, Budget)>>>::new();
+        let mut wanted_rows = count.unwrap_or(u64::MAX);
+        loop {
+            let pieces = if wanted_rows > 0 { cutter.next_slab().await? } else { Vec::new() };
+            let (rows, mut budget): (usize, _) = (pieces.iter().map(RecordBatch::num_rows).sum(), limits.budget(2));
+            wanted_rows = wanted_rows.saturating_sub(rows as u64);
+            let bytes = 2 * pieces.iter().map(memory::batch_bytes).sum::<usize>() + rows * size_of::<Place>();
+            // Slabs of very long rows are left to this task, so that few such rows are in memory at once.
+            let is_shared = limits.workers > 1 && rows >= limits.batch_rows / 2 && bytes <= 8 * slab_bytes;
+            let mut may_start = |started| {
+                is_shared && started < limits.workers && bytes <= budget.most_bytes() && budget.try_resize(bytes)
+            };
+            let mut starts = may_start(sorting.len());
+            while !starts && let Some(sorted) = sorting.next().await {
+                let (batches, _budget) = sorted?;
+                for batch in batches {
+                    yield batch;
                 }
+                starts = may_start(sorting.len());
             }
-
-            if places.len() >= limits.batch_rows || bytes >= limits.batch_bytes || cursors.is_empty() {
-                let output = interleave_rows(&batches, &places)?;
-                reservation.resize(2 * bytes + cursors.iter().map(|cursor| cursor.held_bytes).sum::<usize>());
-                batches = cursors.iter().map(|cursor| batches[cursor.batch].clone()).collect();
-                cursors.iter_mut().enumerate().for_each(|(at, cursor)| cursor.batch = at);
-                places.clear();
-                bytes = 0;
-                yield output;
+            if pieces.is_empty() {
+                break;
+            }
+            if starts {
+                let (order, limits) = (order.clone(), limits.clone());
+                let work = move || Ok((sort(pieces, &order, &limits)?.collect::<Result<_>>()?, budget));
+                sorting.push_back(in_task(work).boxed());
+                continue;
+            }
+            budget.resize(bytes);
+            for batch in sort(pieces, &order, &limits)? {
+                yield batch?;
+                yield_if_due().await;
             }
         }
     })
 }
 
-/// A run's next row.
-struct Cursor {
-    run: Batches,
-    /// Its place among the merge's batches.
-    batch: usize,
-    row: usize,
-    keys: Rows,
-    widths: Widths,
-    held_bytes: usize,
+fn sort(
+    pieces: Vec<RecordBatch>,
+    order: &Order,
+    limits: &Limits,
+) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+    let places = match &pieces[..] {
+        [sorted] => (0..sorted.num_rows() as u32).map(|row| Place { batch: 0, row }).collect(),
+        _ => sorted_places(&pieces.iter().map(|piece| order.keys(piece)).collect::<Result<Vec<_>>>()?)?,
+    };
+    Ok(gather(pieces, places, limits.clone()))
 }
 
-impl Cursor {
-    async fn next_batch(mut run: Batches, order: &Order, batches: &mut Vec<RecordBatch>) -> Result<Option<Self>> {
-        let Some(batch) = run.next().await.transpose()? else { return Ok(None) };
-        let (keys, widths) = (order.keys(&batch)?, Widths::new(batch.columns()));
-        let held_bytes = memory::batch_bytes(&batch) + keys.size();
-        batches.push(batch);
-        Ok(Some(Self { run, batch: batches.len() - 1, row: 0, keys, widths, held_bytes }))
-    }
-
-    #[inline]
-    fn is_before(&self, other: &Self) -> bool {
-        self.keys.row(self.row) < other.keys.row(other.row)
-    }
+struct Cutter {
+    order: Arc<Order>,
+    /// Each with what is left of its latest batch, which is at least a row, until the run has ended.
+    runs: Vec<(Batches, Option<RecordBatch>)>,
+    /// The last key of each such batch, with its run.
+    last_keys: BinaryHeap<Reverse<(OwnedRow, usize)>>,
+    slab_bytes: usize,
+    budget: Budget,
 }
 
-/// A tree of matches between cursors. Match `n` is between the winners of `2n` and `2n + 1`, and remembers its loser, so
-/// replacing the overall winner takes one comparison on each level. That winner is kept at 0.
-struct Tournament(Vec<usize>);
-
-impl Tournament {
-    fn new(cursors: &[Cursor]) -> Self {
-        let count = cursors.len();
-        let (mut winners, mut losers): (Vec<_>, _) = ((0..count).chain(0..count).collect(), vec![0; count]);
-        for at in (1..count).rev() {
-            let (a, b) = (winners[2 * at], winners[2 * at + 1]);
-            (winners[at], losers[at]) = if cursors[b].is_before(&cursors[a]) { (b, a) } else { (a, b) };
+impl Cutter {
+    async fn new(runs: Vec<Batches>, order: Arc<Order>, slab_bytes: usize, budget: Budget) -> Result<Self> {
+        let runs = runs.into_iter().map(|run| (run, None)).collect();
+        let mut cutter = Self { order, runs, last_keys: BinaryHeap::new(), slab_bytes, budget };
+        for run in 0..cutter.runs.len() {
+            cutter.read(run).await?;
         }
-        if count > 0 {
-            losers[0] = winners[1];
-        }
-        Self(losers)
+        Ok(cutter)
     }
 
-    fn winner(&self) -> usize {
-        self.0[0]
-    }
-
-    /// To be called when the winner has moved on.
-    fn replay(&mut self, cursors: &[Cursor]) {
-        let mut winner = self.winner();
-        let mut at = (winner + cursors.len()) / 2;
-        while at > 0 {
-            if cursors[self.0[at]].is_before(&cursors[winner]) {
-                std::mem::swap(&mut self.0[at], &mut winner);
+    async fn read(&mut self, run: usize) -> Result<()> {
+        let (batches, latest) = &mut self.runs[run];
+        *latest = batches.next().await.transpose()?;
+        match latest {
+            Some(batch) => {
+                let last = self.order.keys(&batch.slice(batch.num_rows() - 1, 1))?;
+                self.last_keys.push(Reverse((last.row(0).owned(), run)));
             }
-            at /= 2;
+            None => *batches = crate::workers::empty(),
         }
-        self.0[0] = winner;
+        Ok(())
+    }
+
+    /// Takes the batches that end first, and of the others all rows before the last of those ends. No unread row can
+    /// come before that. The slab is empty only when all runs have ended.
+    async fn next_slab(&mut self) -> Result<Vec<RecordBatch>> {
+        let (mut pieces, mut bytes, mut bound) = (Vec::new(), 0, None);
+        while pieces.len() < self.runs.len()
+            && bytes <= self.slab_bytes / 2
+            && let Some(Reverse((key, run))) = self.last_keys.pop()
+        {
+            let piece = self.runs[run].1.take().expect("a run has a last key only while it has a batch");
+            bytes += memory::batch_bytes(&piece);
+            pieces.push(piece);
+            bound = Some(key);
+            self.read(run).await?;
+        }
+        if let Some(bound) = bound {
+            pieces.extend(self.cut_before(&bound)?);
+        }
+        let batches_bytes = self.runs.iter().filter_map(|(_, latest)| latest.as_ref()).map(memory::batch_bytes);
+        let keys_bytes = self.last_keys.iter().map(|Reverse((key, _))| key.as_ref().len());
+        self.budget.resize(batches_bytes.chain(keys_bytes).sum());
+        Ok(pieces)
+    }
+
+    /// One binary search in each batch. They go in step, since making keys costs more for the call than for the row.
+    fn cut_before(&mut self, bound: &OwnedRow) -> Result<Vec<RecordBatch>> {
+        let batches: Vec<_> = self.runs.iter().filter_map(|(_, latest)| latest.clone()).collect();
+        let mut cuts: Vec<_> = batches.iter().map(|batch| 0..batch.num_rows() - 1).collect();
+        loop {
+            let open = cuts.iter().enumerate().filter(|(_, cut)| !cut.is_empty());
+            let middles: Vec<_> = open.map(|(batch, cut)| (batch, cut.start.midpoint(cut.end))).collect();
+            if middles.is_empty() {
+                break;
+            }
+            for (&(batch, row), key) in middles.iter().zip(&self.order.keys(&interleave_rows(&batches, &middles)?)?) {
+                cuts[batch] = if key < bound.row() { row + 1..cuts[batch].end } else { cuts[batch].start..row };
+            }
+        }
+        let latest = self.runs.iter_mut().filter_map(|(_, latest)| latest.as_mut());
+        let split = |(batch, rows): (&mut RecordBatch, usize)| {
+            std::mem::replace(batch, batch.slice(rows, batch.num_rows() - rows)).slice(0, rows)
+        };
+        Ok(latest.zip(cuts.iter().map(|cut| cut.start)).filter(|&(_, rows)| rows > 0).map(split).collect())
     }
 }

@@ -7,6 +7,7 @@ mod buffer;
 pub mod firsts;
 mod merge;
 mod order;
+mod packed;
 
 use std::sync::{
     Arc,
@@ -31,11 +32,16 @@ use crate::{
 /// A merge holds one batch of each of its runs. Runs come in small batches, so that this many are little together.
 const MOST_FAN_IN: usize = 16;
 
+/// Runs that are all in memory need no files, and their batches are held anyway. A slab of this many has no more rows
+/// than a run.
+const MOST_FAN_IN_IN_MEMORY: usize = 128;
+
 /// A batch has at least one row. If rows are long, fewer runs are merged at once, to keep within this part of the pool.
 const MERGE_POOL_DIVISOR: usize = 4;
 
 /// A run's batches are this many times smaller than others.
 const RUN_BATCH_DIVISOR: usize = 8;
+const RUN_BATCH_ROWS_DIVISOR: usize = 4;
 
 /// Sorting a run cannot be interrupted. This many rows take some tens of milliseconds, and so many bytes of keys that
 /// differ only at their ends take some hundreds.
@@ -64,7 +70,11 @@ pub fn sorted(
     if order.is_empty() || count == Some(0) {
         return Ok(cut(workers::merge(input), 0, count));
     }
-    let run_limits = Limits { batch_bytes: limits.batch_bytes / RUN_BATCH_DIVISOR, ..limits.clone() };
+    let run_limits = Limits {
+        batch_rows: limits.batch_rows.div_ceil(RUN_BATCH_ROWS_DIVISOR),
+        batch_bytes: limits.batch_bytes / RUN_BATCH_DIVISOR,
+        ..limits.clone()
+    };
     let order = Arc::new(Order::new(order, columns)?);
     let (workers, widest_bytes) = (input.len(), AtomicUsize::new(0));
     let sorter = Arc::new(Sorter { order, count, workers, limits: limits.clone(), run_limits, widest_bytes });
@@ -125,7 +135,7 @@ impl Sorter {
             if !fits {
                 runs.iter_mut().try_for_each(|(_, run)| run.spill())?;
             }
-            let sorted = std::mem::replace(&mut buffer, new_buffer()).into_sorted(&self.run_limits);
+            let sorted = std::mem::replace(&mut buffer, new_buffer()).into_sorted(&self.run_limits)?;
             runs.push((0, self.store(cut(sorted, 0, self.count), !fits).await?));
             // Runs of one size are merged as soon as there are enough, which bounds the open files.
             let fan_in = self.fan_in(self.workers);
@@ -138,7 +148,11 @@ impl Sorter {
         drop(input);
         let mut runs: Vec<_> = runs.into_iter().rev().map(|(_, run)| run.finish().read()).collect();
         if buffer.rows() > 0 {
-            runs.push(buffer.into_sorted(&self.run_limits));
+            // Rows that are not copied now are copied by the one task that cuts all runs.
+            let is_copied =
+                self.workers > 1 && buffer.rows() > self.limits.batch_rows && buffer.has_room_for_copy(self.workers);
+            let sorted = cut(buffer.into_sorted(&self.run_limits)?, 0, self.count);
+            runs.push(if is_copied { self.store(sorted, false).await?.finish().read() } else { sorted });
         }
         Ok(runs)
     }
@@ -146,11 +160,15 @@ impl Sorter {
     /// For one of `sharers` merges side by side. A merge holds each run's rows and their keys.
     fn fan_in(&self, sharers: usize) -> usize {
         let room_bytes = self.limits.account.governor().pool_bytes() / MERGE_POOL_DIVISOR / sharers.max(1);
-        (room_bytes / (2 * self.widest_bytes.load(Relaxed)).max(1)).clamp(2, MOST_FAN_IN)
+        let most = match self.limits.account.spilled_bytes() > 0 {
+            true => MOST_FAN_IN,
+            false => (room_bytes / self.limits.batch_bytes).clamp(MOST_FAN_IN, MOST_FAN_IN_IN_MEMORY),
+        };
+        (room_bytes / (2 * self.widest_bytes.load(Relaxed)).max(1)).clamp(2, most)
     }
 
     fn merge(&self, runs: Vec<Batches>, limits: &Limits) -> Batches {
-        cut(merge::merge(runs, self.order.clone(), limits.clone()), 0, self.count)
+        cut(merge::merge(runs, self.order.clone(), self.count, &self.run_limits, limits.clone()), 0, self.count)
     }
 
     async fn store(&self, mut sorted: Batches, on_disk: bool) -> Result<Spool> {

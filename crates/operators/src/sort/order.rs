@@ -44,15 +44,6 @@ impl Order {
     }
 }
 
-/// The first bytes of a key, which decide most comparisons without a look at the rest.
-#[inline]
-pub fn prefix(key: &[u8]) -> [u64; 3] {
-    let mut bytes = [0; 24];
-    let length = key.len().min(bytes.len());
-    bytes[..length].copy_from_slice(&key[..length]);
-    std::array::from_fn(|at| u64::from_be_bytes(bytes.as_chunks().0[at]))
-}
-
 /// The last of the best rows so far. Only rows before it can still be among the best.
 pub struct Threshold {
     key: OwnedRow,

@@ -6,11 +6,16 @@
 
 mod call;
 mod frame;
+mod shares;
 mod sliding;
 mod tape;
 
 use async_stream::try_stream;
-use model::{Batches, Column, Result, SortKey, logical::Window, plan::Plan};
+use model::{
+    Aggregate, Batches, Column, Result, SortKey,
+    logical::{Window, WindowFunction},
+    plan::Plan,
+};
 
 use self::{call::Call, frame::Places, tape::Tape};
 use crate::{
@@ -26,18 +31,39 @@ const BATCHES_OF_ALL_CALLS: usize = 8;
 /// Every call also keeps a partial result for each block of its frame, so smaller blocks would save nothing.
 const LEAST_BLOCK_ROWS: usize = 32;
 
-pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -> Result<Batches> {
-    let (columns, window, limits) = (plan.inputs[0].columns.clone(), window.clone(), limits.clone());
+pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
+    let (columns, own_window) = (plan.inputs[0].columns.clone(), window.clone());
+    let made: Vec<Column> = columns.iter().copied().chain(window.calls.iter().map(|call| call.output)).collect();
+    let projection = Projection::new(&made, &plan.columns)?;
+    let compute = move |input, other_rows, limits: &Limits| {
+        on_one_tape(columns.clone(), own_window.clone(), projection.clone(), input, other_rows, limits.clone())
+    };
+    // The text of one frame may need all the memory that there is.
+    let joins_texts = window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg));
+    match limits.workers == 1 || window.partition.is_empty() || joins_texts {
+        true => Ok(vec![compute(input, 0, limits)?]),
+        false => shares::run(&plan.inputs[0].columns, &window.partition, input, limits, compute),
+    }
+}
+
+/// `input` has whole partitions, and the node has `other_rows` beside them.
+fn on_one_tape(
+    columns: Vec<Column>,
+    window: Window,
+    projection: Projection,
+    input: Vec<Batches>,
+    other_rows: usize,
+    limits: Limits,
+) -> Result<Batches> {
     let by_partition = window.partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
     let order: Vec<_> = by_partition.chain(window.order.iter().copied()).collect();
     let sorted = sort::sorted(&columns, &order, None, input, &limits)?;
     let of_peers = &order[..window.partition.len() + window.peer_keys];
     let keys = positions(&columns, &of_peers.iter().map(|key| key.column).collect::<Vec<_>>())?;
-    let made: Vec<Column> = columns.iter().copied().chain(window.calls.iter().map(|call| call.output)).collect();
-    let projection = Projection::new(&made, &plan.columns)?;
 
     Ok(Box::pin(try_stream! {
-        let tape = Tape::record(sorted, &columns, &keys, window.partition.len(), &for_blocks(&window, &limits)).await?;
+        let mut tape = Tape::record(sorted, &columns, &keys, window.partition.len(), &for_blocks(&window, &limits)).await?;
+        tape.other_rows = other_rows as u64;
         let calls = window.calls.iter().map(|call| Call::new(call, &window, &columns, &tape));
         let mut calls = calls.collect::<Result<Vec<_>>>()?;
         let results_bytes = calls.iter().fold(1_usize, |bytes, call| bytes.saturating_add(call.most_result_bytes));

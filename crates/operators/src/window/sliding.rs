@@ -77,7 +77,8 @@ struct FloatSums<'a, A> {
 impl<A: Accumulator> Sliding for FloatSums<'_, A> {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
         let work = async move {
-            let most_rows = MOST_ROWS_IN_ORDER.max(MOST_ADDITIONS / self.in_order.singles.cursor.tape.rows().max(1));
+            let tape = self.in_order.singles.cursor.tape;
+            let most_rows = MOST_ROWS_IN_ORDER.max(MOST_ADDITIONS / (tape.rows() + tape.other_rows).max(1));
             let (mut parts, mut places) = ([Vec::new(), Vec::new()], Vec::with_capacity(frames.len()));
             for frame in frames {
                 let part = usize::from(frame.end - frame.start > most_rows);
