@@ -27,6 +27,9 @@ const ZIPF_RANK: usize = 4;
 /// Nobody asks for the rows without a match in the belief that there are none. So an anti join keeps this share at least.
 const LEAST_UNMATCHED: f64 = 0.05;
 
+/// A join that keeps less than this share of a key's span keeps a stretch of it.
+const STRETCH_SHARE: f64 = 0.1;
+
 #[derive(Clone, Debug)]
 pub struct Estimate {
     pub rows: f64,
@@ -63,6 +66,9 @@ pub struct ColumnEstimate {
     pub span: Span,
     /// That of its domain. It is wider if a filter on another column has kept only a stretch of the values.
     pub domain_span: Span,
+    /// A join has kept only a stretch of another column of its table. So its own values may be a stretch too, of which
+    /// `span` knows nothing.
+    pub may_be_stretch: bool,
     /// Nothing above rests on statistics.
     pub guessed: bool,
 }
@@ -102,6 +108,7 @@ impl ColumnEstimate {
             range_bits,
             span: Span::UNKNOWN,
             domain_span: Span::UNKNOWN,
+            may_be_stretch: false,
             guessed: true,
         }
     }
@@ -249,6 +256,12 @@ impl Matching {
         }
         for key in keys.iter().filter(|key| trims_left && !key.nulls_match) {
             let (a, b) = (left.of(key.left), right.of(key.right));
+            for (own, other) in [(a, b), (b, a)] {
+                if own.span.within(other.domain_span).share_within(other.span) < STRETCH_SHARE {
+                    let beside = columns.iter_mut().filter(|it| it.origin() == own.origin() && it.column != own.column);
+                    beside.for_each(|it| it.may_be_stretch = true);
+                }
+            }
             for it in columns.iter_mut().filter(|it| it.column == key.left || it.column == key.right) {
                 let common = a.distinct * b.distinct * concentration(&a, &b) / a.domain.max(b.domain);
                 it.distinct = common.min(a.distinct).min(b.distinct).max(1.0);
@@ -268,6 +281,8 @@ impl Matching {
 fn concentration(a: &ColumnEstimate, b: &ColumnEstimate) -> f64 {
     let (wide, narrow) = if a.domain >= b.domain { (a, b) } else { (b, a) };
     let (kept, all) = (wide.span.share_within(narrow.span), wide.domain_span.share_within(narrow.span));
+    // Nobody asks for a stretch that has no facts.
+    let kept = if wide.may_be_stretch { 1.0 } else { kept };
     // One stray value stretches a span, so spans never lower an estimate.
     if kept > all && all > 0.0 { (kept / all).min(wide.domain / wide.distinct).max(1.0) } else { 1.0 }
 }
