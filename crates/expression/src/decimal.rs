@@ -3,7 +3,7 @@
 use std::fmt;
 
 use arrow::datatypes::i256;
-use model::{Error, Numeric, SqlState, Type};
+use model::{Error, Numeric, SqlState, Type, scaled::POWERS};
 
 use crate::{
     formats::digits::write_padded,
@@ -14,16 +14,6 @@ pub const MAX_DIGITS: u8 = 38;
 
 /// Every number of this many digits fits in 64 bits.
 pub const NARROW_DIGITS: u8 = 18;
-
-const POWERS: [i128; MAX_DIGITS as usize + 1] = {
-    let mut powers = [1; MAX_DIGITS as usize + 1];
-    let mut at = 1;
-    while at < powers.len() {
-        powers[at] = powers[at - 1] * 10;
-        at += 1;
-    }
-    powers
-};
 
 /// `digits` over ten to the power of `scale`.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,10 +1,14 @@
 //! What a variance keeps of a set of rows. Each kind can be merged in any order, and travel as a `bytea`.
 
 use arrow::datatypes::i256;
-use model::Result;
+use model::{Result, scaled::POWERS};
 use num_bigint::BigInt;
 
-use crate::{Long, transcendental::sqrt_at};
+use crate::{
+    Long,
+    decimal::{Decimal, MAX_DIGITS, checked_mul, fits},
+    transcendental::sqrt_at,
+};
 
 /// Of doubles. Merged by the formula of Chan, Golub and LeVeque.
 ///
@@ -72,7 +76,10 @@ impl PowerSums {
     #[inline]
     pub fn of(value: i128) -> Self {
         let sum = i256::from_i128(value);
-        let (low, high) = sum.wrapping_mul(sum).to_parts();
+        let (low, high) = match i64::try_from(value) {
+            Ok(narrow) => (i128::from(narrow).pow(2) as u128, 0),
+            Err(_) => sum.wrapping_mul(sum).to_parts(),
+        };
         Self { count: 1, sum, low_squares: i256::from_parts(low, 0), high_squares: i256::from_i128(high) }
     }
 
@@ -86,12 +93,17 @@ impl PowerSums {
 
     /// Each number is its length, and then as few little-endian bytes as keep its sign. Nothing for no rows.
     pub fn to_bytes(self) -> Option<Vec<u8>> {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(4 * (1 + size_of::<i256>()));
         for number in [i256::from_i128(self.count.into()), self.sum, self.low_squares, self.high_squares] {
-            let (all, filling) = (number.to_le_bytes(), if number.is_negative() { 0xff } else { 0 });
-            let length = all.iter().rposition(|&byte| byte != filling).map_or(1, |last| all.len().min(last + 2));
+            let (low, high) = number.to_parts();
+            let sign_bits = match high ^ high >> 127 {
+                0 => i128::BITS + (low ^ high as u128).leading_zeros(),
+                differing => differing.leading_zeros(),
+            };
+            let length = size_of::<i256>().min(size_of::<i256>() + 1 - sign_bits as usize / 8);
             bytes.push(length as u8);
-            bytes.extend(&all[..length]);
+            bytes.extend(number.to_le_bytes());
+            bytes.truncate(bytes.len() + length - size_of::<i256>());
         }
         (self.count > 0).then_some(bytes)
     }
@@ -108,8 +120,38 @@ impl PowerSums {
         Self { count: count.as_i128() as i64, sum, low_squares, high_squares }
     }
 
-    /// `scale` is that of the values.
-    pub(crate) fn at_scale(&self, scale: usize) -> LongPowerSums {
+    /// As `LongPowerSums::spread`. `scale` is that of the values.
+    pub(crate) fn spread(&self, scale: usize, of_sample: bool, root: bool) -> Result<Option<Long>> {
+        match self.short_spread(scale, of_sample, root) {
+            Some(spread) => Ok(Some(spread.into())),
+            None => self.at_scale(scale).spread(of_sample, root),
+        }
+    }
+
+    /// None unless it is above zero, and every step fits 128 bits.
+    fn short_spread(&self, scale: usize, of_sample: bool, root: bool) -> Option<Decimal> {
+        let (count, sum) = (i128::from(self.count), self.sum.to_i128()?);
+        let squares = self.low_squares.to_i128().filter(|_| self.high_squares == i256::ZERO)?;
+        let deviations = checked_mul(squares, count)?.checked_sub(checked_mul(sum, sum)?)?;
+        let pairs = count * (count - i128::from(of_sample));
+        if deviations <= 0
+            || pairs <= 0
+            || count <= 0
+            || !fits(deviations, MAX_DIGITS)
+            || scale > usize::from(MAX_DIGITS / 2)
+        {
+            return None;
+        }
+        let variance = Decimal::new(deviations, 2 * scale as u8).over(Decimal::new(pairs, 0))?;
+        if !root {
+            return Some(variance);
+        }
+        let square = checked_mul(variance.digits, *POWERS.get(usize::from(variance.scale))?)?;
+        let below = square.isqrt();
+        Some(Decimal::new(below + i128::from(square - below * below > below), variance.scale))
+    }
+
+    fn at_scale(&self, scale: usize) -> LongPowerSums {
         let [sum, low, high] =
             [self.sum, self.low_squares, self.high_squares].map(|it| BigInt::from_signed_bytes_le(&it.to_le_bytes()));
         let squares = Long::new((high << 128_u8) + low, 2 * scale);
@@ -167,5 +209,33 @@ impl LongPowerSums {
         }
         let variance = deviations.over(&count.times(&Long::new(degrees, 0)))?;
         Ok(Some(if root { sqrt_at(&variance, variance.scale) } else { variance }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::hash::remix;
+
+    use super::*;
+
+    #[test]
+    fn a_spread_in_128_bits_has_the_digits_of_a_long_one() {
+        let mut short_ones = 0;
+        for seed in 0..20_000 {
+            let (mut sums, scale, shift) =
+                (PowerSums::default(), [0, 0, 2, 7, 19][seed as usize % 5], remix(seed, 0) % 64);
+            (0..remix(seed, 1) % 9)
+                .for_each(|at| sums.add(&PowerSums::of((remix(seed, 2 + at) as i64 >> shift).into())));
+            let sums = PowerSums::from_bytes(&sums.to_bytes().unwrap_or_default());
+            for (of_sample, root) in [(false, false), (true, false), (false, true), (true, true)] {
+                let text = |spread: Result<Option<Long>>| spread.unwrap().map(|spread| spread.to_string());
+                assert_eq!(
+                    text(sums.spread(scale, of_sample, root)),
+                    text(sums.at_scale(scale).spread(of_sample, root))
+                );
+                short_ones += usize::from(sums.short_spread(scale, of_sample, root).is_some());
+            }
+        }
+        assert!(short_ones > 30_000, "{short_ones}");
     }
 }

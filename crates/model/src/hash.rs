@@ -108,9 +108,15 @@ fn with_word(hash: u64, word: u64) -> u64 {
 
 /// Trailing zeros go first, so that 1, 1.0 and 1.00 agree.
 fn decimal(mut digits: i128, mut scale: i8) -> u64 {
-    while scale > 0 && digits % 10 == 0 {
-        digits /= 10;
-        scale -= 1;
+    // Dividing 128 bits is a call, and takes ten times as long.
+    let tenth = |digits: i128| match i64::try_from(digits) {
+        Ok(narrow) => (narrow % 10 == 0).then(|| (narrow / 10).into()),
+        Err(_) => (digits % 10 == 0).then_some(digits / 10),
+    };
+    while scale > 0
+        && let Some(fewer) = tenth(digits)
+    {
+        (digits, scale) = (fewer, scale - 1);
     }
     match i64::try_from(digits) {
         Ok(integer) if scale == 0 => integer as u64,

@@ -204,6 +204,9 @@ impl<'a> Parts<'a> {
         let (mut digits, is_odd) = (self.digits(), self.places() % 2 == 1);
         let last = if is_odd { digits.next_back() } else { None };
         let mut size = i128::from(digits.by_ref().take(9).fold(0, |size, digit| size * 100 + u64::from(digit)));
+        let (more, unit) =
+            digits.by_ref().take(9).fold((0, 1_u64), |(more, unit), digit| (more * 100 + u64::from(digit), unit * 100));
+        size = size * i128::from(unit) + i128::from(more);
         for digit in digits {
             size = size.checked_mul(100)?.checked_add(digit.into())?;
         }

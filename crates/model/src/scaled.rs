@@ -15,6 +15,16 @@ use crate::long_numeric::{self, Parts};
 /// Of a value, and after its point.
 const MOST_DIGITS: usize = 38;
 
+/// Of ten.
+pub const POWERS: [i128; MOST_DIGITS + 1] = {
+    let (mut powers, mut at) = ([1; MOST_DIGITS + 1], 1);
+    while at <= MOST_DIGITS {
+        powers[at] = 10 * powers[at - 1];
+        at += 1;
+    }
+    powers
+};
+
 #[inline(always)]
 pub fn slot(digits: i128, scale: u8) -> i256 {
     i256::from_parts(digits as u128, scale.into())
@@ -35,14 +45,12 @@ pub fn array(slots: Vec<i256>, nulls: Option<NullBuffer>) -> Decimal256Array {
 #[inline]
 pub fn read(value: &[u8]) -> Option<(i128, u8)> {
     let parts = Parts::of(value);
-    let (mut digits, scale) = (parts.unscaled()?, parts.scale());
+    let (digits, scale) = (parts.unscaled()?, parts.scale());
     if scale > MOST_DIGITS {
         return None;
     }
-    for _ in parts.places()..scale {
-        digits = digits.checked_mul(10)?;
-    }
-    (digits.unsigned_abs() < const { 10_u128.pow(MOST_DIGITS as u32) }).then_some((digits, scale as u8))
+    let zeros = scale - parts.places();
+    (digits.unsigned_abs() < POWERS[MOST_DIGITS - zeros] as u128).then(|| (digits * POWERS[zeros], scale as u8))
 }
 
 /// None if a value is too long.

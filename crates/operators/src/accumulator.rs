@@ -69,7 +69,7 @@ pub trait Accumulator: Clone + Default + Send + Sync + 'static {
 
 /// A processor overlaps loads that miss its cache by itself, but few loads that are each followed by stores.
 #[inline(always)]
-fn prefetch_ahead<A>(accumulators: &[A], groups: &[u32], row: usize) {
+pub fn prefetch_ahead<A>(accumulators: &[A], groups: &[u32], row: usize) {
     const AHEAD_ROWS: usize = 32;
     vectors::prefetch(accumulators, groups.get(row + AHEAD_ROWS).map_or(0, |&group| group as usize));
 }

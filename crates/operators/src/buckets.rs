@@ -14,6 +14,9 @@ pub const NO_CODE: u64 = u64::MAX;
 /// Four codes in five are then the first in their bucket.
 const BUCKETS_PER_ENTRY: usize = 2;
 
+/// So many rows tell whether a batch has runs.
+const SAMPLED_ROWS: usize = 257;
+
 /// Each bucket is a list of entries. It is never resized behind its owner's back.
 ///
 /// Entries lie in the order of their numbers, and only the heads of the lists are spread out. So the part that is read
@@ -22,6 +25,8 @@ pub struct Buckets {
     spread: Spread,
     heads: Vec<u32>,
     entries: Vec<Entry>,
+    /// How many of the first entries `find_or_add` has put in their buckets. It links the others when it is next called.
+    linked: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -107,13 +112,18 @@ impl Buckets {
 
     /// With entries that are in no bucket until `link` puts them there.
     pub fn unlinked(entries: usize, (spread, buckets): (Spread, usize)) -> Self {
-        Self { spread, heads: repeated(NONE, buckets), entries: repeated(Entry { code: 0, link: 0 }, entries) }
+        Self {
+            spread,
+            heads: repeated(NONE, buckets),
+            entries: repeated(Entry { code: 0, link: 0 }, entries),
+            linked: 0,
+        }
     }
 
     /// Each entry has the halves of its code, and its link.
     pub fn linked(spread: Spread, heads: Vec<u32>, entries: Vec<[u32; 3]>) -> Self {
         let entry = |[low, high, link]: [u32; 3]| Entry { code: u64::from(low) | u64::from(high) << 32, link };
-        Self { spread, heads, entries: entries.into_iter().map(entry).collect() }
+        Self { spread, heads, entries: entries.into_iter().map(entry).collect(), linked: 0 }
     }
 
     pub fn scattered_over(entries: usize) -> (Spread, usize) {
@@ -121,27 +131,46 @@ impl Buckets {
     }
 
     pub fn held_bytes(&self) -> usize {
-        size_of_val(self.heads.as_slice()) + self.entries.capacity() * size_of::<Entry>()
+        let buckets =
+            if self.heads.is_empty() { Self::scattered_over(self.entries.capacity()).1 } else { self.heads.len() };
+        buckets * size_of::<u32>() + self.entries.capacity() * size_of::<Entry>()
     }
 
-    /// Only for a table that is filled by `find_or_add`. If it is interrupted, the table is of no more use.
+    /// Only for a table that is filled by `find_or_add` and `add_new`.
     pub fn grow(&mut self, entries: usize) {
-        self.heads = Vec::new();
+        (self.heads, self.linked) = (Vec::new(), 0);
         self.entries.reserve_exact(entries - self.entries.len());
-        let (spread, buckets) = Self::scattered_over(entries);
-        let mut heads = repeated(NONE, buckets);
-        for (number, entry) in self.entries.iter_mut().enumerate() {
+    }
+
+    /// Gives the next entries to codes that are known to be new. A table that gets no others never has buckets at all.
+    pub fn add_new(&mut self, codes: &[u64]) {
+        self.entries.extend(codes.iter().map(|&code| Entry { code, link: NONE }));
+    }
+
+    /// If it is interrupted, the table is of no more use.
+    fn link_all(&mut self) {
+        if self.heads.is_empty() {
+            self.heads = repeated(NONE, Self::scattered_over(self.entries.capacity()).1);
+        }
+        let heads = &mut self.heads[..];
+        for (number, entry) in (self.linked..).zip(&mut self.entries[self.linked..]) {
             if number % ENTRIES_PER_POLL == ENTRIES_PER_POLL - 1 {
                 model::interrupt::poll();
             }
-            entry.link = std::mem::replace(&mut heads[spread.place(entry.code, buckets)], number as u32);
+            entry.link = std::mem::replace(&mut heads[Spread::Scattered.place(entry.code, heads.len())], number as u32);
         }
-        self.heads = heads;
     }
 
-    /// Each code's entry, or `NONE`. All codes that have not arrived take one step at a time. No load waits for another,
-    /// so cache misses overlap.
+    /// Each code's entry, or `NONE`.
     pub fn find(&self, codes: &[u64]) -> Vec<u32> {
+        match Runs::of(codes) {
+            Some(runs) => runs.for_each_row(&self.find_each(&vectors::gather(codes, &runs.starts))),
+            None => self.find_each(codes),
+        }
+    }
+
+    /// All codes that have not arrived take one step at a time. No load waits for another, so cache misses overlap.
+    fn find_each(&self, codes: &[u64]) -> Vec<u32> {
         let (spread, heads, entries) = (self.spread, self.heads.as_slice(), self.entries.as_slice());
         let (firsts, buckets) = (Clamped::new(heads), heads.len());
         let mut found =
@@ -166,25 +195,20 @@ impl Buckets {
 
     /// Each code's entry, and the rows whose codes were new. Those get the next entries, in order.
     pub fn find_or_add(&mut self, codes: &[u64]) -> (Vec<u32>, Vec<u32>) {
-        // Rows often come in runs of one key, as the lines of an order do. Only the first of each is then looked up.
-        let Some((&first, later)) = codes.split_first() else { return Default::default() };
-        let changes = vectors::bits_where(later, &codes[..later.len()], |code, before| code != before);
-        if changes.iter().map(|word| word.count_ones() as usize).sum::<usize>() > codes.len() / 2 {
-            return self.find_or_add_each(codes);
-        }
-        let ends = vectors::positions(&changes);
-        let (of_runs, added) = self.find_or_add_each(&[&[first], &vectors::gather(later, &ends)[..]].concat());
-        let (mut found, mut run) = (Vec::with_capacity(codes.len()), 0);
-        found.push(of_runs[0]);
-        found.extend(later.iter().zip(codes).map(|(code, before)| {
-            run += usize::from(code != before);
-            of_runs[run]
-        }));
-        (found, added.into_iter().map(|run| run.checked_sub(1).map_or(0, |before| ends[before as usize] + 1)).collect())
+        self.link_all();
+        let found_and_added = match Runs::of(codes) {
+            Some(runs) => {
+                let (found, added) = self.find_or_add_each(&vectors::gather(codes, &runs.starts));
+                (runs.for_each_row(&found), vectors::gather(&runs.starts, &added))
+            }
+            None => self.find_or_add_each(codes),
+        };
+        self.linked = self.entries.len();
+        found_and_added
     }
 
     fn find_or_add_each(&mut self, codes: &[u64]) -> (Vec<u32>, Vec<u32>) {
-        let (mut found, first_new) = (self.find(codes), self.entries.len() as u32);
+        let (mut found, first_new) = (self.find_each(codes), self.entries.len() as u32);
         if !has_none(&found) {
             return (found, Vec::new());
         }
@@ -238,6 +262,33 @@ impl Buckets {
             }
         }
         Some(replaced)
+    }
+}
+
+/// Rows often come in runs of one key, as the lines of an order do. Only the first of each is then looked up.
+struct Runs {
+    starts: Vec<u32>,
+    /// A bit for each row, set if the next one starts a run.
+    ends: Vec<u64>,
+    rows: usize,
+}
+
+impl Runs {
+    /// None unless they are at least two rows long on average. The first rows spare most batches a pass over all.
+    fn of(codes: &[u64]) -> Option<Self> {
+        let ends_if_few = |codes: &[u64]| {
+            let ends = vectors::bits_where(codes.get(1..)?, &codes[..codes.len() - 1], |next, code| next != code);
+            (ends.iter().map(|word| word.count_ones() as usize).sum::<usize>() <= codes.len() / 2).then_some(ends)
+        };
+        ends_if_few(&codes[..codes.len().min(SAMPLED_ROWS)])?;
+        let mut ends = ends_if_few(codes)?;
+        let starts = [0].into_iter().chain(vectors::positions(&ends).into_iter().map(|end| end + 1)).collect();
+        ends.push(0);
+        Some(Self { starts, ends, rows: codes.len() })
+    }
+
+    fn for_each_row(&self, of_runs: &[u32]) -> Vec<u32> {
+        vectors::gather(of_runs, &vectors::ranks(&self.ends)[..self.rows])
     }
 }
 

@@ -85,7 +85,13 @@ struct Content {
     rows: usize,
     bytes: usize,
     last_record: Extent,
-    kept: Vec<(Arc<(RecordBatch, Budget)>, Range<usize>)>,
+    kept: Vec<(Arc<Kept>, Range<usize>)>,
+}
+
+/// Rows of one or more partitions, in memory.
+struct Kept {
+    batch: RecordBatch,
+    _budget: Budget,
 }
 
 /// One finished partition. Its rows come in the same batches and order every time that it is read.
@@ -160,7 +166,7 @@ impl Partitions {
             let (copy, mut budget) = (take_rows(batch, rows.concat())?, self.limits.budget(1));
             budget.resize(memory::held_bytes(&copy));
             let row_bytes = budget.bytes().div_ceil(copy.num_rows());
-            let (copy, mut start, mut state) = (Arc::new((copy, budget)), 0, self.state.lock());
+            let (copy, mut start, mut state) = (Arc::new(Kept { batch: copy, _budget: budget }), 0, self.state.lock());
             for (content, rows) in state.contents[first..].iter_mut().zip(rows).filter(|(_, rows)| !rows.is_empty()) {
                 content.rows += rows.len();
                 content.bytes += rows.len() * row_bytes;
@@ -211,7 +217,7 @@ impl Partition {
         let Self { content: Content { mut last_record, kept, .. }, file, schema, limits } = self;
         let records = try_stream! {
             for (copy, rows) in kept {
-                yield copy.0.slice(rows.start, rows.len());
+                yield copy.batch.slice(rows.start, rows.len());
             }
             while last_record.bytes > 0 {
                 let bytes = file.read().as_ref().expect("records are in the file").read(last_record);

@@ -43,7 +43,7 @@ impl Range {
             }
             DataType::Float64 => extremes(array.as_primitive::<Float64Type>().iter().flatten().map(Float))
                 .map(|(min, max)| Self { min: Value::Float(min), max: Value::Float(max) }),
-            DataType::Utf8 => extremes(array.as_string::<i32>().iter().flatten()).and_then(Self::around_text),
+            DataType::Utf8 => extreme_texts(array.as_string::<i32>().iter().flatten()).and_then(Self::around_text),
             DataType::Binary => extremes(array.as_binary::<i32>().iter().flatten()).and_then(Self::around_bytes),
             DataType::LargeBinary => {
                 let (min, max) = extremes(array.as_binary::<i64>().iter().flatten().map(long_numeric::key))?;
@@ -97,11 +97,51 @@ fn extremes<T: Copy + Ord>(mut values: impl Iterator<Item = T>) -> Option<(T, T)
     Some(values.fold((first, first), |(min, max), value| (min.min(value), max.max(value))))
 }
 
+/// As `extremes`. Nearly all texts are told from both by their first bytes and their length, without a call.
+fn extreme_texts<'a>(texts: impl Iterator<Item = &'a str>) -> Option<(&'a str, &'a str)> {
+    let start = |text: &str| match text.as_bytes().first_chunk() {
+        Some(&eight) => u64::from_be_bytes(eight),
+        None => text.bytes().fold(0, |all, byte| all << 8 | u64::from(byte)).unbounded_shl(64 - 8 * text.len() as u32),
+    };
+    let is_less = |(start, text): (u64, &str), (its_start, other): (u64, &str)| match start == its_start {
+        false => start < its_start,
+        true if text.len().min(other.len()) <= size_of::<u64>() => text.len() < other.len(),
+        true => text < other,
+    };
+    let mut texts = texts.map(|text| (start(text), text));
+    let first = texts.next()?;
+    let (min, max) = texts.fold((first, first), |(min, max), text| {
+        (if is_less(text, min) { text } else { min }, if is_less(max, text) { text } else { max })
+    });
+    Some((min.1, max.1))
+}
+
 #[cfg(test)]
 mod tests {
     use arrow::array::{BinaryArray, Float64Array, StringArray};
 
     use super::*;
+
+    #[test]
+    fn texts_have_the_extremes_that_comparing_them_gives() {
+        let texts = [
+            "",
+            "\0",
+            "a",
+            "a\0",
+            "b",
+            "abcdefg",
+            "abcdefg\0",
+            "abcdefg\0\0",
+            "abcdefgh",
+            "abcdefghi",
+            "abcdefghaa",
+            "é",
+        ];
+        for pair in texts.into_iter().flat_map(|one| texts.map(|other| [one, other])) {
+            assert_eq!(extreme_texts(pair.into_iter()), extremes(pair.into_iter()));
+        }
+    }
 
     #[test]
     fn long_strings_are_rounded_outward() {

@@ -19,6 +19,15 @@ static POSITIONS_IN_BYTE: [[u8; 8]; 256] = {
     table
 };
 
+static RANKS_IN_BYTE: [[u8; 8]; 256] = {
+    let (mut table, mut at) = ([[0; 8]; 256], 0_usize);
+    while at < 256 * 8 {
+        table[at / 8][at % 8] = (at / 8 % (1 << (at % 8))).count_ones() as u8;
+        at += 1;
+    }
+    table
+};
+
 /// A bit for each pair of values, lowest first. Those after the last pair are zero.
 #[inline(always)]
 pub fn bits_where<A: Copy, B: Copy>(left: &[A], right: &[B], test: impl Fn(A, B) -> bool) -> Vec<u64> {
@@ -68,6 +77,25 @@ fn high_bits(bytes: [u8; 16]) -> u16 {
         };
         u16::from_le_bytes(bytemuck::cast::<_, [[u8; 8]; 2]>(bytes).map(pack))
     }
+}
+
+/// For each bit, how many set bits come before it.
+pub fn ranks(words: &[u64]) -> Vec<u32> {
+    widest(
+        #[inline(always)]
+        || {
+            let (mut ranks, mut before) = (vec![[0; 8]; 8 * words.len()], 0);
+            for (ranks, word) in ranks.as_chunks_mut::<8>().0.iter_mut().zip(words) {
+                for (ranks, byte) in ranks.iter_mut().zip(word.to_le_bytes()) {
+                    for (rank, within) in ranks.iter_mut().zip(RANKS_IN_BYTE[usize::from(byte)]) {
+                        *rank = before + u32::from(within);
+                    }
+                    before += byte.count_ones();
+                }
+            }
+            ranks.into_flattened()
+        },
+    )
 }
 
 /// The positions of the set bits, in order.

@@ -8,7 +8,7 @@ mod expand;
 mod level;
 mod packing;
 
-pub use bits::{bits_where, positions};
+pub use bits::{bits_where, positions, ranks};
 pub use expand::expand;
 pub use level::widest;
 pub use packing::{BLOCK, pack, unpack, unpack_sums, unpack_wide};
@@ -143,7 +143,13 @@ mod tests {
                 assert!(gather(&[5, 6, 7], &values).into_iter().eq(values.iter().map(|&at| 5 + at.min(2))));
                 for below in [0, 20, 500, 2000] {
                     let expected: Vec<_> = (0..count).filter(|&at| values[at as usize] < below).collect();
-                    assert_eq!(positions(&bits_where(&values, &values, |value, _| value < below)), expected);
+                    let bits = bits_where(&values, &values, |value, _| value < below);
+                    assert_eq!(positions(&bits), expected);
+                    assert!(
+                        (0..)
+                            .zip(ranks(&bits))
+                            .all(|(at, rank)| expected.partition_point(|&it| it < at) == rank as usize)
+                    );
                 }
             }
         });

@@ -45,7 +45,7 @@ pub const ALL: &[Builtin] = &[
     Builtin::new(SATURATE, &[], saturate),
     total!("variance_from_moments", (moments: Bytea, of_sample: Bool) -> Double, Moments::from_bytes(moments).variance(of_sample)),
     fallible!("spread_from_power_sums", (sums: Bytea, of_sample: Bool, root: Bool, scale: Int) -> Numeric,
-        PowerSums::from_bytes(sums).at_scale(scale as usize).spread(of_sample, root)?),
+        PowerSums::from_bytes(sums).spread(scale as usize, of_sample, root)?),
     fallible!("spread_from_long_power_sums", (sums: Bytea, of_sample: Bool, root: Bool) -> Numeric,
         LongPowerSums::from_bytes(sums).spread(of_sample, root)?),
     super::constraints::CHECKED,
@@ -73,8 +73,8 @@ pub fn key_range(key: impl IntoIterator<Item = Expr>, count: i64) -> Expr {
 fn ranges(call: &Call, mix: impl Fn(u64) -> u64) -> Result<ArrayRef> {
     let count = call.args[0].as_primitive::<Int64Type>().values().first().map_or(1, |&count| count as usize);
     let key = call.args[1..].iter().map(|part| run::spread(part.clone(), call.rows)).collect::<Result<Vec<_>>>()?;
-    let buckets = key_hashes(&key, call.rows).into_iter().map(|hash| range_of(mix(hash), count) as i64);
-    Ok(Arc::new(Int64Array::from_iter_values(buckets)))
+    let buckets = vectors::map(&key_hashes(&key, call.rows), mix).into_iter().map(|hash| range_of(hash, count) as i64);
+    Ok(Arc::new(Int64Array::from(Vec::from_iter(buckets))))
 }
 
 /// A third argument is the zone in which the first, a local time, is compared with the second, an instant.

@@ -4,6 +4,9 @@
 //! gave to the first row in each slot. So it decides nothing about equality: two slots may have one group, and it can be
 //! forgotten at any time. That happens whenever a batch brings another dictionary, whose codes mean something else.
 //!
+//! An integer has only one slot. So while the array knows all groups of integer keys, an empty slot is a new key, and
+//! the hash table is not even built.
+//!
 //! If there are too many such numbers, those that occur get their slots from a hash table. That still saves reading texts.
 
 use std::sync::{Arc, Weak};
@@ -39,6 +42,7 @@ pub struct DenseGroups {
     /// From a row's number to its slot, if they are not the same.
     sparse: Option<Buckets>,
     credit: isize,
+    filled_slots: usize,
 }
 
 /// How one key column becomes a digit. NULL comes after all of its `values`.
@@ -70,11 +74,11 @@ impl DenseGroups {
         if self.credit < 0 {
             return None;
         }
-        let are_new =
-            self.digits.is_empty() || !self.digits.iter().enumerate().all(|(at, digit)| digit.suits(keys, at));
+        let are_new = !self.suits(keys);
         if are_new {
             let digits = (0..keys.len()).map(|at| Digit::new(keys, at, self.digits.get(at))).collect::<Option<_>>();
             (self.digits, self.groups, self.sparse) = (digits.unwrap_or_default(), Vec::new(), None);
+            self.filled_slots = 0;
             self.digits.first()?;
         }
         let slots = self.digits.iter().try_fold(1_usize, |slots, digit| slots.checked_mul(digit.base()))?;
@@ -88,6 +92,29 @@ impl DenseGroups {
             }
             (self.groups, self.credit) = (vec![NONE; slots], self.credit - (slots / SLOTS_PER_CREDIT) as isize);
         }
+        self.numbers_of(keys)
+    }
+
+    /// Whether the array is new, and telling it of so many older groups costs no more than clearing it did.
+    pub fn wants_groups(&self, groups: usize) -> bool {
+        self.knows_all(0) && groups * SLOTS_PER_CREDIT <= self.groups.len()
+    }
+
+    /// `keys` are those of the groups from `first` on.
+    pub fn learn(&mut self, keys: &[ArrayRef], first: usize) {
+        if self.suits(keys)
+            && let Some(slots) = self.numbers_of(keys)
+        {
+            slots.iter().zip(first as u32..).for_each(|(&slot, group)| self.groups[slot as usize] = group);
+            self.filled_slots += slots.len();
+        }
+    }
+
+    fn suits(&self, keys: &[ArrayRef]) -> bool {
+        !self.digits.is_empty() && self.digits.iter().enumerate().all(|(at, digit)| digit.suits(keys, at))
+    }
+
+    fn numbers_of(&self, keys: &[ArrayRef]) -> Option<ScalarBuffer<u32>> {
         let mut digits =
             self.digits.iter().zip(keys).filter_map(|(digit, key)| Some((digit.of(key)?, digit.base() as u32)));
         let (mut slots, _) = digits.next()?;
@@ -137,11 +164,21 @@ impl DenseGroups {
         }
         rows.truncate(count);
         rows.iter().for_each(|&row| self.groups[slots[row as usize] as usize] = NONE);
-        self.credit -= rows.len() as isize * FILL_PRICE;
         rows
     }
 
+    /// For so many slots whose groups had to be looked up in the hash table.
+    pub fn charge(&mut self, slots: usize) {
+        self.credit -= slots as isize * FILL_PRICE;
+    }
+
+    /// Whether a slot without a group is surely a new key, in a table of so many groups. An integer has only one slot.
+    pub fn knows_all(&self, groups: usize) -> bool {
+        self.filled_slots == groups && self.digits.iter().all(|digit| matches!(digit, Digit::Integer { .. }))
+    }
+
     pub fn remember(&mut self, slots: &[u32], rows: &[u32], groups: &[u32]) {
+        self.filled_slots += rows.len();
         rows.iter().zip(groups).for_each(|(&row, &group)| self.groups[slots[row as usize] as usize] = group);
     }
 }

@@ -77,13 +77,21 @@ impl Keys {
     }
 
     /// The group of each row of these key columns. There must be room for every row to start one.
-    pub fn groups_of(&mut self, keys: &[ArrayRef], rows: usize) -> Vec<u32> {
+    /// `are_new` promises that every row does.
+    pub fn groups_of(&mut self, keys: &[ArrayRef], rows: usize, are_new: bool) -> Vec<u32> {
         if self.columns.is_empty() {
             self.ensure_one_group();
             return vec![0; rows];
         }
         let keys: &[_] = &keys.iter().map(form::flatten).collect::<Vec<_>>();
         let (mut words, long_strings) = self.words_of(keys, rows);
+        // Keys of one word are their own codes, so no other key can have taken those.
+        if are_new && words[1..].iter().chain(&self.words).all(Option::is_none) && long_strings.is_empty() {
+            let groups = Vec::from_iter(self.groups as u32..(self.groups + rows) as u32);
+            self.buckets.add_new(&codes(&words, rows));
+            self.store(keys, &words, &Vec::from_iter(0..rows as u32));
+            return groups;
+        }
         loop {
             let (groups, added) = self.buckets.find_or_add(&codes(&words, rows));
             self.store(keys, &words, &added);
@@ -305,7 +313,7 @@ mod tests {
 
         let mut keys = Keys::new(&[(0, Type::BigInt), (1, Type::BigInt)]);
         keys.grow(12);
-        assert_eq!(keys.groups_of(&arrays, 6), [0, 1, 2, 1, 0, 2]);
-        assert_eq!(keys.groups_of(&arrays.map(|array| array.slice(2, 2)), 2), [2, 1]);
+        assert_eq!(keys.groups_of(&arrays, 6, false), [0, 1, 2, 1, 0, 2]);
+        assert_eq!(keys.groups_of(&arrays.map(|array| array.slice(2, 2)), 2, false), [2, 1]);
     }
 }

@@ -4,8 +4,10 @@
 //! result so far, which is an ordinary value. So merging the workers' tables or spilled partitions is just another
 //! aggregation, of states.
 
+mod accumulators;
 mod dense;
 mod keys;
+mod narrow_sums;
 mod string_agg;
 mod table;
 

@@ -6,11 +6,16 @@ use arrow::{
     array::{ArrayRef, RecordBatch, UInt32Array},
     datatypes::SchemaRef,
 };
-use model::{Error, Result, SqlState, Type, form};
+use model::{Error, Result, SqlState, form};
 
-use super::{Call, Spec, dense::DenseGroups, keys::Keys};
+use super::{
+    Call, Spec,
+    accumulators::{Accumulators, new_accumulators},
+    dense::DenseGroups,
+    keys::Keys,
+};
 use crate::{
-    accumulator::{self, ALLOCATION_BYTES, Accumulator, WithAccumulator},
+    accumulator::{self, ALLOCATION_BYTES},
     batch::{fitting_rows, new_batch},
     buckets::{Buckets, has_none},
     few_groups::FewGroups,
@@ -160,9 +165,17 @@ impl<'a> Table<'a> {
         let has_room =
             |bytes| other_bytes + 2 * bytes <= self.budget.most_bytes() && self.budget.try_resize(other_bytes + bytes);
         let Some(slots) = self.dense.slots_of(&keys, has_room) else { return Ok(false) };
-        let mut groups = self.dense.groups_of(&slots);
+        if self.dense.wants_groups(self.groups()) {
+            for first in (0..self.groups()).step_by(self.limits.batch_rows) {
+                memory::check()?;
+                let older = self.keys.arrays(first..self.groups().min(first + self.limits.batch_rows));
+                self.dense.learn(&older.collect::<Result<Vec<_>>>()?, first);
+            }
+        }
+        let (mut groups, are_new) = (self.dense.groups_of(&slots), self.dense.knows_all(self.groups()));
         let new_rows =
             UInt32Array::from(if has_none(&groups) { self.dense.first_rows(&slots, &groups) } else { Vec::new() });
+        self.dense.charge(if are_new { 0 } else { new_rows.len() });
         let new_keys = keys
             .iter()
             .filter(|_| !new_rows.is_empty())
@@ -172,7 +185,8 @@ impl<'a> Table<'a> {
             return Ok(false);
         }
         if !new_rows.is_empty() {
-            self.dense.remember(&slots, new_rows.values(), &self.keys.groups_of(&new_keys, new_rows.len()));
+            let new_groups = self.groups_of(&new_keys, new_rows.len(), are_new)?;
+            self.dense.remember(&slots, new_rows.values(), &new_groups);
             groups = self.dense.groups_of(&slots);
         }
         self.accumulate(batch, &groups, scratch_bytes(batch, new_rows.len())).map(|()| true)
@@ -184,8 +198,12 @@ impl<'a> Table<'a> {
         if self.needed_capacity(rows) > self.capacity {
             self.grow(self.needed_capacity(rows))?;
         }
-        let groups = self.keys.groups_of(&self.key_columns(batch), rows);
+        let groups = self.groups_of(&self.key_columns(batch), rows, false)?;
         self.accumulate(batch, &groups, scratch_bytes(batch, rows))
+    }
+
+    fn groups_of(&mut self, keys: &[ArrayRef], rows: usize, are_new: bool) -> Result<Vec<u32>> {
+        model::interrupt::watched(memory::check, || Ok(self.keys.groups_of(keys, rows, are_new)))
     }
 
     fn accumulate(&mut self, batch: &RecordBatch, groups: &[u32], scratch_bytes: usize) -> Result<()> {
@@ -273,72 +291,4 @@ pub fn states_of_single_rows(spec: &Spec, batch: &RecordBatch) -> Result<RecordB
 
 fn argument(call: &Call, batch: &RecordBatch) -> ArrayRef {
     call.arg.map_or_else(|| accumulator::no_argument(batch.num_rows()), |at| batch.column(at).clone())
-}
-
-/// One call's accumulator for every group, whatever its type.
-trait Accumulators: Send + Sync {
-    fn group_bytes(&self) -> usize;
-    fn uses_heap(&self) -> bool;
-    fn heap_bytes(&self, group: usize) -> usize;
-    fn held_bytes(&self) -> usize;
-    fn grow(&mut self, capacity: usize);
-    fn resize(&mut self, group_count: usize);
-    fn add(&mut self, group_count: usize, groups: &[u32], few: Option<&FewGroups>, arg: &ArrayRef);
-    fn finish(&self, groups: Range<usize>, ty: Type) -> Result<ArrayRef>;
-}
-
-fn new_accumulators(call: &Call) -> Box<dyn Accumulators> {
-    struct Maker;
-    impl WithAccumulator for Maker {
-        type Made = Box<dyn Accumulators>;
-
-        fn with<A: Accumulator>(self) -> Self::Made {
-            Box::new(AccumulatorList::<A> { accumulators: Vec::new(), heap_bytes: 0 })
-        }
-    }
-    accumulator::choose(call.function, call.ty, Maker)
-}
-
-struct AccumulatorList<A> {
-    accumulators: Vec<A>,
-    heap_bytes: usize,
-}
-
-impl<A: Accumulator> Accumulators for AccumulatorList<A> {
-    fn group_bytes(&self) -> usize {
-        size_of::<A>()
-    }
-
-    fn uses_heap(&self) -> bool {
-        A::USES_HEAP
-    }
-
-    fn heap_bytes(&self, group: usize) -> usize {
-        self.accumulators[group].heap_bytes()
-    }
-
-    fn held_bytes(&self) -> usize {
-        self.accumulators.capacity() * size_of::<A>() + self.heap_bytes
-    }
-
-    fn grow(&mut self, capacity: usize) {
-        self.accumulators.reserve_exact(capacity - self.accumulators.len());
-    }
-
-    fn resize(&mut self, group_count: usize) {
-        self.accumulators.resize_with(group_count, A::default);
-    }
-
-    fn add(&mut self, group_count: usize, groups: &[u32], few: Option<&FewGroups>, arg: &ArrayRef) {
-        self.resize(group_count);
-        let arg = &A::readable(arg);
-        if few.is_some_and(|few| A::add_to_few(&mut self.accumulators, few, arg)) {
-            return;
-        }
-        self.heap_bytes = self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, arg));
-    }
-
-    fn finish(&self, groups: Range<usize>, ty: Type) -> Result<ArrayRef> {
-        A::finish(&self.accumulators[groups], ty)
-    }
 }

@@ -294,9 +294,23 @@ impl Pairs {
         *self = Self { probe: vectors::gather(&self.probe, positions), build: vectors::gather(&self.build, positions) };
     }
 
+    /// As `drop_unmatched`, where none of a batch's `rows` has two pairs.
+    pub fn drop_unmatched_of(&mut self, rows: usize) {
+        if self.probe.len() < rows {
+            self.drop_unmatched();
+        } else if has_none(&self.build) {
+            self.probe = self.matched();
+            self.build = vectors::gather(&self.build, &self.probe);
+        }
+    }
+
+    fn matched(&self) -> Vec<u32> {
+        vectors::positions(&vectors::bits_where(&self.build, &self.build, |row, _| row != NONE))
+    }
+
     pub fn drop_unmatched(&mut self) {
         if has_none(&self.build) {
-            self.keep(&vectors::positions(&vectors::bits_where(&self.build, &self.build, |row, _| row != NONE)));
+            self.keep(&self.matched());
         }
     }
 }

@@ -124,7 +124,7 @@ impl Table {
     pub fn find(&self, keys: &[ArrayRef], rows: usize, selective: &mut bool) -> Pairs {
         let mut found = self.index.find(self.coder.codes(keys, rows), *selective);
         forget_unequal(keys, &self.hashed_keys, &mut found);
-        found.drop_unmatched();
+        found.drop_unmatched_of(rows);
         *selective = found.probe.len() < rows / 2;
         found
     }

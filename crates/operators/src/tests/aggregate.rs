@@ -36,6 +36,27 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(cases(20))]
+
+    /// No single term is too large for 64 bits. Late keys leave the range of the array of groups, or are NULL.
+    #[test]
+    fn sums_outgrow_64_bits_and_keys_their_array_midway(seed: u64) {
+        let mut case = Case::new(seed);
+        let (columns, sign) = ([Type::Integer, Type::BigInt].map(|ty| case.column(ty)), case.pick(&[1_i64, -1]));
+        let (stray, keys) = (case.pick(&[Value::Null, Value::Int(-400), Value::Int(1 << 30)]), case.pick(&[2, 300]));
+        let row = |at| {
+            let key = if at % 700 == 699 { stray.clone() } else { Value::Int(case.rng.random_range(0..keys)) };
+            vec![key, if at % 500 == 499 { Value::Null } else { Value::Int(sign << (48 + at / 100)) }]
+        };
+        let input = Relation { columns: columns.into(), rows: (0..1500).map(row).collect() };
+        let output = case.column(expression::sum_type(Type::BigInt).unwrap());
+        let calls = vec![AggregateCall { function: Aggregate::Sum, args: vec![columns[1]], order: vec![], output }];
+        let expected = group_by(&input, &columns[..1], &calls);
+        case.expect(Operator::Aggregate(Aggregation { keys: vec![columns[0]], calls, partial: false }), &[&input], &expected);
+    }
+}
+
 /// `input` must have a column of every type.
 pub(super) fn any_call(case: &mut Case, input: &Relation) -> AggregateCall {
     let any = case.pick(&input.columns);
