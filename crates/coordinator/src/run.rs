@@ -34,6 +34,7 @@ pub struct Run {
     pub(crate) account: Account,
     /// This node has failed an attempt, because it could not get a file that it lacks.
     pub(crate) lacks_files: bool,
+    pub(crate) derived: crate::reuse::Offered,
 }
 
 impl Run {
@@ -58,6 +59,7 @@ impl Run {
             id,
             account,
             lacks_files: false,
+            derived: Default::default(),
         }
     }
 
@@ -69,8 +71,14 @@ impl Run {
         if let Some(part) = self.part {
             part::filter(&mut query, part)?;
         }
-        self.fetch_statistics(&query).await;
-        let answer = self.persist(Work::Query(query, Goal::Answer)).await?.answer;
+        self.spool_work(Work::Query(query, Goal::Answer)).await
+    }
+
+    pub(crate) async fn spool_work(&mut self, work: Work) -> Result<executor::Answer> {
+        if let Work::Query(query, _) | Work::Load(query, ..) = &work {
+            self.fetch_statistics(query).await;
+        }
+        let answer = self.persist(work).await?.answer;
         answer.ok_or_else(|| Error::internal("the last stage gave no answer"))
     }
 
@@ -83,12 +91,7 @@ impl Run {
     }
 
     /// Makes the rows durable, or keeps them if they are few. Nobody sees them before the transaction commits.
-    pub(crate) async fn write(
-        &mut self,
-        query: Query,
-        table: Arc<Table>,
-        mut input: Option<Batches>,
-    ) -> Result<Written> {
+    pub async fn write(&mut self, query: Query, table: Arc<Table>, mut input: Option<Batches>) -> Result<Written> {
         // Until a cluster has rows, its shards are laid out over the active nodes, and the last of those may be lost.
         if self.view.snapshot.shard_map().shards.is_empty() {
             return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no node can take rows: all are lost or being drained")
@@ -170,7 +173,9 @@ impl Run {
     pub(crate) async fn pin_changes(&mut self, query: &Query) -> Result<Vec<catalog::Pin>> {
         let (mut unvisited, mut pins) = (Vec::from_iter(query.shared.iter().chain([&query.root])), Vec::new());
         while let Some(logical) = unvisited.pop() {
-            if let Logical::Scan { source: logical::Source::Changes(table, changes), .. } = logical {
+            if let Logical::Scan { source: logical::Source::Changes(table, changes), .. } = logical
+                && !matches!(changes.rows, model::plan::ChangedRows::Own(_))
+            {
                 pins.push(Box::pin(self.scope.node.shards.pin_changes(table, *changes)).await?);
             }
             unvisited.extend(logical.inputs());
@@ -179,7 +184,10 @@ impl Run {
     }
 
     async fn fetch_statistics(&mut self, query: &Query) {
-        self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables_read(query)).await
+        let mut tables = tables_read(query);
+        self.offer_derived(&tables);
+        tables.extend(self.derived.tables.iter().map(|derived| derived.table.id));
+        self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables).await
     }
 }
 

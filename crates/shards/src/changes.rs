@@ -11,7 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use memory::Account;
 use model::{
     Batches, Distribution, Error, Result, RowId, RowIds, SegmentKind, ShardId, SqlState, Table, TableId,
-    hash::key_hashes, plan::Changes,
+    hash::key_hashes,
+    plan::{ChangedRows, Changes},
 };
 use storage::{IdFilter, ScanRequest, row_ids};
 
@@ -67,9 +68,11 @@ impl Shards {
         (table, changes): (TableId, Changes),
         request: impl Fn() -> Result<ScanRequest> + Send + 'static,
         mut shards: Vec<ShardId>,
+        workers: usize,
         account: &Account,
-    ) -> Result<Batches> {
-        let read = self.0.catalog.at(if changes.are_deleted { changes.after } else { changes.through }).await?;
+    ) -> Result<Vec<Batches>> {
+        let version = if changes.rows == ChangedRows::Added { changes.through } else { changes.after };
+        let read = self.0.catalog.at(version).await?;
         let (table, then) = (snapshot.table_by_id(table).zip(read.table_by_id(table)))
             .ok_or_else(|| Error::internal(format!("version {} has no table {table}", read.version())))?;
         let widened = Table { columns: table.columns.clone(), ..Table::clone(&then) };
@@ -84,25 +87,35 @@ impl Shards {
         let ours = Vec::from_iter(ours.map(|shard| shard.id));
         let was_split = table.distribution != Distribution::Replicated && ours.iter().any(|it| !shards.contains(it));
 
+        if changes.rows == ChangedRows::Earlier && !was_split {
+            return Ok(self.scan(&read, table.id, request()?, ours, workers, account).await?.0);
+        }
         let (node, account) = (self.clone(), account.clone());
         let reader = Arc::new(Reader { node, table, snapshot: read, hashes, shards: ours, account });
         let mut ids = reader.clone().logged(changes);
-        if was_split && !changes.are_deleted {
+        if was_split && changes.rows != ChangedRows::Deleted {
             ids = reader.clone().with_our_hashes(ids);
         }
-        Ok(reader.rows(ids, request))
+        Ok(vec![reader.rows(ids, request)])
     }
 }
 
 impl Reader {
     /// Those of the deleted rows with our hashes, or else all that the writes of added rows may have given out.
-    fn logged(self: Arc<Self>, Changes { mut after, through, are_deleted }: Changes) -> Ids {
+    fn logged(self: Arc<Self>, Changes { mut after, through, rows, .. }: Changes) -> Ids {
         Box::pin(try_stream! {
+            if rows == ChangedRows::Earlier {
+                yield Vec::from_iter(RowIds::of([RowId::default(), RowId { write: i64::MAX as u64, number: u64::MAX }]));
+                return;
+            }
+            let (catalog, table) = (&self.node.0.catalog, self.table.id);
+            let mut written = catalog.at(after).await?.size(table).written;
+            let through = catalog.at(through).await?.size(table).written;
             while after < through {
-                let page = self.node.0.catalog.log(self.table.id, after, through).await?;
-                after = page.through;
-                for (_, (logged, vectors)) in page.commits {
-                    if !are_deleted {
+                let page = self.node.log_page(table, (written, after), through).await?;
+                (written, after) = (page.through, page.through);
+                for (_, (logged, vectors)) in &page.commits {
+                    if rows == ChangedRows::Added {
                         let ends = |write| RowIds::of([0, u64::MAX].map(|number| RowId { write, number }));
                         yield Vec::from_iter(logged.write.and_then(ends));
                         continue;
@@ -113,7 +126,7 @@ impl Reader {
                             if vector.hashes.1 < low || high < vector.hashes.0 {
                                 continue;
                             }
-                            let file = self.node.placed(&self.snapshot, [&vector]);
+                            let file = self.node.placed(&self.snapshot, [vector]);
                             let mut named = self.node.read_vectors(file, &self.table, &self.account)?;
                             while let Some(batch) = named.try_next().await? {
                                 let ours = deletions_within(&batch, (low, high))?;
@@ -167,6 +180,13 @@ impl Reader {
     fn is_ours(&self, hash: KeyHash) -> bool {
         self.hashes.iter().any(|&range| hash.is_within(range))
     }
+}
+
+/// Narrows a request to the rows of one write, from `first` on.
+pub fn only_own_rows(request: ScanRequest, snapshot: &Snapshot, table: TableId, first: RowId) -> ScanRequest {
+    let own = IdFilter::only(vec![RowIds { first, last: RowId { number: u64::MAX, ..first } }]);
+    // The scan fails if there is no such table.
+    request.with_ids(snapshot.table_by_id(table).map_or(0, |table| table.columns.len()), Arc::new(own))
 }
 
 /// Ids that follow one another make one range.

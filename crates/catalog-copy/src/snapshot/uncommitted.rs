@@ -60,7 +60,7 @@ impl Snapshot {
             | Change::ExpectToDrop(_)
             | Change::ConfirmedAt(_)
             | Change::KeepThreeHolders => {}
-            Change::Require { .. } => {}
+            Change::Require { .. } | Change::ClaimKeys(_) => {}
             Change::AlterTable(table) => {
                 let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;
                 if !old.is_called(&table.full_name()) {
@@ -113,6 +113,13 @@ impl Snapshot {
                 self.uncommitted.entry(inlined.table).or_default().inlined.push(inlined.clone())
             }
             Change::SetStatistics { .. } | Change::PublishStage | Change::Flush { .. } => {}
+            // It gives the table no freshness, so no statement reads it before its commit.
+            Change::Derived(change) => {
+                if let catalog_state::DerivedChange::Create { table, .. } = &**change {
+                    self.overlay.create_table(table.clone());
+                    self.clear(table.id)?;
+                }
+            }
             Change::Location(change) => {
                 let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
                 let others = self.locations().iter().filter(|other| other.name != change.name());
