@@ -17,6 +17,7 @@ mod modify;
 mod names;
 mod offsets;
 mod reader;
+mod resource_groups;
 mod session;
 mod split;
 mod statements;
@@ -41,6 +42,7 @@ pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
+pub use resource_groups::GroupCommand;
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
@@ -200,6 +202,7 @@ impl Parsed {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
             Syntax::User(_) => Right::Read,
+            Syntax::ResourceGroup(_) => Right::Admin,
             _ if self.writes() => Right::Write,
             _ => Right::Read,
         }
@@ -243,6 +246,7 @@ pub enum Syntax {
     Session(SessionCommand),
     User(UserCommand),
     Location(LocationCommand),
+    ResourceGroup(GroupCommand),
 }
 
 #[derive(Debug)]
