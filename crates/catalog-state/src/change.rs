@@ -125,6 +125,7 @@ pub enum Change {
     /// added one of them, it fails with `UNCHECKED_KEYS`. During another writer's turn, it fails with `NOT_ITS_TURN`.
     ClaimKeys(KeyClaim),
     Derived(Box<crate::DerivedChange>),
+    ResourceGroup(Box<crate::GroupChange>),
     /// Gives a schema, or else the database, an owner and grants. It fails with 40001 unless those are still `old`.
     SetAcl {
         schema: Option<String>,

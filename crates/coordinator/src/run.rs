@@ -35,6 +35,8 @@ pub struct Run {
     /// This node has failed an attempt, because it could not get a file that it lacks.
     pub(crate) lacks_files: bool,
     pub(crate) derived: crate::reuse::Offered,
+    /// How many attempts it has dropped to go around a slow node.
+    pub(crate) stragglers_avoided: usize,
 }
 
 impl Run {
@@ -60,6 +62,7 @@ impl Run {
             account,
             lacks_files: false,
             derived: Default::default(),
+            stragglers_avoided: 0,
         }
     }
 

@@ -180,6 +180,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         | Statement::Acl { .. }
         | Statement::Location(_)
         | Statement::Derived(_)
+        | Statement::ResourceGroup(_)
         | Statement::Export { .. }
         | Statement::CancelQuery(_) => Err(Error::unsupported("EXPLAIN of this statement")),
     }

@@ -191,6 +191,7 @@ impl Binder<'_> {
             | Statement::Session(_)
             | Statement::User(_)
             | Statement::Location(_)
+            | Statement::ResourceGroup(_)
             | Statement::Acl { .. } => {}
         }
         Ok(())

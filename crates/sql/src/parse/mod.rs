@@ -18,6 +18,7 @@ mod modify;
 mod names;
 mod offsets;
 mod reader;
+mod resource_groups;
 mod session;
 mod split;
 mod statements;
@@ -43,6 +44,7 @@ pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
+pub use resource_groups::GroupCommand;
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
@@ -207,6 +209,7 @@ impl Parsed {
         match self.syntax() {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
+            Syntax::ResourceGroup(_) => Right::Admin,
             Syntax::Bookmark { .. } => Right::Write,
             _ => Right::None,
         }
@@ -251,6 +254,7 @@ pub enum Syntax {
     User(UserCommand),
     Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
+    ResourceGroup(GroupCommand),
 }
 
 #[derive(Debug)]
