@@ -193,6 +193,7 @@ impl Binder<'_> {
             | Statement::Session(_)
             | Statement::User(_)
             | Statement::Location(_)
+            | Statement::ResourceGroup(_)
             | Statement::Acl { .. } => {}
         }
         Ok(())
