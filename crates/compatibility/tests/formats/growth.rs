@@ -86,15 +86,31 @@ fn complaint(old: &Item, new: &Item, fields: Fields) -> Option<String> {
     }
 }
 
+/// A pointer is stored as what it points to.
+fn without_pointers(description: &str) -> String {
+    let mut text = description.to_owned();
+    while let Some(start) = text.find("Box<").or_else(|| text.find("Arc<")) {
+        let mut depth = 0;
+        let length = text[start..].find(|letter| {
+            depth += i32::from(letter == '<') - i32::from(letter == '>');
+            letter == '>' && depth == 0
+        });
+        text.remove(start + length.unwrap());
+        text.replace_range(start..start + "Box<".len(), "");
+    }
+    text
+}
+
 fn complaints(released: &str, present: &str, fields: Fields) -> Vec<String> {
-    let present = items(present);
+    let (released, present) = (without_pointers(released), without_pointers(present));
+    let present = items(&present);
     let check = |old: Item| {
         // Several crates may have a type of one name, and one that fits is enough.
         let namesakes = present.iter().filter(|new| new.head == old.head);
         let reasons: Vec<_> = namesakes.map(|new| complaint(&old, new, fields)).collect::<Option<_>>()?;
         Some(format!("`{}` {}", old.head, reasons.first().map_or("has changed or is gone", String::as_str)))
     };
-    items(released).into_iter().filter_map(check).collect()
+    items(&released).into_iter().filter_map(check).collect()
 }
 
 /// Why nodes with these two descriptions of the wire cannot be in one cluster. Unlike a disk, a peer also reads what the
@@ -213,6 +229,8 @@ fn growth_is_allowed_and_any_other_change_is_named() {
         ("End", "End,\n    Pause", Fields::ByPosition, ""),
         ("Log=0", "Log=0,\n    Drain=24", Fields::ByPosition, ""),
         ("id:u32", "id:u32,\n    #[serde(skip)] cache:u8", Fields::ByPosition, ""),
+        ("age:u32", "age:Box<Arc<u32>>", Fields::ByPosition, ""),
+        ("age:u32", "age:Box<Vec<u32>>", Fields::ByPosition, "`struct Member` no longer has `age:u32`"),
         ("catalog:", "voter:", Fields::ByPosition, ""),
         ("digest 1", "digest 9", Fields::ByPosition, ""),
         ("model:", "model: struct New;\nmodel:", Fields::ByPosition, ""),
