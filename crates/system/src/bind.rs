@@ -225,7 +225,10 @@ impl Schema for Visible<'_> {
             return None;
         }
         if name.name == "resource_groups" {
-            return Some(crate::views::resource_groups(&self.facts.view.snapshot, Some(self.caller.viewer(self.identity))));
+            return Some(crate::views::resource_groups(
+                &self.facts.view.snapshot,
+                Some(self.caller.viewer(self.identity)),
+            ));
         }
         if name.name == "locations" {
             return Some(crate::views::locations(&self.facts.view.snapshot, &self.identity.actor));
