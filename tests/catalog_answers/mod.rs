@@ -2,6 +2,7 @@
 //!
 //! All of them can read `c`, which has a row for each column of the schema `s`.
 
+mod dump;
 mod random;
 
 use fuzzer::PrivatePostgres;
@@ -23,18 +24,26 @@ type Answer = Result<Vec<Vec<String>>, (String, String)>;
 struct Pair {
     postgres: Client,
     ours: Client,
-    _servers: (PrivatePostgres, Cluster),
+    servers: (PrivatePostgres, Cluster),
 }
 
 impl Pair {
     async fn start() -> Self {
-        let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(1).await);
+        let pair = Self::empty(1).await;
+        for client in [&pair.postgres, &pair.ours] {
+            client.run(include_str!("schema.sql")).await;
+        }
+        pair
+    }
+
+    async fn empty(nodes: usize) -> Self {
+        let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(nodes).await);
         let (postgres, ours) = (Client::connect(&server.dsn()).await.unwrap(), cluster.connect(1).await);
         postgres.run("SET jit = off").await;
         for client in [&postgres, &ours] {
-            client.run(concat!("SET TimeZone = 'Asia/Tokyo';", include_str!("schema.sql"))).await;
+            client.run("SET TimeZone = 'Asia/Tokyo'").await;
         }
-        Self { postgres, ours, _servers: (server, cluster) }
+        Self { postgres, ours, servers: (server, cluster) }
     }
 
     /// PostgreSQL's answer and ours.

@@ -28,7 +28,11 @@ pub async fn create(
     transaction.change(Change::CreateTable(table.clone().into()));
     // Fails if the name is taken, before any row is computed.
     run.view = transaction.peek(&run.scope.node).await?;
-    let tag = if table.properties.is_sequence { "CREATE SEQUENCE" } else { "CREATE TABLE" };
+    let tag = match &table.properties {
+        properties if properties.is_of_table() => "CREATE TABLE",
+        properties if properties.is_sequence => "CREATE SEQUENCE",
+        _ => "CREATE TYPE",
+    };
     let (Some(query), table) = (query, Arc::new(table)) else { return Ok(Outcome::done(tag)) };
     let written = run.write(query, table.clone(), None).await?;
     Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, atomic::AtomicBool};
 
-use model::SequenceId;
+use model::{SequenceId, Table, enums::EnumId};
 
 use crate::TimeZone;
 
@@ -30,6 +30,21 @@ pub struct Environment {
     /// Whether the client wants an answer's numerics in one scale for each column, as Arrow and Parquet have them.
     pub decimals: bool,
     pub last_values: LastValues,
+    pub enums: KnownEnums,
+}
+
+/// The definitions of the enum types that a statement has come across, which its binder adds.
+#[derive(Clone, Debug, Default)]
+pub struct KnownEnums(Arc<Mutex<Vec<Arc<Table>>>>);
+
+impl KnownEnums {
+    pub fn add(&self, definition: Arc<Table>) {
+        self.0.lock().expect("nothing panics under it").push(definition);
+    }
+
+    pub fn get(&self, id: EnumId) -> Option<Arc<Table>> {
+        self.0.lock().expect("nothing panics under it").iter().find(|known| known.origin == id.origin()).cloned()
+    }
 }
 
 /// What each sequence last gave a session, for `currval` and `lastval`. The latest comes last.
@@ -103,6 +118,7 @@ impl Default for Environment {
             literal_clock: None,
             decimals: false,
             last_values: LastValues::default(),
+            enums: KnownEnums::default(),
         }
     }
 }

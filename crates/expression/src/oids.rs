@@ -101,6 +101,8 @@ pub fn type_named(name: &str) -> Option<Type> {
     TYPES.iter().find(|(.., known, _)| *known == name).map(|(ty, ..)| *ty)
 }
 
+/// To clients, the values of an enum type are texts.
 fn entry(ty: Type) -> Entry {
+    let ty = if let Type::Enum(_) = ty.scalar() { Type::Text } else { ty };
     *TYPES.iter().find(|(listed, ..)| *listed == without_modifier(ty.scalar())).expect("every type is listed")
 }

@@ -104,7 +104,7 @@ impl Call<'_> {
 /// The builder filters only at the end. So it is given the names alone first, and then the columns of those that pass.
 fn table_names(snapshot: &Snapshot, request: &CommandGetTables) -> Result<RecordBatch> {
     let tables =
-        snapshot.tables().filter(|table| !table.properties.is_sequence).map(|table| (table.full_name(), TABLE));
+        snapshot.tables().filter(|table| table.properties.is_of_table()).map(|table| (table.full_name(), TABLE));
     let mut builder = CommandGetTables { include_schema: false, ..request.clone() }.into_builder();
     for (name, kind) in tables.chain(snapshot.views().map(|view| (view.name.clone(), VIEW))) {
         builder.append(DATABASE, name.schema, name.name, kind, &Schema::empty()).map_err(Error::internal)?;

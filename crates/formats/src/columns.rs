@@ -52,7 +52,7 @@ pub fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
 
 /// Whether a client gets its values as they are printed.
 pub fn is_sent_as_text(ty: Type) -> bool {
-    matches!(ty, Type::LongNumeric | Type::Jsonb | Type::Reg(_)) || ty.is_padded()
+    matches!(ty, Type::LongNumeric | Type::Jsonb | Type::Reg(_) | Type::Enum(_)) || ty.is_padded()
 }
 
 /// The batch in the layout that `field` promises. Padding can make it far larger, so it comes in pieces.

@@ -116,10 +116,19 @@ impl Backup {
 
 /// Each statement is asked for by itself, since together they may be larger than a node's memory.
 async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Manifest> {
-    let (taken_at, (schemas, sequences, tables, views)) = (connection.value("SELECT now()").await?, Default::default());
+    let (taken_at, (schemas, types_and_sequences, tables, views)) =
+        (connection.value("SELECT now()").await?, Default::default());
     let rights = SavedRights::read(connection).await?;
-    let mut manifest =
-        Manifest { format: FORMAT.version, taken_at, schemas, sequences, tables, views, rights, checksum: None };
+    let mut manifest = Manifest {
+        format: FORMAT.version,
+        taken_at,
+        schemas,
+        types_and_sequences,
+        tables,
+        views,
+        rights,
+        checksum: None,
+    };
     for (kind, full_name) in &objects.names {
         let FullName { schema, name } = full_name.clone();
         let (described, of_rights, relation) = match (kind.as_str(), sql::quote_full_name(full_name)) {
@@ -139,7 +148,7 @@ async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Mani
         let statement = async || definition(&described).await;
         match kind.as_str() {
             "schema" => manifest.schemas.push(statement().await?),
-            "sequence" => manifest.sequences.push(statement().await?),
+            "sequence" | "type" => manifest.types_and_sequences.push(statement().await?),
             "view" => manifest.views.push(statement().await?),
             "table" => {
                 let (folder, statement) = (folder(manifest.tables.len() + 1, full_name), statement().await?);

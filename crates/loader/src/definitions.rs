@@ -96,7 +96,7 @@ pub fn check(manifest: &Manifest) -> Result<Vec<Arc<Table>>> {
         (Made::default(), Environment { now, search_path: vec![PUBLIC.into()], ..Default::default() });
     manifest.statements().try_for_each(|it| made.add(it, &environment).with_context(|| cannot_restore(it)))?;
     manifest.rights.iter().try_for_each(|rights| rights.check())?;
-    made.tables.retain(|table| !table.properties.is_sequence);
+    made.tables.retain(|table| table.properties.is_of_table());
     Ok(made.tables)
 }
 

@@ -27,7 +27,7 @@ pub struct Manifest {
     /// Statements, each list in an order that works.
     pub schemas: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub sequences: Vec<String>,
+    pub types_and_sequences: Vec<String>,
     pub tables: Vec<SavedTable>,
     pub views: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -102,7 +102,7 @@ impl Manifest {
     pub fn statements(&self) -> impl Iterator<Item = &String> {
         self.schemas
             .iter()
-            .chain(&self.sequences)
+            .chain(&self.types_and_sequences)
             .chain(self.tables.iter().map(|table| &table.statement))
             .chain(&self.views)
     }

@@ -63,6 +63,7 @@ impl Type {
             | Self::Unknown
             | Self::LongNumeric => ClusterVersion::V1,
             Self::Rounded(..) | Self::Time | Self::Char(_) | Self::Bpchar => ClusterVersion::V2,
+            Self::Enum(_) => ClusterVersion::V3,
             Self::Array(_) | Self::Json | Self::Jsonb | Self::Oid | Self::Name | Self::Letter | Self::Reg(_) => {
                 ClusterVersion::V3
             }

@@ -35,6 +35,7 @@ pub enum Element {
     Reg(Registry),
     /// A smallint of the catalog's `int2vector`, which is written without braces and counts its elements from zero.
     OfVector,
+    Enum(crate::enums::EnumId),
 }
 
 // Every column, expression and parameter has a type, and limits on their numbers are set by their bytes.
@@ -103,7 +104,7 @@ macro_rules! twins {
 twins! {
     Boolean, SmallInt, Integer, BigInt, Numeric(digits), Real, Double, Text, Varchar(limit), Bytea, Date, Timestamp,
     TimestampTz, Interval, Uuid, LongNumeric, Rounded(temporal, digits), Time, Char(length), Bpchar, Json, Jsonb, Oid,
-    Name, Letter, Reg(registry)
+    Name, Letter, Reg(registry), Enum(id)
 }
 
 impl Type {

@@ -10,6 +10,7 @@ mod cluster_version;
 pub mod derived;
 pub mod dictionary;
 mod element;
+pub mod enums;
 mod error;
 mod expr;
 pub mod files;

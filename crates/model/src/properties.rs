@@ -8,7 +8,7 @@ use std::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, TableId, Type, Version, ViewClock, acl::Acl};
+use crate::{ClusterVersion, FullName, TableId, Type, Version, ViewClock, acl::Acl, enums::Labels};
 
 /// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub struct Properties {
     pub drawn_from: BTreeMap<usize, SequenceId>,
     /// The origins of the named sequences that go with the table, each with the column that owns it.
     pub owned_sequences: BTreeMap<TableId, usize>,
+    /// If it has these, it is an enum type, and no table to the user.
+    pub labels: Option<Labels>,
     /// None stands for the default.
     pub acl: Option<Arc<Acl>>,
 }
@@ -61,6 +63,7 @@ enum Property {
     SequenceName(usize, String),
     DrawnFrom(usize, SequenceId),
     OwnedSequence(TableId, usize),
+    Labels(Labels),
     Acl(Arc<Acl>),
 }
 
@@ -174,9 +177,11 @@ impl Properties {
             sequence_names,
             drawn_from,
             owned_sequences,
+            labels,
         } = self;
         let names_sequences = *is_sequence || sequence_names.len() + drawn_from.len() + owned_sequences.len() > 0;
         if names_sequences
+            || labels.is_some()
             || !cluster_by.is_empty()
             || !keys.is_empty()
             || *has_undeclared_distribution
@@ -194,6 +199,11 @@ impl Properties {
     /// Whether the column gets anything but NULL where a statement leaves it out.
     pub fn fills(&self, position: usize) -> bool {
         self.defaults.contains_key(&position) || self.sequences.contains_key(&position)
+    }
+
+    /// Whether the definition is not that of a named sequence or of a type.
+    pub fn is_of_table(&self) -> bool {
+        !self.is_sequence && self.labels.is_none()
     }
 
     /// With their names. The primary key comes first.
@@ -254,6 +264,7 @@ impl From<Vec<Property>> for Properties {
                 Property::Key(name, key) => drop(all.keys.insert(name, key)),
                 Property::UndeclaredDistribution => all.has_undeclared_distribution = true,
                 Property::IsSequence => all.is_sequence = true,
+                Property::Labels(labels) => all.labels = Some(labels),
                 Property::SequenceName(column, name) => drop(all.sequence_names.insert(column, name)),
                 Property::DrawnFrom(column, sequence) => drop(all.drawn_from.insert(column, sequence)),
                 Property::OwnedSequence(origin, column) => drop(all.owned_sequences.insert(origin, column)),
@@ -282,6 +293,7 @@ impl From<Properties> for Vec<Property> {
             sequence_names,
             drawn_from,
             owned_sequences,
+            labels,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -294,6 +306,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend((!cluster_by.is_empty()).then_some(Property::ClusterBy(cluster_by)));
         stored.extend(keys.into_iter().map(|(name, key)| Property::Key(name, key)));
         stored.extend(has_undeclared_distribution.then_some(Property::UndeclaredDistribution));
+        stored.extend(labels.map(Property::Labels));
         stored.extend(is_sequence.then_some(Property::IsSequence));
         stored.extend(sequence_names.into_iter().map(|(column, name)| Property::SequenceName(column, name)));
         stored.extend(drawn_from.into_iter().map(|(column, sequence)| Property::DrawnFrom(column, sequence)));

@@ -53,6 +53,7 @@ pub enum Type {
     Letter,
     /// Such as `regclass`: an OID that prints as a name. It is held as the OID in four bytes, and then the name.
     Reg(Registry),
+    Enum(crate::enums::EnumId),
 }
 
 /// What the OID of a `Type::Reg` stands for.
@@ -112,7 +113,7 @@ impl Type {
             Self::Real => Physical::Float32,
             Self::Double => Physical::Float64,
             Self::Text | Self::Varchar(_) | Self::Char(_) | Self::Unknown => Physical::Utf8,
-            Self::Json | Self::Name | Self::Letter => Physical::Utf8,
+            Self::Json | Self::Name | Self::Letter | Self::Enum(_) => Physical::Utf8,
             Self::Bytea | Self::Reg(_) => Physical::Bytes,
             Self::Date => Physical::Days,
             Self::Timestamp => Physical::Timestamp { is_utc: false },
@@ -226,6 +227,7 @@ impl fmt::Display for Type {
             Self::Jsonb => "jsonb",
             Self::Oid => "oid",
             Self::Name => "name",
+            Self::Enum(_) => "enum",
             Self::Letter => "\"char\"",
             Self::Reg(Registry::Class) => "regclass",
             Self::Reg(Registry::Type) => "regtype",

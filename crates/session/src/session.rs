@@ -161,6 +161,7 @@ impl Session {
             literal_clock: None,
             decimals: self.settings.decimals,
             last_values: self.last_values.clone(),
+            enums: Default::default(),
             time_zone: self.settings.time_zone,
             zone_was_used: Arc::default(),
             user: self.login.name().into(),

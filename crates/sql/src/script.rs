@@ -26,7 +26,11 @@ pub fn table_definition(table: &Table, schema: &dyn Schema) -> String {
 fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dyn Schema) -> Vec<String> {
     let next = |sequence: &Sequence| sequence.value(sequence.counter.map_or(0, &drawn));
     let (name, properties) = (quote_full_name(&table.full_name()), &table.properties);
-    if properties.is_sequence {
+    if let Some(labels) = &properties.labels {
+        let labels = labels.names().map(|label| format!("'{}'", label.replace('\'', "''"))).join(", ");
+        return [vec![format!("CREATE TYPE {name} AS ENUM ({labels})")], comments("TYPE", &name, &[], properties)]
+            .concat();
+    } else if properties.is_sequence {
         let (ty, sequence) = (table.columns[0].ty, &properties.sequences[&0]);
         let create =
             format!("CREATE SEQUENCE {name} AS {ty} {} RESTART WITH {}", sequence_options(sequence), next(sequence));
@@ -50,9 +54,11 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
                 }
                 format!("{} serial{}", quote(&column.name), expression::oids::length(column.ty))
             }
-            (Some(sequence), _) => format!("{} {}", column_text(column), identity_text(sequence)),
-            (_, Some(default)) => format!("{} DEFAULT {}{}", column_text(column), default.sql, clock_text(default)),
-            (None, None) => column_text(column),
+            (Some(sequence), _) => format!("{} {}", column_text(column, schema), identity_text(sequence)),
+            (_, Some(default)) => {
+                format!("{} DEFAULT {}{}", column_text(column, schema), default.sql, clock_text(default))
+            }
+            (None, None) => column_text(column, schema),
         });
         if let (Some(element), Some(own)) = (elements.last_mut(), sequence.and(properties.sequence_names.get(&at))) {
             *element += &format!(" SEQUENCE NAME {}", quote(own));
@@ -233,16 +239,24 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
 
 /// `name` and `distribution` are SQL already.
 pub fn create_table(name: &str, columns: &[TableColumn], distribution: &str) -> String {
-    create_table_of(name, columns.iter().map(column_text).collect()) + " DISTRIBUTED " + distribution
+    create_table_of(name, columns.iter().map(|column| column_text(column, &crate::MemorySchema::default())).collect())
+        + " DISTRIBUTED "
+        + distribution
 }
 
 fn create_table_of(name: &str, elements: Vec<String>) -> String {
     format!("CREATE TABLE {name} (\n    {}\n)", elements.join(",\n    "))
 }
 
-fn column_text(column: &TableColumn) -> String {
+fn column_text(column: &TableColumn, schema: &dyn Schema) -> String {
+    let ty = match column.ty.scalar() {
+        Type::Enum(id) if let Some(definition) = schema.table_by_origin(id.origin()) => {
+            quote_full_name(&definition.full_name()) + if column.ty.is_array() { "[]" } else { "" }
+        }
+        _ => declaration(column.ty),
+    };
     let not_null = if column.not_null { " NOT NULL" } else { "" };
-    format!("{} {}{not_null}", quote(&column.name), declaration(column.ty))
+    format!("{} {ty}{not_null}", quote(&column.name))
 }
 
 /// What follows DISTRIBUTED.
@@ -288,6 +302,8 @@ fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {
 pub fn declaration(ty: Type) -> String {
     match ty.modifier_text() {
         _ if let Some(element) = ty.element() => declaration(element) + "[]",
+        // Only the catalog knows its name.
+        _ if let Type::Enum(_) = ty => "text".into(),
         // A bare `character` would be one of a single character.
         modifier if modifier.is_empty() && ty != Type::Bpchar => expression::oids::without_modifier(ty).to_string(),
         modifier => format!("{}{modifier}", expression::oids::type_name(ty)),

@@ -9,6 +9,7 @@ mod bytes;
 mod case;
 mod catalog;
 mod constraints;
+pub mod enums;
 mod fields;
 mod format;
 mod groups;

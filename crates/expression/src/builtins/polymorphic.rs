@@ -51,6 +51,7 @@ pub const ALL: &[Builtin] = &[
     super::constraints::CHECKED,
     super::constraints::CHECKED_NOT_NULL,
     super::constraints::CHECKED_ONCE,
+    super::enums::ENUM_IN,
     super::constraints::CHECKED_SUPPORTED,
     total!("pair", (y: Double, x: Double) -> Bytea, CoMoments::pair(y, x).as_flattened()),
     total!("statistic_from_comoments", (state: Bytea, which: Int) -> Double,

@@ -48,12 +48,13 @@ enum Values {
     Name(StringBuilder),
     Letter(StringBuilder),
     Reg(BinaryBuilder),
+    Enum(StringBuilder),
 }
 
 macro_rules! with_builder {
     ($values:expr, $builder:ident => $body:expr, $of_arrays:ident) => {
         with_builder!($values, $builder => $body, $of_arrays; Boolean SmallInt Integer BigInt Numeric LongNumeric Real Double Text Bytea Date
-            Char Bpchar Time Timestamp TimestampTz Interval Uuid Json Jsonb Oid Name Letter Reg)
+            Char Bpchar Time Timestamp TimestampTz Interval Uuid Json Jsonb Oid Name Letter Reg Enum)
     };
     ($values:expr, $builder:ident => $body:expr, $of_arrays:ident; $($variant:ident)*) => {
         match $values {
@@ -95,6 +96,7 @@ impl ColumnBuilder {
             Type::Name => Values::Name(StringBuilder::with_capacity(0, 0)),
             Type::Letter => Values::Letter(StringBuilder::with_capacity(0, 0)),
             Type::Reg(_) => Values::Reg(BinaryBuilder::with_capacity(0, 0)),
+            Type::Enum(_) => Values::Enum(StringBuilder::with_capacity(0, 0)),
             Type::Rounded(..) => Self::new(ty.unrounded(), time_zone).values,
         };
         Self { values, ty }
@@ -152,6 +154,7 @@ impl ColumnBuilder {
             Values::Letter(column) => {
                 column.append_value(catalog::letter_text(catalog::read_letter(read_utf8(field)?.as_bytes())))
             }
+            Values::Enum(_) => return Err(Error::unsupported("reading a value of an enum type in this place")),
             Values::Reg(column) => column.append_value(catalog::read_named_oid(read_utf8(field)?)?),
         }
         Ok(())
@@ -196,6 +199,7 @@ impl ColumnBuilder {
             }
             Values::Oid(column) => column.append_value(u32::from_be_bytes(exactly(field)?).into()),
             Values::Letter(column) => column.append_value(catalog::letter_text(exactly::<1>(field)?[0])),
+            Values::Enum(_) => return Err(Error::unsupported("reading a value of an enum type in this place")),
             Values::Reg(column) => column.append_value(exactly::<4>(field)?),
         }
         Ok(())

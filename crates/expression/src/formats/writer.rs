@@ -77,6 +77,14 @@ impl ColumnWriter {
             Type::Jsonb => Values::Jsonb(array.as_binary().clone()),
             Type::Oid => Values::Oid(array.as_primitive().clone()),
             Type::Letter => Values::Letter(array.as_string().clone()),
+            Type::Enum(_) => {
+                let labels = array.as_string::<i32>().iter().map(|value| value.map(model::enums::label_of));
+                return Self::new(
+                    &(std::sync::Arc::new(StringArray::from_iter(labels)) as ArrayRef),
+                    Type::Text,
+                    time_zone,
+                );
+            }
             Type::Reg(_) => Values::Reg(array.as_binary().clone()),
             Type::Rounded(..) => return Self::new(&array, ty.unrounded(), time_zone),
             Type::Uuid => Values::Uuid(array.as_fixed_size_binary().clone()),

@@ -33,6 +33,13 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
     let explicit = coercion == Coercion::Explicit;
     let converted = match (expr, to) {
         (Expr::Literal(Value::Null, _), _) => return Ok(Expr::Literal(Value::Null, to)),
+        (expr, _)
+            if let Type::Enum(id) = to.scalar()
+                && (is_quoted || from != Type::Unknown) =>
+        {
+            let labels = cast(expr, if to.is_array() { Type::TEXTS } else { Type::Text }, coercion, environment)?;
+            return builtins::enums::of_labels(labels, id, to, environment);
+        }
         (expr, _) if from.is_padded() || to.is_padded() => {
             return super::padded::padded_cast(expr, to, coercion, environment);
         }

@@ -80,7 +80,10 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
         ("substring", 3) if args[0].ty() != Type::Bytea && args[1..].iter().all(|arg| arg.ty() == Type::Unknown) => {
             Err(Error::unsupported("substring(text, text, text)").with_hint("Cast the position to integer."))
         }
-        ("pg_typeof", 1) => Ok(text(args[0].ty())),
+        ("pg_typeof", 1) => Ok(match args[0].ty() {
+            Type::Enum(id) if let Some(definition) = environment.enums.get(id) => text(&definition.name),
+            ty => text(ty),
+        }),
         ("+" | "-" | "*" | "/" | "%" | "mod", 1 | 2) if args.iter().all(|arg| arg.ty() == Type::Unknown) => {
             Err(overload::ambiguous(name, &vec![Type::Unknown; args.len()]))
         }

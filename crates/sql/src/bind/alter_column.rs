@@ -73,7 +73,9 @@ impl Binder<'_> {
                 table.columns[at].not_null = *not_null;
                 Ok(())
             }
-            (ColumnChange::Type { ty, using }, _) => self.retype(altering, at, *ty, using.as_deref()),
+            (ColumnChange::Type { ty, using }, _) => {
+                self.retype(altering, at, self.type_written(ty)?, using.as_deref())
+            }
             (ColumnChange::AddIdentity(_), _) if !table.columns[at].not_null => {
                 unfit(table, "must be declared NOT NULL before identity can be added")
             }

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     lower::{Question, Subquery, tree},
-    parse::{identifier, sql_type},
+    parse::identifier,
 };
 
 impl Binder<'_> {
@@ -106,7 +106,7 @@ impl Binder<'_> {
         let value = self.expr(left)?;
         let (inner, declared) = match array {
             ast::Expr::Cast { expr, data_type: data_type @ ast::DataType::Array(_), .. } => {
-                (unnested(expr), sql_type(data_type)?.element())
+                (unnested(expr), self.type_written(data_type)?.element())
             }
             array => (array, None),
         };

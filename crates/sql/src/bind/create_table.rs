@@ -93,7 +93,9 @@ impl Binder<'_> {
     /// Without its CHECK constraints and keys.
     pub fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
         let position = table.columns.len();
-        table.columns.push(definition.column.clone());
+        let ty =
+            definition.user_type.as_ref().map_or(Ok(definition.column.ty), |written| self.type_written(written))?;
+        table.columns.push(TableColumn { ty, ..definition.column.clone() });
         definition.sequence.iter().try_for_each(|sequence| self.add_sequence(table, position, sequence))?;
         definition.default.iter().try_for_each(|default| self.set_default(table, position, default))
     }

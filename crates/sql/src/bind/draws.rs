@@ -33,6 +33,8 @@ pub struct State {
     pub pending: Vec<(Column, Draw)>,
     /// Within a stored default: what its `nextval` means, whatever that is called now.
     pub meant: Option<Found>,
+    /// Whether that default, or a CHECK, is being defined.
+    pub is_defining: bool,
     /// Whether the statement has called `currval` or `lastval`, and for what.
     recalled: Vec<Option<SequenceId>>,
     drawn: Vec<SequenceId>,
@@ -131,7 +133,7 @@ impl Binder<'_> {
 
     /// Binds a default only to test it, and gives the sequence that it draws from, if any.
     pub fn without_drawing<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, Option<Found>)> {
-        let inner = State { meant: self.draws.meant.take(), ..State::default() };
+        let inner = State { meant: self.draws.meant.take(), is_defining: true, ..State::default() };
         let outer = std::mem::replace(&mut self.draws, inner);
         let bound = bind(self);
         let State { mut pending, recalled, drawn, .. } = std::mem::replace(&mut self.draws, outer);

@@ -24,7 +24,7 @@ impl Binder<'_> {
                     return fail(SqlState::UNDEFINED_TABLE, format!("{kind} \"{name}\" does not exist"));
                 }
                 Some((full, Named::System(_) | Named::Catalog(_))) => return permission_denied(&full.schema),
-                Some((_, Named::Table(table))) if !of_views && !table.properties.is_sequence => tables.push(table),
+                Some((_, Named::Table(table))) if !of_views && table.properties.is_of_table() => tables.push(table),
                 Some((full, Named::View(_))) if of_views => views.push(full),
                 Some(_) => return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}")),
             }
@@ -62,6 +62,7 @@ impl Binder<'_> {
         }
         let within = views.len();
         self.add_dependents(&tables, &mut views);
+        self.check_types_unused(&tables, &views, cascade)?;
         Ok(Statement::Drop { tag: "DROP SCHEMA", dependents: views.split_off(within), views, tables, schemas })
     }
 

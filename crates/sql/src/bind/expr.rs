@@ -7,7 +7,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use super::{Binder, fail, refuse, series::check_takes_series};
 use crate::{
     lower::tree,
-    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, identifier, sql_type},
+    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, identifier},
 };
 
 impl Binder<'_> {
@@ -39,7 +39,11 @@ impl Binder<'_> {
                 let text = quoted(self.counted(string(&value.value)?)?);
                 // Before a literal, `char` does not mean `char(1)`.
                 let is_bare_char = matches!(data_type, ast::DataType::Char(None) | ast::DataType::Character(None));
-                self.cast(text, if is_bare_char { Type::Bpchar } else { sql_type(data_type)? }, Coercion::Explicit)
+                self.cast(
+                    text,
+                    if is_bare_char { Type::Bpchar } else { self.type_written(data_type)? },
+                    Coercion::Explicit,
+                )
             }
             E::Interval(interval) => self.interval(interval),
             E::Cast {
@@ -49,7 +53,7 @@ impl Binder<'_> {
                 array,
                 format: None,
             } => {
-                let target = sql_type(data_type)?;
+                let target = self.type_written(data_type)?;
                 let target = target.array().filter(|_| *array).unwrap_or(target);
                 let value = match (unnested(expr), target.element()) {
                     (E::Array(list), element @ Some(_)) => self.array(list, element)?,

@@ -119,7 +119,7 @@ impl Binder<'_> {
         options: &FileOptions,
     ) -> Result<Statement> {
         let (targets, properties) = (targets(&table, listed)?, &table.properties);
-        let columns = targets.iter().map(|&at| table.columns[at].clone()).collect();
+        let columns = targets.iter().map(|&at| super::enums::with_labels(&table.columns[at])).collect();
         let defaulted = targets
             .iter()
             .positions(|at| properties.defaults.contains_key(at) || properties.sequences.contains_key(at));
@@ -130,11 +130,9 @@ impl Binder<'_> {
         let found = found.ok_or_else(|| Error::unsupported("COPY from files here"))?;
 
         let read = targets.iter().enumerate().filter(|(position, _)| !found.set.left_out.contains(position));
-        let column = |(position, &at): (usize, &usize)| {
-            let column = self.builder.names.column(&table.columns[at].name, table.columns[at].ty);
-            ((position, column), (at, column.into()))
-        };
-        let (columns, values) = read.map(column).unzip();
+        let (positions, read): (Vec<_>, Vec<_>) = read.unzip();
+        let (columns, values) = self.columns_from_outside(&table, &read)?;
+        let columns = positions.into_iter().zip(columns).collect();
         let plan = Logical::Scan { alias: found.name.clone(), source: Source::Files(found), columns };
         let given = Given { plan, values, order: Vec::new() };
         let (steps, query) = self.numbered_rows(&self.as_copied(&table), given)?;

@@ -140,7 +140,9 @@ impl Binder<'_> {
         let outer_clock = self.environment.literal_clock.replace(clock.clone());
         // What a constraint reads takes no privilege.
         let unread = std::mem::take(&mut self.rights.unread);
+        self.is_in_formula = true;
         let bound = self.within(scope, clause, |binder| bind(binder, &syntax));
+        self.is_in_formula = false;
         self.rights.unread = unread;
         self.environment.literal_clock = outer_clock;
         // `now()` counts as a reading too, but takes the time of each statement.

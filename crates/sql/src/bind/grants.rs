@@ -131,6 +131,7 @@ impl Binder<'_> {
         if let (Some(name), false) = (foreign.as_ref().or(views.get(own)), cascade) {
             return Err(depended_on("what", "the role owns", name));
         }
+        self.check_types_unused(&tables, &views, cascade)?;
         Ok(Statement::Drop { tag: "DROP OWNED", dependents: views.split_off(own), views, tables, schemas })
     }
 }

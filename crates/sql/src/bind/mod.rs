@@ -18,6 +18,7 @@ mod derived;
 mod draws;
 mod drop;
 mod effects;
+mod enums;
 mod expr;
 mod files;
 mod formulas;
@@ -121,6 +122,8 @@ struct Binder<'a> {
     listed_sources: Vec<ListedSource>,
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
     is_outlining: bool,
+    /// Whether a default or a CHECK is being bound.
+    is_in_formula: bool,
     catalog: pg_catalog::State<'a>,
     rights: rights::State,
     deferred: HashMap<Column, deferred::Deferred>,
@@ -141,7 +144,7 @@ impl<'a> Binder<'a> {
     fn new(schema: &'a dyn Schema, environment: &Environment, parameters: Parameters<'a>) -> Self {
         Self {
             schema,
-            environment: environment.clone(),
+            environment: Environment { enums: Default::default(), ..environment.clone() },
             parameters: parameters::Inference::new(parameters),
             builder: Builder::default(),
             steps: Vec::new(),
@@ -155,6 +158,7 @@ impl<'a> Binder<'a> {
             column_uses: None,
             listed_sources: Vec::new(),
             is_outlining: false,
+            is_in_formula: false,
             catalog: Default::default(),
             rights: Default::default(),
             deferred: HashMap::new(),

@@ -23,7 +23,10 @@ pub fn column_name(expr: &ast::Expr) -> String {
     use ast::Expr as E;
     own_name(expr).unwrap_or_else(|| match unnested(expr) {
         E::Cast { data_type, .. } | E::TypedString(ast::TypedString { data_type, .. }) => {
-            sql_type(data_type).map_or("?column?", type_name).into()
+            match (sql_type(data_type), data_type) {
+                (Err(_), ast::DataType::Custom(name, _)) if let Ok(name) = crate::parse::Name::new(name) => name.name,
+                (ty, _) => ty.map_or("?column?", type_name).into(),
+            }
         }
         E::Collate { expr, .. } | E::CompoundFieldAccess { root: expr, .. } => column_name(expr),
         E::Interval(_) => "interval".into(),

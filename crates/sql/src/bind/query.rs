@@ -122,7 +122,7 @@ impl Binder<'_> {
 
     pub fn with(&mut self, with: &ast::With) -> Result<()> {
         let ast::With { with_token: _, recursive, cte_tables } = with;
-let calls_before = self.draws.pending.len();
+        let calls_before = self.draws.pending.len();
         let names = cte_tables.iter().map(|cte| identifier(&cte.alias.name)).collect_vec();
         if let Some(name) = names.iter().duplicates().next() {
             return fail(SqlState::DUPLICATE_ALIAS, format!("WITH query name \"{name}\" specified more than once"));

@@ -75,7 +75,8 @@ impl Binder<'_> {
             let of_cluster = || self.schema.system_table(name).map(Named::System);
             return pg_catalog::relation(name).map(Named::Catalog).or_else(of_cluster);
         }
-        self.schema.table(name).map(Named::Table).or_else(|| self.schema.view(name).map(Named::View))
+        let found = self.schema.table(name).map(Named::Table).or_else(|| self.schema.view(name).map(Named::View));
+        found.inspect(|named| self.note_enums(named.columns()))
     }
 
     /// For an item of FROM: what it is, and how this text knows it.
@@ -126,7 +127,9 @@ impl Binder<'_> {
 
     pub fn bound_to(&self, source: &ViewSource) -> Option<Named> {
         match source.table {
-            Some(origin) => self.schema.table_by_origin(origin).map(Named::Table),
+            Some(origin) => {
+                self.schema.table_by_origin(origin).inspect(|it| self.note_enums(&it.columns)).map(Named::Table)
+            }
             None => self.find(&source.name),
         }
     }
@@ -136,7 +139,7 @@ impl Binder<'_> {
         self.check_database(name)?;
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
         match self.look_up(name) {
-            Some((_, Named::Table(table))) if table.properties.is_sequence => {
+            Some((_, Named::Table(table))) if !table.properties.is_of_table() => {
                 fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))
             }
             Some((_, Named::Table(table))) => Ok(table),

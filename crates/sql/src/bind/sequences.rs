@@ -208,6 +208,9 @@ impl Binder<'_> {
     /// As `source`, but a sequence reads as one row.
     pub fn source_or_sequence(&mut self, name: &Name) -> Result<(ViewSource, Named)> {
         let source = self.source(name);
+        if source.as_ref().is_ok_and(|(_, named)| named.properties().labels.is_some()) {
+            return fail(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
+        }
         let is_other = source.as_ref().is_ok_and(|(_, named)| !named.properties().is_sequence);
         let Some(found) = (!is_other && self.open_views.is_empty()).then(|| self.find_sequence(name)).flatten() else {
             return source;

@@ -43,6 +43,7 @@ impl Binder<'_> {
             }
             Syntax::Insert(insert) => self.insert(insert),
             Syntax::Sequence(command) => self.sequence_command(command),
+            Syntax::Type(command) => self.type_command(command),
             Syntax::Merge(merge) => self.merge(merge),
             Syntax::Modify(modify) => self.modify(modify),
             Syntax::Copy { table, columns, options } => {

@@ -16,6 +16,7 @@ use super::{
     Binder,
     draws::calls_a_sequence,
     effects::is_listed,
+    enums::with_labels,
     expr::{is_mismatch, number_for, quoted},
     fail,
     formulas::scope_of,
@@ -159,12 +160,12 @@ impl Binder<'_> {
 
     pub fn copy(&mut self, table: Arc<Table>, listed: Option<&[String]>, options: CopyOptions) -> Result<Statement> {
         let targets = targets(&table, listed)?;
-        let columns = targets.iter().map(|&at| table.columns[at].clone()).collect_vec();
+        let columns = targets.iter().map(|&at| with_labels(&table.columns[at])).collect_vec();
         let mut forced = options.force_null.iter().chain(&options.force_not_null);
         if let Some(name) = forced.find(|name| !columns.iter().any(|column| column.name == **name)) {
             return fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" is not among those of the COPY"));
         }
-        let (mut input, mut values) = self.columns_for(&table, &targets);
+        let (mut input, mut values) = self.columns_from_outside(&table, &targets)?;
         self.add_drawing_defaults(&table, &mut values)?;
         let (drawn, draws): (Vec<_>, _) = std::mem::take(&mut self.draws.pending).into_iter().unzip();
         input.extend(drawn);
@@ -180,6 +181,16 @@ impl Binder<'_> {
             Arc::make_mut(&mut table).properties.checks.clear();
         }
         table
+    }
+
+    /// As `columns_for`, for the rows of a client or a file.
+    pub fn columns_from_outside(&mut self, table: &Table, targets: &[usize]) -> Result<(Vec<Column>, Values)> {
+        let column = |&at: &usize| {
+            let TableColumn { name, ty, .. } = with_labels(&table.columns[at]);
+            let column = self.builder.names.column(name, ty);
+            Ok((column, (at, self.cast(column.into(), table.columns[at].ty, Coercion::Explicit)?)))
+        };
+        targets.iter().map(column).collect()
     }
 
     fn columns_for(&mut self, table: &Table, targets: &[usize]) -> (Vec<model::Column>, Values) {

@@ -1,9 +1,9 @@
 //! The grammar of ALTER TABLE and ALTER VIEW.
 
-use model::{Error, Formula, Generated, Result, Type};
+use model::{Error, Formula, Generated, Result};
 use sqlparser::{ast, tokenizer::Token};
 
-use super::{ColumnDefinition, Constraint, Distributed, SequenceDefinition, Syntax, reader::Reader, sql_type};
+use super::{ColumnDefinition, Constraint, Distributed, SequenceDefinition, Syntax, reader::Reader};
 
 #[derive(Debug)]
 pub enum Action {
@@ -24,7 +24,7 @@ pub enum Action {
 pub enum ColumnChange {
     Default(Option<Formula>),
     NotNull(bool),
-    Type { ty: Type, using: Option<Box<ast::Expr>> },
+    Type { ty: Box<ast::DataType>, using: Option<Box<ast::Expr>> },
     AddIdentity(SequenceDefinition),
     DropIdentity { if_exists: bool },
     Generated(Generated),
@@ -96,7 +96,7 @@ impl Reader<'_> {
         } else if let Some(phrase) = self.eat_any(&["set not null", "drop not null"]) {
             ColumnChange::NotNull(phrase == "set not null")
         } else if self.eat_any(&["set data type", "type"]).is_some() {
-            let ty = sql_type(&self.data_type()?)?;
+            let ty = Box::new(self.data_type()?);
             self.refuse(&["collate"], "ALTER TABLE")?;
             ColumnChange::Type { ty, using: self.eat("using").then(|| self.expr().map(Box::new)).transpose()? }
         } else if self.eat("add generated") {

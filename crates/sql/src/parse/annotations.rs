@@ -33,7 +33,7 @@ impl Reader<'_> {
         self.expect("on")?;
         let on = match self.word()?.as_str() {
             "schema" => Commented::Schema(self.word()?),
-            kind @ ("table" | "sequence" | "view") => {
+            kind @ ("table" | "sequence" | "type" | "view") => {
                 Commented::Relation { name: self.name()?, is_view: kind == "view" }
             }
             "column" => self.column_name().map(|(relation, name)| Commented::Column { relation, name })?,

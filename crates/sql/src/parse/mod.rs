@@ -8,6 +8,7 @@ mod cursors;
 mod depth;
 mod derived;
 mod dialect;
+mod enums;
 mod escapes;
 mod files;
 mod grants;
@@ -35,6 +36,7 @@ pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
 pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
+pub use enums::TypeCommand;
 pub use grants::Targets;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
@@ -231,6 +233,7 @@ pub enum Syntax {
     Insert(Box<Insert>),
     Merge(Box<Merge>),
     Sequence(Box<SequenceCommand>),
+    Type(Box<TypeCommand>),
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },

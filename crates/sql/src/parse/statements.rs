@@ -66,6 +66,8 @@ impl Reader<'_> {
             Ok(syntax)
         } else if let Some(syntax) = self.sequence_command()? {
             Ok(syntax)
+        } else if let Some(syntax) = self.type_command()? {
+            Ok(syntax)
         } else if self.eat("copy") {
             self.copy()
         } else if let Some(phrase) = self.eat_any(BOOKMARK) {
@@ -148,6 +150,7 @@ impl Reader<'_> {
             | Syntax::CreateIndex(_)
             | Syntax::ResourceGroup(_)
             | Syntax::Sequence(_)
+            | Syntax::Type(_)
             | Syntax::Location(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))

@@ -1,7 +1,7 @@
 //! The grammar of CREATE TABLE, and of the columns and constraints that ALTER TABLE can add.
 
 use model::{Error, Formula, Generated, Result, Sequence, SqlState, TableColumn, Type};
-use sqlparser::tokenizer::Token;
+use sqlparser::{ast::DataType, tokenizer::Token};
 
 use super::{
     Contents, Distributed, KeyDefinition, Layout, Name, SequenceDefinition, Syntax,
@@ -20,7 +20,9 @@ pub enum Element {
 
 #[derive(Debug)]
 pub struct ColumnDefinition {
+    /// Its type is `Type::Unknown` if it is not built in. Only the binder can look that up.
     pub column: TableColumn,
+    pub user_type: Option<Box<DataType>>,
     pub default: Option<Formula>,
     pub sequence: Option<SequenceDefinition>,
     pub constraints: Vec<Constraint>,
@@ -226,7 +228,12 @@ impl Reader<'_> {
     pub fn column_definition(&mut self, place: &str) -> Result<ColumnDefinition> {
         let name = self.word()?;
         let serial = SERIAL_TYPES.iter().find(|(names, _)| self.eat_any(names).is_some()).map(|(_, ty)| *ty);
-        let mut ty = serial.map_or_else(|| sql_type(&self.data_type()?), Ok)?;
+        let written = serial.is_none().then(|| self.data_type()).transpose()?;
+        let mut ty = match written.as_ref().map(sql_type).transpose() {
+            Err(error) if error.state == SqlState::UNDEFINED_OBJECT => Type::Unknown,
+            ty => ty?.or(serial).expect("it is one or the other"),
+        };
+        let user_type = written.filter(|_| ty == Type::Unknown).map(Box::new);
         // Older backups say this of a column that CREATE TABLE AS made from a computed numeric.
         if ty.is_numeric() && self.eat("not rounded") {
             ty = Type::LongNumeric;
@@ -264,7 +271,7 @@ impl Reader<'_> {
         if not_null && says_null {
             return conflict("conflicting NULL/NOT NULL declarations");
         }
-        Ok(ColumnDefinition { column: TableColumn { name, ty, not_null }, default, sequence, constraints })
+        Ok(ColumnDefinition { column: TableColumn { name, ty, not_null }, user_type, default, sequence, constraints })
     }
 
     /// After DEFAULT.

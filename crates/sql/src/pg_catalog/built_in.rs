@@ -171,7 +171,7 @@ fn add_type(ty: &TypeEntry, rows: &mut Rows) -> Result<()> {
     let [input, output, receive, send] = &ty.formats();
     #[rustfmt::skip]
     let cells: [&dyn std::fmt::Display; _] = [
-        oid, name, length, &ty.is_by_value(), kind, category, is_preferred, element, array, input, output, receive, send,
+        oid, name, &11, &10, length, &ty.is_by_value(), kind, category, is_preferred, element, array, input, output, receive, send,
         alignment, storage, collation,
     ];
     rows.add(&cells)

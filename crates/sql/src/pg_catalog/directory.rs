@@ -39,6 +39,7 @@ pub struct Directory<'a> {
     pub(super) parts: HashMap<(u32, String), u32>,
     /// The origins of the tables that have keys or sequences.
     pub(super) with_parts: Vec<model::TableId>,
+    pub(super) enums: Vec<model::TableId>,
 }
 
 /// A table or a view of the users'.
@@ -76,8 +77,12 @@ impl<'a> Directory<'a> {
             roles.insert(free_oid('u', &environment.user), nobody().role);
         }
         let (mut relations, mut constraints) = (HashMap::new(), HashMap::new());
-        let (mut parts, mut with_parts) = (HashMap::new(), Vec::new());
+        let (mut parts, mut with_parts, mut enums) = (HashMap::new(), Vec::new(), Vec::new());
         for table in schema.tables().inspect(|_| model::interrupt::poll()) {
+            if table.properties.labels.is_some() {
+                enums.push(table.origin);
+                continue;
+            }
             let oid = table_oid(&table);
             relations.insert(FullName::new(&table.schema, &table.name), oid);
             for name in super::keys::part_names(&table) {
@@ -107,11 +112,14 @@ impl<'a> Directory<'a> {
             constraints,
             parts,
             with_parts,
+            enums,
         }
     }
 
     pub(super) fn each_relation(&self, mut visit: impl FnMut(Described) -> Result<()>) -> Result<()> {
-        for table in self.schema.tables().inspect(|_| model::interrupt::poll()) {
+        for table in
+            self.schema.tables().inspect(|_| model::interrupt::poll()).filter(|it| it.properties.labels.is_none())
+        {
             let (name, Table { columns, properties, .. }) = (&FullName::new(&table.schema, &table.name), &*table);
             let kind = if properties.is_sequence { 'S' } else { 'r' };
             visit(Described {

@@ -28,7 +28,11 @@ impl Directory<'_> {
         if let Some(added) = self.map_of_parts(map, &mut add) {
             return added;
         }
+        if ["type oid", "type name", "type is visible"].contains(&map) {
+            self.map_enums(map, &mut add)?;
+        }
         match map {
+            "type is visible" => Ok(()),
             "relation oid" => self.all_relations().try_for_each(|(name, oid)| {
                 let is_temporary = self.schema.temporary_schema() == Some(&name.schema);
                 let alias = is_temporary.then(|| qualified(&FullName::new(temporary::ALIAS, &name.name)));

@@ -9,6 +9,7 @@
 
 mod built_in;
 mod directory;
+mod enums;
 mod keys;
 mod maps;
 mod rights;

@@ -116,6 +116,8 @@ impl Directory<'_> {
             }),
             // To PostgreSQL a view is a rule, which here has the OID of its view.
             "pg_rewrite" => self.each_relation(|it| it.view.map_or(Ok(()), |_| rows.add(&[&it.oid, &it.oid]))),
+            "pg_enum" => self.enum_labels(rows),
+            "pg_type" => built_in::fill(table, rows).and_then(|()| self.enum_types(rows)),
             "pg_settings" => self.settings().try_for_each(|(name, value)| rows.add(&[name, value])),
             _ if let Some(filled) = self.fill_with_parts(table, rows) => filled,
             _ => self.fill_with_rights(table, rows).unwrap_or_else(|| built_in::fill(table, rows)),
@@ -200,7 +202,7 @@ fn attributes(Described { oid, columns, properties, table, .. }: Described, rows
         rows.add(&[
             &oid,
             &name,
-            &if is_hidden { 0 } else { ty.oid },
+            &if is_hidden { 0 } else { column.map_or(ty.oid, |column| super::enums::type_oid(column.ty)) },
             &column.map_or(0, |_| -1),
             &ty.length,
             &number,
@@ -213,7 +215,7 @@ fn attributes(Described { oid, columns, properties, table, .. }: Described, rows
             &(at.is_some_and(|at| properties.fills(at)) && identity.is_empty()),
             &identity,
             &is_hidden,
-            &ty.collation,
+            &if column.is_some_and(|column| matches!(column.ty.scalar(), Type::Enum(_))) { "0" } else { ty.collation },
         ])
     })
 }

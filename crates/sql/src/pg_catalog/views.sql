@@ -64,7 +64,7 @@ CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
     attnum::int AS ordinal_position, adbin AS column_default,
     CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
-    CASE typcategory WHEN 'A' THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
+    CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END AS data_type,
     (CASE WHEN typname IN ('varchar', 'bpchar') AND atttypmod >= 0 THEN atttypmod - 4 END)::int AS character_maximum_length,
     (CASE WHEN typname IN ('varchar', 'bpchar') AND atttypmod >= 0 THEN (atttypmod - 4) * 4
         WHEN typname IN ('text', 'varchar', 'bpchar') THEN 1073741824 END)::int AS character_octet_length,
@@ -78,7 +78,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
         WHEN typcategory IN ('D', 'T') THEN 6 END)::int AS datetime_precision,
     NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
     NULL::text AS domain_schema, NULL::text AS domain_name,
-    current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name,
+    current_database() AS udt_catalog, _look_up('schema name', typnamespace) AS udt_schema, typname AS udt_name,
     CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation,
     'NEVER' AS is_generated, NULL::text AS generation_expression,

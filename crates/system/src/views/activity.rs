@@ -161,7 +161,7 @@ impl Facts<'_> {
             ("node_skew", Type::Double),
         ];
         let rows =
-            snapshot.tables().filter(|table| !table.properties.is_sequence && self.may_read(table)).map(|table| {
+            snapshot.tables().filter(|table| table.properties.is_of_table() && self.may_read(table)).map(|table| {
                 let size = snapshot.size(table.id);
                 let skew = self.heard.skews.get(&table.id).filter(|_| table.distribution != Distribution::Replicated);
                 let rounded = |skew: f64| float((skew * 100.0).round() / 100.0);

@@ -69,14 +69,14 @@ fn in_order(snapshot: &Snapshot) -> impl Iterator<Item = (Object, i64)> {
     schemas.chain(tables).chain(views).inspect(|_| interrupt::poll()).zip(1..)
 }
 
-/// A default draws only from a named sequence, or from a column of a table that is no newer than its own.
+/// Types come first too. A default draws only from a named sequence, or from a column of a table that is no newer than its own.
 fn sequences_first(snapshot: &Snapshot) -> impl Iterator<Item = Arc<Table>> {
     let permanent = || snapshot.tables().filter(|table| !is_temporary(&table.schema));
     let draws = |table: &Arc<Table>| !table.properties.drawn_from.is_empty();
-    let plain = permanent().filter(move |table| !table.properties.is_sequence && !draws(table));
+    let plain = permanent().filter(move |table| table.properties.is_of_table() && !draws(table));
     let drawing = iter::once_with(move || BTreeSet::from_iter(permanent().filter(draws).map(|table| table.origin)));
     let drawing = drawing.flatten().filter_map(|origin| snapshot.table_by_origin(origin));
-    permanent().filter(|table| table.properties.is_sequence).chain(plain).chain(drawing)
+    permanent().filter(|table| !table.properties.is_of_table()).chain(plain).chain(drawing)
 }
 
 impl Object {
@@ -84,6 +84,9 @@ impl Object {
     fn names(&self) -> [Value; 3] {
         match self {
             Self::Schema(name) => [text("schema"), text(name), Value::Null],
+            Self::Table(table) if table.properties.labels.is_some() => {
+                [text("type"), text(&table.schema), text(&table.name)]
+            }
             Self::Table(table) if table.properties.is_sequence => {
                 [text("sequence"), text(&table.schema), text(&table.name)]
             }

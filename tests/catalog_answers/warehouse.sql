@@ -1,4 +1,4 @@
--- An ordinary PostgreSQL warehouse. dumps.rs loads its pg_dump, and compares the two servers.
+-- An ordinary PostgreSQL warehouse. dump.rs loads its pg_dump, and compares the two servers.
 
 CREATE SCHEMA sales;
 CREATE TYPE sales.status AS ENUM ('new', 'paid', 'shipped', 'cancelled');

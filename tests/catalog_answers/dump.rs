@@ -1,0 +1,52 @@
+//! A `pg_dump` of `warehouse.sql`, loaded through psql.
+
+use tokio::process::Command;
+
+use super::{Pair, answer};
+
+const TABLES: &str =
+    "countries customers products sales.orders sales.lines sales.refunds staging events_2023 events_2024
+    events_other sales.revenue sales.regulars";
+
+/// Of the parent of the partitions. They load as ordinary tables.
+const MISSING: [&str; 4] = ["PARTITION", "\"public.events\"", "\"events\"", "ALTER INDEX"];
+
+/// Returns what it wrote to stderr.
+async fn run(program: &str, arguments: &[&str]) -> String {
+    let output = Command::new(program).args(arguments).output().await.unwrap();
+    let complaints = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{complaints}");
+    complaints
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_dump_loads_with_its_rows_keys_and_sequences() {
+    let (pair, file) = (Pair::empty(3).await, tempfile::NamedTempFile::new().unwrap());
+    let (theirs, ours) = (pair.servers.0.dsn(), pair.servers.1.nodes().remove(0).dsn);
+    let file = file.path().to_str().unwrap();
+    pair.postgres.run(include_str!("warehouse.sql")).await;
+    pair.ours.run("CREATE ROLE postgres").await;
+    run("pg_dump", &["-f", file, &theirs]).await;
+    for error in run("psql", &["-Xqf", file, &ours]).await.lines().filter(|line| line.contains("ERROR")) {
+        assert!(error.contains("foreign key") || MISSING.iter().any(|word| error.contains(word)), "{error}");
+    }
+
+    let changes = [
+        "INSERT INTO customers (email) VALUES ('new@example.com') RETURNING *",
+        "INSERT INTO customers (email) VALUES ('c1@example.com')",
+        "INSERT INTO products (sku) VALUES ('sku-1'), ('new') ON CONFLICT (sku) DO UPDATE SET price = 9 RETURNING *",
+        "INSERT INTO sales.orders (customer, placed) VALUES (1, NULL) RETURNING *",
+        "INSERT INTO sales.refunds (order_id) VALUES (502) RETURNING *",
+        "INSERT INTO sales.lines VALUES (500, 1)",
+        "INSERT INTO countries VALUES ('Norge', 'NO')",
+        "SELECT nextval('unused'), nextval('events_id_seq')",
+        "SELECT status, rank() OVER (ORDER BY status), count(*) FROM sales.orders GROUP BY 1",
+    ];
+    let reads = TABLES.split_whitespace().map(|table| format!("SELECT * FROM {table}"));
+    for sql in changes.map(String::from).into_iter().chain(reads) {
+        let (expected, found) = tokio::join!(answer(&pair.postgres, &sql, false), answer(&pair.ours, &sql, false));
+        assert!(expected.as_ref().err().is_none_or(|(state, _)| state == "23505"), "{expected:?}");
+        assert_eq!(expected.map_err(|(state, _)| state), found.map_err(|(state, _)| state), "{sql}");
+    }
+}
