@@ -96,4 +96,11 @@ CREATE ROLE analysts ROLE reader;
 GRANT SELECT ON every_type TO analysts WITH GRANT OPTION;
 ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO analysts
 
+CREATE SEQUENCE tickets START 7;
+CREATE TYPE size AS ENUM ('small', 'large')
+
+CREATE TABLE keyed (id bigint PRIMARY KEY DEFAULT nextval('tickets'), size size UNIQUE NULLS NOT DISTINCT)
+
+INSERT INTO keyed (size) VALUES ('large'), ('small'), (NULL)
+
 ANALYZE every_type

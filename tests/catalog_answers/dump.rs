@@ -9,7 +9,7 @@ const TABLES: &str =
     events_other sales.revenue sales.regulars";
 
 /// Of the parent of the partitions. They load as ordinary tables.
-const MISSING: [&str; 4] = ["PARTITION", "\"public.events\"", "\"events\"", "ALTER INDEX"];
+const MISSING: [&str; 4] = ["PARTITION BY", "\"public.events\"", "ATTACH", "ALTER INDEX"];
 
 /// Returns what it wrote to stderr.
 async fn run(program: &str, arguments: &[&str]) -> String {
