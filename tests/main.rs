@@ -58,6 +58,7 @@ mod routing;
 mod scarcity;
 mod searches;
 mod security;
+mod sequences;
 mod shapes;
 mod shop;
 mod spilling_cost;

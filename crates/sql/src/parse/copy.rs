@@ -23,15 +23,14 @@ struct Forced {
 impl Reader<'_> {
     pub fn copy(&mut self) -> Result<Syntax> {
         if self.eat_token(Token::LParen) {
-            self.refuse(&["insert", "update", "delete"], "COPY")?;
-            let query = self.query()?;
+            let query = self.query_or_write()?;
             self.expect_token(Token::RParen)?;
             self.expect("to")?;
             return self.copy_to(query);
         }
         let (table, columns) = (self.name()?, self.column_names()?);
         if self.eat("to") {
-            return self.copy_to(select(&table, columns.as_deref())?);
+            return self.copy_to(Syntax::Query(select(&table, columns.as_deref())?));
         }
         self.expect("from")?;
         if let Some(first) = self.quoted() {
@@ -57,21 +56,29 @@ impl Reader<'_> {
         Ok(Syntax::Copy { table, columns, options })
     }
 
-    fn copy_to(&mut self, query: Box<ast::Query>) -> Result<Syntax> {
+    fn copy_to(&mut self, query: Syntax) -> Result<Syntax> {
+        let writes = match &query {
+            Syntax::Query(_) => false,
+            Syntax::Insert(insert) if !insert.returning.is_empty() => true,
+            Syntax::Modify(modify) if !modify.returning.is_empty() => true,
+            _ => return Err(Error::unsupported("COPY of a write without RETURNING")),
+        };
+        let query = Box::new(query);
         if let Some(path) = self.quoted() {
-            return Ok(Syntax::CopyToFiles {
-                query: Box::new(Syntax::Query(query)),
-                path,
-                options: self.file_options()?,
-            });
+            if writes {
+                return Err(Error::unsupported("COPY of a write to files"));
+            }
+            return Ok(Syntax::CopyToFiles { query, path, options: self.file_options()? });
         } else if !self.eat("stdout") {
             return Err(Error::unsupported("COPY to a program").with_hint("Use COPY TO STDOUT, as psql's \\copy does."));
         }
         let (options, part) = self.copy_options()?;
         if !options.force_null.is_empty() || !options.force_not_null.is_empty() {
             return Err(Error::unsupported("FORCE_NULL or FORCE_NOT_NULL in COPY TO"));
-        }
-        Ok(Syntax::CopyTo { query: Box::new(Syntax::Query(query)), options, part })
+        } else if writes && part.is_some() {
+return Err(Error::unsupported("PART in COPY of a write"));
+}
+Ok(Syntax::CopyTo { query, options, part })
     }
 
     fn copy_options(&mut self) -> Result<(CopyOptions, Option<Part>)> {
