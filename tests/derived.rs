@@ -216,6 +216,17 @@ async fn appended_differences_are_consolidated_and_emptied_groups_vanish() {
     assert!(sizes.len() > 1 && is_derived(&client, by_id).await);
 }
 
+#[tokio::test]
+async fn a_rollup_that_is_far_larger_than_its_estimate_is_built_again_with_all_of_its_rows() {
+    let cluster = Cluster::start(1).await;
+    let client = connect(&cluster, 1).await;
+    client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1450) n").await;
+    let pairs = "FROM t a JOIN t b ON a.n + b.n > 0 AND a.n * b.n > 0 AND a.n - b.n < 9999 AND a.n / b.n < 9999";
+    client.run(&format!("CREATE DERIVED TABLE pairs AS SELECT a.n, b.n, count(*) {pairs} GROUP BY 1, 2")).await;
+    assert_eq!(client.row("SELECT attempts FROM shardline.queries WHERE query LIKE 'CREATE DERIVED%'").await, "2");
+    assert!(is_derived(&client, &format!("SELECT a.n, count(*) {pairs} GROUP BY 1")).await);
+}
+
 /// Returns once the files of `totals`, and no others, are gone from all nodes.
 async fn with_lost_files(cluster: &Cluster, nodes: usize) -> Client {
     let client = connect(cluster, 1).await;

@@ -130,9 +130,11 @@ impl Run {
 
     pub(crate) async fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
         self.fetch_statistics(&query).await;
-        let assignment = Assignment::new(self.view.snapshot.shard_map(), self.view.down())?;
-        self.explanation =
-            self.scope.watched(|| Ok(self.explained(&self.planner(query, goal, Arc::new(assignment))?)))?;
+        let assignment = Arc::new(Assignment::new(self.view.snapshot.shard_map(), self.view.down())?);
+        let explain = |run: &Self| {
+            run.scope.watched(|| Ok(run.explained(&run.planner(query.clone(), goal.clone(), assignment.clone())?)))
+        };
+        self.explanation = explain(self).or_else(|error| if self.gives_up_derived(&error) { explain(self) } else { Err(error) })?;
         Ok(())
     }
 

@@ -9,13 +9,19 @@ use catalog::{Change, DERIVED_SCHEMA, DerivedChange, Snapshot};
 use coordinator::{Derivation, Run, Transaction};
 use model::{
     Error, FullName, Result, SqlState, Table, TableId,
-    derived::{Available, Definition},
-    logical::Query,
+    derived::{Available, Definition, Layout},
+    logical::{Logical, Query},
 };
 use serde::{Deserialize, Serialize};
 
 /// Once one in this many of the base tables' rows has changed, the difference costs more than building anew.
 const REBUILD_ONE_IN: u64 = 3;
+
+/// An estimate can be a hundred times too low. So a build for a few nodes stops at so many rows for each, and starts again
+/// with many parts.
+const MOST_ROWS_PER_PART: u64 = 2_000_000;
+const FEW_PARTS: u8 = 2;
+const MANY_PARTS: u8 = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
@@ -98,20 +104,24 @@ impl Work<'_> {
         let bases = bases(&snapshot, definition).filter(|_| snapshot.churn_since(&freshness).is_some());
         let bases = bases.ok_or_else(unfit_bases)?;
         let id = self.run.scope.node.catalog.reserve_table_id().await?;
-        let table = Arc::new(definition.table(id, FullName::new(DERIVED_SCHEMA, name)));
-        self.change(DerivedChange::Create {
-            table: table.clone(),
-            definition: derivation.stored(&snapshot),
-            freshness,
-        });
+        let (table, before) = (Arc::new(definition.table(id, FullName::new(DERIVED_SCHEMA, name))), self.transaction.mark());
+        self.change(DerivedChange::Create { table: table.clone(), definition: derivation.stored(&snapshot), freshness });
         self.look_again().await?;
-        self.append(&table, planner::derived::build(definition, &bases, &table)).await?;
-        let size = self.look_again().await?.size(id);
-        if size.stored_rows > limit.rows || size.bytes > limit.bytes {
-            let message = format!("the derived table is too large, with {} rows", size.stored_rows);
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        let (mut query, capacity) = (planner::derived::build(definition, &bases, &table), capacity(&definition.layout));
+        if capacity.is_some() {
+            query.root = Logical::Limit { input: Box::new(query.root), order: Vec::new(), offset: 0, count: capacity };
         }
-        self.whole = Some((id, size.stored_rows));
+        let rows = self.append(&table, query).await?;
+        if rows > limit.rows || self.look_again().await?.bytes(id) > limit.bytes {
+            let message = format!("the derived table is too large, with at least {rows} rows");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        } else if Some(rows) == capacity {
+            self.transaction.go_back(before);
+            self.look_again().await?;
+            let wider = Definition { layout: Layout::Parts(MANY_PARTS), ..Definition::clone(definition) };
+            return Box::pin(self.build(name, &Derivation { definition: Arc::new(wider), ..*derivation }, limit)).await;
+        }
+        self.whole = Some((id, rows));
         Ok(())
     }
 
@@ -127,7 +137,7 @@ impl Work<'_> {
             && let Some(difference) = planner::derived::upkeep(definition, &bases, table, lag)
         {
             is_complete = match self.append(table, difference).await {
-                Ok(()) => true,
+                Ok(_) => true,
                 Err(error) if is_passing(&error) => return Err(error),
                 // The earlier version may have been collected, or rows of two versions may raise an error together.
                 Err(_) => false,
@@ -152,9 +162,9 @@ impl Work<'_> {
         self.change(DerivedChange::Advance { table: table.id, from: lag.after, to });
     }
 
-    async fn append(&mut self, table: &Arc<Table>, query: Query) -> Result<()> {
+    async fn append(&mut self, table: &Arc<Table>, query: Query) -> Result<u64> {
         let written = Box::pin(self.run.write(query, table.clone(), None)).await?;
-        self.transaction.add_rows(&self.run.scope.node, table.clone(), written).map(drop)
+        self.transaction.add_rows(&self.run.scope.node, table.clone(), written)
     }
 
     async fn replace(&mut self, table: &Arc<Table>, query: Query) -> Result<()> {
@@ -173,6 +183,10 @@ impl Work<'_> {
         self.run.view = self.transaction.peek(&self.run.scope.node).await?;
         Ok(&self.run.view.snapshot)
     }
+}
+
+fn capacity(layout: &Layout) -> Option<u64> {
+    if let &Layout::Parts(parts @ ..=FEW_PARTS) = layout { Some(u64::from(parts) * MOST_ROWS_PER_PART) } else { None }
 }
 
 /// None unless all are there for everybody to see, with the columns that the definition reads.

@@ -249,7 +249,8 @@ impl Keeper {
     }
 
     async fn inspect_files(&mut self) -> Result<()> {
-        let do_nodes_leave = self.snapshot.members().iter().any(|member| member.state != MemberState::Active);
+        let mut stand_ins = self.snapshot.shard_map().shards.iter().flat_map(|shard| self.snapshot.stand_ins(shard.id));
+        let do_nodes_leave = stand_ins.any(|it| self.snapshot.member(it.node).is_some_and(|member| member.state != MemberState::Active));
         let every = if do_nodes_leave { INSPECT_EVERY_WHILE_NODES_LEAVE } else { INSPECT_EVERY };
         if !self.seen.is_empty() && self.inspected.elapsed() >= every {
             self.inspected = Instant::now();

@@ -114,6 +114,7 @@ impl Facts<'_> {
             ("error", Type::Text),
             ("query", Type::Text),
             ("profile", Type::Text),
+            ("core_seconds", Type::Double),
         ];
         let rows = self.heard.queries.iter().map(|entry| {
             let Entry { status, totals, .. } = entry;
@@ -142,6 +143,7 @@ impl Facts<'_> {
                 error,
                 text(&entry.text),
                 entry.profile_json().map_or(Value::Null, Value::Text),
+                float(totals.cost_seconds),
             ]
         });
         table(columns, rows)
