@@ -84,6 +84,23 @@ impl Run {
                     has_left_point_plan = true;
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
+                Err(Setback::Failed(error)) if let (SqlState::STRAGGLER, Some(slow)) = (error.state, error.culprit) => {
+                    tracing::warn!(query = %self.id, node = %slow, "a statement starts again without a slow node");
+                    self.stragglers_avoided += 1;
+                    retries.failover.avoid_if_spare(vec![slow]);
+                    node.catalog.name_straggler(slow);
+                    clocks.attempt.restart();
+                }
+                Err(Setback::Failed(error))
+                    if matches!(work, Work::Query(..))
+                        && memory::check().is_ok()
+                        && self.ticket.ask_to_run_alone(&error) =>
+                {
+                    tracing::warn!(query = %self.id, %error, "a statement waits for more room, and starts again");
+                    // Before the next plan is made, since planning may be what lacked the memory.
+                    Box::pin(self.wait_for_ticket(f64::INFINITY, false)).await?;
+                    clocks.attempt.restart();
+                }
                 Err(Setback::Failed(error)) if self.gives_up_derived(&error) => {}
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, &clocks).await?;
@@ -135,7 +152,12 @@ impl Run {
 
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
-        let mut admitted = pin!(self.wait_for_ticket(planned.planner.rows_per_node(), false));
+        let rows_per_node = planned.planner.rows_per_node();
+        if self.ticket.class_for(rows_per_node) == Class::Heavy {
+            let needs = planned.planner.needs();
+            self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor);
+        }
+        let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));
         if let Ok(ticket) = timeout(PLAN_KEPT, &mut admitted).await {
             return Ok((ticket?, Some(planned)));
         }

@@ -120,6 +120,10 @@ impl Snapshot {
                     self.clear(table.id)?;
                 }
             }
+            Change::ResourceGroup(change) => {
+                let changed = self.resource_groups().changed(change, self.users().map(|user| user.id))?;
+                self.changed_groups = Some(changed.into());
+            }
             Change::Location(change) => {
                 let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
                 let others = self.locations().iter().filter(|other| other.name != change.name());

@@ -55,6 +55,8 @@ impl Reader<'_> {
             self.query_or_write()
         } else if self.at_any(WRITES) {
             self.write(None)
+        } else if let Some(command) = self.group_command()? {
+            Ok(Syntax::ResourceGroup(command))
         } else if let Some(command) = self.user_command()? {
             Ok(Syntax::User(command))
         } else if let Some(command) = self.location_command()? {
@@ -141,6 +143,7 @@ impl Reader<'_> {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
+            | Syntax::ResourceGroup(_)
             | Syntax::Location(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
