@@ -47,6 +47,11 @@ async fn reads_derived(client: &Client, sql: &str) -> bool {
     client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.iter().any(|line| line.contains("Derived table"))
 }
 
+async fn as_ann(cluster: &Cluster) -> Client {
+    let dsn = cluster.node(1).dsn.replace(&format!("shardline:{}", cluster.password()), "ann:secret");
+    Client::connect(&dsn).await.unwrap()
+}
+
 async fn until_count(client: &Client, condition: &str, count: usize) {
     let sql = format!("SELECT count(*) FROM shardline.derived WHERE {condition}");
     eventually(&format!("{sql} gives {count}"), async || client.row(&sql).await == count.to_string()).await;
@@ -123,6 +128,33 @@ async fn a_transaction_reads_no_derived_table_that_is_newer_than_its_snapshot_or
 }
 
 #[tokio::test]
+async fn a_queued_query_reads_what_was_built_meanwhile_only_if_its_tables_have_not_changed() {
+    let cluster = Cluster::start(1).await;
+    let admin = paused(&cluster).await;
+    admin.run("CREATE USER ann PASSWORD 'secret' RIGHTS write; CREATE RESOURCE GROUP one WITH (CONCURRENCY = 1)").await;
+    admin.run("ALTER ROLE ann RESOURCE GROUP one").await;
+    for (write, is_read) in [("CREATE TABLE other AS SELECT 1 AS k", true), ("INSERT INTO lines VALUES (1, 1)", false)]
+    {
+        admin.run("DROP DERIVED TABLE totals").await;
+        let (blocker, reader) = (as_ann(&cluster).await, as_ann(&cluster).await);
+        let until = async |condition: &str| {
+            let sql = format!("SELECT count(*) FROM shardline.queries WHERE username = 'ann' AND {condition}");
+            eventually(condition, async || admin.row(&sql).await == "1").await
+        };
+        reader.run("SET shardline.reuse = always; SET shardline.size_scale = 1000").await;
+        drop(blocker.simple_query_raw(crate::admission::ENDLESS).await.unwrap());
+        until("state = 'running' AND stage = 1").await;
+        let meanwhile = async {
+            until("state = 'queued'").await;
+            admin.run(write).await;
+            admin.run(&format!("CREATE DERIVED TABLE totals AS {TOTALS}")).await;
+            drop(blocker);
+        };
+        assert_eq!(tokio::join!(reads_derived(&reader, TOTALS), meanwhile).0, is_read, "{write}");
+    }
+}
+
+#[tokio::test]
 async fn two_refreshes_cannot_both_commit_and_neither_holds_up_a_writer() {
     let cluster = Cluster::start(1).await;
     let (first, second) = (paused(&cluster).await, connect(&cluster, 1).await);
@@ -177,8 +209,7 @@ async fn users_cannot_name_list_or_manage_a_derived_table() {
     }
     client.run("CREATE USER ann PASSWORD 'secret' RIGHTS write; CREATE TEMP TABLE own (k int)").await;
     assert_eq!(client.state("CREATE DERIVED TABLE d AS SELECT k FROM own").await, "55000");
-    let dsn = cluster.node(1).dsn.replace(&format!("shardline:{}", cluster.password()), "ann:secret");
-    let ann = Client::connect(&dsn).await.unwrap();
+    let ann = as_ann(&cluster).await;
     for sql in ["DROP DERIVED TABLE totals", "RESUME DERIVED TABLES", &format!("CREATE DERIVED TABLE d AS {LARGE}")] {
         assert_eq!(ann.state(sql).await, "42501", "{sql}");
     }

@@ -399,6 +399,14 @@ impl Catalog {
 
     /// What has fewer replicas than it should while these nodes are down. A voter reads all listings for it.
     pub async fn replication(&self, down: &[NodeId]) -> Result<Replication> {
+        let (before, mut report) = (self.latest(), self.replication_of_all(down).await?);
+        let is_base = |table| [&before, &self.latest()].iter().all(|it| it.freshness(table).is_none());
+        model::interrupt::caught(|| report.tables.retain(|&table, shortfall| shortfall.lost == 0 || is_base(table)))?;
+        Ok(report)
+    }
+
+    /// It also lists the derived tables that have lost a file.
+    pub async fn replication_of_all(&self, down: &[NodeId]) -> Result<Replication> {
         self.node.client.ask(Request::Replication { version: self.node.follower.version(), down: down.into() }).await
     }
 

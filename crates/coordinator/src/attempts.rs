@@ -126,6 +126,9 @@ impl Run {
             Work::Query(query, goal) => {
                 let (ticket, kept) = self.admit(self.plan(query, goal, avoided)?).await?;
                 let wanted_back = ticket.wanted_back();
+                if kept.is_none() && self.totals.attempts == 0 && !self.derived.are_given_up {
+                    self.catch_up_with_derived(query);
+                }
                 let planned = kept.map_or_else(|| self.plan(query, goal, avoided), Ok)?;
                 tokio::select! {
                     finished = self.run_stages(planned, None, avoided) => Ok(finished?),

@@ -30,8 +30,9 @@ const BYTE_SECONDS: f64 = 5e-9;
 pub const LEAST_COST_SECONDS: f64 = 0.015;
 
 /// What a node keeps between two messages to the adviser. A busy node's are a sample.
-const NOTED_DEMANDS: usize = 16;
+const NOTED_STATEMENTS: usize = 16;
 const NOTED_USES: usize = 1024;
+const DEMANDS_PER_STATEMENT: usize = 8;
 const DEMAND_BYTES: usize = 2 << 10;
 
 /// What a derived table holds, and why it exists.
@@ -53,8 +54,8 @@ pub struct Reason {
 /// What a node has to tell the adviser.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Notes {
-    /// Each with the measured cost of its whole statement.
-    pub demands: Vec<(Demand, f64)>,
+    /// Those of each statement, with its measured cost.
+    pub demands: Vec<(Vec<Demand>, f64)>,
     pub uses: Vec<Use>,
     /// Derived tables whose readers have met a lost file.
     pub broken: Vec<TableId>,
@@ -66,6 +67,8 @@ pub struct Use {
     /// The cost of the whole statement, and how many derived tables it read.
     pub seconds: f64,
     pub one_of: usize,
+    /// Of its cost without them, by the planner's estimates.
+    pub saved_share: f64,
 }
 
 /// Neither ever changes under one id.
@@ -134,7 +137,7 @@ impl Reuse {
     fn note(&self, add: impl FnOnce(&mut Notes)) {
         let notes = &mut *self.notes.lock();
         add(notes);
-        notes.demands.truncate(NOTED_DEMANDS);
+        notes.demands.truncate(NOTED_STATEMENTS);
         notes.uses.truncate(NOTED_USES);
         notes.broken.truncate(NOTED_USES);
         self.noted.notify_one();
@@ -147,6 +150,8 @@ pub(crate) struct Offered {
     pub tables: Vec<Available>,
     /// Those that its latest plan reads. None while there is no plan.
     pub used: Option<Vec<TableId>>,
+    pub are_given_up: bool,
+    pub saved_share: f64,
     /// The copies that would have helped the plan that ran.
     wanted: Vec<Demand>,
 }
@@ -160,6 +165,28 @@ impl Run {
             let all = snapshot.derived_tables();
             let relevant = all.iter().filter(|(_, it)| it.bases.iter().all(|(base, _)| read.contains(base)));
             self.derived.tables = relevant.filter_map(|(id, it)| reuse.available(snapshot, *id, it)).collect();
+        }
+    }
+
+    /// For a query that has waited in the queue. If its tables are exactly as they were at its snapshot, it may as well read
+    /// the latest version, with the derived tables that were built or refreshed meanwhile. Otherwise the backlog of an
+    /// overload would have to be worked off at the old cost. The transaction's pin keeps the later version too.
+    pub(crate) fn catch_up_with_derived(&mut self, query: &Query) {
+        let (old, latest) = (&self.view.snapshot, self.scope.node.catalog.latest());
+        let only_reads = self.view.intent.is_none() && self.view.uncommitted.is_empty();
+        if !self.scope.settings.reuse || !only_reads || !latest.is_later_on_same_cluster(old) {
+            return;
+        }
+        let read = tables_read(query);
+        let is_news = |(id, it): (TableId, Freshness)| {
+            it.bases.iter().all(|(base, _)| read.contains(base))
+                && old.freshness(id).is_none_or(|then| then.bases != it.bases)
+        };
+        let is_same =
+            |&id: &TableId| latest.size(id).written <= old.version() && latest.table_by_id(id) == old.table_by_id(id);
+        if latest.derived_tables().into_iter().any(is_news) && read.iter().all(is_same) {
+            self.view.snapshot = latest;
+            self.offer_derived(&read);
         }
     }
 
@@ -188,7 +215,8 @@ impl Run {
             return false;
         }
         tracing::warn!(query = %self.id, %error, "a query does without derived tables");
-        if let (Some(used), SqlState::DATA_CORRUPTED) = (mem::take(&mut self.derived).used, error.state) {
+        let none = Offered { are_given_up: true, ..Offered::default() };
+        if let (Some(used), SqlState::DATA_CORRUPTED) = (mem::replace(&mut self.derived, none).used, error.state) {
             self.scope.node.reuse.note(|notes| notes.broken.extend(used));
         }
         true
@@ -198,24 +226,25 @@ impl Run {
     pub(crate) fn tell_adviser(&self, query: &Query, seconds: f64) {
         let (reuse, snapshot) = (&self.scope.node.reuse, &self.view.snapshot);
         if let Some(used) = self.derived.used.as_ref().filter(|used| !used.is_empty()) {
-            reuse.note(|notes| notes.uses.extend(used.iter().map(|&table| Use { table, seconds, one_of: used.len() })));
+            let saved_share = self.derived.saved_share;
+            reuse.note(|notes| {
+                notes.uses.extend(used.iter().map(|&table| Use { table, seconds, one_of: used.len(), saved_share }))
+            });
         }
         // A plan that was forced says little about what the query costs.
         let is_natural = self.scope.settings == Settings::default() && !self.explain && self.part.is_none();
-        if !is_natural || seconds <= LEAST_COST_SECONDS || reuse.notes.lock().demands.len() >= NOTED_DEMANDS {
+        if !is_natural || seconds <= LEAST_COST_SECONDS || reuse.notes.lock().demands.len() >= NOTED_STATEMENTS {
             return;
         }
         let demands = self.scope.watched_aside(|| {
             let stats = |table| (table, self.scope.node.shards.table_stats(snapshot, table));
             Ok(planner::derived::demands(query, &tables_read(query).into_iter().map(stats).collect()))
         });
-        for demand in demands
-            .into_iter()
-            .flatten()
-            .chain(self.derived.wanted.clone())
-            .filter(|demand| model::encoded_len(demand) <= DEMAND_BYTES)
-        {
-            reuse.note(|notes| notes.demands.push((demand, seconds)));
+        let demands = demands.into_iter().flatten().chain(self.derived.wanted.clone());
+        let demands =
+            Vec::from_iter(demands.filter(|it| model::encoded_len(it) <= DEMAND_BYTES).take(DEMANDS_PER_STATEMENT));
+        if !demands.is_empty() {
+            reuse.note(|notes| notes.demands.push((demands, seconds)));
         }
     }
 }

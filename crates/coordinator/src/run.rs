@@ -137,7 +137,8 @@ impl Run {
         let explain = |run: &Self| {
             run.scope.watched(|| Ok(run.explained(&run.planner(query.clone(), goal.clone(), assignment.clone())?)))
         };
-        self.explanation = explain(self).or_else(|error| if self.gives_up_derived(&error) { explain(self) } else { Err(error) })?;
+        self.explanation =
+            explain(self).or_else(|error| if self.gives_up_derived(&error) { explain(self) } else { Err(error) })?;
         Ok(())
     }
 

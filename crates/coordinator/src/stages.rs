@@ -63,6 +63,7 @@ impl Run {
         avoided: &[NodeId],
     ) -> Result<Finished> {
         let Planned { mut planner, first_stage: mut next, tables, target } = planned;
+        self.derived.saved_share = planner.saved_share();
         let _pins = self.hold_derived(planner.derived_used().to_vec()).await?;
         // A load's first ticket is a short one, however many rows may follow.
         let class = if self.ticket.holds(Class::Short) && input.is_none() { Class::Short } else { Class::Heavy };

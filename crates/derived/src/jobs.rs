@@ -104,8 +104,13 @@ impl Work<'_> {
         let bases = bases(&snapshot, definition).filter(|_| snapshot.churn_since(&freshness).is_some());
         let bases = bases.ok_or_else(unfit_bases)?;
         let id = self.run.scope.node.catalog.reserve_table_id().await?;
-        let (table, before) = (Arc::new(definition.table(id, FullName::new(DERIVED_SCHEMA, name))), self.transaction.mark());
-        self.change(DerivedChange::Create { table: table.clone(), definition: derivation.stored(&snapshot), freshness });
+        let (table, before) =
+            (Arc::new(definition.table(id, FullName::new(DERIVED_SCHEMA, name))), self.transaction.mark());
+        self.change(DerivedChange::Create {
+            table: table.clone(),
+            definition: derivation.stored(&snapshot),
+            freshness,
+        });
         self.look_again().await?;
         let (mut query, capacity) = (planner::derived::build(definition, &bases, &table), capacity(&definition.layout));
         if capacity.is_some() {

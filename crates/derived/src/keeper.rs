@@ -28,8 +28,8 @@ const BUSY_REST: Duration = Duration::from_millis(100);
 const IDLE_REST: Duration = Duration::from_secs(1);
 
 /// Jobs at a time, and the builds among them. So a refresh never waits for a build.
-const MOST_JOBS: usize = 6;
-const MOST_BUILDS: usize = 2;
+const MOST_JOBS: usize = 10;
+const MOST_BUILDS: usize = 4;
 
 /// The adviser's tables take at most one byte for so many of the users' tables.
 const ROOM_ONE_IN: u64 = 2;
@@ -51,6 +51,8 @@ struct Keeper {
     jobs: Tasks<(Job, Purpose, Result<Done>)>,
     /// The estimated bytes of the tables that are being built, by their shapes.
     building: BTreeMap<u64, u64>,
+    /// The one of them that is a copy. Those are built at a low priority, and must not take all places.
+    copying: Option<u64>,
     /// The latest that it has looked at, and the derived tables in that.
     snapshot: Arc<Snapshot>,
     seen: Vec<Seen>,
@@ -96,6 +98,7 @@ impl Keeper {
             ledger,
             jobs,
             building,
+            copying: None,
             snapshot,
             seen,
             available,
@@ -106,10 +109,15 @@ impl Keeper {
     }
 
     fn hear(&mut self, Notes { demands, uses, broken }: Notes) {
-        for (demand, seconds) in demands {
-            let (shape, share) = (demand.shape(), demand.share);
-            self.ledger.wanted_for(shape);
-            self.shapes.hear(self.began.elapsed(), shape, demand, seconds, share);
+        for (demands, seconds) in demands {
+            // One statement must not pay for two tables, and a rollup saves it far more than a copy would.
+            let awaits_rollup =
+                demands.iter().any(|it| !it.definition.is_copy() && self.shapes.is_promising(it.shape()));
+            for demand in demands.into_iter().filter(|demand| !awaits_rollup || !demand.definition.is_copy()) {
+                let (shape, share) = (demand.shape(), demand.share);
+                self.ledger.wanted_for(shape);
+                self.shapes.hear(self.began.elapsed(), shape, demand, seconds, share);
+            }
         }
         uses.into_iter().for_each(|used| self.ledger.used(used));
         broken.into_iter().for_each(|table| self.ledger.doom(table));
@@ -122,7 +130,9 @@ impl Keeper {
         ended.into_iter().for_each(|(job, purpose, outcome)| self.ended(&job, purpose, &outcome));
         looked?;
         self.node.savings.send_replace(self.ledger.savings());
-        if self.seen.is_empty() && self.shapes.due().is_none() || self.snapshot.cluster_version() < ClusterVersion::V3 {
+        if self.seen.is_empty() && self.shapes.due(|_| true).is_none()
+            || self.snapshot.cluster_version() < ClusterVersion::V3
+        {
             return Ok(());
         }
         let conditions = Conditions { is_paused: self.is_paused, room_bytes: interrupt::caught(|| self.room_bytes())? };
@@ -151,7 +161,8 @@ impl Keeper {
                     Some(_) => State::Fresh,
                 };
                 let reason = reuse.derivation(&latest, table).and_then(|(derivation, _)| derivation.reason);
-                seen.push(Seen { table, reason, state, rows: latest.rows(table), bytes: latest.bytes(table) });
+                let is_copy = usable.as_ref().is_some_and(|it| it.definition.is_copy());
+                seen.push(Seen { table, reason, state, is_copy, rows: latest.rows(table), bytes: latest.bytes(table) });
                 available.extend(usable);
             }
             self.is_paused = latest.is_deriving_paused();
@@ -174,7 +185,8 @@ impl Keeper {
     }
 
     async fn consider_building(&mut self, room_bytes: u64) -> Result<()> {
-        let Some((shape, samples)) = self.shapes.due() else { return Ok(()) };
+        let may_start = |sample: &Demand| self.copying.is_none() || !sample.definition.is_copy();
+        let Some((shape, samples)) = self.shapes.due(may_start) else { return Ok(()) };
         let node = &self.node.coordinator;
         node.shards.fetch_statistics(&self.snapshot, samples[0].definition.bases()).await;
         let scope = Scope::of_upkeep(node.clone(), "", Instant::now() + LONGEST_REVIEW);
@@ -197,6 +209,7 @@ impl Keeper {
         }
         self.shapes.building(shape);
         self.building.insert(shape, bytes);
+        self.copying = self.copying.or(definition.is_copy().then_some(shape));
         // Two leaders give one definition the same name, so only one of them builds it.
         let (digest, limit) = (candidate.digest, Limit { rows: most_rows, bytes: room_bytes });
         let name = format!("{}_{:08x}", if definition.is_copy() { "copy" } else { "rollup" }, digest >> 32);
@@ -238,6 +251,7 @@ impl Keeper {
             }
             Purpose::Build { shape, digest } => {
                 self.building.remove(&shape);
+                self.copying.take_if(|copied| *copied == shape);
                 self.shapes.served(shape);
                 match outcome {
                     Ok(Done { seconds, whole: Some((table, _)) }) => self.ledger.built(*table, shape, *seconds),
@@ -250,12 +264,13 @@ impl Keeper {
 
     async fn inspect_files(&mut self) -> Result<()> {
         let mut stand_ins = self.snapshot.shard_map().shards.iter().flat_map(|shard| self.snapshot.stand_ins(shard.id));
-        let do_nodes_leave = stand_ins.any(|it| self.snapshot.member(it.node).is_some_and(|member| member.state != MemberState::Active));
+        let do_nodes_leave =
+            stand_ins.any(|it| self.snapshot.member(it.node).is_some_and(|member| member.state != MemberState::Active));
         let every = if do_nodes_leave { INSPECT_EVERY_WHILE_NODES_LEAVE } else { INSPECT_EVERY };
         if !self.seen.is_empty() && self.inspected.elapsed() >= every {
             self.inspected = Instant::now();
-            let report = self.node.coordinator.catalog.replication(&[]).await?;
-            report.broken_derived.into_iter().for_each(|table| self.ledger.doom(table));
+            let report = self.node.coordinator.catalog.replication_of_all(&[]).await?;
+            report.tables.into_keys().for_each(|table| self.ledger.doom(table));
         }
         Ok(())
     }

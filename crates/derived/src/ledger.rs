@@ -24,6 +24,9 @@ const RENT_PERIOD: Duration = Duration::from_secs(12 * 3600);
 /// What a refresh costs beside its stages: planning, syncs and a commit that every node hears of.
 const COMMIT_SECONDS: f64 = 0.05;
 
+/// No estimate is believed to save more of a statement than this.
+const MOST_ESTIMATED_SHARE: f64 = 0.75;
+
 /// A table that nobody has asked for since its last refresh may lag for this long.
 const UNWANTED_LAG: Duration = Duration::from_secs(150);
 
@@ -48,6 +51,7 @@ pub struct Seen {
     pub table: TableId,
     pub reason: Option<Reason>,
     pub state: State,
+    pub is_copy: bool,
     pub rows: u64,
     pub bytes: u64,
 }
@@ -124,9 +128,12 @@ impl Ledger {
         unpaid
     }
 
-    pub fn used(&mut self, Use { table, seconds, one_of }: Use) {
+    pub fn used(&mut self, Use { table, seconds, one_of, saved_share }: Use) {
         let Some(entry) = self.entries.get_mut(&table) else { return };
-        let saved = entry.seen.reason.map_or(0.0, |it| (it.seconds_each - seconds).max(0.0) / one_of as f64);
+        // A copy's readers have all kinds of shapes, so what earlier statements cost says little about this one.
+        let estimated = seconds / (1.0 - saved_share.min(MOST_ESTIMATED_SHARE));
+        let without = |reason: Reason| if entry.seen.is_copy { estimated } else { reason.seconds_each };
+        let saved = entry.seen.reason.map_or(0.0, |it| (without(it) - seconds).max(0.0) / one_of as f64);
         (entry.is_wanted, entry.savings.uses) = (true, entry.savings.uses + 1);
         entry.savings.saved_seconds += saved;
         entry.book(saved);

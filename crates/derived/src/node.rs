@@ -20,6 +20,10 @@ use crate::{
     keeper,
 };
 
+/// While a table lags, or a rollup is missing, each of its readers costs about as much as the job would. At a low priority
+/// such jobs would prolong the very overload that they can end. So together they get the share of one user (journal 1522).
+const URGENT_USER: &str = "(upkeep)";
+
 /// A node sends the leader at most one message in this time.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
@@ -82,12 +86,14 @@ impl Node {
     }
 
     async fn run(self: Arc<Self>, job: Job) -> Result<Done> {
-        let scope = Scope::of_upkeep(self.coordinator.clone(), model::UPKEEP_USER, Instant::now() + LONGEST_JOB);
+        let can_wait = matches!(&job, Job::Build { derivation, .. } if derivation.definition.is_copy());
+        let user = if can_wait { model::UPKEEP_USER } else { URGENT_USER };
+        let scope = Scope::of_upkeep(self.coordinator.clone(), user, Instant::now() + LONGEST_JOB);
         let caller = Caller::of_upkeep(scope, matches!(job, Job::Advance(_)));
         let (scope, mut transaction) = (&caller.scope, Transaction::default());
         let mut record = self.history.begin(&caller, &job.text(&scope.node.catalog.latest()));
         let work = async {
-            let (view, ticket) = transaction.view(&scope.node, model::UPKEEP_USER, true).await?;
+            let (view, ticket) = transaction.view(&scope.node, user, true).await?;
             job.run(&mut Run::new(scope.clone(), view, ticket, record.id()), &mut transaction).await
         };
         let done = match scope.guard(Box::pin(work)).await {

@@ -25,6 +25,9 @@ const SETBACK_TIMES: f64 = 4.0;
 
 const MOST_REFUSED: usize = 8;
 
+/// A shape whose best table would save less than this share may pay for other tables too.
+const PROMISING_SHARE: f64 = 0.5;
+
 /// `Sample` is what a statement asked for.
 pub struct Shapes<Sample>(BTreeMap<u64, Shape<Sample>>);
 
@@ -41,6 +44,8 @@ struct Shape<Sample> {
     /// Definitions that could not be built.
     refused: Vec<u64>,
     is_building: bool,
+    /// Until a review shows otherwise.
+    is_promising: bool,
 }
 
 /// A table that would serve a shape.
@@ -74,6 +79,7 @@ impl<Sample> Shapes<Sample> {
             price_times: 1.0,
             refused: Vec::new(),
             is_building: false,
+            is_promising: true,
         });
         shape.forgone_seconds *= 0.5_f64.powf((now - shape.seen).div_duration_f64(HALF_LIFE));
         shape.forgone_seconds += (seconds - LEAST_COST_SECONDS).max(0.0) * share;
@@ -86,13 +92,18 @@ impl<Sample> Shapes<Sample> {
     }
 
     /// The costliest of those that may have paid for a table by now. Answer with `served` or `choose`.
-    pub fn due(&self) -> Option<(u64, &[Sample])> {
+    pub fn due(&self, may_start: impl Fn(&Sample) -> bool) -> Option<(u64, &[Sample])> {
         let is_due = |it: &Shape<_>| {
             !it.is_building && it.samples.len() >= LEAST_SAMPLES && it.forgone_seconds >= it.review_at_seconds
         };
-        let due = self.0.iter().filter(|(_, shape)| is_due(shape));
+        let due = self.0.iter().filter(|(_, shape)| is_due(shape) && may_start(&shape.samples[0]));
         let costliest = due.max_by(|(_, one), (_, other)| one.forgone_seconds.total_cmp(&other.forgone_seconds));
         costliest.map(|(&key, shape)| (key, &shape.samples[..]))
+    }
+
+    /// Whether it recurs, and a table of its own is likely to take most of its cost away.
+    pub fn is_promising(&self, key: u64) -> bool {
+        self.0.get(&key).is_some_and(|shape| shape.is_promising)
     }
 
     /// A table that exists serves the shape.
@@ -111,6 +122,7 @@ impl<Sample> Shapes<Sample> {
             self.put_off(key);
             return None;
         };
+        shape.is_promising = best_first[best].saved_share >= PROMISING_SHARE;
         let seconds_each = shape.spent_seconds / shape.statements as f64;
         // A build does what one statement does, and more.
         let build_seconds = LEAST_BUILD_SECONDS + best_first[best].build_seconds.max(seconds_each);
@@ -121,7 +133,9 @@ impl<Sample> Shapes<Sample> {
 
     /// Nothing can be built for it now. It is due again once it has cost as much again.
     pub fn put_off(&mut self, key: u64) {
-        self.0.entry(key).and_modify(|shape| shape.review_at_seconds = 2.0 * shape.forgone_seconds);
+        self.0
+            .entry(key)
+            .and_modify(|shape| (shape.review_at_seconds, shape.is_promising) = (2.0 * shape.forgone_seconds, false));
     }
 
     /// Until it is `served`.
@@ -153,9 +167,9 @@ mod tests {
     fn until_built(shapes: &mut Shapes<()>, apart_seconds: u64, seconds: f64) -> Option<(u64, usize)> {
         (1..10_000).find_map(|count| {
             shapes.hear(Duration::from_secs(count * apart_seconds), 7, (), seconds, 1.0);
-            let (key, _) = shapes.due()?;
+            let (key, _) = shapes.due(|_| true)?;
             let chosen = shapes.choose(key, &[ROLLUP, COPY]).inspect(|_| shapes.building(key));
-            assert!(shapes.due().is_none(), "it would be reviewed without end");
+            assert!(shapes.due(|_| true).is_none(), "it would be reviewed without end");
             Some((count, chosen?.0))
         })
     }
@@ -194,6 +208,6 @@ mod tests {
         for count in 0..10_000 {
             shapes.hear(Duration::from_secs(count), if count % 100 == 0 { 0 } else { count }, (), 5.0, 1.0);
         }
-        assert_eq!((shapes.0.len(), shapes.due().unwrap().0, shapes.0[&0].statements), (MOST_SHAPES, 0, 100));
+        assert_eq!((shapes.0.len(), shapes.due(|_| true).unwrap().0, shapes.0[&0].statements), (MOST_SHAPES, 0, 100));
     }
 }

@@ -48,6 +48,11 @@ impl Snapshot {
         freshness.bases.iter().map(since).collect::<Option<_>>().filter(|_| freshness.through <= self.version)
     }
 
+    /// Whether it is of a later version that has the same members, shards and locations. "No" is always safe.
+    pub fn is_later_on_same_cluster(&self, earlier: &Self) -> bool {
+        self.version > earlier.version && std::sync::Arc::ptr_eq(&self.cluster, &earlier.cluster)
+    }
+
     /// Whether its transaction has created, emptied or written to the table.
     pub fn has_written(&self, table: TableId) -> bool {
         self.uncommitted.contains_key(&table)

@@ -26,8 +26,6 @@ pub struct Replication {
     pub incomplete: BTreeSet<(ShardId, NodeId)>,
     /// Shards with a segment that has fewer holders than it should, be they up or down. A stand-in counts only on an active node.
     pub short: BTreeSet<ShardId>,
-    /// Derived tables with a segment that no replica has. They are to be dropped, and no data is lost with them.
-    pub broken_derived: BTreeSet<TableId>,
 }
 
 /// Counts of one table's segments. Each segment is in at most one.
@@ -50,9 +48,10 @@ impl Inventory {
             let (shard, wanted) = (placed.shard.id, placed.shard.replicas.len().min(REPLICAS));
             for listing in manifests::present(rows, shard)? {
                 let segment = listing?.1.segment;
+                // A derived table is listed only if it has lost a file, and then its shards are sound all the same.
                 let is_derived = derived.contains_key(&segment.table);
                 if is_derived && !segment.holders.iter().any(|holder| has_its_disk(&holder)) {
-                    report.broken_derived.insert(segment.table);
+                    report.tables.entry(segment.table).or_default().lost += 1;
                     continue;
                 }
                 let lacking = placed.shard.replicas.iter().filter(|replica| !segment.holders.contains(replica));

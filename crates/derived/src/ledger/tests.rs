@@ -4,7 +4,8 @@ use super::*;
 
 const TABLE: TableId = TableId(1);
 const REASON: Reason = Reason { statements: 10, seconds_each: 1.0, build_seconds: 10.0 };
-const ADVISED: Seen = Seen { table: TABLE, reason: Some(REASON), state: State::Fresh, rows: 100, bytes: 1000 };
+const ADVISED: Seen =
+    Seen { table: TABLE, reason: Some(REASON), state: State::Fresh, is_copy: false, rows: 100, bytes: 1000 };
 const USUAL: Conditions = Conditions { is_paused: false, room_bytes: 1 << 30 };
 const TICK: Duration = Duration::from_millis(100);
 
@@ -22,7 +23,7 @@ fn live(mut seen: Seen, commit_every: u32, read_every: u32, seconds: f64) -> (Ve
         }
         ledger.see(TICK * tick, &[seen]);
         if tick % read_every == 0 {
-            ledger.used(Use { table: TABLE, seconds: 0.1, one_of: 1 });
+            ledger.used(Use { table: TABLE, seconds: 0.1, one_of: 1, saved_share: 0.9 });
         }
         match ledger.next_job(TICK * tick, USUAL) {
             Some((Job::Drop(_), _)) => return (refreshes, false),
