@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
+use model::{CounterId, Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View, acl::Acl};
 use serde::{Deserialize, Serialize};
 
 use crate::{Inlined, IntentId, KeyClaim, Segment, SegmentId, Tally, UserChange};
@@ -126,6 +126,12 @@ pub enum Change {
     ClaimKeys(KeyClaim),
     Derived(Box<crate::DerivedChange>),
     ResourceGroup(Box<crate::GroupChange>),
+    /// Gives a schema, or else the database, an owner and grants. It fails with 40001 unless those are still `old`.
+    SetAcl {
+        schema: Option<String>,
+        old: Arc<Acl>,
+        new: Arc<Acl>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

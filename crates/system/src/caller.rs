@@ -21,6 +21,10 @@ impl Caller {
         let environment = Environment { user: scope.user.to_string(), ..Environment::default() };
         Self { scope, environment, user_id: None, is_hidden, settings: Box::new(Vec::new), cursors: Vec::new() }
     }
+
+    pub fn viewer(&self, identity: &sql::rights::Identity) -> Viewer {
+        Viewer { user_id: self.user_id, is_admin: identity.actor.is_admin() }
+    }
 }
 
 /// Who asks about statements. It goes with each question to other nodes, which send nothing that it may not see.

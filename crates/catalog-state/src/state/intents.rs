@@ -12,7 +12,7 @@ use super::{
     keys,
     manifests::{self},
     objects::{NEWEST, ObjectKey, Overlay},
-    parts,
+    parts, rights,
     rows::{ReadRows, Rows, Space},
 };
 use crate::{IntentId, change::conflict};
@@ -58,6 +58,7 @@ impl State {
             }
             definitions::check_views(rows, &check.draft.objects, &check.dropped_views)?;
             keys::check(rows, intent, &check.claims, |other| self.ledger.intents.open.contains(&other))?;
+            rights::check_roles(rows, &self.records, &check.draft, check.stage.is_some())?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)
         });
         let outcome = match Fault::sort(checked)? {
@@ -107,7 +108,10 @@ impl State {
             let mut commit = Commit::new(&self.records, self.limits, stage);
             for mark in marks {
                 match mark {
-                    ObjectKey::Staged(schema, None) => commit.draft.objects.remove(ObjectKey::Schema(schema.clone())),
+                    ObjectKey::Staged(schema, None) => {
+                        rights::forget_acl(rows, &mut commit.draft.objects, schema)?;
+                        commit.draft.objects.remove(ObjectKey::Schema(schema.clone()))
+                    }
                     ObjectKey::Staged(schema, Some(name)) => {
                         let name = FullName::new(schema, name);
                         match unchanged.over(rows, NEWEST).table_id(&ObjectKey::TableName(name.clone()))? {
