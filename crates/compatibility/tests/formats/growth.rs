@@ -173,7 +173,8 @@ fn stored_formats_have_only_grown_since_each_release() {
 #[test]
 fn the_wire_has_only_grown_since_each_release_that_may_share_a_cluster_with_this_build() {
     let present = fs::read_to_string(root().join("compatibility/wire.txt")).unwrap();
-    const { assert!(transport::WIRE.oldest <= transport::WIRE.version) };
+    // Not checked by the compiler, since `update` builds this with the versions of the last release.
+    assert!(std::hint::black_box(transport::WIRE.oldest) <= transport::WIRE.version);
     for (folder, _) in releases().into_iter().filter(|(_, released)| released["wire"] >= transport::WIRE.oldest) {
         let renames = fs::read_to_string(folder.join("renames")).unwrap_or_default();
         let released = renamed(fs::read_to_string(folder.join("wire.txt")).unwrap(), &renames);
