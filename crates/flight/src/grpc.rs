@@ -65,7 +65,7 @@ impl Incoming {
                 .with_hint("Send smaller batches. With pyarrow, pass table.to_reader(max_chunksize=10000)."));
         } else if bytes > SMALL_MESSAGE_BYTES {
             room = Some(memory.for_message(bytes).await?);
-            memory.until_admitted().await?;
+            memory.until_admitted(bytes).await?;
         }
         Ok(Some((self.read(bytes).await?, room)))
     }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use memory::{Account, Governor, Reservation, Watch};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Grant, Quota, QuotaLimits, RequestLimiter};
 
@@ -31,6 +31,9 @@ const SPARE_ANSWERS_PER_USER: usize = 4;
 
 /// A client that has waited this long is better off with an error, since another node may have room.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Time for the load before a large message to end and free its buffers. Memory that is held for longer may never come back.
+const HEADROOM_PATIENCE: Duration = Duration::from_secs(3);
 
 /// One for the node.
 #[derive(Clone)]
@@ -147,9 +150,14 @@ impl ClientMemory {
         self.0.quotas.messages.limits().common.min(MOST_MESSAGE_BYTES)
     }
 
-    /// Waits while the node is close to its budget.
-    pub async fn until_admitted(&self) -> Result<()> {
-        self.0.quotas.limiter.until_admitted_in_full(&self.0.user).await
+    /// Waits while the node is close to its budget, or `bytes` more would make the backstop cancel somebody.
+    pub async fn until_admitted(&self, bytes: usize) -> Result<()> {
+        self.0.quotas.limiter.until_admitted_in_full(&self.0.user).await?;
+        let began = Instant::now();
+        while !self.account().governor().has_headroom(bytes) && began.elapsed() < HEADROOM_PATIENCE {
+            sleep(HEADROOM_PATIENCE / 100).await;
+        }
+        Ok(())
     }
 
     /// Waits for its turn. Meanwhile the message stays with the kernel and the client.
