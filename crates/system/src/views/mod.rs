@@ -6,12 +6,14 @@ mod definitions;
 mod derived;
 mod facts;
 mod locations;
+mod resource_groups;
 
 pub use activity::Reads;
 pub use definitions::objects;
 pub use derived::Savings;
 pub use facts::{Facts, Heard};
 pub use locations::locations;
+pub use resource_groups::resource_groups;
 use sql::SystemTable;
 
 impl Facts<'_> {
