@@ -7,6 +7,7 @@ mod derived;
 mod facts;
 mod locations;
 mod resource_groups;
+mod roles;
 
 pub use activity::Reads;
 pub use definitions::objects;
@@ -24,6 +25,7 @@ impl Facts<'_> {
             "bookmarks" => Some(self.bookmarks()),
             "definitions" => Some(definitions::definitions(&self.view.snapshot)),
             "users" => Some(self.users()),
+            "roles" => Some(self.roles()),
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),
             "moves" => Some(self.moves()),
