@@ -233,7 +233,8 @@ mod tests {
     #[test]
     fn a_definition_from_another_build_is_not_read() {
         let (relations, conditions, keys, measures, order) = Default::default();
-        let definition = Definition { relations, conditions, keys, measures, layout: Layout::Replicated, order };
+        let definition =
+            Definition { relations, conditions, keys, measures, layout: Layout::Replicated, order, narrow: vec![] };
         let (derivation, snapshot) =
             (Derivation { definition: Arc::new(definition), reason: None }, Snapshot::default());
         let mut stored = derivation.stored(&snapshot).to_vec();

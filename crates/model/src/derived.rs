@@ -29,6 +29,8 @@ pub struct Definition {
     pub layout: Layout,
     /// The keys that its rows are sorted by.
     pub order: Vec<usize>,
+    /// The sums of numerics that are stored in 18 digits, which take a quarter of the space. One that outgrows them fails upkeep.
+    pub narrow: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -96,6 +98,8 @@ pub struct Demand {
 const COLUMNS_PER_RELATION: usize = 1 << 12;
 
 impl Definition {
+    pub const NARROW_DIGITS: u8 = 18;
+
     /// The column at `position` in the table of `relations[relation]`.
     pub fn column(relation: usize, position: usize, ty: Type) -> Column {
         assert!(position < COLUMNS_PER_RELATION);
@@ -149,7 +153,11 @@ impl Definition {
     /// The table that stores it: the keys, the measures or else the base row's id, and the part if it has any.
     pub fn table(&self, id: TableId, name: FullName) -> Table {
         let keys = self.keys.iter().enumerate().map(|(at, key)| (format!("key_{}", at + 1), key.ty()));
-        let measures = self.measures.iter().enumerate().map(|(at, it)| (format!("measure_{}", at + 1), it.ty));
+        let stored = |at: usize| match self.measures[at].ty {
+            Type::Numeric(sum) if self.narrow.contains(&at) => Type::numeric(Self::NARROW_DIGITS, sum.scale),
+            ty => ty,
+        };
+        let measures = (0..self.measures.len()).map(|at| (format!("measure_{}", at + 1), stored(at)));
         let mut columns = Vec::from_iter(keys.chain(measures));
         if self.is_copy() {
             columns.extend(["base_write", "base_number"].map(|name| (name.into(), Type::BigInt)));

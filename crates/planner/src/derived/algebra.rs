@@ -120,7 +120,14 @@ impl Algebra<'_> {
 
     /// A scan of these positions of its table, which names the shards that can have rows.
     pub fn stored(&mut self, stored: &Arc<Table>, mut columns: Vec<(usize, Column)>) -> Logical {
-        let mut conditions = vec![];
+        let (mut conditions, mut widened) = (vec![], vec![]);
+        for (at, column) in &mut columns {
+            if let Some(narrow) = stored.columns.get(*at).filter(|it| it.ty != column.ty) {
+                let read = self.names.column(self.names.of(*column).to_owned(), narrow.ty);
+                widened.push((*column, cast(read.into(), column.ty)));
+                *column = read;
+            }
+        }
         if let Layout::Parts(count) = self.definition.layout {
             let part = self.names.column("part", Type::BigInt);
             columns.push((width(self.definition), part));
@@ -132,7 +139,8 @@ impl Algebra<'_> {
             ));
         }
         columns.sort_by_key(|it| it.0);
-        filter(Logical::Scan { source: Source::Table(stored.clone()), alias: stored.name.clone(), columns }, conditions)
+        let scan = Logical::Scan { source: Source::Table(stored.clone()), alias: stored.name.clone(), columns };
+        map(filter(scan, conditions), widened)
     }
 
     /// New columns for all that is stored but the part.
@@ -187,7 +195,7 @@ impl Algebra<'_> {
         let deleted = (self.against_deleted(JoinKind::Semi, all, &columns, lag), columns);
         let changes =
             [(added, no_id, Expr::TRUE), (deleted, id.map(Expr::from), Expr::FALSE)].map(|(rows, id, adds)| {
-                let (rows, columns) = self.with_part(rows, stored);
+                let (rows, columns) = self.as_stored(rows, stored);
                 self.computed(rows, columns.into_iter().map(Expr::from).chain(id).chain([adds]).collect())
             });
         self.union(changes.into())
@@ -287,14 +295,21 @@ impl Algebra<'_> {
         (groups, [keys, &outputs, &more].concat())
     }
 
-    pub fn with_part(&mut self, (rows, columns): Rows, stored: &Table) -> Rows {
-        let Layout::Parts(count) = self.definition.layout else { return (rows, columns) };
-        let (keys, mut part) = (&columns[..self.definition.keys.len()], bigint(first_part(stored)));
-        if count > 1 && !keys.is_empty() {
-            let bucket = expression::key_bucket(keys.iter().map(|&key| key.into()), count.into());
-            part = Expr::call(Function::Add, [part, bucket], Type::BigInt);
+    /// With the columns of `stored`.
+    pub fn as_stored(&mut self, (rows, columns): Rows, stored: &Table) -> Rows {
+        let mut all = columns.iter().zip(&stored.columns).map(|(&ours, its)| cast(ours.into(), its.ty)).collect_vec();
+        if let Layout::Parts(count) = self.definition.layout {
+            let (keys, mut part) = (&all[..self.definition.keys.len()], bigint(first_part(stored)));
+            if count > 1 && !keys.is_empty() {
+                part = Expr::call(
+                    Function::Add,
+                    [part, expression::key_bucket(keys.to_vec(), count.into())],
+                    Type::BigInt,
+                );
+            }
+            all.push(part);
         }
-        self.computed(rows, columns.into_iter().map(Expr::from).chain([part]).collect())
+        self.computed(rows, all)
     }
 
     /// Each expression gets a column of its own.
@@ -381,6 +396,10 @@ fn first_part(stored: &Table) -> i64 {
 
 pub fn bigint(number: i64) -> Expr {
     Expr::Literal(Value::Int(number), Type::BigInt)
+}
+
+pub fn cast(expr: Expr, ty: Type) -> Expr {
+    if expr.ty() == ty { expr } else { Expr::call(Function::Cast, [expr], ty) }
 }
 
 pub fn is_not_zero(sum: Column) -> Expr {

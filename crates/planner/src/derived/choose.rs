@@ -28,15 +28,17 @@ use crate::{
 const MOST_TRIALS: usize = 8;
 const MOST_TRIALS_PER_PLACE: usize = 2;
 
-/// Planning again would take longer than a plan of this cost does.
-const NEGLIGIBLE_COST: f64 = 2_000.0;
+/// Making another plan would take about as long as running one of this cost.
+const NEGLIGIBLE_COST: f64 = 10_000.0;
+
+/// Opening a scan on one node, and the join or union above it. Costs leave that out, since all plans of one query have the
+/// same scans. A difference has many more (journal 1501).
+const SCAN_COST: f64 = 800.0;
 
 /// The derived tables that a plan reads.
 #[derive(Clone, Default)]
 pub struct Reuse {
     pub tables: Vec<Available>,
-    /// Of the estimated cost without them.
-    pub saved_share: f64,
     /// For EXPLAIN.
     pub lines: Vec<String>,
 }
@@ -59,12 +61,8 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
     }
     available.sort_by_key(|it| context.stats.get(&it.table.id).map_or(u64::MAX, |it| it.rows));
 
-    let planned = |query: &Query| -> Result<_> {
-        let planner = Planner::as_written(query.clone(), goal.clone(), context.clone())?;
-        Ok((whole_cost(&planner.search()), planner))
-    };
-    let mut current = normalized(&query);
-    let (mut best, mut first_cost, mut used, mut trials) = (None, 0.0, vec![], 0);
+    let mut contest = Contest { written: &query, goal: &goal, context: &context, best: None };
+    let (mut current, mut used, mut trials) = (normalized(&query), vec![], 0);
     // Rollups go first, since none would match a table whose scan has been replaced.
     for is_copy in [false, true] {
         for path in places(&current, is_copy) {
@@ -73,17 +71,9 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
             for (rewritten, table) in
                 rewrites(&current, &path, rivals, MOST_TRIALS_PER_PLACE.min(MOST_TRIALS - trials))?
             {
-                let least = match &mut best {
-                    Some(least) => least,
-                    none => none.insert(planned(&query).inspect(|it| first_cost = it.0)?),
-                };
-                let insists = context.settings.prefers_derived && winner.is_none();
                 trials += 1;
-                if insists || least.0 > NEGLIGIBLE_COST {
-                    let trial = planned(&rewritten)?;
-                    if insists || trial.0 < least.0 {
-                        (*least, winner) = (trial, Some((rewritten, table)));
-                    }
+                if contest.is_won_by(&rewritten, context.settings.prefers_derived && winner.is_none())? {
+                    winner = Some((rewritten, table));
                 }
             }
             if let Some((rewritten, table)) = winner {
@@ -92,7 +82,7 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
             }
         }
     }
-    let Some((cost, mut planner)) = best else { return Planner::as_written(query, goal, context) };
+    let Some((_, mut planner)) = contest.best else { return Planner::as_written(query, goal, context) };
     let tables = used.into_iter().unique_by(|it| it.table.id).collect_vec();
     let line = |Available { definition, table, lag }: &Available| {
         let changed = bases.iter().unique_by(|it| it.id).filter(|it| definition.bases().contains(&it.id));
@@ -105,20 +95,53 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
             some => format!("Derived table {}: with the rows changed since, at most {some}", table.name),
         }
     };
-    let saved_share = if cost < first_cost { 1.0 - cost / first_cost } else { 0.0 };
-    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables, saved_share };
+    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables };
     Ok(planner)
+}
+
+/// The query as it was written is planned only once a rewrite has to be compared with it.
+struct Contest<'a> {
+    written: &'a Query,
+    goal: &'a Goal,
+    context: &'a Context,
+    best: Option<(f64, Planner)>,
+}
+
+impl Contest<'_> {
+    fn is_won_by(&mut self, query: &Query, insists: bool) -> Result<bool> {
+        let least_cost = self.cost_of_more_scans(query);
+        let is_doubtful = least_cost > 0.0 || self.best.is_some();
+        if !insists && is_doubtful && self.cost_to_beat()? < least_cost + NEGLIGIBLE_COST {
+            return Ok(false);
+        }
+        let trial = self.planned(query)?;
+        let wins = insists || !is_doubtful && trial.0 < NEGLIGIBLE_COST || trial.0 < self.cost_to_beat()?;
+        if wins {
+            self.best = Some(trial);
+        }
+        Ok(wins)
+    }
+
+    fn cost_to_beat(&mut self) -> Result<f64> {
+        let best = self.best.take().map_or_else(|| self.planned(self.written), Ok)?;
+        Ok(self.best.insert(best).0)
+    }
+
+    fn planned(&self, query: &Query) -> Result<(f64, Planner)> {
+        let planner = Planner::as_written(query.clone(), self.goal.clone(), self.context.clone())?;
+        Ok((whole_cost(&planner.search()) + self.cost_of_more_scans(query), planner))
+    }
+
+    fn cost_of_more_scans(&self, query: &Query) -> f64 {
+        let scans = |query: &Query| query.shared.iter().chain([&query.root]).flat_map(tables).count();
+        SCAN_COST * (scans(query).saturating_sub(scans(self.written)) * self.context.assignment.owners().len()) as f64
+    }
 }
 
 impl Planner {
     /// Its stages read these, and the changes of their base tables, beside the query's own tables.
     pub fn derived_used(&self) -> &[Available] {
         &self.reuse.tables
-    }
-
-    /// The share of its estimated cost that derived tables save.
-    pub fn saved_share(&self) -> f64 {
-        self.reuse.saved_share
     }
 }
 

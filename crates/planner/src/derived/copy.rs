@@ -56,6 +56,7 @@ impl<'a> Selection<'a> {
             measures: vec![],
             layout: Layout::Replicated,
             order: vec![],
+            narrow: vec![],
         }
     }
 

@@ -159,6 +159,7 @@ impl Block<'_> {
             layout: Layout::Parts(1),
             keys,
             order,
+            narrow: vec![],
         };
         Some(Demand { definition, joined_by, share: 1.0 })
     }

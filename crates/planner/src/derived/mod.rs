@@ -14,6 +14,7 @@ mod demand;
 mod moved;
 mod propose;
 mod queries;
+mod rewrite;
 mod rollup;
 
 pub use demand::{covers, define, demands};

@@ -66,6 +66,7 @@ impl Planner {
             conditions: vec![],
             keys: scan.columns.iter().map(|&(at, column)| Expr::from(Definition::column(0, at, column.ty))).collect(),
             measures: vec![],
+            narrow: vec![],
             order: if step.is_exchange() { vec![] } else { key.clone() },
             layout: if key.is_empty() { Layout::Replicated } else { Layout::Hashed(key) },
         })

@@ -4,14 +4,15 @@ use std::{collections::HashSet, sync::Arc};
 
 use itertools::Itertools;
 use model::{
-    ColumnStats, Expr, FullName, Result, SortKey, Table, TableColumn, TableId, TableStats,
-    derived::{Available, Definition, Demand, Lag, Layout},
+    Aggregate, Column, ColumnStats, Expr, FullName, Result, SortKey, Table, TableColumn, TableId, TableStats, Type,
+    derived::{Available, Definition, Demand, Lag, Layout, Measure},
     logical::{Logical, Names, Query},
 };
 
 use super::{
     algebra::{Algebra, width},
     block::Block,
+    choose::whole_cost,
     queries::build,
     rollup::own_conditions,
 };
@@ -21,7 +22,7 @@ use crate::{
         cost::encoded_row_bytes,
         estimate::{ColumnEstimate, Estimate},
     },
-    prepare::conditions::substitute,
+    prepare::conditions::{number, restriction, substitute},
 };
 
 /// One core scans and groups this many rows in about ten milliseconds.
@@ -42,6 +43,9 @@ const VALUES_PER_NODE: f64 = 20.0;
 
 /// Costs weigh bytes far above CPU, so an exchange has a smaller share of a statement's time than of its cost.
 const SAVED_BY_COPY: f64 = 0.5;
+
+/// Few groups have more rows than this, and fewer still have only the greatest values.
+const ROOM_ROWS: f64 = 1e8;
 
 /// About how many rows are encoded together on disk.
 const PAGE_ROWS: f64 = 4096.0;
@@ -77,9 +81,8 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
     let everywhere: HashSet<_> = everywhere.into_iter().map(|it| substitute(it, &binding)).collect();
     let is_fixed = |expr: &Expr| matches!(expr, Expr::Column(_)) || everywhere.contains(expr);
     // A filter that has not varied yet may still do so. Where that costs little, it becomes a key too.
-    let is_no_filter = |expr: &Expr| {
-        is_fixed(expr) && !(block.conditions.contains(expr) && crate::prepare::conditions::restriction(expr).is_some())
-    };
+    let is_no_filter =
+        |expr: &Expr| is_fixed(expr) && !(block.conditions.contains(expr) && restriction(expr).is_some());
 
     let rows = |table: TableId| context.stats.get(&table).map_or(0, |it| it.rows);
     let rows_at = |at: usize| block.leaves[at].tables().map(rows).sum::<u64>() as f64;
@@ -88,6 +91,8 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
         let is_wanted = |at| rows_at(at) >= share * rows_at(largest) && own_conditions(&block, at).iter().all(is_fixed);
         block.joined_with(largest, &is_wanted)
     };
+    let cost = |context| Some(whole_cost(&Planner::new(top.clone(), Goal::Answer, context).ok()?.search()));
+    let Some(cost_without) = cost(Context { derived: vec![], ..context.clone() }) else { return vec![] };
     let proposal = |leaves: Vec<usize>| {
         let sized = |is_fixed: &dyn Fn(&Expr) -> bool| {
             let mut demand = block.demand(&leaves, is_fixed)?;
@@ -95,6 +100,12 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
                 let is_joined = |key: &Expr| latest.joined_by.iter().any(|&at| latest.definition.keys[at] == *key);
                 demand.joined_by = demand.definition.keys.iter().positions(is_joined).collect();
             }
+            demand.definition.narrow = demand
+                .definition
+                .measures
+                .iter()
+                .positions(|it| stays_narrow(it, &demand.definition, context))
+                .collect();
             laid_out(demand, bases, context).ok()
         };
         let (definition, rows, bytes) =
@@ -103,7 +114,7 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
         let table = imagined(&definition);
         context.stats.insert(table.id, expected_stats(&definition, rows as u64, &context).into());
         context.derived = vec![Available { definition: definition.clone().into(), table, lag: Lag::default() }];
-        let saved_share = Planner::new(top.clone(), Goal::Answer, context).ok()?.saved_share();
+        let saved_share = 1.0 - cost(context)? / cost_without;
         Some(Proposal { definition, rows: rows as u64, bytes: bytes as u64, saved_share })
     };
     // Without its dimensions a rollup is larger, but their changes leave it alone.
@@ -111,6 +122,25 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
         [with_share(0.0), with_share(FACT_SHARE), vec![largest]].into_iter().dedup_by(|a, b| a.len() == b.len());
     let proposals = candidates.filter_map(proposal).filter(|it| it.saved_share > 0.0);
     proposals.sorted_by(|a, b| b.saved_share.total_cmp(&a.saved_share)).collect()
+}
+
+/// Whether it is a sum of numerics with room for `ROOM_ROWS` rows that each have the product of its columns' greatest values.
+fn stays_narrow(measure: &Measure, definition: &Definition, context: &Context) -> bool {
+    let (Aggregate::Sum, Type::Numeric(sum), Some(argument)) = (measure.function, measure.ty, &measure.argument) else {
+        return false;
+    };
+    let greatest = |column: Column| {
+        let (least, greatest) = base_stats(definition, column, context)?.range.as_ref()?;
+        let scale = if let Type::Numeric(it) = column.ty { it.scale } else { 0 };
+        Some((number(least)?.abs().max(number(greatest)?.abs()) / 10_f64.powi(scale.into())).max(1.0))
+    };
+    let limit = 10_f64.powi(i32::from(Definition::NARROW_DIGITS) - i32::from(sum.scale));
+    argument.columns().into_iter().map(greatest).product::<Option<f64>>().is_some_and(|most| most * ROOM_ROWS < limit)
+}
+
+fn base_stats<'a>(definition: &Definition, column: Column, context: &'a Context) -> Option<&'a ColumnStats> {
+    let (relation, position) = Definition::place(column);
+    context.stats.get(&definition.relations[relation].table)?.columns.get(position)
 }
 
 /// With every column that any of them has read.
@@ -154,10 +184,7 @@ pub fn laid_out(demand: Demand, bases: &[Arc<Table>], context: &Context) -> Resu
 
 /// Until a derived table has been analyzed, each of its keys is taken to be like the columns that it is made from.
 pub fn expected_stats(definition: &Definition, rows: u64, context: &Context) -> TableStats {
-    let base = |column| {
-        let (relation, position) = Definition::place(column);
-        context.stats.get(&definition.relations[relation].table)?.columns.get(position)
-    };
+    let base = |column| base_stats(definition, column, context);
     let with_values = |ty, distinct| {
         let width_bytes = ColumnEstimate::guess(Definition::column(0, 0, ty), 1.0).width_bytes;
         ColumnStats { distinct, width_bytes, ..ColumnStats::default() }

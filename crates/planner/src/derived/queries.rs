@@ -19,7 +19,7 @@ pub fn build(definition: &Definition, bases: &[Arc<Table>], stored: &Arc<Table>)
         true => algebra.copied(Source::Table(algebra.base(0))),
         false => algebra.rolled_up().0,
     };
-    let rows = algebra.with_part(rows, stored);
+    let rows = algebra.as_stored(rows, stored);
     algebra.query(rows)
 }
 
@@ -33,7 +33,7 @@ pub fn upkeep(definition: &Definition, bases: &[Arc<Table>], stored: &Arc<Table>
     } else {
         let difference = algebra.difference(lag)?;
         let net = algebra.netted(difference);
-        algebra.with_part(net, stored)
+        algebra.as_stored(net, stored)
     };
     Some(algebra.query(rows))
 }
@@ -45,7 +45,7 @@ pub fn consolidate(definition: &Definition, stored: &Arc<Table>) -> Query {
     let columns = columns.collect_vec();
     let rows = (algebra.stored(stored, columns.iter().copied().enumerate().collect()), columns);
     let rows = if definition.is_copy() { rows } else { algebra.netted(rows) };
-    let rows = algebra.with_part(rows, stored);
+    let rows = algebra.as_stored(rows, stored);
     algebra.query(rows)
 }
 

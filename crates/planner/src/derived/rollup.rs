@@ -8,16 +8,16 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Aggregate, AggregateCall, Column, Expr, Function, Table, Type, Value,
-    derived::{Available, Definition, Measure, Relation},
-    logical::{Logical, Names},
+    Aggregate, Column, Expr, Function, Table, Type,
+    derived::{Definition, Measure, Relation},
+    logical::Names,
 };
 
 use super::{
-    algebra::{Algebra, Binding, bigint, filter, is_not_zero, join, map},
+    algebra::{Algebra, Binding},
     block::{Block, Equalities, Leaf, all_equal, unpadded},
 };
-use crate::prepare::conditions::{equality, is_movable, reads_only, restriction, substitute};
+use crate::prepare::conditions::{equality, restriction, substitute};
 
 /// Of the ways to pair a self join's relations with those of a query.
 const MOST_PAIRINGS: usize = 256;
@@ -112,75 +112,6 @@ impl Match {
             leaves,
         })
     }
-
-    /// The block's result. `None` if the rollup's difference cannot be had.
-    pub fn rewrite(&self, block: &Block, available: &Available, names: &mut Names) -> Option<Logical> {
-        let mut algebra = Algebra { definition: &available.definition, bases: &bases(block), names };
-        let (keys, measures) = self.columns.split_at(available.definition.keys.len());
-        let partial = |(partial, (_, call)): (&Partial, &(Column, Measure))| partial.expr(call, measures);
-        let partials = self.partials.iter().zip(&block.calls).map(partial).collect_vec();
-        // One that can fail must not see a group whose rows have all been deleted.
-        let (early, late): (Vec<_>, Vec<_>) =
-            self.conditions.iter().cloned().partition(|it| is_movable(it) && reads_only(it, keys));
-        let read = late.iter().chain(self.others.iter().flat_map(|it| &it.1)).chain(&self.keys).chain(&partials);
-        let read = read.flat_map(Expr::columns).chain([measures[0]]).collect_vec();
-
-        let mut rows = self.groups(&mut algebra, available, &read, early)?;
-        for (at, on) in self.others.iter().sorted_by_key(|it| block.leaves[it.0].attachment.is_some()) {
-            rows = join(block.leaves[*at].kind(), rows, block.leaves[*at].node.clone(), on.clone());
-        }
-        let (delivered, outputs) = (rows.columns(), block.calls.iter().map(|it| it.0));
-        let made = block.keys.iter().map(|it| it.0).zip(self.keys.iter().cloned());
-        let rows = map(filter(rows, late), made.filter(|it| !delivered.contains(&it.0)).collect());
-        let is_grouped = keys.iter().all(|key| !read.contains(key) || self.keys.contains(&(*key).into()));
-        if is_grouped && self.others.is_empty() && !self.keys.is_empty() {
-            return Some(map(rows, outputs.zip(partials).collect()));
-        }
-        let (input, partials) = algebra.computed(rows, partials);
-        let merge = |((output, call), partial): (&(Column, Measure), Column)| {
-            Some(AggregateCall {
-                function: call.function.merge()?,
-                args: vec![partial],
-                order: vec![],
-                output: *output,
-            })
-        };
-        let calls = block.calls.iter().zip(partials).map(merge).collect::<Option<_>>()?;
-        Some(Logical::Aggregate { input: Box::new(input), keys: block.keys.iter().map(|it| it.0).collect(), calls })
-    }
-
-    /// The rollup at the statement's version, grouped by those of its keys that are `read`. `conditions` may read any key.
-    fn groups(
-        &self,
-        whole: &mut Algebra,
-        Available { definition, table, lag }: &Available,
-        read: &[Column],
-        conditions: Vec<Expr>,
-    ) -> Option<Logical> {
-        let under = |binding: Binding| conditions.iter().map(|it| substitute(it, &binding)).collect_vec();
-        let scanned = self.columns.iter().map(|&it| whole.twin(it)).collect_vec();
-        let stored = whole.stored(table, scanned.iter().copied().enumerate().collect());
-        let stored =
-            filter(stored, under(self.columns.iter().copied().zip(scanned.iter().map(|&it| it.into())).collect()));
-
-        let wanted = self.columns.iter().positions(|it| read.contains(it)).collect_vec();
-        let (keys, measures) = wanted.split_at(wanted.partition_point(|&at| at < definition.keys.len()));
-        let on_bases = under(self.columns.iter().copied().zip(definition.keys.iter().cloned()).collect());
-        let narrowed = Definition {
-            conditions: [definition.conditions.clone(), on_bases].concat(),
-            keys: keys.iter().map(|&at| definition.keys[at].clone()).collect(),
-            measures: measures.iter().map(|&at| definition.measures[at - definition.keys.len()].clone()).collect(),
-            ..Definition::clone(definition)
-        };
-        let mut algebra = Algebra { definition: &narrowed, bases: whole.bases, names: whole.names };
-        let mut inputs = vec![(stored, wanted.iter().map(|&at| scanned[at]).collect())];
-        if definition.relations.iter().any(|it| lag.of(it.table).rows() > 0) {
-            inputs.push(algebra.difference(lag)?);
-        }
-        let (all, outputs) = (algebra.union(inputs), measures.iter().map(|&at| self.columns[at]).collect_vec());
-        let keys = keys.iter().zip(&all.1).map(|(&at, &key)| (self.columns[at], key.into())).collect();
-        Some(map(filter(algebra.added_up(all, &outputs), vec![is_not_zero(outputs[0])]), keys))
-    }
 }
 
 /// What the definition's columns are in the block, if its scans have them all.
@@ -205,7 +136,7 @@ pub fn own_conditions(block: &Block, leaf: usize) -> Vec<Expr> {
     on.iter().filter(|it| !inherited.contains(it)).cloned().collect()
 }
 
-fn bases(block: &Block) -> Vec<Arc<Table>> {
+pub fn bases(block: &Block) -> Vec<Arc<Table>> {
     block.leaves.iter().flat_map(|it| &it.scans).map(|it| it.0.clone()).collect()
 }
 
@@ -257,32 +188,4 @@ impl Translator<'_> {
 /// Whether its result for many equal values follows exactly from one of them and their number. A sum of floats does not.
 pub fn can_be_weighted(call: &Measure) -> bool {
     call.is_subtractable() || call.function != Aggregate::Sum && !call.ty.has_equal_spellings()
-}
-
-impl Partial {
-    fn expr(&self, call: &Measure, measures: &[Column]) -> Expr {
-        let case = |args: Vec<Expr>| Expr::call(Function::Case, args, call.ty);
-        let cast = |expr: Expr, ty| if expr.ty() == ty { expr } else { Expr::call(Function::Cast, [expr], ty) };
-        let rows = Expr::from(measures[0]);
-        match self {
-            &Self::Stored { measure, counted_by: 0 } => measures[measure].into(),
-            &Self::Stored { measure, counted_by } => case(vec![
-                is_not_zero(measures[counted_by]),
-                measures[measure].into(),
-                Expr::Literal(Value::Null, call.ty),
-            ]),
-            Self::Constant(value) if call.function == Aggregate::Count => {
-                case(vec![Expr::call(Function::IsNull, [value.clone()], Type::Boolean), bigint(0), rows])
-            }
-            Self::Constant(value) if call.function == Aggregate::Sum => {
-                let rows = if call.ty == Type::BigInt { rows } else { cast(rows, Type::numeric(19, 0)) };
-                Expr::call(Function::Multiply, [cast(value.clone(), call.ty), rows], call.ty)
-            }
-            Self::Constant(value) => cast(value.clone(), call.ty),
-            Self::Case(arms, otherwise) => {
-                let arms = arms.iter().flat_map(|(condition, result)| [condition.clone(), result.expr(call, measures)]);
-                case(arms.chain([otherwise.expr(call, measures)]).collect())
-            }
-        }
-    }
 }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use model::{
     Column, Expr,
     logical::JoinKind,
-    plan::{Join, JoinKey, Side},
+    plan::{Join, JoinKey, Operator, Side},
 };
 
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
     search::{
         Search,
         candidate::{Candidate, Step},
-        partitioning::{column_of, may_reduce, opposite},
+        partitioning::{column_of, may_reduce, may_replicate, opposite},
         strategy::Pair,
     },
     technique::shrink::{Mover, WORTH_SHARE, is_certain},
@@ -43,7 +43,10 @@ impl Pair<'_> {
         }
         let choices = &self.group(other).choices;
         let source = choices.cheapest(false).unwrap_or(choices.best());
-        if source.partitioning.is_replicated() || search.knowledge.has_given_up(self.origin(other)) {
+        // A join meets a replicated side in place, unless that one's unmatched rows count. Literal rows then still reduce.
+        let is_literal = matches!(&source.step, Step::Source(operator, _) if matches!(**operator, Operator::Values(_)));
+        let can_reduce = !source.partitioning.is_replicated() || is_literal && !may_replicate(self.join.kind, other);
+        if !can_reduce || search.knowledge.has_given_up(self.origin(other)) {
             return None;
         }
         // The other side is read twice, and its keys may be broadcast: two reasons to hold it first.

@@ -129,3 +129,12 @@ fn a_copy_is_proposed_for_a_shuffle_a_broadcast_and_a_lookup_and_spares_them() {
         assert!(!warehouse.explain(text).contains(spared), "{}", warehouse.explain(text));
     }
 }
+
+#[test]
+fn the_few_rows_that_a_change_affects_reduce_the_side_that_they_are_tested_against() {
+    let plan = Warehouse::sampled().explain(
+        "SELECT * FROM (VALUES (1, 2), (3, 4)) v (customer, product) WHERE EXISTS (
+             SELECT FROM orders JOIN line_items USING (order_id) WHERE customer_id = customer AND product_id = product)",
+    );
+    assert!(plan.contains("reduction"), "{plan}");
+}
