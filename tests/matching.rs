@@ -2,7 +2,7 @@
 
 use crate::{
     derived::{connect, is_derived},
-    harness::{Client, Cluster},
+    harness::{Client, Cluster, eventually},
 };
 
 /// Shop 1 occurs twice, and sales have shops that do not exist or are NULL.
@@ -128,4 +128,29 @@ async fn a_rollup_serves_no_query_of_another_time_or_time_zone() {
     assert!(is_derived(&client, days).await && !is_derived(&client, past).await);
     client.run("SET TIME ZONE 'Asia/Tokyo'").await;
     assert!(!is_derived(&client, days).await);
+}
+
+#[tokio::test]
+async fn a_sum_that_outgrows_its_narrow_column_is_still_exact() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let facts =
+        "SELECT n AS id, n % 50 AS day, (n % 900 / 4.0)::numeric(30,2) AS price FROM generate_series(1, 400000) n";
+    client.run(&format!("CREATE TABLE facts AS {facts} DISTRIBUTED BY (id)")).await;
+    client.run("ANALYZE facts").await;
+    let query = |day: usize| format!("SELECT sum(price) FROM facts WHERE day >= {day} AND md5(id::text) > '1'");
+    let mut asked = 0;
+    let is_built = async || {
+        asked += 1;
+        client.run(&query(asked % 10)).await;
+        client.row("SELECT count(*) FROM shardline.derived").await != "0"
+    };
+    eventually("a table is built", is_built).await;
+    let refresh = format!("REFRESH DERIVED TABLE {}", client.row("SELECT name FROM shardline.derived").await);
+    client.run("PAUSE DERIVED TABLES; DELETE FROM facts WHERE id < 100").await;
+    client.run(&refresh).await;
+    assert!(is_derived(&client, &query(3)).await);
+    client.run("INSERT INTO facts VALUES (1, 7, 1e25)").await;
+    assert_eq!(client.state(&refresh).await, "22003");
+    assert!(is_derived(&client, &query(3)).await);
 }
