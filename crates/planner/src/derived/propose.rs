@@ -35,6 +35,9 @@ const MOST_PARTS: f64 = 64.0;
 /// A table with at least this share of the largest one's rows counts as a fact.
 const FACT_SHARE: f64 = 0.05;
 
+/// A rollup with this share of its largest table's rows still saves nearly everything.
+const FEW_ROWS_SHARE: f64 = 0.02;
+
 /// Row groups are too large for a third sort key to rule any out.
 const MOST_SORT_KEYS: usize = 2;
 
@@ -93,6 +96,7 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
     };
     let cost = |context| Some(whole_cost(&Planner::new(top.clone(), Goal::Answer, context).ok()?.search()));
     let Some(cost_without) = cost(Context { derived: vec![], ..context.clone() }) else { return vec![] };
+    let few_rows = ROWS_PER_PART.min(FEW_ROWS_SHARE * rows_at(largest));
     let proposal = |leaves: Vec<usize>| {
         let sized = |is_fixed: &dyn Fn(&Expr) -> bool| {
             let mut demand = block.demand(&leaves, is_fixed)?;
@@ -109,7 +113,7 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
             laid_out(demand, bases, context).ok()
         };
         let (definition, rows, bytes) =
-            sized(&is_no_filter).filter(|it| it.1 <= ROWS_PER_PART).or_else(|| sized(&is_fixed))?;
+            sized(&is_no_filter).filter(|it| it.1 <= few_rows).or_else(|| sized(&is_fixed))?;
         let mut context = context.clone();
         let table = imagined(&definition);
         context.stats.insert(table.id, expected_stats(&definition, rows as u64, &context).into());
