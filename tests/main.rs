@@ -17,6 +17,7 @@ mod clones;
 mod compaction;
 mod copies;
 mod copy;
+mod crowds;
 #[cfg(target_os = "linux")]
 mod damage;
 mod deadlocks;
@@ -52,6 +53,7 @@ mod raw_client;
 mod regret;
 mod repair;
 mod restores;
+mod rights;
 mod routing;
 mod scarcity;
 mod searches;

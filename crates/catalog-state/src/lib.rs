@@ -17,6 +17,7 @@ pub mod member;
 mod overlaps;
 pub mod quorum;
 pub mod records;
+mod resource_groups;
 pub mod samples;
 pub mod segment;
 mod since;
@@ -33,6 +34,7 @@ pub use member::{Member, MemberState};
 pub use overlaps::Overlaps;
 pub use quorum::wanted_copies;
 pub use records::Size;
+pub use resource_groups::{GroupChange, ResourceGroups};
 pub use segment::{IntentId, Segment, SegmentId};
 pub use state::{
     inlined::Wanted,

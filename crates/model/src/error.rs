@@ -163,6 +163,7 @@ states! {
     CONNECTION_FAILURE = b"08006",
     PROTOCOL_VIOLATION = b"08P01",
     FEATURE_NOT_SUPPORTED = b"0A000",
+    INVALID_GRANT_OPERATION = b"0LP01",
     CARDINALITY_VIOLATION = b"21000",
     STRING_TOO_LONG = b"22001",
     NUMERIC_OUT_OF_RANGE = b"22003",
@@ -257,6 +258,8 @@ states! {
     PROGRAM_LIMIT_EXCEEDED = b"54000",
     /// A query was planned for few rows, and has met many. Its coordinator plans it again, so no client sees this.
     TOO_MUCH_TO_FETCH = b"54S01",
+    /// The culprit is far slower than the other nodes. The coordinator starts again without it, so no client sees this.
+    STRAGGLER = b"57S01",
     STATEMENT_TOO_COMPLEX = b"54001",
     TOO_MANY_COLUMNS = b"54011",
     TOO_MANY_ARGUMENTS = b"54023",

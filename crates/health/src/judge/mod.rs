@@ -34,7 +34,7 @@ pub struct Judge {
     behind: BTreeMap<NodeId, Duration>,
     /// The last bulletin's list, and its time.
     published: (Vec<(NodeId, Ailment)>, Duration),
-    /// Nodes on lossy links that no bulletin has named yet.
+    /// Nodes on lossy links, and slow former leaders, that no bulletin has named yet.
     unpublished: Vec<NodeId>,
 }
 
@@ -68,6 +68,7 @@ impl Judge {
             Evidence::Silent(nodes) => nodes.into_iter().for_each(|node| self.reachability.accuse_of_silence(node)),
             Evidence::PacketLoss(nodes) => self.links.complain(from, &nodes, now),
             Evidence::Late { nodes, took } => self.stragglers.complain(&nodes, took, self.member_count, now),
+            Evidence::Outrun(node) => self.stragglers.quarantine(node, self.member_count, now),
             Evidence::Vitals(readings) => self.progress.hear(from, readings, now),
             Evidence::Starting => {
                 self.reachability.clear(from);
@@ -78,7 +79,10 @@ impl Judge {
             Evidence::Serving => self.notices.retain(|node, notice| (*node, &notice.0) != (from, &Verdict::Starting)),
             Evidence::Stopping => drop(self.notices.insert(from, (Verdict::Stopping, now + NOTICE_LASTS))),
             Evidence::Slow => {
-                drop(self.notices.insert(from, (Verdict::Straggler, now + timeouts::STRAGGLER_QUARANTINE)))
+                // Statements that already wait for it start again, as they do for a lossy link.
+                if self.notices.insert(from, (Verdict::Straggler, now + timeouts::STRAGGLER_QUARANTINE)).is_none() {
+                    self.unpublished.extend([from]);
+                }
             }
             Evidence::Behind => drop(self.behind.insert(from, now + BEHIND_LASTS)),
         }

@@ -70,6 +70,7 @@ impl Binder<'_> {
         let (Proposed { table, mut plan, row, order, are_few, .. }, mut returning) = (rows, Vec::new());
         if !insert.returning.is_empty() {
             let scope = scope_of(&table, insert.alias.as_ref(), &row);
+            self.need_select_to_name(&table, &row);
             returning = self.returning(&insert.returning, scope, &mut plan, (&row, &order))?;
         } else if are_few && insert.on_conflict.is_some() {
             self.end_step(&mut plan, row.clone(), &[])?;
