@@ -39,6 +39,7 @@ const SCAN_COST: f64 = 800.0;
 #[derive(Clone, Default)]
 pub struct Reuse {
     pub tables: Vec<Available>,
+    pub saved_share: f64,
     /// For EXPLAIN.
     pub lines: Vec<String>,
 }
@@ -61,7 +62,7 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
     }
     available.sort_by_key(|it| context.stats.get(&it.table.id).map_or(u64::MAX, |it| it.rows));
 
-    let mut contest = Contest { written: &query, goal: &goal, context: &context, best: None };
+    let mut contest = Contest { written: &query, goal: &goal, context: &context, written_cost: None, best: None };
     let (mut current, mut used, mut trials) = (normalized(&query), vec![], 0);
     // Rollups go first, since none would match a table whose scan has been replaced.
     for is_copy in [false, true] {
@@ -72,7 +73,7 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
                 rewrites(&current, &path, rivals, MOST_TRIALS_PER_PLACE.min(MOST_TRIALS - trials))?
             {
                 trials += 1;
-                if contest.is_won_by(&rewritten, context.settings.prefers_derived && winner.is_none())? {
+                if contest.is_won_by(&rewritten, is_copy, context.settings.prefers_derived && winner.is_none())? {
                     winner = Some((rewritten, table));
                 }
             }
@@ -82,7 +83,7 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
             }
         }
     }
-    let Some((_, mut planner)) = contest.best else { return Planner::as_written(query, goal, context) };
+    let Some((cost, mut planner)) = contest.best else { return Planner::as_written(query, goal, context) };
     let tables = used.into_iter().unique_by(|it| it.table.id).collect_vec();
     let line = |Available { definition, table, lag }: &Available| {
         let changed = bases.iter().unique_by(|it| it.id).filter(|it| definition.bases().contains(&it.id));
@@ -95,7 +96,8 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
             some => format!("Derived table {}: with the rows changed since, at most {some}", table.name),
         }
     };
-    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables };
+    let saved_share = contest.written_cost.map_or(0.0, |written| (1.0 - cost / written).max(0.0));
+    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables, saved_share };
     Ok(planner)
 }
 
@@ -104,13 +106,14 @@ struct Contest<'a> {
     written: &'a Query,
     goal: &'a Goal,
     context: &'a Context,
+    written_cost: Option<f64>,
     best: Option<(f64, Planner)>,
 }
 
 impl Contest<'_> {
-    fn is_won_by(&mut self, query: &Query, insists: bool) -> Result<bool> {
+    fn is_won_by(&mut self, query: &Query, reads_copy: bool, insists: bool) -> Result<bool> {
         let least_cost = self.cost_of_more_scans(query);
-        let is_doubtful = least_cost > 0.0 || self.best.is_some();
+        let is_doubtful = reads_copy || least_cost > 0.0 || self.best.is_some();
         if !insists && is_doubtful && self.cost_to_beat()? < least_cost + NEGLIGIBLE_COST {
             return Ok(false);
         }
@@ -123,7 +126,10 @@ impl Contest<'_> {
     }
 
     fn cost_to_beat(&mut self) -> Result<f64> {
-        let best = self.best.take().map_or_else(|| self.planned(self.written), Ok)?;
+        let best = match self.best.take() {
+            Some(best) => best,
+            None => self.planned(self.written).inspect(|written| self.written_cost = Some(written.0))?,
+        };
         Ok(self.best.insert(best).0)
     }
 
@@ -142,6 +148,11 @@ impl Planner {
     /// Its stages read these, and the changes of their base tables, beside the query's own tables.
     pub fn derived_used(&self) -> &[Available] {
         &self.reuse.tables
+    }
+
+    /// The share of its estimated cost that they save. It is zero where a rollup was so cheap that no rival was planned.
+    pub fn saved_share(&self) -> f64 {
+        self.reuse.saved_share
     }
 }
 
