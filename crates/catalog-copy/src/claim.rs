@@ -19,8 +19,16 @@ pub struct Claim {
 pub enum Room {
     /// Of the memory or of the spill quota, whichever is more.
     Percent(u8),
-    /// It has run out of one of them beside other statements.
+    /// It has run out of one of them beside other statements. Only other tenants' small ones may start beside it.
     Alone,
+    /// Even those left it too little, so they wait too, for a while.
+    Exclusive,
+}
+
+impl Room {
+    pub fn is_alone(self) -> bool {
+        !matches!(self, Self::Percent(_))
+    }
 }
 
 impl Claim {

@@ -167,8 +167,7 @@ impl Line {
                 && if is_free { !(it.value.gives_way && is_full) } else { own == 0 }
         };
         // A tenant's later statements stay behind one that is to run alone, or its turn might never come.
-        let alone =
-            holders.iter().copied().chain(self.tickets.claims(Waiting)).filter(|it| it.value.room == Room::Alone);
+        let alone = holders.iter().copied().chain(self.tickets.claims(Waiting)).filter(|it| it.value.room.is_alone());
         let first_alone = alone.map(|it| (&it.key, it.id)).into_grouping_map().min();
         let is_ready = |it: &Entry| has_ticket(it) && first_alone.get(&it.key).is_none_or(|&first| it.id <= first);
         // So that smaller statements cannot pass a large one for ever, free room goes only to the next that needs any.
@@ -182,19 +181,22 @@ impl Line {
         match entry.value.room {
             Room::Percent(percent) if usize::from(percent) * self.tickets.limits.common <= 100 => 0,
             Room::Percent(percent) => percent.into(),
-            Room::Alone => 100,
+            Room::Alone | Room::Exclusive => 100,
         }
     }
 
     fn has_room(&self, waiter: &Entry, holders: &[&Entry], is_next: bool) -> bool {
+        if waiter.value.ticks < STANDSTILL_TICKS && holders.iter().any(|it| it.value.room == Room::Exclusive) {
+            return false;
+        }
         if self.percent(waiter) == 0 {
             return true;
         }
         let large = || holders.iter().filter(|it| self.percent(it) > 0);
         let fits = is_next && large().map(|it| self.percent(it)).sum::<usize>() + self.percent(waiter) <= 100;
-        if waiter.value.room == Room::Alone {
+        if waiter.value.room.is_alone() {
             let is_clear = holders.iter().all(|it| it.id > waiter.id && it.key != waiter.key);
-            let follows_own = large().any(|it| it.key == waiter.key && it.value.room == Room::Alone);
+            let follows_own = large().any(|it| it.key == waiter.key && it.value.room.is_alone());
             return fits && is_clear || waiter.value.ticks >= ALONE_PATIENCE_TICKS && !follows_own;
         }
         let tenants = large().map(|it| &it.key).dedup().count();
@@ -384,6 +386,22 @@ mod tests {
         drop((_endless, ann.remove(0)));
         queue.advance();
         assert_eq!(words(&ann), [Granted, Wait]);
+    }
+
+    #[test]
+    fn an_exclusive_statement_keeps_another_user_waiting_only_for_a_while() {
+        let mut queue = queue();
+        let mut hog = needing("hog", &mut queue, &[Room::Exclusive; 2]);
+        let first = needing("ann", &mut queue, &[Room::Percent(0)]);
+        assert_eq!(words(&first), [Wait]);
+        hog.remove(0);
+        queue.advance();
+        assert_eq!([words(&first), words(&hog)], [[Granted]; 2]);
+        let second = needing("ann", &mut queue, &[Room::Percent(0)]);
+        (0..STANDSTILL_TICKS).for_each(|_| queue.tick());
+        assert_eq!(words(&second), [Wait]);
+        queue.tick();
+        assert_eq!(words(&second), [Granted]);
     }
 
     #[test]

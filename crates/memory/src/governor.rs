@@ -28,6 +28,9 @@ const CLAIM_LASTS: Duration = Duration::from_millis(500);
 /// Others are in a statement's way if they have reserved this part of the pool.
 const CROWD_DIVISOR: usize = 4;
 
+/// A heavy statement that holds this part of the pool makes others spill noticeably more.
+const RIVAL_DIVISOR: usize = 32;
+
 /// The one count of what a node's queries, writes and buffers hold.
 ///
 /// Memory is shared max-min fairly: an account may have all that the others do not want, and when several want more
@@ -292,6 +295,7 @@ impl Account {
     pub fn join(&self, tenant: &Tenant) -> Arc<Tenancy> {
         let tenancy = self.0.governor.tenants.join(tenant);
         *self.0.demand.tenancy.lock() = Arc::downgrade(&tenancy);
+        self.0.spilled.was_squeezed.store(false, Relaxed);
         self.0.demand.has_quota.store(tenant.limits.memory_mib.is_some(), Relaxed);
         tenancy
     }
@@ -321,9 +325,20 @@ impl Account {
     /// Says that it could use more than it has, so that accounts above their share stop growing and spill.
     pub fn claim_share(&self) {
         *self.0.demand.refused_at.lock() = Some(Instant::now());
+        self.note_rivals();
+    }
+
+    fn note_rivals(&self) {
+        let Ledger { governor, demand, spilled, .. } = &*self.0;
+        let is_rival = |it: &Arc<Demand>| {
+            let holds_much = it.used_bytes.load(Relaxed) > governor.pool_bytes / RIVAL_DIVISOR;
+            holds_much && !Arc::ptr_eq(it, demand) && it.tenancy.lock().strong_count() > 0
+        };
+        spilled.was_squeezed.fetch_or(governor.demands.lock().iter().any(is_rival), Relaxed);
     }
 
     pub fn spill_file(&self) -> Result<SpillFile> {
+        self.note_rivals();
         SpillFile::new(self.0.governor.disk.clone(), self.0.spilled.clone(), self.descriptor()?)
     }
 

@@ -32,6 +32,8 @@ pub struct SpillFile {
 pub(crate) struct Spilled {
     pub ever_bytes: AtomicU64,
     open_bytes: AtomicU64,
+    /// It was short of memory while another statement held some, so it may have spilled more than it would alone.
+    pub was_squeezed: AtomicBool,
 }
 
 /// Where one piece lies in a spill file, and what it must be found to hold.
@@ -111,7 +113,8 @@ impl SpillFile {
             let error = Error::new(SqlState::DISK_FULL, format!("spill files exceed the quota of {quota_bytes} bytes"))
                 .with_hint("Make the query's joins, groups or sorts smaller, run it later, or add nodes.");
             let own_bytes = self.account.open_bytes.load(Relaxed) + bytes;
-            return Err(crowding::marked(error, own_bytes < quota_bytes - quota_bytes / CROWD_DIVISOR));
+            let is_crowded = own_bytes < quota_bytes - quota_bytes / CROWD_DIVISOR;
+            return Err(crowding::marked(error, is_crowded || self.account.was_squeezed.load(Relaxed)));
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ const SHORT_ROWS_PER_WORKER: f64 = 1_000_000.0;
 const MOST_MEMORY_PERCENT: f64 = 50.0;
 
 /// Cursors and short statements hold room without a heavy ticket, so even a statement that runs alone may lack it.
-const TRIES_ALONE: usize = 2;
+const TRIES_ALONE: usize = 3;
 
 /// After a long wait the leader lets it in beside statements that have yet to end. So many such tries count as one.
 const LATE_TRIES_PER_TRY: usize = 10;
@@ -60,7 +60,7 @@ impl AdmissionTicket {
         let memory = 100.0 * memory_bytes / governor.pool_bytes() as f64;
         let spill = 100.0 * spill_bytes / governor.spill_quota_bytes() as f64;
         let percent = if memory > MOST_MEMORY_PERCENT { spill.clamp(MOST_MEMORY_PERCENT, 100.0) } else { memory };
-        if self.room != Room::Alone {
+        if !self.room.is_alone() {
             self.room = Room::Percent(percent as u8);
         }
     }
@@ -72,7 +72,7 @@ impl AdmissionTicket {
         let may_help =
             may_wait && memory::is_from_crowding(error) && self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY;
         if may_help {
-            self.room = Room::Alone;
+            self.room = if self.room.is_alone() { Room::Exclusive } else { Room::Alone };
             self.give_way();
         }
         may_help
@@ -109,7 +109,7 @@ impl AdmissionTicket {
                     ticket = self.catalog.ticket(self.claim(class, can_pause)) => ticket?,
                     error = Box::pin(stalled_in_queue(&self.catalog, self.needs.as_deref())) => return Err(error),
                 };
-                if self.room == Room::Alone {
+                if self.room.is_alone() {
                     self.tries_alone += if asked.elapsed() < WAIT_TO_RUN_ALONE / 2 { LATE_TRIES_PER_TRY } else { 1 };
                 }
                 ticket
