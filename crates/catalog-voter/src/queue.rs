@@ -173,7 +173,9 @@ impl Line {
         // So that smaller statements cannot pass a large one for ever, free room goes only to the next that needs any.
         let next_for_room = self.tickets.in_turn(|it| self.percent(it) > 0 && is_ready(it)).first().copied();
         let has_room = |it: &Entry| self.has_room(it, &holders, Some(it.id) == next_for_room);
-        self.tickets.in_turn(|it| is_ready(it) && has_room(it)).first().copied()
+        // Others go before one that would shut them out.
+        let ready = self.tickets.in_turn(|it| is_ready(it) && has_room(it));
+        ready.into_iter().min_by_key(|&id| self.tickets[id].value.room == Room::Exclusive)
     }
 
     /// A ticket includes its own part of a node, so only a statement that needs more is counted.
