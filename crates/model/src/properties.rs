@@ -1,13 +1,16 @@
 //! What the definition of a table or a view says beyond its columns and its distribution.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, Type, Version, ViewClock};
+use crate::{ClusterVersion, FullName, Type, Version, ViewClock, acl::Acl};
 
-/// Columns go by their positions, which never change. A view has only comments and `written_names`.
+/// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Property>", into = "Vec<Property>")]
 pub struct Properties {
@@ -29,6 +32,8 @@ pub struct Properties {
     pub keys: BTreeMap<String, UniqueKey>,
     /// No statement has said how the table is distributed, so its keys may decide that.
     pub has_undeclared_distribution: bool,
+    /// None stands for the default.
+    pub acl: Option<Arc<Acl>>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -44,6 +49,7 @@ enum Property {
     ClusterBy(Vec<usize>),
     Key(String, UniqueKey),
     UndeclaredDistribution,
+    Acl(Arc<Acl>),
 }
 
 /// An expression that is stored as text, as a view is, and bound anew by each statement that needs it.
@@ -144,11 +150,16 @@ impl Properties {
             cluster_by,
             keys,
             has_undeclared_distribution,
+            acl,
         } = self;
-        if !cluster_by.is_empty() || !keys.is_empty() || *has_undeclared_distribution {
+        if !cluster_by.is_empty() || !keys.is_empty() || *has_undeclared_distribution || acl.is_some() {
             return ClusterVersion::V3;
         }
         if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
+    }
+
+    pub fn acl(&self) -> Arc<Acl> {
+        self.acl.clone().unwrap_or_default()
     }
 
     /// Whether the column gets anything but NULL where a statement leaves it out.
@@ -213,6 +224,7 @@ impl From<Vec<Property>> for Properties {
                 Property::ClusterBy(columns) => all.cluster_by = columns,
                 Property::Key(name, key) => drop(all.keys.insert(name, key)),
                 Property::UndeclaredDistribution => all.has_undeclared_distribution = true,
+                Property::Acl(acl) => all.acl = Some(acl),
             }
         }
         all
@@ -232,6 +244,7 @@ impl From<Properties> for Vec<Property> {
             cluster_by,
             keys,
             has_undeclared_distribution,
+            acl,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -244,6 +257,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend((!cluster_by.is_empty()).then_some(Property::ClusterBy(cluster_by)));
         stored.extend(keys.into_iter().map(|(name, key)| Property::Key(name, key)));
         stored.extend(has_undeclared_distribution.then_some(Property::UndeclaredDistribution));
+        stored.extend(acl.map(Property::Acl));
         stored
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use itertools::{Itertools, izip};
 use model::{
     Column, Expr, Function, Generated, Result, SortKey, SqlState, Table, Type, Value,
+    acl::Privileges,
     logical::{JoinKind, Logical, Source},
 };
 use sqlparser::ast;
@@ -86,6 +87,7 @@ impl Binder<'_> {
     pub fn target(&mut self, table: Arc<Table>, alias: &Option<String>) -> (Target, Logical) {
         let label = alias.clone().unwrap_or_else(|| table.name.clone());
         let row = self.row_of(&table, &label);
+        self.need_select_to_name(&table, &row);
         let id =
             ["row_write", "row_number"].map(|name| self.builder.names.column(format!("{label}.{name}"), Type::BigInt));
         let columns = row.iter().copied().chain(id).enumerate().collect();
@@ -133,6 +135,16 @@ impl Binder<'_> {
         (returning, others): (&[ast::SelectItem], Scope),
     ) -> Result<Statement> {
         let table = &target.table;
+        for (_, effect) in &effects {
+            self.need(
+                table,
+                match effect {
+                    Effect::Insert(_) => Privileges::INSERT,
+                    Effect::Update(..) => Privileges::UPDATE,
+                    Effect::Delete => Privileges::DELETE,
+                },
+            );
+        }
         let value = |at: usize| {
             by_effect(&effects, |it| {
                 it.new_row().map_or_else(|| target.deleted_value(at), |new| new.values[at].clone())
@@ -158,6 +170,7 @@ impl Binder<'_> {
         if !returning.is_empty() {
             let mut scope = scope_of(table, target.alias.as_ref(), if only_deletes { &target.row } else { &new });
             scope.append(others)?;
+            self.need_select_to_name(table, &new);
             returned = self.returning(returning, scope, &mut plan, (&written, &order))?;
         } else if are_few {
             self.end_step(&mut plan, written, &[])?;
