@@ -81,7 +81,11 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
             Err(Error::unsupported("substring(text, text, text)").with_hint("Cast the position to integer."))
         }
         ("pg_typeof", 1) => Ok(match args[0].ty() {
-            ty if let Type::Enum(id) = ty.scalar() && let Some(definition) = environment.enums.get(id) => text(definition.name.clone() + if ty.is_array() { "[]" } else { "" }),
+            ty if let Type::Enum(id) = ty.scalar()
+                && let Some(definition) = environment.enums.get(id) =>
+            {
+                text(definition.name.clone() + if ty.is_array() { "[]" } else { "" })
+            }
             ty => text(ty),
         }),
         ("+" | "-" | "*" | "/" | "%" | "mod", 1 | 2) if args.iter().all(|arg| arg.ty() == Type::Unknown) => {

@@ -152,6 +152,8 @@ impl Connection {
         };
         let with_oid = |(at, ty): (usize, Type)| match declared.get(at) {
             Some(Some(declared)) => (type_oids[at], *declared),
+            // The label of an enum type, which is read like a quoted literal.
+            _ if ty == Type::Unknown => (oids::oid(ty), ty),
             // A parameter has no length or scale: `price = $1` must not round `$1` to the price's cents.
             _ => (oids::oid(ty), oids::without_modifier(ty)),
         };

@@ -138,7 +138,7 @@ impl Binder<'_> {
         let (columns, mut values) = self.columns_for(table, targets);
         let flags = drawing.iter().map(|_| self.builder.names.column("draws", Type::Boolean)).collect_vec();
         let may_draw = !drawing.is_empty() || (0..table.columns.len()).any(|at| default_draws(table, at));
-let is_ordered = rows.len() > 1 && (keeps_order || may_draw);
+        let is_ordered = rows.len() > 1 && (keeps_order || may_draw);
         let number = is_ordered.then(|| self.builder.names.column("row number", Type::BigInt));
         let bind_row = |binder: &mut Self, (at, row): (u64, &Vec<Cell>)| {
             let cells = || row.iter().zip(targets.iter().copied());

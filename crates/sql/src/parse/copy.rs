@@ -76,9 +76,9 @@ impl Reader<'_> {
         if !options.force_null.is_empty() || !options.force_not_null.is_empty() {
             return Err(Error::unsupported("FORCE_NULL or FORCE_NOT_NULL in COPY TO"));
         } else if writes && part.is_some() {
-return Err(Error::unsupported("PART in COPY of a write"));
-}
-Ok(Syntax::CopyTo { query, options, part })
+            return Err(Error::unsupported("PART in COPY of a write"));
+        }
+        Ok(Syntax::CopyTo { query, options, part })
     }
 
     fn copy_options(&mut self) -> Result<(CopyOptions, Option<Part>)> {
