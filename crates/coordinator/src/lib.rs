@@ -10,6 +10,7 @@ mod canceller;
 mod copy;
 mod failover;
 mod keys;
+mod materialized;
 mod node;
 mod outcome;
 mod part;

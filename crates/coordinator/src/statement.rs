@@ -9,7 +9,7 @@ use model::{ClusterVersion, Column, Error, NodeId, Result, SqlState, Type, logic
 use planner::Goal;
 use sql::Statement;
 
-use crate::{Outcome, Run, Transaction, run, tables, text_columns, text_rows, writes};
+use crate::{Outcome, Run, Transaction, materialized, run, tables, text_columns, text_rows, writes};
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -98,6 +98,16 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             }
             Ok(Outcome::done(tag))
         }
+        Statement::Steps { tag, steps } => {
+            let mut outcome = Outcome::done(tag);
+            for step in steps {
+                run.view = transaction.peek(&run.scope.node).await?;
+                if let made @ Outcome::Done { tag: "SELECT", .. } = Box::pin(perform(run, transaction, step)).await? {
+                    outcome = made;
+                }
+            }
+            Ok(outcome)
+        }
         Statement::CommentOnView { old, new } => {
             transaction.annotate(Change::ExpectView(old), Change::CreateView { view: new, replace: true });
             Ok(Outcome::done("COMMENT"))
@@ -132,7 +142,12 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
                 _ => Change::DropView(name),
             });
             change_all(
-                views.chain(tables).chain(dependents).chain(schemas.into_iter().map(Change::DropSchema)).collect(),
+                views
+                    .chain(tables)
+                    .chain(dependents)
+                    .flat_map(|drop| materialized::with_other_half(&run.view.snapshot, drop))
+                    .chain(schemas.into_iter().map(Change::DropSchema))
+                    .collect(),
                 tag,
             )
         }

@@ -6,7 +6,7 @@ use catalog::Change;
 use model::{ClusterVersion, Error, Result, Table, logical::Query, temporary::is_temporary};
 use sql::{Alteration, OldRows, OnCommit};
 
-use crate::{Outcome, Run, Transaction, keys, writes};
+use crate::{Outcome, Run, Transaction, keys, materialized, writes};
 
 pub async fn create(
     run: &mut Run,
@@ -38,7 +38,10 @@ pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alt
     let Alteration { old, mut new, rows, dropped_views, .. } = alteration;
     transaction.counters.supply(&run.scope.node, &mut new).await?;
     transaction.change(Change::Expect(old.clone()));
-    dropped_views.into_iter().for_each(|view| transaction.change(Change::DropView(view)));
+    let drops = dropped_views
+        .into_iter()
+        .flat_map(|view| materialized::with_other_half(&run.view.snapshot, Change::DropView(view)));
+    drops.chain(materialized::renaming(&run.view.snapshot, &old, &new)).for_each(|change| transaction.change(change));
     match rows {
         OldRows::Keep => {}
         OldRows::Validate(query) => {

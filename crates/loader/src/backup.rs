@@ -79,10 +79,17 @@ impl Backup {
         // Rows that were stored while the nodes had more memory are saved too.
         expression::set_value_limit(usize::MAX);
         let progress = row_bar(String::new(), Some(objects.all_rows()));
+        let materialized =
+            objects.names.iter().filter_map(|(kind, name)| (kind == "materialized view").then_some(name));
+        let materialized = std::collections::BTreeSet::from_iter(materialized);
         for saved in &mut manifest.tables {
             let table = saved.full_name();
             progress.set_message(format!("saving {table}"));
             let rows = Rows::of_relation(connection, &table, &objects, self.file_bytes).await?;
+            // One that has never been refreshed cannot be read.
+            if rows.expected == Some(0) && materialized.contains(&table) {
+                continue;
+            }
             let options = WriteOptions { format: Some(Format::Parquet), ..WriteOptions::default() };
             outputs.push(Output::new(root.join(&saved.folder)?, &rows.columns, &options, Some(self.file_bytes))?);
             let output = outputs.last_mut().expect("one was just added");
@@ -126,19 +133,20 @@ async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Mani
                 let name = literal(&sql::quote(&schema));
                 (format!("{name}, 'schema'"), format!("{name}, 'schema rights'"), String::new())
             }
+            ("materialized view", name) => (format!("{}, '{kind}'", literal(&name)), String::new(), name),
             (_, name) => (literal(&name), format!("{}, 'rights'", literal(&name)), name),
         };
         let definition = async |arguments: &str| {
             let sql = format!("SELECT statement FROM shardline.definition_of({arguments})");
             connection.value(&sql).await.with_context(|| format!("cannot save {full_name}"))
         };
-        if let Some(rights) = &mut manifest.rights {
+        if let Some(rights) = manifest.rights.as_mut().filter(|_| !of_rights.is_empty()) {
             rights.objects.push(SavedGrants { relation, statements: definition(&of_rights).await? });
         }
         let statement = async || definition(&described).await;
         match kind.as_str() {
             "schema" => manifest.schemas.push(statement().await?),
-            "view" => manifest.views.push(statement().await?),
+            "view" | "materialized view" => manifest.views.push(statement().await?),
             "table" => {
                 let (folder, statement) = (folder(manifest.tables.len() + 1, full_name), statement().await?);
                 manifest.tables.push(SavedTable { schema, name, statement, rows: 0, folder, files: Vec::new() });

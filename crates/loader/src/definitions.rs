@@ -72,7 +72,9 @@ fn dots_as_commas(name: &str) -> String {
 
 /// The table or view that a manifest's statement makes, in its quotes. The statement need not be sound beyond that.
 fn made_by(statement: &str) -> Option<&str> {
-    let rest = statement.strip_prefix("CREATE TABLE ").or(statement.strip_prefix("CREATE VIEW "))?;
+    let rest = ["CREATE TABLE ", "CREATE VIEW ", "CREATE PREBUILT MATERIALIZED VIEW "]
+        .iter()
+        .find_map(|start| statement.strip_prefix(start))?;
     let mut is_quoted = false;
     let ends_name = |letter| {
         is_quoted ^= letter == '"';
@@ -128,6 +130,8 @@ impl Made {
                 self.check_free(&view.name)?;
                 self.views.insert(view.name.clone(), view);
             }
+            // Other definitions read only the table of a materialized view.
+            Ok(Statement::Steps { .. }) if made_by(statement).is_some() => {}
             Ok(_) => bail!("it makes no schema, table or view"),
             Err(_) if self.needs_a_node.get() => self.unbound.extend(made_by(statement).map(String::from)),
             Err(error) => return Err(explained(error)),

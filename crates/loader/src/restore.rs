@@ -169,6 +169,9 @@ async fn fill(
     on_nodes: bool,
     progress: &ProgressBar,
 ) -> Result<()> {
+    if files.is_empty() {
+        return check_count(saved, 0);
+    }
     let (name, quoted) = (saved.full_name(), sql::quote_full_name(&saved.full_name()));
     if on_nodes {
         on_nodes::restore(connection, &quoted, &files, progress).await?;

@@ -47,7 +47,8 @@ pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId
 pub use lineage::Lineage;
 pub use physical::Physical;
 pub use properties::{
-    CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, KeyKind, Properties, Sequence, UniqueKey,
+    CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, KeyKind, Materialized, Properties, Sequence,
+    UniqueKey,
 };
 pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};

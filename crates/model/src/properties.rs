@@ -34,6 +34,7 @@ pub struct Properties {
     pub has_undeclared_distribution: bool,
     /// None stands for the default.
     pub acl: Option<Arc<Acl>>,
+    pub materialized: Option<Materialized>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -50,6 +51,14 @@ enum Property {
     Key(String, UniqueKey),
     UndeclaredDistribution,
     Acl(Arc<Acl>),
+    Materialized(Materialized),
+}
+
+/// A materialized view is a table and a view of one name. Neither exists without the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Materialized {
+    Query,
+    Rows { is_populated: bool },
 }
 
 /// An expression that is stored as text, as a view is, and bound anew by each statement that needs it.
@@ -151,8 +160,14 @@ impl Properties {
             keys,
             has_undeclared_distribution,
             acl,
+            materialized,
         } = self;
-        if !cluster_by.is_empty() || !keys.is_empty() || *has_undeclared_distribution || acl.is_some() {
+        if !cluster_by.is_empty()
+            || !keys.is_empty()
+            || *has_undeclared_distribution
+            || acl.is_some()
+            || materialized.is_some()
+        {
             return ClusterVersion::V3;
         }
         if self.is_empty() { ClusterVersion::V1 } else { ClusterVersion::V2 }
@@ -225,6 +240,7 @@ impl From<Vec<Property>> for Properties {
                 Property::Key(name, key) => drop(all.keys.insert(name, key)),
                 Property::UndeclaredDistribution => all.has_undeclared_distribution = true,
                 Property::Acl(acl) => all.acl = Some(acl),
+                Property::Materialized(part) => all.materialized = Some(part),
             }
         }
         all
@@ -245,6 +261,7 @@ impl From<Properties> for Vec<Property> {
             keys,
             has_undeclared_distribution,
             acl,
+            materialized,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -258,6 +275,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(keys.into_iter().map(|(name, key)| Property::Key(name, key)));
         stored.extend(has_undeclared_distribution.then_some(Property::UndeclaredDistribution));
         stored.extend(acl.map(Property::Acl));
+        stored.extend(materialized.map(Property::Materialized));
         stored
     }
 }

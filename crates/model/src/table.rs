@@ -85,6 +85,11 @@ pub struct ViewSource {
 }
 
 impl View {
+    /// Whether it is a view in its own right, and not the query of a materialized one.
+    pub fn is_plain(&self) -> bool {
+        self.properties.materialized.is_none()
+    }
+
     /// Each source, with the name by which the text knows it.
     pub fn sources_as_written(&self) -> impl Iterator<Item = (&FullName, &ViewSource)> {
         let sources = self.sources.iter().enumerate();

@@ -250,6 +250,13 @@ const SETTINGS: &[Setting] = &[
         apply: |_, value| switch(&mut true, value),
     },
     Setting { name: "row_security", default: "on", expected: "on or off", apply: |_, value| switch(&mut true, value) },
+    // pg_dump sets it. No scan here starts where another is.
+    Setting {
+        name: "synchronize_seqscans",
+        default: "on",
+        expected: "on or off",
+        apply: |_, value| switch(&mut true, value),
+    },
     // The scripts of pg_dump begin by setting these.
     fixed("default_tablespace", ""),
     fixed("idle_in_transaction_session_timeout", "0"),

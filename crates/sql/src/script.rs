@@ -163,6 +163,12 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
             Some((source.name.clone(), schema.view(&source.name).map_or_else(|| source.columns.clone(), names)))
         }
     });
+    let rows = schema.table(&view.name).and_then(|table| table.properties.materialized);
+    let create = if rows == Some(model::Materialized::Rows { is_populated: false }) {
+        create + "\nWITH NO DATA"
+    } else {
+        create
+    };
     let comments = comments("VIEW", &quote_full_name(&view.name), &view.columns, &view.properties);
     // The view's text may end in a comment that runs to the end of its line.
     [create].into_iter().chain(comments).join("\n;\n")
@@ -188,6 +194,7 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
     let check_table = |table| check(table_statements(table, |_| u64::MAX), MAX_PIECE_BYTES);
     match statement {
         Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),
+        Statement::Steps { steps, .. } => steps.iter().try_for_each(|step| check_restorable(step, most_bytes)),
         Statement::CreateTable { table, .. } => check_table(table),
         Statement::AlterTable(Some(alteration)) => check_table(&alteration.new),
         Statement::Annotate { tables, .. } => tables.iter().try_for_each(|(_, new)| check_table(new)),
@@ -250,7 +257,8 @@ pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, V
         sources => format!(" SOURCES ({sources})"),
     };
     let written = view.written.as_ref().map(written_at).unwrap_or_default();
-    format!("CREATE VIEW {}{sources}{written} AS {}", quote_full_name(&view.name), view.sql)
+    let kind = if view.is_plain() { "" } else { " PREBUILT MATERIALIZED" };
+    format!("CREATE{kind} VIEW {}{sources}{written} AS {}", quote_full_name(&view.name), view.sql)
 }
 
 fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {

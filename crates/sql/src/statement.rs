@@ -101,6 +101,11 @@ pub enum Statement {
         statement: Box<Statement>,
     },
     Session(SessionCommand),
+    /// Each sees what those before it have done.
+    Steps {
+        tag: &'static str,
+        steps: Vec<Statement>,
+    },
     User(UserCommand),
     /// A change of owners or grants. DROP OWNED first does `dropped`, which may take some of the objects.
     Acl {

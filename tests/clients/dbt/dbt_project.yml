@@ -5,3 +5,5 @@ flags:
   version_check: false
 models:
   +persist_docs: {relation: true, columns: true}
+  +grants: {select: [analysts]}
+on-run-end: grant usage on schema marts to analysts

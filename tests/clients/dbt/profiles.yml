@@ -5,7 +5,7 @@ shop:
       type: postgres
       host: "{{ env_var('SHOP_HOST') }}"
       port: "{{ env_var('SHOP_PORT') | as_number }}"
-      user: shardline
+      user: dbt
       password: "{{ env_var('SHOP_PASSWORD') }}"
       dbname: shardline
       schema: marts

@@ -79,7 +79,9 @@ impl Snapshot {
             }
             Change::Truncate(table) => drop(self.clear(*table)?),
             Change::CreateView { view, replace } => {
-                self.claim_name(&view.name, *replace)?;
+                if view.is_plain() {
+                    self.claim_name(&view.name, *replace)?;
+                }
                 self.overlay.put(ObjectKey::View(view.name.clone()), Object::View(view.clone()));
             }
             Change::FollowRename(rename) => {

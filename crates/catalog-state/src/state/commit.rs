@@ -159,7 +159,9 @@ impl<'base> Commit<'base> {
             Change::DropTable(table) => self.drop_table(rows, table)?,
             Change::Truncate(table) => self.clear(rows, &*self.table(rows, table)?)?,
             Change::CreateView { view, replace } => {
-                definitions::claim_name(&self.objects(rows), &view.name, replace)?;
+                if view.is_plain() {
+                    definitions::claim_name(&self.objects(rows), &view.name, replace)?;
+                }
                 self.draft.objects.put(ObjectKey::View(view.name.clone()), Object::View(view));
             }
             Change::FollowRename(rename) => {

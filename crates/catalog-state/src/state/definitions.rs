@@ -85,9 +85,25 @@ pub(super) fn lacks_source(objects: &Objects<Rows>, view: &View) -> Result<bool,
     Ok(false)
 }
 
+/// The table and the view of a materialized view come and go together. Only a race makes it fail.
+fn check_materialized(objects: &Objects<Rows>, name: &FullName) -> Result<(), Fault> {
+    let table = objects.table_id(&ObjectKey::TableName(name.clone()))?.map_or(Ok(None), |id| objects.table(id))?;
+    if table.is_some_and(|it| it.properties.materialized.is_some())
+        != objects.view(name)?.is_some_and(|it| !it.is_plain())
+    {
+        return Err(dropped_meanwhile("materialized view", name).into());
+    }
+    Ok(())
+}
+
 /// Every view must have what it reads. The writer has checked this on its snapshot, so only a race makes it fail.
 pub(super) fn check_views(rows: &Rows, draft: &Overlay, dropped_views: &BTreeSet<FullName>) -> Result<(), Fault> {
     let objects = draft.over(rows, NEWEST);
+    for (key, _) in draft.changes() {
+        if let ObjectKey::TableName(name) | ObjectKey::View(name) = key {
+            check_materialized(&objects, name)?;
+        }
+    }
     let check = |view: &View| {
         let is_the_writers = draft.has(&ObjectKey::View(view.name.clone()));
         // The writer has dropped all readers that it saw. This one means the old view, and not a new one of its name.

@@ -114,9 +114,13 @@ impl State {
                     }
                     ObjectKey::Staged(schema, Some(name)) => {
                         let name = FullName::new(schema, name);
-                        match unchanged.over(rows, NEWEST).table_id(&ObjectKey::TableName(name.clone()))? {
-                            Some(id) => Fault::sort(commit.drop_table(rows, id))?.map_err(io::Error::other)?,
-                            None => commit.draft.objects.remove(ObjectKey::View(name)),
+                        let table = unchanged.over(rows, NEWEST).table_id(&ObjectKey::TableName(name.clone()))?;
+                        if let Some(id) = table {
+                            Fault::sort(commit.drop_table(rows, id))?.map_err(io::Error::other)?;
+                        }
+                        // A materialized view is both.
+                        if table.is_none() || unchanged.over(rows, NEWEST).view(&name)?.is_some() {
+                            commit.draft.objects.remove(ObjectKey::View(name));
                         }
                     }
                     _ => {}

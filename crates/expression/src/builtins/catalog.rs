@@ -28,6 +28,7 @@ pub const ALL: &[Builtin] = &[
     seeing_nulls!("format_type", (oid: Big, modifier: Int, name: Text) -> Text,
         oid.map(|oid| format_type(oid as u32, modifier, name)).transpose()?).failing(|_| true),
     fallible!("holds", (holder: Text, object: Text, wanted: Text) -> Bool, holds(holder, object, wanted)?),
+    fallible!("unsupported", (what: Text) -> Text, Err::<&str, _>(Error::unsupported(what))?),
 ];
 
 /// Whether a role has any of the `wanted` privileges on an object. Each of the two is a list of `grantee:bits`, and the role

@@ -54,7 +54,8 @@ impl Binder<'_> {
         if let Some((_, Named::View(view))) = self.look_up(name) {
             return self.rename_view(view, actions);
         }
-        let old = self.table(name)?;
+        let old = self.stored_relation(name)?;
+        super::materialized::check_actions(&old, actions)?;
         if only_view {
             return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
         }

@@ -35,26 +35,23 @@ impl Binder<'_> {
         let (column, mut properties) = (column.map(position).transpose()?, Properties::clone(&named.properties()));
         properties.comments.remove(&column);
         properties.comments.extend(text.clone().map(|text| (column, text)));
-        match (named, on) {
-            (Named::System(_) | Named::Catalog(_), _) => permission_denied(&source.name.schema),
-            (Named::Table(_), Commented::Relation { is_view: true, .. }) => {
-                fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{relation}\" is not a view"))
-            }
-            (Named::View(_), Commented::Relation { is_view: false, .. }) => {
-                fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{relation}\" is not a table"))
-            }
-            (Named::Table(old), _) => {
+        if let (Commented::Relation { kind, .. }, false) = (on, source.name.is_system()) {
+            named.check_kind(relation, *kind)?;
+        }
+        match named {
+            Named::System(_) | Named::Catalog(_) => permission_denied(&source.name.schema),
+            Named::Table(old) => {
                 let new = Table { properties, ..Table::clone(&old) };
                 Ok(Statement::Annotate { tag: "COMMENT", tables: vec![(old, new)] })
             }
-            (Named::View(old), _) => {
+            Named::View(old) => {
                 Ok(Statement::CommentOnView { new: Arc::new(View { properties, ..View::clone(&old) }), old })
             }
         }
     }
 
     pub fn create_index(&mut self, definition: &IndexDefinition) -> Result<Statement> {
-        let (tag, old) = ("CREATE INDEX", self.table(&definition.table)?);
+        let (tag, old) = ("CREATE INDEX", self.stored_relation(&definition.table)?);
         let created = match &definition.unique {
             Some(key) => self.alteration(tag, old, &[Action::AddConstraint(Constraint::Key(key.clone()))]),
             None => self.with_hint(&old, definition).map(|new| Statement::Annotate { tag, tables: vec![(old, new)] }),

@@ -83,6 +83,14 @@ impl Binder<'_> {
         };
         let picked = match chain {
             [] => value,
+            // To PostgreSQL a name is an array of bytes, and pg_dump asks for the first.
+            [AccessExpr::Subscript(Subscript::Index { index })]
+                if value.ty() == Type::Name && index.to_string() == "0" =>
+            {
+                let (text, byte) =
+                    (self.cast(value, Type::Text, Coercion::Explicit)?, expression::oids::type_named("char"));
+                self.cast(text, byte.expect("it is one of our types"), Coercion::Explicit)?
+            }
             [AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, stride: None })] => {
                 let [from, to] =
                     [lower_bound, upper_bound].map(|end| end.as_ref().map(|end| self.expr(end)).transpose());

@@ -17,7 +17,7 @@ impl Binder<'_> {
         if !(2..=3).contains(&args.len()) {
             return fail(SqlState::UNDEFINED_FUNCTION, format!("{function} takes a table, and one or two bookmarks"));
         }
-        let mut table = self.table(&self.name_given(&function, &args[..1])?)?;
+        let mut table = self.stored_relation(&self.name_given(&function, &args[..1])?)?;
         self.need(&table, model::acl::Privileges::SELECT);
         // The rows may be older than the constraints.
         Arc::make_mut(&mut table).columns.iter_mut().for_each(|column| column.not_null = false);

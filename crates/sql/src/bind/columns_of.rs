@@ -48,7 +48,7 @@ impl Binder<'_> {
                 exists.then(|| crate::schema_definition(&name.name, self.schema))
             }
             [name, Expr::Literal(Value::Text(kind), _)] => {
-                self.rights_of(self.name_given("shardline.definition_of", std::slice::from_ref(name))?, kind)?
+                self.definition_of_kind(self.name_given("shardline.definition_of", std::slice::from_ref(name))?, kind)?
             }
             _ => match self.described("shardline.definition_of", args)? {
                 Some((_, Named::Table(table))) => Some(crate::table_definition(&table, self.schema)),
@@ -60,7 +60,11 @@ impl Binder<'_> {
         Ok(self.description(label, &[("statement", Type::Text)], rows))
     }
 
-    fn rights_of(&self, name: Name, kind: &str) -> Result<Option<String>> {
+    fn definition_of_kind(&self, name: Name, kind: &str) -> Result<Option<String>> {
+        if kind == "materialized view" {
+            let query = self.look_up(&name).and_then(|(full, _)| self.schema.view(&full));
+            return Ok(query.map(|view| crate::view_definition(&view, self.schema)));
+        }
         let Some(roles) = self.schema.roles() else { return Ok(None) };
         let of_container = |schema| container_rights(schema, &self.schema.acl(schema), roles);
         Ok(match kind {

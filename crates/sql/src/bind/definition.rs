@@ -17,12 +17,14 @@ use crate::{
     parse::{quote_name, respelled},
 };
 
-/// Text that means what the view means, if `search_path` is `public`. It is what was written, unless that would not.
+/// Text that means what the view means, if `search_path` is `public` or stays empty. It is what was written, unless that would not.
 pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environment) -> Result<String> {
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, Parameters::NONE);
         let is_unchanged = |(written, source): (_, &ViewSource)| {
-            binder.bound_to(source).is_some_and(|named| today(&source.called(written), &named, true).is_none())
+            binder
+                .bound_to(source)
+                .is_some_and(|named| today(&source.called(written), &named, true, environment).is_none())
         };
         if view.sources_as_written().all(is_unchanged) {
             return Ok(view.sql.clone());
@@ -40,20 +42,23 @@ impl Binder<'_> {
     /// For each table or view that FROM names.
     pub fn respell(&mut self, written: &ast::ObjectName, has_alias: bool, source: &ViewSource, named: &Named) {
         if let (Some(respellings), 1) = (&mut self.respellings, self.open_views.len()) {
-            respellings.extend(today(source, named, has_alias).map(|new| (written.span(), new)));
+            respellings.extend(today(source, named, has_alias, &self.environment).map(|new| (written.span(), new)));
         }
     }
 }
 
 /// None if the name that was written still serves.
-fn today(source: &ViewSource, named: &Named, has_alias: bool) -> Option<String> {
+fn today(source: &ViewSource, named: &Named, has_alias: bool, environment: &Environment) -> Option<String> {
     let name = match named {
         Named::Table(table) => table.full_name(),
         Named::View(view) => view.name.clone(),
         Named::System(_) | Named::Catalog(_) => source.name.clone(),
     };
     let has_same_columns = named.columns().iter().map(|column| &column.name).eq(&source.columns);
-    if has_same_columns && name == source.name && (source.is_qualified || name.schema == PUBLIC) {
+    if has_same_columns
+        && name == source.name
+        && (source.is_qualified || name.schema == PUBLIC && environment.search_path.contains(&name.schema))
+    {
         return None;
     }
     let FullName { schema, name } = name;

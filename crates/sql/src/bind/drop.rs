@@ -9,11 +9,14 @@ use super::{
     Binder, fail,
     relations::{Named, permission_denied},
 };
-use crate::{Statement, parse::Name};
+use crate::{
+    Statement,
+    parse::{Name, RelationKind},
+};
 
 impl Binder<'_> {
-    pub fn drop(&self, of_views: bool, names: &[Name], if_exists: bool, cascade: bool) -> Result<Statement> {
-        let (kind, tag) = if of_views { ("view", "DROP VIEW") } else { ("table", "DROP TABLE") };
+    pub fn drop(&self, wanted: RelationKind, names: &[Name], if_exists: bool, cascade: bool) -> Result<Statement> {
+        let (kind, tag) = (wanted.name(), ["DROP TABLE", "DROP VIEW", "DROP MATERIALIZED VIEW"][wanted as usize]);
         let (mut views, mut tables) = (Vec::new(), Vec::new());
         for name in names {
             self.check_database(name)?;
@@ -24,9 +27,10 @@ impl Binder<'_> {
                     return fail(SqlState::UNDEFINED_TABLE, format!("{kind} \"{name}\" does not exist"));
                 }
                 Some((full, Named::System(_) | Named::Catalog(_))) => return permission_denied(&full.schema),
-                Some((_, Named::Table(table))) if !of_views => tables.push(table),
-                Some((full, Named::View(_))) if of_views => views.push(full),
-                Some(_) => return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}")),
+                Some((full, named)) => match named.check_kind(name, wanted).map(|()| named)? {
+                    Named::Table(table) => tables.push(table),
+                    _ => views.push(full),
+                },
             }
         }
         let tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
@@ -51,7 +55,7 @@ impl Binder<'_> {
         }
         let tables = self.schema.tables().filter(|table| schemas.contains(&table.schema));
         let tables = tables.inspect(|_| interrupt::poll()).collect_vec();
-        let views = self.schema.views().map(|view| view.name.clone());
+        let views = self.schema.views().filter(|view| view.is_plain()).map(|view| view.name.clone());
         let mut views = views.filter(|view| schemas.contains(&view.schema)).collect_vec();
         if let (Some(name), false) = (tables.first().map(|it| it.full_name()).or(views.first().cloned()), cascade) {
             return Err(depended_on("schema", &name.schema, &name));
@@ -61,11 +65,13 @@ impl Binder<'_> {
         Ok(Statement::Drop { tag: "DROP SCHEMA", dependents: views.split_off(within), views, tables, schemas })
     }
 
-    /// Adds the views that read any of these, directly or not.
+    /// Adds the views, materialized or not, that read any of these, directly or not.
     pub fn add_dependents(&self, tables: &[Arc<Table>], views: &mut Vec<FullName>) {
         loop {
+            let materialized =
+                views.iter().filter_map(|name| self.schema.table(name)).map(|it| it.origin).collect_vec();
             let goes = |source: &ViewSource| match source.table {
-                Some(origin) => tables.iter().any(|table| table.origin == origin),
+                Some(origin) => tables.iter().any(|table| table.origin == origin) || materialized.contains(&origin),
                 None => views.contains(&source.name),
             };
             let depends = |view: &Arc<View>| !views.contains(&view.name) && view.sources.iter().any(goes);

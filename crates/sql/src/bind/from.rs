@@ -116,6 +116,7 @@ impl Binder<'_> {
         }
         let (source, named) = self.source(name)?;
         self.need_to_read(&named);
+        self.note_source(&named);
         self.respell(written, alias.is_some(), &source, &named);
         let mut fields_for = |columns: &[model::TableColumn]| -> Vec<_> {
             let field = |(name, own): (&String, &model::TableColumn)| Field {
@@ -148,7 +149,7 @@ impl Binder<'_> {
             Named::Catalog(relation) => {
                 let mut rows = self.catalog_relation(relation)?;
                 rows.outputs.truncate(source.columns.len());
-                self.relation(rows, &name.name, alias)?
+                self.relation(rows, &name.name, alias).map(|bound| self.with_tableoid(bound, relation))?
             }
             Named::View(view) if self.is_outlining => {
                 let fields = fields_for(&view.columns);
@@ -179,6 +180,7 @@ impl Binder<'_> {
                 .contains(&written.name.as_str());
         let name = if describes { written.name } else { built_in(name)? };
         if let Some(files) = self.files_in_from(&name, args, alias)? {
+            self.note_read_as_caller();
             return refuse(&[(with_ordinality, &format!("WITH ORDINALITY of {name}"))]).map(|()| files);
         }
         let is_of_records = super::json::RECORD_FUNCTIONS.contains(&name.as_str());
@@ -187,6 +189,9 @@ impl Binder<'_> {
         let label = alias.as_ref().map_or(name.clone(), |alias| identifier(&alias.name));
         if let Some(relation) = Self::catalog_table_function(&name).filter(|_| args.is_empty() && !with_ordinality) {
             return self.catalog_relation(relation).and_then(|rows| self.relation(rows, &name, alias));
+        }
+        if name == "pg_options_to_table" && !with_ordinality {
+            return self.options_to_table(args).and_then(|rows| self.relation(rows, &name, alias));
         }
         if describes {
             let (plan, fields) = match name.as_str() {

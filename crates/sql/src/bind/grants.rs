@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Statement,
-    parse::{Name, Targets},
+    parse::{Name, RelationKind, Targets},
     rights::{AclCommand, DATABASE, Secured},
 };
 
@@ -31,12 +31,14 @@ impl Binder<'_> {
             Targets::Altered { name, if_exists: true } if self.look_up(name).is_none() => {
                 self.check_database(name).map(|()| Vec::new())?
             }
-            Targets::Altered { name, .. } => match self.secured(name)? {
-                Secured::Table(_) if tag == "ALTER VIEW" => {
-                    return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
-                }
-                object => vec![object],
-            },
+            Targets::Altered { name, .. } => {
+                let said =
+                    RelationKind::ALL[1..].iter().find(|kind| tag["ALTER ".len()..].eq_ignore_ascii_case(kind.name()));
+                said.zip(self.look_up(name))
+                    .iter()
+                    .try_for_each(|(kind, (_, named))| named.check_kind(name, **kind))?;
+                vec![self.secured(name)?]
+            }
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
             Targets::Schemas(names) => {
                 names.iter().try_for_each(|name| self.check_permanent_schema(name, "changing the privileges of"))?;
@@ -88,8 +90,11 @@ impl Binder<'_> {
 
     fn all_relations(&self) -> impl Iterator<Item = (Secured, FullName, Arc<Acl>)> {
         let tables = self.schema.tables().map(|it| (Secured::Table(it.origin), it.full_name(), it.properties.acl()));
-        let views =
-            self.schema.views().map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
+        let views = self
+            .schema
+            .views()
+            .filter(|view| view.is_plain())
+            .map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
         tables.chain(views).inspect(|_| interrupt::poll())
     }
 

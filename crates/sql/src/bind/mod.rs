@@ -29,6 +29,7 @@ mod join;
 mod json;
 mod keys;
 mod marks;
+mod materialized;
 mod merge;
 mod modify;
 mod naming;
@@ -85,6 +86,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
         let mut statement = binder.statement(parsed.syntax())?;
+        binder.check_populated()?;
         binder.needs_of(&mut statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
     })
@@ -116,6 +118,7 @@ struct Binder<'a> {
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
     is_outlining: bool,
     catalog: pg_catalog::State<'a>,
+    materialized: materialized::State,
     rights: rights::State,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
@@ -149,6 +152,7 @@ impl<'a> Binder<'a> {
             listed_sources: Vec::new(),
             is_outlining: false,
             catalog: Default::default(),
+            materialized: Default::default(),
             rights: Default::default(),
             deferred: HashMap::new(),
             written_out_bytes: 0,

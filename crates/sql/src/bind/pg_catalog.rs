@@ -16,7 +16,7 @@ use super::{
     Binder, RowOrder, Rows,
     expr::quoted,
     function::no_such_function,
-    scope::{Clause, Scope},
+    scope::{Clause, Field, Scope},
 };
 use crate::{
     MemorySchema, Parameters,
@@ -130,6 +130,30 @@ impl<'a> Binder<'a> {
             Logical::Unnest { input: Box::new(Logical::Values { columns: unnest.reads(), rows: pieces }), unnest }
         };
         Ok(Rows { plan: tree::map(plan, fixed), outputs, order: RowOrder::default() })
+    }
+
+    /// pg_dump tells objects apart by this system column, and their own OID.
+    pub fn with_tableoid(&mut self, mut bound: super::from::Relation, relation: &Relation) -> super::from::Relation {
+        if let Definition::Table(_) = relation.definition {
+            let column = self.builder.names.column("tableoid", Type::Oid);
+            bound.plan =
+                tree::map(bound.plan, vec![(column, Expr::Literal(Value::Int(relation.oid.into()), Type::Oid))]);
+            bound.scope.tables[0].system_fields.push(Field { name: "tableoid".into(), column });
+        }
+        bound
+    }
+
+    /// Each element of the array is `name=value`, or a name alone.
+    pub fn options_to_table(&mut self, args: Vec<Expr>) -> Result<Rows> {
+        let [options] = &args[..] else { return no_such_function("pg_options_to_table", &args) };
+        let options = self.cast(options.clone(), Type::TEXTS, Coercion::Implicit)?;
+        let elements = self.set_function("unnest", vec![options], false, &None)?;
+        let part = |(name, pattern): (&str, _)| {
+            Ok((name.into(), self.call("substring", vec![elements.scope.fields[0].column.into(), quoted(pattern)])?))
+        };
+        let outputs =
+            [("option_name", "^[^=]*"), ("option_value", "=(.*)")].map(part).into_iter().collect::<Result<_>>()?;
+        Ok(Rows { plan: elements.plan, outputs, order: elements.order })
     }
 
     /// The relation that stands for a function without parameters, as for `pg_get_keywords`.

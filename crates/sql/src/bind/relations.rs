@@ -133,6 +133,15 @@ impl Binder<'_> {
 
     /// A table that is to be changed.
     pub fn table(&self, name: &Name) -> Result<Arc<Table>> {
+        let table = self.stored_relation(name)?;
+        match table.properties.materialized.is_some() && !self.schema.is_being_restored() {
+            true => super::materialized::cannot_change(&table),
+            false => Ok(table),
+        }
+    }
+
+    /// A table or a materialized view.
+    pub fn stored_relation(&self, name: &Name) -> Result<Arc<Table>> {
         self.check_database(name)?;
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
         match self.look_up(name) {

@@ -189,6 +189,7 @@ impl Binder<'_> {
             | Statement::CancelQuery(_)
             | Statement::Bookmark { .. }
             | Statement::Session(_)
+            | Statement::Steps { .. }
             | Statement::User(_)
             | Statement::Location(_)
             | Statement::ResourceGroup(_)

@@ -52,6 +52,8 @@ pub struct Item {
     pub schema: Option<String>,
     name: String,
     pub fields: Vec<Field>,
+    /// Columns that can be named, but that `*` leaves out.
+    pub system_fields: Vec<Field>,
     /// It is a function with one column, for which its own name stands too.
     pub is_scalar: bool,
     pub presence: Presence,
@@ -75,7 +77,14 @@ impl Scope {
     pub fn of_table(name: String, fields: Vec<Field>) -> Self {
         Self {
             fields: fields.clone(),
-            tables: vec![Item { schema: None, name, fields, is_scalar: false, presence: Presence::Always }],
+            tables: vec![Item {
+                schema: None,
+                name,
+                fields,
+                system_fields: Vec::new(),
+                is_scalar: false,
+                presence: Presence::Always,
+            }],
         }
     }
 
@@ -92,7 +101,10 @@ impl Scope {
     }
 
     pub fn has(&self, column: Column) -> bool {
-        self.fields.iter().chain(self.tables.iter().flat_map(|item| &item.fields)).any(|field| field.column == column)
+        self.fields
+            .iter()
+            .chain(self.tables.iter().flat_map(|item| item.fields.iter().chain(&item.system_fields)))
+            .any(|field| field.column == column)
     }
 }
 
@@ -139,10 +151,13 @@ impl Binder<'_> {
         if !table.is_empty() {
             let missing =
                 || Error::new(SqlState::UNDEFINED_COLUMN, format!("column {} does not exist", parts.join(".")));
-            return find(self.table_fields(table)?, name)?.ok_or_else(missing);
+            let item = self.item(table)?;
+            return find(&item.fields, name)?.or(find(&item.system_fields, name)?).ok_or_else(missing);
         }
         for block in self.blocks.iter().rev() {
-            if let Some(column) = find(&block.scope.fields, name)? {
+            let system =
+                || find(&block.scope.tables.iter().flat_map(|item| item.system_fields.clone()).collect_vec(), name);
+            if let Some(column) = find(&block.scope.fields, name)?.map_or_else(system, |it| Ok(Some(it)))? {
                 return Ok(column);
             }
         }

@@ -50,7 +50,10 @@ impl Binder<'_> {
                 self.create_table(name, *if_not_exists, contents, layout, lifetime.on_commit)
             }
             Syntax::CreateView(definition) => self.create_view(definition),
-            Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
+            Syntax::CreateMaterialized(definition) => self.create_materialized(definition),
+            Syntax::Refresh { name, with_data } => self.refresh(name, *with_data),
+            Syntax::AlterMaterialized(syntax) => self.alter_materialized(syntax),
+            Syntax::Drop { kind, names, if_exists, cascade } => self.drop(*kind, names, *if_exists, *cascade),
             Syntax::AlterTable { only_view, name, if_exists, actions } => {
                 self.alter_table(*only_view, name, *if_exists, actions)
             }
@@ -64,13 +67,19 @@ impl Binder<'_> {
             Syntax::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists),
             Syntax::Comment { on, text } => self.comment(on, text),
             Syntax::Truncate { names, restarts } => {
-                Ok(Statement::Truncate { tables: self.named_tables(names)?, restarts: *restarts })
+                Ok(Statement::Truncate { tables: self.named_tables(names, Self::table)?, restarts: *restarts })
             }
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
             Syntax::Derived(command) => self.derived_command(command).map(Statement::Derived),
+            Syntax::ReadLock(names) => {
+                names.iter().try_for_each(|name| self.source(name).map(|(_, named)| self.need_to_read(&named)))?;
+                Ok(Statement::Steps { tag: "LOCK TABLE", steps: Vec::new() })
+            }
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
-            Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
+            Syntax::Analyze(names) => {
+                Ok(Statement::Analyze { tables: self.named_tables(names, Self::stored_relation)? })
+            }
             Syntax::Explain { analyze, statement } => {
                 Ok(Statement::Explain { analyze: *analyze, statement: Box::new(self.statement(statement)?) })
             }
@@ -95,8 +104,8 @@ impl Binder<'_> {
         }
     }
 
-    fn named_tables(&self, names: &[Name]) -> Result<Vec<Arc<Table>>> {
-        names.iter().map(|name| self.table(name)).process_results(|tables| tables.unique_by(|it| it.id).collect())
+    fn named_tables(&self, names: &[Name], find: fn(&Self, &Name) -> Result<Arc<Table>>) -> Result<Vec<Arc<Table>>> {
+        names.iter().map(|name| find(self, name)).process_results(|tables| tables.unique_by(|it| it.id).collect())
     }
 }
 

@@ -93,8 +93,16 @@ impl Binder<'_> {
         ViewClock { now: self.environment.now, time_zone: self.environment.time_zone.to_string() }
     }
 
-    /// A view sees none of the names of the query that uses it.
     pub fn view(&mut self, view: Arc<View>) -> Result<Rows> {
+        self.within_view(view, Self::query)
+    }
+
+    /// A view sees none of the names of the query that uses it.
+    pub fn within_view<T>(
+        &mut self,
+        view: Arc<View>,
+        bind: impl FnOnce(&mut Self, &sqlparser::ast::Query) -> Result<T>,
+    ) -> Result<T> {
         let name = &view.name;
         let defined = self.defined_view.iter().map(|(name, _)| name);
         if self.open_views.iter().map(|open| &open.name).chain(defined).contains(name) {
@@ -112,7 +120,7 @@ impl Binder<'_> {
         let readers_clock = std::mem::replace(&mut self.environment.literal_clock, clock);
         self.open_views.push(view);
         let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
-        let rows = self.query(query);
+        let rows = bind(self, query);
         (self.blocks, self.ctes) = outside;
         self.open_views.pop();
         self.environment.literal_clock = readers_clock;

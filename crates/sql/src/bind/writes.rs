@@ -59,7 +59,11 @@ pub struct Proposed {
 impl Binder<'_> {
     pub fn insert(&mut self, insert: &Insert) -> Result<Statement> {
         insert.with.iter().try_for_each(|with| self.with(with))?;
-        let mut rows = self.proposed(self.table(&insert.table)?, insert)?;
+        self.insert_into(self.table(&insert.table)?, insert)
+    }
+
+    pub fn insert_into(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Statement> {
+        let mut rows = self.proposed(table, insert)?;
         let keys = match &insert.on_conflict {
             Some(clause @ OnConflict { assignments: Some(list), .. }) => {
                 return self.upsert(rows, insert, clause, list);

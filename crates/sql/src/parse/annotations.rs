@@ -3,12 +3,12 @@
 use model::{Error, IndexOrder, KeyKind, Result, SqlState};
 use sqlparser::tokenizer::Token;
 
-use super::{KeyDefinition, Name, Syntax, reader::Reader};
+use super::{KeyDefinition, Name, RelationKind, Syntax, reader::Reader};
 
 #[derive(Debug)]
 pub enum Commented {
     Schema(String),
-    Relation { name: Name, is_view: bool },
+    Relation { name: Name, kind: RelationKind },
     Column { relation: Name, name: String },
 }
 
@@ -31,7 +31,11 @@ impl Reader<'_> {
         self.expect("on")?;
         let on = match self.word()?.as_str() {
             "schema" => Commented::Schema(self.word()?),
-            kind @ ("table" | "view") => Commented::Relation { name: self.name()?, is_view: kind == "view" },
+            "table" => Commented::Relation { name: self.name()?, kind: RelationKind::Table },
+            "view" => Commented::Relation { name: self.name()?, kind: RelationKind::View },
+            "materialized" if self.eat("view") => {
+                Commented::Relation { name: self.name()?, kind: RelationKind::Materialized }
+            }
             "column" => match self.dotted_words()?.split_last() {
                 Some((name, relation @ [_, ..])) => {
                     Commented::Column { relation: Name::from_parts(relation.into())?, name: name.clone() }

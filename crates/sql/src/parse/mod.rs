@@ -13,6 +13,7 @@ mod files;
 mod grants;
 mod insert;
 mod keys;
+mod materialized;
 mod merge;
 mod modify;
 mod names;
@@ -38,6 +39,7 @@ pub use grants::Targets;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
 pub use keys::KeyDefinition;
+pub use materialized::MaterializedDefinition;
 pub use merge::{Merge, MergeAction};
 use model::{Error, NodeId, Result, Right, files::FileOptions};
 pub use modify::{Assignments, Modify};
@@ -200,6 +202,7 @@ impl Parsed {
                 | Syntax::CopyToFiles { .. }
                 | Syntax::Explain { .. }
                 | Syntax::Session(_)
+                | Syntax::ReadLock(_)
                 | Syntax::CancelQuery(_)
         )
     }
@@ -236,7 +239,10 @@ pub enum Syntax {
     Declare { query: Box<Syntax>, cursor: Declaration },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, layout: Layout, lifetime: Lifetime },
     CreateView(ViewDefinition),
-    Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
+    CreateMaterialized(Box<MaterializedDefinition>),
+    Refresh { name: Name, with_data: bool },
+    AlterMaterialized(Box<Syntax>),
+    Drop { kind: RelationKind, names: Vec<Name>, if_exists: bool, cascade: bool },
     AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },
     CreateSchema { name: String, if_not_exists: bool, owner: Option<RoleName> },
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
@@ -248,6 +254,7 @@ pub enum Syntax {
     CancelQuery(Box<ast::Expr>),
     Bookmark { name: String, is_dropped: bool, is_lenient: bool },
     Analyze(Vec<Name>),
+    ReadLock(Vec<Name>),
     Derived(DerivedSyntax),
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),
@@ -255,6 +262,25 @@ pub enum Syntax {
     Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
     ResourceGroup(GroupCommand),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RelationKind {
+    Table,
+    View,
+    Materialized,
+}
+
+impl RelationKind {
+    pub const ALL: [Self; 3] = [Self::Table, Self::View, Self::Materialized];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Table => "table",
+            Self::View => "view",
+            Self::Materialized => "materialized view",
+        }
+    }
 }
 
 #[derive(Debug)]

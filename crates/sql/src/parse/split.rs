@@ -91,7 +91,7 @@ pub struct ViewText<'a> {
 pub fn view_text(text: &str) -> Option<ViewText<'_>> {
     let mut tokens = outer_tokens(text).take_while(|(_, token)| *token != ";").peekable();
     let mut eat = |word: &str| tokens.next_if(|(_, token)| token.eq_ignore_ascii_case(word)).is_some();
-    if !(eat("create") && eat("or") == eat("replace") && eat("view")) {
+    if !(eat("create") && eat("or") == eat("replace") && eat("prebuilt") <= eat("materialized") && eat("view")) {
         return None;
     }
     let (mut is_name, mut head_end, mut listed) = (true, None, None);

@@ -4,7 +4,7 @@ use model::{Error, NodeId, Result, SqlState};
 use sqlparser::tokenizer::Token;
 
 use super::{
-    Contents, Syntax, insert,
+    Contents, RelationKind, Syntax, insert,
     modify::WRITES,
     reader::{Reader, read_all, switch},
     split::{StatementText, view_text},
@@ -16,7 +16,7 @@ use crate::rights::RoleName;
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
     "call", "checkpoint", "cluster", "do", "execute", "import", "listen", "load", "lock",
-    "notify", "prepare", "refresh", "reindex", "security", "vacuum",
+    "notify", "prepare", "reindex", "security", "vacuum",
 ];
 
 /// In PostgreSQL these all mean the same.
@@ -30,7 +30,6 @@ fn refusal(statement: String) -> Error {
     let error = Error::unsupported(&statement);
     error.with_hint(match statement.as_str() {
         "CREATE TEMPORARY VIEW" => "Use WITH, or a temporary table.",
-        "CREATE MATERIALIZED VIEW" => "Use CREATE TABLE .. AS.",
         "CREATE DATABASE" => "A cluster has one database. Use CREATE SCHEMA.",
         "VACUUM" => "The space of deleted rows is reclaimed in the background.",
         _ => return Error::unsupported(statement),
@@ -39,7 +38,7 @@ fn refusal(statement: String) -> Error {
 
 pub fn read(text: &StatementText) -> Result<Syntax> {
     if let Some(parts) = view_text(text.whole) {
-        return view::read(parts).map(Syntax::CreateView);
+        return view::read(parts);
     } else if let Some(insert) = insert::read_in_pieces(&text.pieces)? {
         return Ok(Syntax::Insert(insert));
     }
@@ -62,8 +61,12 @@ impl Reader<'_> {
             Ok(Syntax::Location(command))
         } else if let Some(command) = self.derived_command()? {
             Ok(Syntax::Derived(command))
+        } else if let Some(syntax) = self.materialized_command()? {
+            Ok(syntax)
         } else if let Some(syntax) = self.acl_command()? {
             Ok(syntax)
+        } else if let Some(names) = self.attempt(Self::read_lock)? {
+            Ok(Syntax::ReadLock(names))
         } else if self.eat("copy") {
             self.copy()
         } else if let Some(phrase) = self.eat_any(BOOKMARK) {
@@ -120,6 +123,12 @@ impl Reader<'_> {
         }
     }
 
+    /// The one mode of LOCK that a snapshot stands in for: the tables stay readable to the end of the transaction.
+    fn read_lock(&mut self) -> Result<Option<Vec<super::Name>>> {
+        let names = self.eat_any(&["lock table", "lock"]).map(|_| self.list(Self::name)).transpose()?;
+        Ok(names.filter(|_| self.eat_any(&["in access share mode nowait", "in access share mode"]).is_some()))
+    }
+
     fn explain(&mut self) -> Result<Syntax> {
         let mut analyze = self.eat_any(&["analyze", "analyse"]).is_some();
         self.refuse(&["verbose"], "EXPLAIN")?;
@@ -155,7 +164,7 @@ impl Reader<'_> {
 
     fn create(&mut self) -> Result<Syntax> {
         let or_replace = self.eat("or replace");
-        if self.eat("view") {
+        if self.eat_any(&["view", "materialized view"]).is_some() {
             // One that is well formed has been read in its parts.
             self.view_name().and_then(|_| Err(self.unexpected()))
         } else if !or_replace && self.eat("table") {
@@ -188,7 +197,8 @@ impl Reader<'_> {
     }
 
     fn drop(&mut self) -> Result<Syntax> {
-        let Some(kind) = self.eat_any(&["table", "view", "schema", "index concurrently", "index"]) else {
+        let Some(kind) = self.eat_any(&["table", "view", "materialized view", "schema", "index concurrently", "index"])
+        else {
             return Err(Error::unsupported(format!("DROP {}", self.word()?.to_uppercase())));
         };
         let if_exists = self.eat("if exists");
@@ -202,7 +212,8 @@ impl Reader<'_> {
             }
             "schema" => Syntax::DropSchema { names: self.list(Self::word)?, if_exists, cascade: cascade(self) },
             _ => {
-                Syntax::Drop { views: kind == "view", names: self.list(Self::name)?, if_exists, cascade: cascade(self) }
+                let kind = RelationKind::ALL.into_iter().find(|it| it.name() == kind).expect("no other is left");
+                Syntax::Drop { kind, names: self.list(Self::name)?, if_exists, cascade: cascade(self) }
             }
         })
     }

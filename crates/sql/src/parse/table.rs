@@ -86,15 +86,20 @@ impl Reader<'_> {
                 self.table_clauses(&mut lifetime)?;
                 self.expect("as")?;
                 let query = self.query()?;
-                let with_data = self.eat_any(&["with data", "with no data"]) != Some("with no data");
+                let with_data = self.with_data();
                 Contents::Query { names, query, with_data }
             }
         };
         self.table_clauses(&mut lifetime)?;
+        let layout = self.layout()?;
+        self.refuse(&["partition by"], "CREATE TABLE")?;
+        Ok(Syntax::CreateTable { name, if_not_exists, contents, layout, lifetime })
+    }
+
+    pub fn layout(&mut self) -> Result<Layout> {
         let (cluster_by, distributed) = (self.cluster_by()?, self.distributed()?);
         let cluster_by = if cluster_by.is_some() { cluster_by } else { self.cluster_by()? }.unwrap_or_default();
-        self.refuse(&["partition by"], "CREATE TABLE")?;
-        Ok(Syntax::CreateTable { name, if_not_exists, contents, layout: Layout { distributed, cluster_by }, lifetime })
+        Ok(Layout { distributed, cluster_by })
     }
 
     fn table_clauses(&mut self, lifetime: &mut Lifetime) -> Result<()> {

@@ -5,6 +5,7 @@ use model::{FullName, Result, Type, Value, ViewClock};
 use sqlparser::{ast, tokenizer::Token};
 
 use super::{
+    MaterializedDefinition, Syntax,
     reader::{Name, Reader, read_all},
     split::{ViewText, items},
 };
@@ -29,20 +30,33 @@ pub struct ListedSource {
     pub meant: Name,
 }
 
-pub fn read(ViewText { head, sources, clauses, query }: ViewText) -> Result<ViewDefinition> {
-    let (or_replace, (name, columns)) = read_all(head, |reader| {
+pub fn read(ViewText { head, sources, clauses, query }: ViewText) -> Result<Syntax> {
+    let (or_replace, materialized, if_not_exists, (name, columns)) = read_all(head, |reader| {
         reader.expect("create")?;
         let or_replace = reader.eat("or replace");
+        let materialized = (!or_replace).then(|| reader.eat_any(&["materialized", "prebuilt materialized"])).flatten();
         reader.expect("view")?;
-        Ok((or_replace, reader.view_name()?))
+        if materialized.is_none() {
+            return Ok((or_replace, None, false, reader.view_name()?));
+        }
+        let (if_not_exists, named) =
+            (reader.eat("if not exists"), (reader.name()?, reader.column_names()?.unwrap_or_default()));
+        reader.eat("with").then(|| reader.storage_parameters()).transpose()?;
+        Ok((false, materialized, if_not_exists, named))
     })?;
     let sources = sources.into_iter().flat_map(items).map(|item| read_all(item, |reader| reader.listed_source()));
     let sources = sources.collect::<Result<_>>()?;
     let written = read_all(clauses, |reader| reader.written_at())?;
     read_all(query, |reader| {
-        let (text, query) = (reader.rest(), reader.query()?);
+        let (mut text, query) = (reader.rest(), reader.query()?);
         reader.refuse(&["with check option", "with local check option", "with cascaded check option"], "a view")?;
-        Ok(ViewDefinition { name, or_replace, columns, sources, written, query, text })
+        if !reader.at_end() {
+            text.truncate(text[..text.len() - reader.rest().len()].trim_ascii_end().len());
+        }
+        let view = ViewDefinition { name, or_replace, columns, sources, written, query, text };
+        let Some(kind) = materialized else { return Ok(Syntax::CreateView(view)) };
+        let (with_data, layout) = (reader.with_data(), (kind == "materialized").then(|| reader.layout()).transpose()?);
+        Ok(Syntax::CreateMaterialized(Box::new(MaterializedDefinition { view, if_not_exists, with_data, layout })))
     })
 }
 

@@ -38,7 +38,7 @@ pub struct Directory<'a> {
     pub(super) constraints: HashMap<(u32, String), u32>,
 }
 
-/// A table or a view of the users'.
+/// A table or a view of the users'. A materialized view is both.
 pub(super) struct Described<'a> {
     pub oid: u32,
     pub name: &'a FullName,
@@ -78,7 +78,7 @@ impl<'a> Directory<'a> {
                 constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));
             }
         }
-        for view in schema.views().inspect(|_| model::interrupt::poll()) {
+        for view in schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()) {
             relations.insert(view.name.clone(), free_oid('v', &format!("{}.{}", view.name.schema, view.name.name)));
         }
         Self {
@@ -98,9 +98,17 @@ impl<'a> Directory<'a> {
     pub(super) fn each_relation(&self, mut visit: impl FnMut(Described) -> Result<()>) -> Result<()> {
         for table in self.schema.tables().inspect(|_| model::interrupt::poll()) {
             let (name, Table { columns, properties, .. }) = (&FullName::new(&table.schema, &table.name), &*table);
-            visit(Described { oid: table_oid(&table), name, columns, properties, table: Some(&table), view: None })?;
+            let query = properties.materialized.and_then(|_| self.schema.view(name));
+            visit(Described {
+                oid: table_oid(&table),
+                name,
+                columns,
+                properties,
+                table: Some(&table),
+                view: query.as_ref(),
+            })?;
         }
-        self.schema.views().inspect(|_| model::interrupt::poll()).try_for_each(|view| {
+        self.schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()).try_for_each(|view| {
             let View { name, columns, properties, .. } = &*view;
             visit(Described { oid: self.relations[name], name, columns, properties, table: None, view: Some(&view) })
         })

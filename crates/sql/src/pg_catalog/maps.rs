@@ -85,7 +85,10 @@ impl Directory<'_> {
             }),
             "view" => self.each_relation(|it| match it.view.filter(|_| is_wanted(&it.oid.to_string())) {
                 Some(view) => {
-                    add(&it.oid, &crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone()))
+                    let text = crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone());
+                    // pg_dump cuts off the last character, and must not find itself within a comment.
+                    let may_end_in_comment = text.lines().last().is_some_and(|line| line.contains("--"));
+                    add(&it.oid, &format!("{text}{};", if may_end_in_comment { "\n" } else { "" }))
                 }
                 None => Ok(()),
             }),

@@ -68,15 +68,19 @@ impl Directory<'_> {
                     item.grantee == EVERYBODY
                         || [item.grantee, item.grantor].iter().any(|&id| self.actor.has_privileges_of(id))
                 };
-                acl.items(Kind::Table).iter().filter(is_shown).try_for_each(|item| {
-                    let grantee = if item.grantee == EVERYBODY { "PUBLIC" } else { self.role_name(item.grantee) };
-                    let is_owner = self.actor.other(item.grantee).has_privileges_of(acl.owner);
-                    item.privileges.each().try_for_each(|(privilege, _, option)| {
-                        let (grantor, grantable) =
-                            (self.role_name(item.grantor), if option || is_owner { "YES" } else { "NO" });
-                        rows.add(&[&grantor, &grantee, &name.schema, &name.name, &privilege, &grantable])
+                acl.items(Kind::Table)
+                    .iter()
+                    .filter(|_| properties.materialized.is_none())
+                    .filter(is_shown)
+                    .try_for_each(|item| {
+                        let grantee = if item.grantee == EVERYBODY { "PUBLIC" } else { self.role_name(item.grantee) };
+                        let is_owner = self.actor.other(item.grantee).has_privileges_of(acl.owner);
+                        item.privileges.each().try_for_each(|(privilege, _, option)| {
+                            let (grantor, grantable) =
+                                (self.role_name(item.grantor), if option || is_owner { "YES" } else { "NO" });
+                            rows.add(&[&grantor, &grantee, &name.schema, &name.name, &privilege, &grantable])
+                        })
                     })
-                })
             }),
             _ => return None,
         })

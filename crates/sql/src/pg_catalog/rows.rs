@@ -16,6 +16,7 @@ use super::{
 const PAGE_BYTES: u64 = 8192;
 const PG_CLASS: u32 = 1259;
 const PG_NAMESPACE: u32 = 2615;
+const PG_REWRITE: u32 = 2618;
 
 /// A piece ends at this much text, so that it makes a batch of the usual size at most.
 const PIECE_BYTES: usize = 64 << 10;
@@ -137,6 +138,8 @@ impl Directory<'_> {
             Some((tuples, bytes)) => (tuples as f32, bytes.div_ceil(PAGE_BYTES).min(i32::MAX as u64), 'r', 'd'),
             None => (-1.0, 0, 'v', 'n'),
         };
+        let kind = if properties.materialized.is_some() { 'm' } else { kind };
+        let is_populated = properties.materialized != Some(model::Materialized::Rows { is_populated: false });
         let persistence = if model::temporary::is_temporary(&name.schema) { 't' } else { 'p' };
         let (checks, acl) = (properties.checks.len(), properties.acl());
         let (owner, grants) = (self.role_oid(acl.owner), self.acl_text(acl.grants.as_ref()));
@@ -151,6 +154,7 @@ impl Directory<'_> {
             &kind,
             &columns.len(),
             &checks,
+            &is_populated,
             &identity,
             &grants,
         ])
@@ -167,10 +171,14 @@ impl Directory<'_> {
     /// A view's rule is part of the view, and depends on what it reads. Tools learn from this what a CASCADE drops.
     fn dependencies(&self, Described { oid, view, .. }: Described, rows: &mut Rows) -> Result<()> {
         let Some(view) = view else { return Ok(()) };
+        // From this row, pg_dump works out the order in which to refresh them.
+        if let Some(schema) = self.schemas.get(&view.name.schema).filter(|_| !view.is_plain()) {
+            rows.add(&[&PG_CLASS, &oid, &PG_NAMESPACE, schema, &0, &'n'])?;
+        }
         let read =
             view.sources.iter().filter_map(|it| it.table.map(oid_of_origin).or(self.relations.get(&it.name).copied()));
         let all: BTreeSet<_> = read.map(|read| (read, 'n')).chain([(oid, 'i')]).collect();
-        all.iter().try_for_each(|(read, kind)| rows.add(&[&oid, read, kind]))
+        all.iter().try_for_each(|(read, kind)| rows.add(&[&PG_REWRITE, &oid, &PG_CLASS, read, &0, kind]))
     }
 }
 

@@ -10,6 +10,11 @@ SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS 
     pg_get_viewdef(c.oid) AS definition
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
 
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL::name AS tablespace,
+    relhasindex AS hasindexes, relispopulated AS ispopulated, pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
+
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT c.oid AS relid, nspname AS schemaname, relname, reltuples::bigint AS n_live_tup
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
@@ -53,7 +58,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
     NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema, NULL::text AS user_defined_type_name,
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE _is_shown(c.oid);
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v') AND _is_shown(c.oid);
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
@@ -85,7 +90,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
     JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE _is_shown(c.oid);
+WHERE relkind IN ('r', 'v') AND _is_shown(c.oid);
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,

@@ -23,7 +23,7 @@ pub fn definitions(snapshot: &Snapshot) -> SystemTable {
             Object::Table(table) => sql::table_definition(table, &UserTables(snapshot)),
             Object::View(name) => sql::view_definition(&*snapshot.view(name)?, &UserTables(snapshot)),
         };
-        let [kind, schema, name] = object.names();
+        let [kind, schema, name] = object.names(snapshot);
         Some([Value::Int(position), kind, schema, name, text(statement)])
     };
     let columns = [
@@ -47,7 +47,7 @@ pub fn objects(snapshot: &Snapshot, first: usize, count: usize) -> SystemTable {
             ],
             _ => [Value::Null, Value::Null, Value::Null],
         };
-        let [kind, schema, name] = object.names();
+        let [kind, schema, name] = object.names(snapshot);
         [Value::Int(position), kind, schema, name, rows, bytes, is_replicated]
     };
     let columns = [
@@ -71,10 +71,13 @@ fn in_order(snapshot: &Snapshot) -> impl Iterator<Item = (Object, i64)> {
 
 impl Object {
     /// Its kind, schema and name.
-    fn names(&self) -> [Value; 3] {
+    fn names(&self, snapshot: &Snapshot) -> [Value; 3] {
         match self {
             Self::Schema(name) => [text("schema"), text(name), Value::Null],
             Self::Table(table) => [text("table"), text(&table.schema), text(&table.name)],
+            Self::View(name) if snapshot.table(name).is_some() => {
+                [text("materialized view"), text(&name.schema), text(&name.name)]
+            }
             Self::View(name) => [text("view"), text(&name.schema), text(&name.name)],
         }
     }

@@ -1,0 +1,2 @@
+{{ config(materialized='materialized_view') }}
+select sum(total) as total from {{ source('raw', 'orders') }}

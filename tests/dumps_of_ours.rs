@@ -1,0 +1,56 @@
+//! The real `pg_dump` of a cluster, loaded into a real PostgreSQL.
+
+use fuzzer::PrivatePostgres;
+use tokio::process::Command;
+
+use crate::{
+    files::EVERY_TYPE,
+    harness::{Client, Cluster},
+};
+
+/// The views' names sort against the order that they need.
+const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE ON SCHEMA sales TO analysts;
+    ALTER DEFAULT PRIVILEGES IN SCHEMA sales GRANT SELECT ON TABLES TO analysts;
+    CREATE TABLE sales.orders (id integer NOT NULL, gone text, "Total" numeric(8,2) DEFAULT 1 CHECK ("Total" > 0),
+        tags text[], body jsonb) DISTRIBUTED RANDOMLY;
+    INSERT INTO sales.orders VALUES (1, '', 5, '{a,"b c",NULL}', '{"n": [1, 2.50]}'), (2, '', DEFAULT, NULL, NULL);
+    ALTER TABLE sales.orders DROP gone; COMMENT ON COLUMN sales.orders.tags IS 'it''s a list';
+    CREATE TABLE regions AS SELECT E'tab\there' AS name DISTRIBUTED REPLICATED;
+    CREATE VIEW z AS SELECT name, "Total" FROM regions, sales.orders -- all of them
+    ;
+    CREATE MATERIALIZED VIEW y AS SELECT name, sum("Total") FROM z GROUP BY 1;
+    CREATE VIEW x AS SELECT * FROM y;
+    CREATE MATERIALIZED VIEW w (most) AS SELECT max(sum) FROM x;
+    ALTER TABLE regions RENAME name TO title; ALTER TABLE regions OWNER TO analysts"#;
+
+async fn succeeds(program: &str, arguments: &[&str]) {
+    let output = Command::new(program).args(arguments).output().await.unwrap();
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && complaints.is_empty(), "{program}: {complaints}");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn postgres_gets_the_same_rows_definitions_and_grants() {
+    let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(2).await);
+    let (postgres, ours) = (Client::connect(&server.dsn()).await.unwrap(), cluster.connect(1).await);
+    ours.run(EVERY_TYPE).await;
+    ours.run(OBJECTS).await;
+    postgres.run("CREATE ROLE shardline SUPERUSER; CREATE ROLE analysts; SET TimeZone = UTC").await;
+    let file = cluster.dir().join("dump.sql");
+    succeeds("pg_dump", &["-f", file.to_str().unwrap(), &cluster.node(2).dsn]).await;
+    succeeds("psql", &["-Xq", "-f", file.to_str().unwrap(), &server.dsn()]).await;
+    let tables = ["every", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
+    let descriptions = [
+        "SELECT relname, relkind, pg_get_userbyid(relowner), relchecks, has_table_privilege('analysts', oid, 'SELECT')
+            FROM pg_class WHERE relnamespace IN ('public'::regnamespace, 'sales'::regnamespace)",
+        "SELECT table_name, column_name, data_type, is_nullable, column_default IS NULL, is_identity
+            FROM information_schema.columns WHERE table_schema IN ('public', 'sales')",
+    ];
+    for sql in tables.iter().map(String::as_str).chain(descriptions) {
+        let (mut loaded, mut dumped) = tokio::join!(postgres.rows(sql), ours.rows(sql));
+        loaded.sort();
+        dumped.sort();
+        assert_eq!(loaded, dumped, "{sql}");
+    }
+}
