@@ -113,3 +113,9 @@ def test_roles_and_grants(shop):
     assert psql(shop, r"\dp big") == ["public|big|view|shardline=arwdDxt/shardline", "analysts=r/shardline||"]
     assert psql(shop, r"\ddp") == ["shardline|sales|table|ann=r/shardline"]
     assert psql(shop, r"\dn+ public")[1] == "=U/pg_database_owner|"
+
+
+def test_a_materialized_view(shop):
+    psql(shop, "create materialized view counted as select count(*) from big")
+    assert psql(shop, r"\dm") == ["public|counted|materialized view|shardline"]
+    assert psql(shop, r"\d counted") == ["count|bigint|||"]
