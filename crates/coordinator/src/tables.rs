@@ -41,7 +41,7 @@ pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alt
     let drops = dropped_views
         .into_iter()
         .flat_map(|view| materialized::with_other_half(&run.view.snapshot, Change::DropView(view)));
-    drops.chain(materialized::renaming(&run.view.snapshot, &old, &new)).for_each(|change| transaction.change(change));
+    drops.for_each(|change| transaction.change(change));
     match rows {
         OldRows::Keep => {}
         OldRows::Validate(query) => {
@@ -64,6 +64,7 @@ pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alt
     }
     let new = Arc::new(new);
     transaction.change(Change::AlterTable(new.clone()));
+    materialized::renaming(&run.view.snapshot, &old, &new).into_iter().for_each(|change| transaction.change(change));
     Box::pin(keys::validate(run, transaction, &new, |key| old.properties.keys.values().all(|old| old != key))).await
 }
 

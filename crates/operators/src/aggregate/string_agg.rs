@@ -3,7 +3,7 @@
 use std::{cell::Cell, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, RecordBatch, StringArray},
+    array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch, StringArray},
     buffer::OffsetBuffer,
 };
 use model::{AggregateCall, Column, Result, Type, interrupt};
@@ -12,6 +12,9 @@ use crate::{batch::position, cells::Cells, sort::Order};
 
 /// So many entries are read in a few milliseconds, even in no order.
 const READS_PER_POLL: usize = 1 << 14;
+
+/// The least that an entry takes.
+const LENGTHS_BYTES: usize = 3 * size_of::<u32>();
 
 /// Makes each row's entry: its sort key, its separator and its text, each behind its length.
 pub struct Entries {
@@ -31,18 +34,31 @@ impl Entries {
         let keys = self.order.as_ref().map(|order| order.keys(batch)).transpose()?;
         let (texts, separators) = (batch.column(self.text), batch.column(self.separator));
         let (text_cells, separator_cells) = (Cells::new(texts), Cells::new(separators));
-        let (mut entries, mut entry) = (BinaryBuilder::new(), Vec::new());
-        for row in 0..batch.num_rows() {
+        let parts_of = |row| {
             let key = keys.as_ref().map_or(&[][..], |keys| keys.row(row).data());
-            let separator = if separators.is_valid(row) { separator_cells.get(row) } else { &[] };
-            entry.clear();
-            for part in [key, separator, text_cells.get(row)] {
-                entry.extend((part.len() as u32).to_ne_bytes());
-                entry.extend(part);
+            [key, if separators.is_valid(row) { separator_cells.get(row) } else { &[] }, text_cells.get(row)]
+        };
+        let (mut entries, mut lengths) =
+            (Vec::with_capacity(LENGTHS_BYTES * batch.num_rows()), Vec::with_capacity(batch.num_rows()));
+        for row in 0..batch.num_rows() {
+            let before = entries.len();
+            if texts.is_valid(row) {
+                for part in parts_of(row) {
+                    entries.extend_from_slice(&(part.len() as u32).to_ne_bytes());
+                    append(&mut entries, part);
+                }
             }
-            entries.append_option(texts.is_valid(row).then_some(&entry));
+            lengths.push(entries.len() - before);
         }
-        Ok(Arc::new(entries.finish()))
+        Ok(Arc::new(BinaryArray::try_new(OffsetBuffer::from_lengths(lengths), entries.into(), texts.nulls().cloned())?))
+    }
+}
+
+/// Keys and separators are often empty, and a call that copies nothing costs as much as a short one.
+#[inline]
+fn append(bytes: &mut Vec<u8>, part: &[u8]) {
+    if !part.is_empty() {
+        bytes.extend_from_slice(part);
     }
 }
 
@@ -62,10 +78,12 @@ fn texts_of(states: &ArrayRef) -> Result<BinaryArray> {
         entry_at(state, start)
     };
     let starts_of = |state| std::iter::successors(Some(0), move |&at| Some(entry_at(state, at)?.1));
+    let entries_of =
+        |state| std::iter::successors(entry_at(state, 0), move |&(_, at)| entry_at(state, at)).map(|it| it.0);
     let (mut most_entries, mut text_bytes) = (0, 0);
     for state in states.iter().flatten() {
-        let entries = starts_of(state).filter_map(|at| entry_at(state, at));
-        let count = entries.inspect(|([_, separator, text], _)| text_bytes += separator.len() + text.len()).count();
+        let count =
+            entries_of(state).inspect(|[_, separator, text]| text_bytes += separator.len() + text.len()).count();
         most_entries = most_entries.max(count);
     }
     // Entries are sorted by their starts, which take a fraction of what their three slices would. The sort has a copy.
@@ -74,12 +92,20 @@ fn texts_of(states: &ArrayRef) -> Result<BinaryArray> {
     let mut lengths = Vec::with_capacity(states.len());
     for state in states.iter().map(Option::unwrap_or_default) {
         let parts = |&at: &u32| entry_at(state, at).map_or([&[][..]; 3], |(parts, _)| parts);
-        starts.clear();
-        starts.extend(starts_of(state).take_while(|&at| (at as usize) < state.len()));
-        starts.sort_by_key(|at| parts(at)[0]);
-        let before = bytes.len();
-        let pieces = starts.iter().map(parts).flat_map(|[_, separator, text]| [separator, text]);
-        pieces.skip(1).for_each(|piece| bytes.extend_from_slice(piece));
+        let (before, mut is_first) = (bytes.len(), true);
+        let add = |[_, separator, text]: [&[u8]; 3]| {
+            append(&mut bytes, if std::mem::take(&mut is_first) { &[] } else { separator });
+            append(&mut bytes, text);
+        };
+        // Without ORDER BY, no entry has a key.
+        if parts(&0)[0].is_empty() {
+            entries_of(state).for_each(add);
+        } else {
+            starts.clear();
+            starts.extend(starts_of(state).take_while(|&at| (at as usize) < state.len()));
+            starts.sort_by_key(|at| parts(at)[0]);
+            starts.iter().map(parts).for_each(add);
+        }
         lengths.push(bytes.len() - before);
     }
     let nulls = states.iter().map(|state| state.is_some_and(|state| !state.is_empty())).collect();
@@ -87,6 +113,7 @@ fn texts_of(states: &ArrayRef) -> Result<BinaryArray> {
 }
 
 /// The key, separator and text of the entry that starts there, and where the next one starts.
+#[inline(always)]
 fn entry_at(state: &[u8], start: u32) -> Option<([&[u8]; 3], u32)> {
     let mut rest = &state[start as usize..];
     let mut next_part = || {

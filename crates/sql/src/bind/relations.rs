@@ -154,7 +154,8 @@ impl Binder<'_> {
 
     /// Where a new table or view goes.
     pub fn new_name(&self, name: &Name) -> Result<FullName> {
-        self.check_database(name)?;
+        // To create takes no USAGE on the schema.
+        self.check_database(&Name { schema: None, ..name.clone() })?;
         let Some(schema) = name.schema.as_ref().or(self.environment.search_path.first()) else {
             return fail(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in");
         };
