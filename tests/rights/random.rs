@@ -193,7 +193,10 @@ async fn random_grants_agree_with_postgres() {
             if is_grant && found == "42501" {
                 check_has_no_effect(&postgres, &sql, &own(GRANTS), &log).await;
             } else {
-                assert_eq!(outcome(&postgres, &sql).await, found, "{log}");
+                let expected = outcome(&postgres, &sql).await;
+                // We look up all of a statement's names before we check whether it may create anything.
+                let has_both_faults = sql.starts_with("CREATE TABLE") && [&expected, &found] == ["42501", "42P01"];
+                assert!(expected == found || has_both_faults, "{log}PostgreSQL: {expected}");
             }
             if found == "ok"
                 && !["SELECT", "EXPLAIN", "INSERT", "UPDATE", "DELETE"].iter().any(|it| sql.starts_with(it))

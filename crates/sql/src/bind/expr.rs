@@ -164,6 +164,10 @@ impl Binder<'_> {
         if let Type::Reg(_) = ty {
             return self.cast_to_registry(expr, ty, coercion);
         }
+        let is_to_types = ty.element() == Some(Type::Reg(model::Registry::Type)) && coercion == Coercion::Explicit;
+        if is_to_types && !expr.columns().is_empty() {
+            return self.catalog_function("regtypes", &[expr]).expect("the catalog has this function");
+        }
         Ok(self.parameters.learn(expression::cast(expr, ty, coercion, &self.environment)?))
     }
 
