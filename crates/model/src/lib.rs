@@ -48,7 +48,7 @@ pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId
 pub use lineage::Lineage;
 pub use physical::Physical;
 pub use properties::{
-    CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, KeyKind, Properties, Sequence, SequenceId,
+    CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, KeyKind, Materialized, Properties, Sequence, SequenceId,
     UniqueKey,
 };
 pub use right::Right;

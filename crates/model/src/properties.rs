@@ -44,6 +44,7 @@ pub struct Properties {
     pub labels: Option<Labels>,
     /// None stands for the default.
     pub acl: Option<Arc<Acl>>,
+    pub materialized: Option<Materialized>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -59,12 +60,21 @@ enum Property {
     ClusterBy(Vec<usize>),
     Key(String, UniqueKey),
     UndeclaredDistribution,
-    IsSequence,
+    Materialized(Materialized),
+IsSequence,
     SequenceName(usize, String),
     DrawnFrom(usize, SequenceId),
     OwnedSequence(TableId, usize),
     Labels(Labels),
     Acl(Arc<Acl>),
+    
+}
+
+/// A materialized view is a table and a view of one name. Neither exists without the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Materialized {
+    Query,
+    Rows { is_populated: bool },
 }
 
 /// An expression that is stored as text, as a view is, and bound anew by each statement that needs it.
@@ -178,6 +188,7 @@ impl Properties {
             drawn_from,
             owned_sequences,
             labels,
+            materialized,
         } = self;
         let names_sequences = *is_sequence || sequence_names.len() + drawn_from.len() + owned_sequences.len() > 0;
         if names_sequences
@@ -185,7 +196,7 @@ impl Properties {
             || !cluster_by.is_empty()
             || !keys.is_empty()
             || *has_undeclared_distribution
-            || acl.is_some()
+            || acl.is_some() || materialized.is_some()
         {
             return ClusterVersion::V3;
         }
@@ -269,6 +280,7 @@ impl From<Vec<Property>> for Properties {
                 Property::DrawnFrom(column, sequence) => drop(all.drawn_from.insert(column, sequence)),
                 Property::OwnedSequence(origin, column) => drop(all.owned_sequences.insert(origin, column)),
                 Property::Acl(acl) => all.acl = Some(acl),
+                Property::Materialized(part) => all.materialized = Some(part),
             }
         }
         all
@@ -294,6 +306,7 @@ impl From<Properties> for Vec<Property> {
             drawn_from,
             owned_sequences,
             labels,
+            materialized,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -312,6 +325,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(drawn_from.into_iter().map(|(column, sequence)| Property::DrawnFrom(column, sequence)));
         stored.extend(owned_sequences.into_iter().map(|(origin, column)| Property::OwnedSequence(origin, column)));
         stored.extend(acl.map(Property::Acl));
+        stored.extend(materialized.map(Property::Materialized));
         stored
     }
 }

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Statement,
-    parse::{Name, Targets},
+    parse::{Name, RelationKind, Targets},
     rights::{AclCommand, DATABASE, Secured},
 };
 
@@ -31,13 +31,15 @@ impl Binder<'_> {
             Targets::Altered { name, if_exists: true } if self.look_up(name).is_none() => {
                 self.check_database(name).map(|()| Vec::new())?
             }
-            Targets::Altered { name, .. } => match self.secured(name)? {
-                Secured::Table(_) if tag == "ALTER VIEW" => {
-                    return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
-                }
-                object => vec![object],
-            },
-            Targets::Sequences(names) => {
+            Targets::Altered { name, .. } => {
+                let said =
+                    RelationKind::ALL[1..].iter().find(|kind| tag["ALTER ".len()..].eq_ignore_ascii_case(kind.name()));
+                said.zip(self.look_up(name))
+                    .iter()
+                    .try_for_each(|(kind, (_, named))| named.check_kind(name, **kind))?;
+                vec![self.secured(name)?]
+            }
+Targets::Sequences(names) => {
                 names.iter().map(|name| self.sequence(name).and_then(|_| self.secured(name))).try_collect()?
             }
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
@@ -92,8 +94,11 @@ impl Binder<'_> {
 
     fn all_relations(&self) -> impl Iterator<Item = (Secured, FullName, Arc<Acl>)> {
         let tables = self.schema.tables().map(|it| (Secured::of(&it), it.full_name(), it.properties.acl()));
-        let views =
-            self.schema.views().map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
+        let views = self
+            .schema
+            .views()
+            .filter(|view| view.is_plain())
+            .map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
         tables.chain(views).inspect(|_| interrupt::poll())
     }
 

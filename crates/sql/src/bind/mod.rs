@@ -31,6 +31,7 @@ mod join;
 mod json;
 mod keys;
 mod marks;
+mod materialized;
 mod merge;
 mod modify;
 mod naming;
@@ -91,6 +92,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         let mut binder = Binder::new(schema, environment, parameters);
         let statement = binder.statement(parsed.syntax());
         let mut statement = binder.unless_draws_are_left(statement)?;
+binder.check_populated()?;
         binder.needs_of(&mut statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
     })
@@ -125,6 +127,7 @@ struct Binder<'a> {
     /// Whether a default or a CHECK is being bound.
     is_in_formula: bool,
     catalog: pg_catalog::State<'a>,
+    materialized: materialized::State,
     rights: rights::State,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
@@ -160,6 +163,7 @@ impl<'a> Binder<'a> {
             is_outlining: false,
             is_in_formula: false,
             catalog: Default::default(),
+            materialized: Default::default(),
             rights: Default::default(),
             deferred: HashMap::new(),
             written_out_bytes: 0,

@@ -191,6 +191,7 @@ impl Binder<'_> {
             | Statement::CancelQuery(_)
             | Statement::Bookmark { .. }
             | Statement::Session(_)
+            | Statement::Steps { .. }
             | Statement::User(_)
             | Statement::Location(_)
             | Statement::ResourceGroup(_)

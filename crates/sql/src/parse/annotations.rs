@@ -5,12 +5,12 @@ use std::{convert::Infallible, ops::ControlFlow};
 use model::{Error, IndexOrder, KeyKind, Result, SqlState};
 use sqlparser::{ast, tokenizer::Token};
 
-use super::{KeyDefinition, Name, Syntax, identifier, reader::Reader};
+use super::{KeyDefinition, Name, RelationKind, Syntax, identifier, reader::Reader};
 
 #[derive(Debug)]
 pub enum Commented {
     Schema(String),
-    Relation { name: Name, is_view: bool },
+    Relation { name: Name, kind: RelationKind },
     Column { relation: Name, name: String },
 }
 
@@ -33,10 +33,14 @@ impl Reader<'_> {
         self.expect("on")?;
         let on = match self.word()?.as_str() {
             "schema" => Commented::Schema(self.word()?),
-            kind @ ("table" | "sequence" | "type" | "view") => {
-                Commented::Relation { name: self.name()?, is_view: kind == "view" }
+            "table" => Commented::Relation { name: self.name()?, kind: RelationKind::Table },
+            "view" => Commented::Relation { name: self.name()?, kind: RelationKind::View },
+            "materialized" if self.eat("view") => {
+                Commented::Relation { name: self.name()?, kind: RelationKind::Materialized }
             }
-            "column" => self.column_name().map(|(relation, name)| Commented::Column { relation, name })?,
+            "sequence" => Commented::Relation { name: self.name()?, kind: RelationKind::Sequence },
+"type" => Commented::Relation { name: self.name()?, kind: RelationKind::Type },
+"column" => self.column_name().map(|(relation, name)| Commented::Column { relation, name })?,
             other => return Err(Error::unsupported(format!("COMMENT ON {}", other.to_uppercase()))),
         };
         self.expect("is")?;

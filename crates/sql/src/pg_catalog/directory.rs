@@ -42,7 +42,7 @@ pub struct Directory<'a> {
     pub(super) enums: Vec<model::TableId>,
 }
 
-/// A table or a view of the users'.
+/// A table or a view of the users'. A materialized view is both.
 pub(super) struct Described<'a> {
     pub oid: u32,
     pub name: &'a FullName,
@@ -96,7 +96,7 @@ impl<'a> Directory<'a> {
                 constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));
             }
         }
-        for view in schema.views().inspect(|_| model::interrupt::poll()) {
+        for view in schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()) {
             relations.insert(view.name.clone(), free_oid('v', &format!("{}.{}", view.name.schema, view.name.name)));
         }
         Self {
@@ -121,18 +121,17 @@ impl<'a> Directory<'a> {
             self.schema.tables().inspect(|_| model::interrupt::poll()).filter(|it| it.properties.labels.is_none())
         {
             let (name, Table { columns, properties, .. }) = (&FullName::new(&table.schema, &table.name), &*table);
-            let kind = if properties.is_sequence { 'S' } else { 'r' };
+            let query = properties.materialized.and_then(|_| self.schema.view(name));
             visit(Described {
                 oid: table_oid(&table),
                 name,
                 columns,
                 properties,
                 table: Some(&table),
-                view: None,
-                kind,
+                view: query.as_ref(), kind: if properties.is_sequence { 'S' } else { 'r' },
             })?;
         }
-        self.schema.views().inspect(|_| model::interrupt::poll()).try_for_each(|view| {
+        self.schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()).try_for_each(|view| {
             let View { name, columns, properties, .. } = &*view;
             visit(Described {
                 oid: self.relations[name],

@@ -145,6 +145,8 @@ impl Directory<'_> {
             Some((tuples, bytes)) => (tuples as f32, bytes.div_ceil(PAGE_BYTES).min(i32::MAX as u64), 'd'),
             None => (-1.0, 0, 'n'),
         };
+        let kind = if properties.materialized.is_some() { 'm' } else { kind };
+        let is_populated = properties.materialized != Some(model::Materialized::Rows { is_populated: false });
         let persistence = if model::temporary::is_temporary(&name.schema) { 't' } else { 'p' };
         let (checks, acl) = (properties.checks.len(), properties.acl());
         let (owner, grants) = (self.role_oid(acl.owner), self.acl_text(acl.grants.as_ref()));
@@ -161,6 +163,7 @@ impl Directory<'_> {
             &kind,
             &columns.len(),
             &checks,
+            &is_populated,
             &identity,
             &grants,
         ])
@@ -179,6 +182,10 @@ impl Directory<'_> {
     fn dependencies(&self, Described { oid, table, view, .. }: Described, rows: &mut Rows) -> Result<()> {
         table.iter().try_for_each(|table| self.part_dependencies(table, rows))?;
         let Some(view) = view else { return Ok(()) };
+        // From this row, pg_dump works out the order in which to refresh them.
+        if let Some(schema) = self.schemas.get(&view.name.schema).filter(|_| !view.is_plain()) {
+            rows.add(&[&PG_CLASS, &oid, &PG_NAMESPACE, schema, &0, &'n'])?;
+        }
         let read =
             view.sources.iter().filter_map(|it| it.table.map(oid_of_origin).or(self.relations.get(&it.name).copied()));
         let all: BTreeSet<_> = read.map(|read| (read, 'n')).chain([(oid, 'i')]).collect();

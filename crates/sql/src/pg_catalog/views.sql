@@ -10,6 +10,11 @@ SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS 
     pg_get_viewdef(c.oid) AS definition
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
 
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL::name AS tablespace,
+    relhasindex AS hasindexes, relispopulated AS ispopulated, pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
+
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT c.oid AS relid, nspname AS schemaname, relname, reltuples::bigint AS n_live_tup
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
