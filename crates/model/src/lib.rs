@@ -48,8 +48,8 @@ pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId
 pub use lineage::Lineage;
 pub use physical::Physical;
 pub use properties::{
-    CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, KeyKind, Materialized, Properties, Sequence, SequenceId,
-    UniqueKey,
+    CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, KeyKind, Materialized, Properties, Sequence,
+    SequenceId, UniqueKey,
 };
 pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};

@@ -61,13 +61,12 @@ enum Property {
     Key(String, UniqueKey),
     UndeclaredDistribution,
     Materialized(Materialized),
-IsSequence,
+    IsSequence,
     SequenceName(usize, String),
     DrawnFrom(usize, SequenceId),
     OwnedSequence(TableId, usize),
     Labels(Labels),
     Acl(Arc<Acl>),
-    
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -196,7 +195,8 @@ impl Properties {
             || !cluster_by.is_empty()
             || !keys.is_empty()
             || *has_undeclared_distribution
-            || acl.is_some() || materialized.is_some()
+            || acl.is_some()
+            || materialized.is_some()
         {
             return ClusterVersion::V3;
         }

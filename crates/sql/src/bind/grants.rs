@@ -39,7 +39,7 @@ impl Binder<'_> {
                     .try_for_each(|(kind, (_, named))| named.check_kind(name, **kind))?;
                 vec![self.secured(name)?]
             }
-Targets::Sequences(names) => {
+            Targets::Sequences(names) => {
                 names.iter().map(|name| self.sequence(name).and_then(|_| self.secured(name))).try_collect()?
             }
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,

@@ -25,8 +25,8 @@ impl Named {
         let own = match self {
             Self::Table(table) if table.properties.materialized.is_some() => RelationKind::Materialized,
             Self::Table(table) if table.properties.is_sequence => RelationKind::Sequence,
-Self::Table(table) if table.properties.labels.is_some() => RelationKind::Type,
-Self::Table(_) => RelationKind::Table,
+            Self::Table(table) if table.properties.labels.is_some() => RelationKind::Type,
+            Self::Table(_) => RelationKind::Table,
             Self::View(_) | Self::System(_) | Self::Catalog(_) => RelationKind::View,
         };
         if own == kind {

@@ -92,7 +92,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         let mut binder = Binder::new(schema, environment, parameters);
         let statement = binder.statement(parsed.syntax());
         let mut statement = binder.unless_draws_are_left(statement)?;
-binder.check_populated()?;
+        binder.check_populated()?;
         binder.needs_of(&mut statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
     })

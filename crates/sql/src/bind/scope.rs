@@ -85,7 +85,8 @@ impl Scope {
                 fields,
                 system_fields: Vec::new(),
                 is_scalar: false,
-                presence: Presence::Always, primary_key: None,
+                presence: Presence::Always,
+                primary_key: None,
             }],
         }
     }

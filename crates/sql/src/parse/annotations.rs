@@ -39,8 +39,8 @@ impl Reader<'_> {
                 Commented::Relation { name: self.name()?, kind: RelationKind::Materialized }
             }
             "sequence" => Commented::Relation { name: self.name()?, kind: RelationKind::Sequence },
-"type" => Commented::Relation { name: self.name()?, kind: RelationKind::Type },
-"column" => self.column_name().map(|(relation, name)| Commented::Column { relation, name })?,
+            "type" => Commented::Relation { name: self.name()?, kind: RelationKind::Type },
+            "column" => self.column_name().map(|(relation, name)| Commented::Column { relation, name })?,
             other => return Err(Error::unsupported(format!("COMMENT ON {}", other.to_uppercase()))),
         };
         self.expect("is")?;

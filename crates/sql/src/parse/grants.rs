@@ -73,7 +73,8 @@ impl Reader<'_> {
     }
 
     fn new_owner(&mut self) -> Result<Option<Syntax>> {
-        let tags = ["ALTER TABLE", "ALTER SEQUENCE", "ALTER TYPE", "ALTER VIEW", "ALTER MATERIALIZED VIEW", "ALTER SCHEMA"];
+        let tags =
+            ["ALTER TABLE", "ALTER SEQUENCE", "ALTER TYPE", "ALTER VIEW", "ALTER MATERIALIZED VIEW", "ALTER SCHEMA"];
         let Some(tag) = tags.into_iter().find(|tag| self.eat(tag)) else { return Ok(None) };
         let targets = if tag == "ALTER SCHEMA" {
             Targets::Schemas(vec![self.word()?])

@@ -273,7 +273,11 @@ pub enum Syntax {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum RelationKind {
     Table,
-    View, Materialized, Sequence, Type, }
+    View,
+    Materialized,
+    Sequence,
+    Type,
+}
 
 impl RelationKind {
     pub const ALL: [Self; 5] = [Self::Table, Self::View, Self::Materialized, Self::Sequence, Self::Type];
@@ -282,7 +286,9 @@ impl RelationKind {
         match self {
             Self::Table => "table",
             Self::View => "view",
-            Self::Materialized => "materialized view", Self::Sequence => "sequence", Self::Type => "type",
+            Self::Materialized => "materialized view",
+            Self::Sequence => "sequence",
+            Self::Type => "type",
         }
     }
 }

@@ -128,7 +128,8 @@ impl<'a> Directory<'a> {
                 columns,
                 properties,
                 table: Some(&table),
-                view: query.as_ref(), kind: if properties.is_sequence { 'S' } else { 'r' },
+                view: query.as_ref(),
+                kind: if properties.is_sequence { 'S' } else { 'r' },
             })?;
         }
         self.schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()).try_for_each(|view| {
