@@ -29,6 +29,7 @@ Nothing takes spill space back from the tenant who has most, and a failure teach
 
 `bench --beside hog,burst` at 1.1 GB on 16 nodes: 67 heavy queries took 0.80 times their sum, and all were right. The other user's slowest of a dozen queries took 3.8 to 4.7 times as long.
 At that size the "heavy" queries take 0.2 s and are probably admitted as short, and those still share the cores by statement.
+On the four nodes, 24 spilling joins at once all succeeded in 129 s, while one took 3.7 to 4.7 s just before. That is 1.15 to 1.45 times their sum.
 
 ## What failed
 
