@@ -49,9 +49,9 @@ impl Facts<'_> {
             }
             _ => Vec::new(),
         };
-        let reads_last = |count: usize, view: &SystemTable| {
-            let last = |operator: &&Logical| columns_of(operator, view).into_iter().rev().take(count);
-            operators.iter().flat_map(last).any(|column| read.contains(&column))
+        let reads_any = |names: &[&str], view: &SystemTable| {
+            let mut columns = operators.iter().flat_map(|it| columns_of(it, view).into_iter().zip(&view.columns));
+            columns.any(|(column, declared)| names.contains(&declared.name.as_str()) && read.contains(&column))
         };
         let (queries, history) = (self.queries(), self.history());
         let is_alone = operators.iter().filter(|operator| operator.inputs().is_empty()).count() == 1;
@@ -83,9 +83,9 @@ impl Facts<'_> {
             bytes <= CONDITION_BYTES && !expression::is_volatile(condition)
         });
         Reads {
-            profiles: reads_last(1, &queries) || reads_last(1, &history),
-            skew: reads_last(2, &self.sizes()),
-            shard_states: reads_last(2, &self.shards()),
+            profiles: reads_any(&["profile"], &queries) || reads_any(&["profile"], &history),
+            skew: reads_any(&["shard_skew", "node_skew"], &self.sizes()),
+            shard_states: reads_any(&["state", "is_owner"], &self.shards()),
             only_query: conditions_on(&queries).iter().chain(&in_history).find_map(id_in),
             in_history: Expr::all(in_history),
         }
