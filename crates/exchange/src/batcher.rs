@@ -4,9 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::{StreamExt, stream};
-use memory::{Account, Reservation};
+use memory::{Account, InTurns, Reservation};
 use model::{BATCH_BYTES, BATCH_ROWS, Batches, Result, form};
-use tokio::sync::Mutex;
 
 use crate::{
     codec,
@@ -16,13 +15,15 @@ use crate::{
 
 /// One stream for each worker. Each row is in one of them, and the inbox closes when the last is dropped.
 pub fn batches(reader: Reader, schema: &SchemaRef, workers: usize, account: &Account) -> Vec<Batches> {
-    let reader = Arc::new(Mutex::new(reader));
+    let reader = Arc::new(InTurns::new(reader));
     let worker = |_| {
-        let next = async |(reader, mut batcher): (Arc<Mutex<Reader>>, Batcher)| {
+        let next = async |(reader, mut batcher): (Arc<InTurns<Reader>>, Batcher)| {
             // Frames may always be ready, and the task must still let others run.
             tokio::task::coop::consume_budget().await;
             if batcher.is_empty() {
-                batcher.take_from(&mut *reader.lock().await).await?;
+                let mut turn = reader.take().await;
+                batcher.take_from(&mut turn).await?;
+                reader.pass_on(turn).await;
             }
             Ok(batcher.next()?.map(|batch| (batch, (reader, batcher))))
         };

@@ -4,14 +4,13 @@ use std::{pin::pin, sync::Arc};
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt};
-use memory::{Spool, Spooled};
+use memory::{InTurns, Spool, Spooled};
 use model::{
     Batches, Column, Error, Result, Value,
     plan::{Hold, Measurement},
 };
 use serde::{Deserialize, Serialize};
 use statistics::Sketch;
-use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::{local_run::LocalRun, report::Report, sink::Sink};
@@ -49,7 +48,7 @@ pub struct Holder {
     hold: Hold,
     /// The positions of the sketched columns.
     sketched: Vec<usize>,
-    kept: Mutex<Kept>,
+    kept: InTurns<Kept>,
     /// The cap was reached, so all workers stop.
     is_full: CancellationToken,
 }
@@ -67,14 +66,14 @@ impl Holder {
         Ok(Self {
             hold: hold.clone(),
             sketched: sketched.ok_or_else(|| Error::internal("a sketched column is not held"))?,
-            kept: Mutex::new(Kept { spool: Spool::new(&run.participant.account), encoded_rows: 0, encoded_bytes: 0 }),
+            kept: InTurns::new(Kept { spool: Spool::new(&run.participant.account), encoded_rows: 0, encoded_bytes: 0 }),
             is_full: CancellationToken::new(),
             run,
         })
     }
 
     async fn keep(&self, batch: RecordBatch) -> Result<()> {
-        let mut kept = self.kept.lock().await;
+        let mut kept = self.kept.take().await;
         if kept.encoded_rows < ENCODED_ROWS {
             kept.encoded_rows += batch.num_rows() as u64;
             kept.encoded_bytes += exchange::estimate_bytes(&batch) as u64;
@@ -83,6 +82,7 @@ impl Holder {
         if self.hold.cap_bytes.is_some_and(|cap| kept.spool.bytes() > cap) {
             self.is_full.cancel();
         }
+        self.kept.pass_on(kept).await;
         Ok(())
     }
 }

@@ -73,8 +73,7 @@ fn request(
     let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(|it| are_ours(&it.columns()));
     let runtime_filter = |filter: &ProbeFilter| filter.runtime_filter().filter(|(key, _)| are_ours(key));
     let runtime_filters = filters.iter().rev().filter_map(runtime_filter).collect();
-    let mut request =
-        ScanRequest::new(read, &Expr::all([filter].into_iter().chain(conditions)), delivered, runtime_filters)?;
+    let mut request = ScanRequest::below_joins(read, &filter, delivered, conditions.collect(), runtime_filters)?;
     for filter in filters {
         for Keys { column: key, values, .. } in filter.keys().into_iter().filter(|keys| are_ours(&[keys.column])) {
             let must_drop = filter.prefers_keys() && runtime_filter(filter).is_none();

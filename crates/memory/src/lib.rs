@@ -15,6 +15,7 @@ mod file_calls;
 mod governor;
 mod hot_cache;
 mod in_place;
+mod in_turns;
 mod long_steps;
 mod pace;
 pub mod record;
@@ -38,6 +39,7 @@ pub use file_calls::{
 pub use governor::{Account, Governor, Reservation};
 pub use hot_cache::HotCache;
 pub use in_place::check_in_place;
+pub use in_turns::{InTurns, let_woken_task_run};
 pub use long_steps::trace_steps_over;
 pub use pace::PaceMeter;
 pub use slice::{start_time_slice, yield_if_due};

@@ -183,12 +183,13 @@ impl CellStore {
         }
     }
 
-    /// Pushes these rows of a flat array. They are in order.
+    /// Pushes these rows of an array. They are in order.
     pub fn extend(&mut self, array: &ArrayRef, rows: &UInt32Array) {
         let array = match rows.len() == array.len() {
             true => array.clone(),
             false => model::take(array, rows).expect("they are no larger than the array"),
         };
+        let array = form::flatten(&array);
         match Cells::new(&array) {
             Cells::Bits(bits) => self.bytes.extend(bits.iter().map(u8::from)),
             Cells::Fixed { bytes, .. } => self.bytes.extend_from_slice(&bytes),

@@ -5,9 +5,9 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 use async_stream::stream;
 use futures::{StreamExt, stream};
 pub use memory::yield_if_due;
-use memory::{Caller, Tasks};
+use memory::{Caller, InTurns, Tasks, let_woken_task_run};
 use model::{Batches, Error};
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 /// One stream of all the rows, which ends at the first error. Several streams are each polled in a task that dies with
 /// the merged one. A panic becomes an error.
@@ -18,7 +18,7 @@ pub fn merge(streams: Vec<Batches>) -> Batches {
     }
     Box::pin(stream! {
         // Each worker also holds the batch that it waits to send.
-        let (sender, mut receiver) = mpsc::channel(1);
+        let (sender, mut receiver) = mpsc::channel((streams.len() / 2).max(1));
         let mut tasks = Tasks::default();
         for mut stream in streams {
             let sender = sender.clone();
@@ -27,6 +27,7 @@ pub fn merge(streams: Vec<Batches>) -> Batches {
                     if sender.send(batch).await.is_err() {
                         break;
                     }
+                    let_woken_task_run().await;
                 }
                 Ok(())
             };
@@ -70,11 +71,13 @@ pub fn spread(mut streams: Vec<Batches>, count: usize) -> Vec<Batches> {
     if streams.len() != 1 || count <= 1 {
         return streams;
     }
-    let shared = Arc::new(Mutex::new(streams.remove(0).fuse()));
+    let shared = Arc::new(InTurns::new(streams.remove(0).fuse()));
     let worker = |_| {
-        let next = |shared: Arc<Mutex<stream::Fuse<Batches>>>| async move {
-            let batch = shared.lock().await.next().await?;
-            Some((batch, shared))
+        let next = |shared: Arc<InTurns<stream::Fuse<Batches>>>| async move {
+            let mut batches = shared.take().await;
+            let batch = batches.next().await;
+            shared.pass_on(batches).await;
+            Some((batch?, shared))
         };
         stream::unfold(shared.clone(), next).boxed()
     };

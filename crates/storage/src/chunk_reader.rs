@@ -14,12 +14,16 @@ use arrow::{
 };
 use expression::take;
 use model::{Result, Type, form};
+use vectors::Clamped;
 
 use crate::{
     index::{Chunk, Encoding, Page},
     packing::{unpack_keys, unpack_offsets},
     page::{Encoded, decode_dictionary, widen},
 };
+
+/// With fewer than one row in this many wanted, finding each among the values costs less than giving all NULLs their rows.
+const RANKED_ONE_IN: usize = 4;
 
 /// Reads some rows of one column of one row group. It touches only the pages that hold them.
 pub(crate) struct ChunkReader<'a> {
@@ -36,7 +40,18 @@ pub(crate) struct ChunkReader<'a> {
 enum Decoded {
     Values(ArrayRef),
     Keys(ScalarBuffer<u32>),
-    Offsets { base: i64, offsets: Vec<u32>, nulls: Option<NullBuffer> },
+    Offsets {
+        base: i64,
+        offsets: Vec<u32>,
+        nulls: Option<NullBuffer>,
+    },
+    /// The offsets of only those rows that are not NULL. Each word of `ranks` has a bit for each of 32 rows that says so,
+    /// and above those how many such rows come before.
+    Present {
+        base: i64,
+        offsets: Vec<u32>,
+        ranks: Vec<u64>,
+    },
 }
 
 /// Rows of a row group: those in `range`, or only the ones among them whose bit is set.
@@ -95,7 +110,9 @@ impl<'a> ChunkReader<'a> {
                 continue;
             }
             let (ty, is_tested, is_whole) = (self.ty, self.is_tested, wanted.len() == page.rows as usize);
-            let (is_all, decoded) = (picked.is_none(), self.page(position, source)?);
+            let wants_few =
+                is_whole && picked.as_ref().is_some_and(|picked| picked.len() * RANKED_ONE_IN < wanted.len());
+            let (is_all, decoded) = (picked.is_none(), self.page(position, wants_few, source)?);
             is_slice = is_all && !is_whole && matches!(decoded, Decoded::Values(_));
             let mut rows = decoded.pick(ty, wanted.start - page_start..wanted.end - page_start, picked)?;
             if !is_tested && wanted.end == page_end {
@@ -117,7 +134,7 @@ impl<'a> ChunkReader<'a> {
         })
     }
 
-    fn page(&mut self, position: usize, source: &mut PageSource) -> Result<&Decoded> {
+    fn page(&mut self, position: usize, wants_few: bool, source: &mut PageSource) -> Result<&Decoded> {
         if self.decoded.as_ref().is_none_or(|(decoded, _)| *decoded != position) {
             let page = &self.chunk.pages[position];
             let base = self.chunk.bounds.base().filter(|_| page.encoding == Encoding::Deltas);
@@ -126,6 +143,13 @@ impl<'a> ChunkReader<'a> {
             let rows = match (page.encoding, self.chunk.dictionary, base) {
                 (Encoding::Keys, Some(dictionary), _) => {
                     Decoded::Keys(encoded.spread_words(unpack_keys(bytes, encoded.values()), dictionary.rows).into())
+                }
+                (_, _, Some(base))
+                    if wants_few
+                        && encoded.values() > 0
+                        && let Some(nulls) = &encoded.nulls =>
+                {
+                    Decoded::Present { base, offsets: unpack_offsets(&mut &*bytes, base), ranks: ranks_of(nulls) }
                 }
                 (_, _, Some(base)) if !encoded.has_32_bits() => {
                     let offsets = encoded.spread_words(unpack_offsets(&mut &*bytes, base), 0);
@@ -165,8 +189,30 @@ impl Decoded {
                 let pick = |nulls: &NullBuffer| model::take_bits(&nulls.inner().slice(start, rows), &picked).into();
                 widen(ty, *base, &vectors::gather(&offsets[range], &picked), nulls.as_ref().map(pick))
             }
+            (Self::Present { base, offsets, ranks }, picked) => {
+                let picked = picked.unwrap_or_else(|| (0..rows as u32).collect());
+                let (ranks, offsets, start) = (Clamped::new(ranks), Clamped::new(offsets), start as u32);
+                let words = vectors::map(&picked, move |row| ranks.at((start + row) / 32));
+                let bit = move |row: u32| 1_u32 << ((start + row) % 32);
+                let valid = vectors::bits_where(&picked, &words, move |row, word| word as u32 & bit(row) != 0);
+                let (values, _) = vectors::zip_noting(&picked, &words, move |row, word| {
+                    (offsets.at((word >> 32) as u32 + (word as u32 & (bit(row) - 1)).count_ones()), 0)
+                });
+                widen(ty, *base, &values, Some(BooleanBuffer::new(valid.into(), 0, picked.len()).into()))
+            }
         })
     }
+}
+
+fn ranks_of(nulls: &NullBuffer) -> Vec<u64> {
+    let (mut ranks, mut before) = (Vec::with_capacity(nulls.len() / 32 + 2), 0);
+    for word in nulls.inner().bit_chunks().iter_padded() {
+        for half in [word as u32, (word >> 32) as u32] {
+            ranks.push(before << 32 | u64::from(half));
+            before += u64::from(half.count_ones());
+        }
+    }
+    ranks
 }
 
 impl Selection {

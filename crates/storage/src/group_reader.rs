@@ -46,10 +46,13 @@ impl<'a> GroupReader<'a> {
             };
             match holds {
                 Holds::Never => return Ok(None),
-                Holds::Perhaps => open.push((condition, None)),
-                Holds::Always => {}
+                Holds::Perhaps if !condition.selectivity.skips_group() => open.push((condition, None)),
+                _ => {}
             }
         }
+        // Of the cheap conditions, those that drop the most go first.
+        let cheap = open.iter().take_while(|(condition, _)| !condition.guarded && !condition.reads_strings).count();
+        open[..cheap].sort_by_cached_key(|(condition, _)| condition.selectivity.kept_permille());
         let reader = |(column, &(position, ty)): (usize, &(usize, Type))| {
             let is_tested = open.iter().any(|(condition, _)| condition.inputs.contains(&column));
             chunk(file, group, position).map(|chunk| ChunkReader::new(ty, chunk, is_tested))
@@ -93,7 +96,9 @@ impl<'a> GroupReader<'a> {
             if matches!(&self.open[at].0.check, Check::RuntimeFilter(_, backoff) if backoff.lasts(selection.rows)) {
                 continue;
             }
+            let seen_rows = selection.rows;
             selection = Selection::new(range.clone(), Some(self.narrow(at, &selection, source)?));
+            self.open[at].0.selectivity.note(seen_rows, selection.rows);
             if selection.rows == 0 {
                 return Ok(None);
             }

@@ -112,6 +112,7 @@ impl ScanRequest {
         };
         let condition = Condition {
             check: Check::Ids(filter),
+            selectivity: Default::default(),
             test: Test::Constant(Holds::Perhaps),
             inputs: vec![index_of(table_columns), index_of(table_columns + 1)],
             schema: schema_of([Type::BigInt; 2]),

@@ -21,6 +21,10 @@ const USEFUL_ONE_IN: usize = 3;
 /// rows may be different.
 const BACKOFF_TIMES: usize = 32;
 
+/// A join's condition that keeps more is skipped. Its figure then falls with each row group, until it is tried again.
+const MOST_USEFUL_PERMILLE: usize = 875;
+const FORGOTTEN_PERMILLE: usize = 2;
+
 /// What a scan wants of every row group.
 pub struct ScanRequest {
     /// The position in the table and the type of each column that is read. The rest refer to these by their index.
@@ -48,6 +52,15 @@ pub(crate) struct Condition {
     /// It must run once for each row that the conditions before it kept, and for no other value.
     pub guarded: bool,
     pub reads_strings: bool,
+    pub selectivity: Selectivity,
+}
+
+/// What a condition kept of the last rows that it saw.
+#[derive(Default)]
+pub(crate) struct Selectivity {
+    kept_permille: AtomicUsize,
+    /// A join above drops the same rows.
+    is_optional: bool,
 }
 
 pub(crate) enum Check {
@@ -73,6 +86,17 @@ impl ScanRequest {
         delivered: &[Column],
         runtime_filters: Vec<(Vec<Column>, RuntimeFilter)>,
     ) -> Result<Self> {
+        Self::below_joins(read, filter, delivered, Vec::new(), runtime_filters)
+    }
+
+    /// As `new`. Rows that fail one of the `join_conditions` are of no use, but may be delivered.
+    pub fn below_joins(
+        read: &[(usize, Column)],
+        filter: &Expr,
+        delivered: &[Column],
+        join_conditions: Vec<Expr>,
+        runtime_filters: Vec<(Vec<Column>, RuntimeFilter)>,
+    ) -> Result<Self> {
         let find = |column: Column| read.iter().position(|(_, listed)| listed.id == column.id);
         let indexes = |columns: &[Column]| {
             let unlisted = || Error::internal("a scan uses a column that it does not list");
@@ -86,14 +110,18 @@ impl ScanRequest {
                 schema: schema_of(columns.iter().map(|column| column.ty)),
                 guarded,
                 reads_strings: columns.iter().any(|c| c.ty.physical().varies_in_length()),
+                selectivity: Selectivity::default(),
             })
         };
         let (mut conditions, mut keys) = (Vec::new(), Vec::new());
-        for expr in filter.clone().conjuncts() {
+        let own = filter.clone().conjuncts().into_iter().map(|expr| (expr, false));
+        for (expr, is_optional) in own.chain(join_conditions.into_iter().map(|expr| (expr, true))) {
             keys.extend(keys::listed(&expr).and_then(|(column, values)| Some(Keys::new(find(column)?, &values))));
             let test = Test::new(&expr, &|column| find(column).map(|at| read[at].0));
             let (columns, guarded) = (expr.columns(), expression::can_fail(&expr) || expression::is_volatile(&expr));
-            conditions.push(condition(Check::Expr(Compiled::new(&expr, &columns)?), test, &columns, guarded)?);
+            let condition = condition(Check::Expr(Compiled::new(&expr, &columns)?), test, &columns, guarded)?;
+            conditions
+                .push(Condition { selectivity: Selectivity { is_optional, ..condition.selectivity }, ..condition });
         }
         for (key, runtime_filter) in runtime_filters {
             conditions.push(condition(
@@ -137,6 +165,7 @@ impl ScanRequest {
                 schema: schema_of([ty]),
                 guarded: false,
                 reads_strings,
+                selectivity: Selectivity::default(),
             };
             self.conditions.insert(after, condition);
         }
@@ -169,6 +198,22 @@ impl ScanRequest {
     /// Whether rows within these bounds could pass the filter.
     pub(crate) fn may_match<'a>(&self, bounds_of: impl Fn(usize) -> &'a Bounds) -> bool {
         self.conditions.iter().all(|condition| condition.test.holds(&bounds_of) != Holds::Never)
+    }
+}
+
+impl Selectivity {
+    pub fn kept_permille(&self) -> usize {
+        self.kept_permille.load(Relaxed)
+    }
+
+    pub fn note(&self, seen_rows: usize, kept_rows: usize) {
+        self.kept_permille.store(1000 * kept_rows / seen_rows, Relaxed);
+    }
+
+    /// Whether the next row group does without the condition.
+    pub fn skips_group(&self) -> bool {
+        let lowered = |kept: usize| (kept > MOST_USEFUL_PERMILLE).then(|| kept - FORGOTTEN_PERMILLE);
+        self.is_optional && self.kept_permille.fetch_update(Relaxed, Relaxed, lowered).is_ok()
     }
 }
 

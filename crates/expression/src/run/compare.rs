@@ -26,6 +26,8 @@ const SHORT_LIST_VALUES: usize = 4;
 const FILTER_PLACES_PER_VALUE: usize = 32;
 const MOST_FILTER_PLACES: usize = 32 << 10;
 
+const MOST_BITMAP_BITS: u64 = 8 * MOST_FILTER_PLACES as u64;
+
 /// One representation for equal values, flat, which Arrow orders as PostgreSQL does.
 pub fn canonical(array: &ArrayRef) -> ArrayRef {
     let array = &model::form::flatten(array);
@@ -131,14 +133,14 @@ impl ValueSet {
         let has_null = values.len() < list.len();
         let values = canonical(&Value::to_array(ty, values));
         let contains = match ty.physical() {
-            Physical::Int16 => fixed::<Int16Type, _>(&values, |value| value),
-            Physical::Int32 => fixed::<Int32Type, _>(&values, |value| value),
-            Physical::Int64 => fixed::<Int64Type, _>(&values, |value| value),
+            Physical::Int16 => integer_set::<Int16Type>(&values),
+            Physical::Int32 => integer_set::<Int32Type>(&values),
+            Physical::Int64 => integer_set::<Int64Type>(&values),
             Physical::Decimal(_) => fixed::<Decimal128Type, _>(&values, |value| value),
             Physical::KeyedBytes => bytes(&values, LargeBinaryArray::value),
             Physical::Float32 => fixed::<Float32Type, _>(&values, f32::to_bits),
             Physical::Float64 => fixed::<Float64Type, _>(&values, f64::to_bits),
-            Physical::Days => fixed::<Date32Type, _>(&values, |value| value),
+            Physical::Days => integer_set::<Date32Type>(&values),
             Physical::Timestamp { .. } => fixed::<TimestampMicrosecondType, _>(&values, |value| value),
             Physical::Interval => fixed::<IntervalMonthDayNanoType, _>(&values, |value| value),
             Physical::Boolean => bytes(&values, |array: &BooleanArray, row| if array.value(row) { b"t" } else { b"f" }),
@@ -155,6 +157,25 @@ impl ValueSet {
         let known = self.has_null.then(|| NullBuffer::new(found.clone()));
         BooleanArray::new(found, NullBuffer::union(array.nulls(), known.as_ref()))
     }
+}
+
+/// Integers that lie close together are a bit each, which vectors can test.
+fn integer_set<T: ArrowPrimitiveType<Native: Into<i64>>>(values: &ArrayRef) -> Contains {
+    let keys = || values.as_primitive::<T>().values().iter().map(|&value| -> i64 { value.into() });
+    let (least, greatest) = (keys().min().unwrap_or(0), keys().max().unwrap_or(0));
+    if values.len() <= SHORT_LIST_VALUES || greatest.abs_diff(least) >= MOST_BITMAP_BITS {
+        return fixed::<T, i64>(values, Into::into);
+    }
+    // The last word is empty, and answers for all values outside the range.
+    let mut words = vec![0_u64; greatest.abs_diff(least) as usize / 64 + 2];
+    keys().map(|key| key.abs_diff(least)).for_each(|bit| words[bit as usize / 64] |= 1 << (bit % 64));
+    Box::new(move |array| {
+        let (values, words) = (array.as_primitive::<T>().values(), vectors::Clamped::new(&words));
+        bits_where(values, values, move |value, _| {
+            let bit = value.into().wrapping_sub(least) as u64;
+            words.at_wide(bit / 64) >> (bit % 64) & 1 == 1
+        })
+    })
 }
 
 fn fixed<T: ArrowPrimitiveType, K: Copy + Eq + Hash + Send + Sync + 'static>(

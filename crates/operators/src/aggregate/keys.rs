@@ -6,17 +6,26 @@
 
 use std::{borrow::Cow, hash::BuildHasher, ops::Range};
 
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::{
+    array::{ArrayRef, UInt32Array},
+    datatypes::DataType,
+};
 use hashbrown::DefaultHashBuilder;
 use model::{Result, Type, form, long_numeric};
+use vectors::Clamped;
 
 use crate::{
     buckets::{Buckets, positions_where, scatter},
-    cells::{CellStore, Cells, nulls_of, width_bytes},
+    cells::{CellStore, Cells, width_bytes},
 };
 
 /// With its length, a string of this many bytes fills two words.
 const SHORT_STRING_BYTES: usize = 15;
+
+/// Where a short string's word has its length.
+const LONG_MARK: u64 = 0xff;
+
+const PREFETCHED_STRINGS: usize = 8;
 
 /// One word of each row or group. None stands for zeros.
 type Words = Option<Vec<u64>>;
@@ -46,7 +55,9 @@ struct KeyColumn {
 /// The rows of one key column whose strings are too long for words.
 struct LongStrings {
     column: usize,
+    /// The entries, if there are `codes`.
     cells: Cells,
+    codes: Option<UInt32Array>,
     rows: Vec<u32>,
 }
 
@@ -83,7 +94,7 @@ impl Keys {
             self.ensure_one_group();
             return vec![0; rows];
         }
-        let keys: &[_] = &keys.iter().map(form::flatten).collect::<Vec<_>>();
+        let keys: &[_] = &keys.iter().map(as_key).collect::<Vec<_>>();
         let (mut words, long_strings) = self.words_of(keys, rows);
         // Keys of one word are their own codes, so no other key can have taken those.
         if are_new && words[1..].iter().chain(&self.words).all(Option::is_none) && long_strings.is_empty() {
@@ -98,16 +109,14 @@ impl Keys {
             if added.len() == rows || self.words.iter().all(Option::is_none) && long_strings.is_empty() {
                 return groups;
             }
+            // A row that has just started its group needs no look at it.
+            let mut is_old = vec![true; rows];
+            added.iter().for_each(|&row| is_old[row as usize] = false);
             let mut differences = self.compare_words(&words, &groups);
-            for LongStrings { column, cells, rows } in &long_strings {
-                let KeyColumn { values, is_keyed, .. } = &self.columns[*column];
-                for row in rows.iter().map(|&row| row as usize) {
-                    let stored = values.get(groups[row] as usize);
-                    let canonical = if *is_keyed { long_numeric::key(stored) } else { stored };
-                    differences[row] |= u64::from(cells.get(row) != canonical);
-                }
+            for strings in &long_strings {
+                self.compare_strings(strings, &groups, &is_old, &mut differences);
             }
-            if differences.iter().fold(0, |any, difference| any | difference) == 0 {
+            if vectors::fold(&differences, 0, |any, difference| any | difference) == 0 {
                 return groups;
             }
             let attempts = words[self.words.len() - 1].get_or_insert_with(|| vec![0; rows]);
@@ -121,10 +130,22 @@ impl Keys {
     fn words_of(&self, keys: &[ArrayRef], rows: usize) -> (Vec<Words>, Vec<LongStrings>) {
         let (mut words, mut long_strings) = (vec![None; self.words.len()], Vec::new());
         for (at, column) in self.columns.iter().enumerate() {
-            let array = expression::canonical(&keys[at]);
-            let (cells, mut long_rows) = (Cells::new(&array), Vec::new());
+            // A dictionary's words are made once for each entry.
+            let (codes, values) = form::as_dictionary(&keys[at]).map_or((None, &keys[at]), |it| (Some(it.0), it.1));
+            let (cells, mut long_rows) = (Cells::new(&expression::canonical(values)), Vec::new());
             let (mut low, mut high) = column_words(&cells, &mut long_rows);
-            if let Some(nulls) = nulls_of(&array) {
+            for row in long_rows.iter().map(|&row| row as usize) {
+                (low[row], high[row]) = (self.hasher.hash_one(cells.get(row)) | LONG_MARK, 0);
+            }
+            if let Some(codes) = codes.map(UInt32Array::values) {
+                low = vectors::gather(&low, codes);
+                high = if high.is_empty() { high } else { vectors::gather(&high, codes) };
+                if !long_rows.is_empty() {
+                    long_rows =
+                        vectors::positions(&vectors::bits_where(&low, &low, |word, _| word & LONG_MARK == LONG_MARK));
+                }
+            }
+            if let Some(nulls) = keys[at].logical_nulls().filter(|nulls| nulls.null_count() > 0) {
                 let marks = words[self.first_null_word + at / 64].get_or_insert_with(|| vec![0; rows]);
                 for row in (!nulls.inner()).set_indices() {
                     marks[row] |= 1 << (at % 64);
@@ -133,18 +154,15 @@ impl Keys {
                 }
                 long_rows.retain(|&row| nulls.is_valid(row as usize));
             }
-            for row in long_rows.iter().map(|&row| row as usize) {
-                (low[row], high[row]) = (self.hasher.hash_one(cells.get(row)) | 0xff, 0);
-            }
             match &mut words[column.word] {
                 Some(shared) => shared.iter_mut().zip(low).for_each(|(word, low)| *word |= low << column.shift_bits),
                 none => *none = Some(low),
             }
-            if high.iter().fold(0, |any, word| any | word) != 0 {
+            if vectors::fold(&high, 0, |any, word| any | word) != 0 {
                 words[column.word + 1] = Some(high);
             }
             if !long_rows.is_empty() {
-                long_strings.push(LongStrings { column: at, cells, rows: long_rows });
+                long_strings.push(LongStrings { column: at, cells, codes: codes.cloned(), rows: long_rows });
             }
         }
         (words, long_strings)
@@ -173,13 +191,32 @@ impl Keys {
         for (stored, words) in
             self.words.iter().zip(words).filter_map(|(stored, words)| Some((stored.as_ref()?, words)))
         {
-            let rows = differences.iter_mut().zip(groups);
+            let stored = Clamped::new(stored);
             match words {
-                Some(words) => rows.zip(words).for_each(|((any, &group), word)| *any |= stored[group as usize] ^ word),
-                None => rows.for_each(|(any, &group)| *any |= stored[group as usize]),
+                Some(words) => {
+                    let (own, any) =
+                        vectors::zip_noting(groups, words, move |group, word| [stored.at(group) ^ word; 2].into());
+                    if any != 0 {
+                        vectors::update(&mut differences, &own, |all, own| all | own);
+                    }
+                }
+                None => vectors::update(&mut differences, groups, move |all, group| all | stored.at(group)),
             }
         }
         differences
+    }
+
+    /// The places of all stored strings are read first, so that those loads overlap.
+    fn compare_strings(&self, strings: &LongStrings, groups: &[u32], is_old: &[bool], differences: &mut [u64]) {
+        let KeyColumn { values, is_keyed, .. } = &self.columns[strings.column];
+        let rows = vectors::gather(&strings.rows, &positions_where(strings.rows.iter(), |&row| is_old[row as usize]));
+        let stored = Vec::from_iter(rows.iter().map(|&row| values.get(groups[row as usize] as usize)));
+        for (at, row) in rows.into_iter().map(|row| row as usize).enumerate() {
+            vectors::prefetch(stored.get(at + PREFETCHED_STRINGS).copied().unwrap_or_default(), 0);
+            let canonical = if *is_keyed { long_numeric::key(stored[at]) } else { stored[at] };
+            let cell = strings.codes.as_ref().map_or(row, |codes| codes.value(row) as usize);
+            differences[row] |= u64::from(strings.cells.get(cell) != canonical);
+        }
     }
 
     /// What each group takes, not counting strings.
@@ -225,6 +262,18 @@ impl Keys {
 
     pub fn arrays(&self, groups: Range<usize>) -> impl Iterator<Item = Result<ArrayRef>> {
         self.columns.iter().map(move |column| column.values.array(groups.clone()))
+    }
+}
+
+/// A key column in a form that `Keys` reads as it is: flat, or a dictionary of texts with fewer entries than rows.
+pub fn as_key(array: &ArrayRef) -> ArrayRef {
+    match form::as_dictionary(array) {
+        Some((codes, entries))
+            if *entries.data_type() == DataType::Utf8 && (1..codes.len()).contains(&entries.len()) =>
+        {
+            array.clone()
+        }
+        _ => form::flatten(array),
     }
 }
 

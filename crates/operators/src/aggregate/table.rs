@@ -12,7 +12,7 @@ use super::{
     Call, Spec,
     accumulators::{Accumulators, new_accumulators},
     dense::DenseGroups,
-    keys::Keys,
+    keys::{Keys, as_key},
 };
 use crate::{
     accumulator::{self, ALLOCATION_BYTES},
@@ -285,7 +285,7 @@ pub fn states_of_single_rows(spec: &Spec, batch: &RecordBatch) -> Result<RecordB
         accumulators.add(rows, &groups, None, &argument(call, batch));
         accumulators.finish(0..rows, call.ty)
     });
-    let keys = spec.keys.iter().map(|&(at, _)| Ok(form::flatten(batch.column(at))));
+    let keys = spec.keys.iter().map(|&(at, _)| Ok(as_key(batch.column(at))));
     new_batch(&spec.states_schema(), keys.chain(results).collect::<Result<_>>()?, rows)
 }
 
