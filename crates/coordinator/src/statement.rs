@@ -9,7 +9,7 @@ use model::{ClusterVersion, Column, Error, NodeId, Result, SqlState, Type, logic
 use planner::Goal;
 use sql::Statement;
 
-use crate::{Outcome, Run, Transaction, run, tables, text_columns, text_rows, writes};
+use crate::{Outcome, Run, Transaction, materialized, run, tables, text_columns, text_rows, writes};
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -98,6 +98,16 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             }
             Ok(Outcome::done(tag))
         }
+        Statement::Steps { tag, steps } => {
+            let mut outcome = Outcome::done(tag);
+            for step in steps {
+                run.view = transaction.peek(&run.scope.node).await?;
+                if let made @ Outcome::Done { tag: "SELECT", .. } = Box::pin(perform(run, transaction, step)).await? {
+                    outcome = made;
+                }
+            }
+            Ok(outcome)
+        }
         Statement::CommentOnView { old, new } => {
             transaction.annotate(Change::ExpectView(old), Change::CreateView { view: new, replace: true });
             Ok(Outcome::done("COMMENT"))
@@ -115,10 +125,13 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             let tag = alteration.tag;
             tables::alter(run, transaction, *alteration).await.map(|()| Outcome::done(tag))
         }
-        Statement::CreateSchema { name, if_not_exists: true } if run.view.snapshot.has_schema(&name) => {
+        Statement::CreateSchema { name, if_not_exists: true, .. } if run.view.snapshot.has_schema(&name) => {
             Ok(Outcome::done("CREATE SCHEMA"))
         }
-        Statement::CreateSchema { name, .. } => change_all(vec![Change::CreateSchema(name)], "CREATE SCHEMA"),
+        Statement::CreateSchema { name, acl, .. } => {
+            let owner = acl.map(|new| Change::SetAcl { schema: Some(name.clone()), old: Arc::default(), new });
+            change_all([Change::CreateSchema(name)].into_iter().chain(owner).collect(), "CREATE SCHEMA")
+        }
         // A table that has been renamed meanwhile is no longer the one that the client means to drop.
         Statement::Drop { tag, views, tables, dependents, schemas } => {
             let tables = tables.into_iter().flat_map(|it| [Change::ExpectToDrop(it.clone()), Change::DropTable(it.id)]);
@@ -129,7 +142,12 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
                 _ => Change::DropView(name),
             });
             change_all(
-                views.chain(tables).chain(dependents).chain(schemas.into_iter().map(Change::DropSchema)).collect(),
+                views
+                    .chain(tables)
+                    .chain(dependents)
+                    .flat_map(|drop| materialized::with_other_half(&run.view.snapshot, drop))
+                    .chain(schemas.into_iter().map(Change::DropSchema))
+                    .collect(),
                 tag,
             )
         }
@@ -174,6 +192,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         | Statement::Explain { .. }
         | Statement::Session(_)
         | Statement::User(_)
+        | Statement::Acl { .. }
         | Statement::Location(_)
         | Statement::Derived(_)
         | Statement::ResourceGroup(_)

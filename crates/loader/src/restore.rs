@@ -75,7 +75,12 @@ impl Restore {
             _ => false,
         };
         write(&connection, &root, &manifest, on_nodes).await.context("nothing was restored")?;
+        let note = match &manifest.rights {
+            Some(rights) => rights.restore(&connection).await.context("nothing was restored")?,
+            None => None,
+        };
         connection.commit().await?;
+        note.iter().for_each(|note| crate::report(std::io::stderr(), format_args!("note: {note}")));
         crate::report(std::io::stdout(), format_args!("Restored {}", manifest.summary()));
         Ok(())
     }
@@ -164,6 +169,9 @@ async fn fill(
     on_nodes: bool,
     progress: &ProgressBar,
 ) -> Result<()> {
+    if files.is_empty() {
+        return check_count(saved, 0);
+    }
     let (name, quoted) = (saved.full_name(), sql::quote_full_name(&saved.full_name()));
     if on_nodes {
         on_nodes::restore(connection, &quoted, &files, progress).await?;

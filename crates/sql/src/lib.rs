@@ -9,6 +9,8 @@ mod limits;
 mod lower;
 mod parse;
 mod pg_catalog;
+pub mod rights;
+mod rights_script;
 mod schema;
 mod script;
 mod statement;
@@ -22,6 +24,7 @@ pub use parse::{
     GroupCommand, MAX_NAME_BYTES, Parsed, controls_transaction, declared_type, defaulted_columns, has_begin,
     identifier, memory_needed, names_in_list, parse, quote_name, sql_type, statements_in,
 };
+pub use rights_script::{role_additions, role_definition};
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};
 pub use script::{
     check_restorable, create_table, create_view, declaration, distribution_text, index_definition, quote,
@@ -29,7 +32,6 @@ pub use script::{
 };
 pub use statement::{
     Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, KeyUse, LocationCommand,
-    Motion, OldRows, OnCommit, Parameters, Part, Password, SessionCommand, Statement, Step, TransactionModes,
-    UserCommand, Write,
+    Motion, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, Step, TransactionModes, Write,
 };
 pub use statement::{DerivedCommand, NewDerived};

@@ -44,6 +44,7 @@ impl Snapshot {
             Change::DropSchema(name) if !self.has_schema(name) => return Err(no_such_schema(name)),
             Change::DropSchema(name) => {
                 self.overlay.comment_on_schema(name.clone(), None);
+                self.overlay.remove(ObjectKey::Acl(Some(name.clone())));
                 self.overlay.remove(ObjectKey::Schema(name.clone()));
             }
             Change::CommentOnSchema { name, text } => self.overlay.comment_on_schema(name.clone(), text.clone()),
@@ -78,7 +79,9 @@ impl Snapshot {
             }
             Change::Truncate(table) => drop(self.clear(*table)?),
             Change::CreateView { view, replace } => {
-                self.claim_name(&view.name, *replace)?;
+                if view.is_plain() {
+                    self.claim_name(&view.name, *replace)?;
+                }
                 self.overlay.put(ObjectKey::View(view.name.clone()), Object::View(view.clone()));
             }
             Change::FollowRename(rename) => {
@@ -128,6 +131,9 @@ impl Snapshot {
                 let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
                 let others = self.locations().iter().filter(|other| other.name != change.name());
                 self.changed_locations = Some(others.cloned().chain(changed).collect());
+            }
+            Change::SetAcl { schema, new, .. } => {
+                self.overlay.put(ObjectKey::Acl(schema.clone()), Object::Acl(new.clone()))
             }
             Change::User(change) => {
                 let user = change.outcome(&self.users)?;

@@ -159,7 +159,9 @@ impl<'base> Commit<'base> {
             Change::DropTable(table) => self.drop_table(rows, table)?,
             Change::Truncate(table) => self.clear(rows, &*self.table(rows, table)?)?,
             Change::CreateView { view, replace } => {
-                definitions::claim_name(&self.objects(rows), &view.name, replace)?;
+                if view.is_plain() {
+                    definitions::claim_name(&self.objects(rows), &view.name, replace)?;
+                }
                 self.draft.objects.put(ObjectKey::View(view.name.clone()), Object::View(view));
             }
             Change::FollowRename(rename) => {
@@ -196,6 +198,9 @@ impl<'base> Commit<'base> {
             Change::ResourceGroup(change) => self.draft.change_groups(self.base, &change)?,
             Change::Location(change) => self.draft.change_location(self.base, &change)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
+            Change::SetAcl { schema, old, new } => {
+                super::rights::set_acl(rows, &mut self.draft.objects, schema, &old, new)?
+            }
             Change::DeleteRows { vectors, checked } => self.delete_rows(rows, vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
                 self.has_removed = true;

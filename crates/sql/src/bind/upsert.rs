@@ -31,6 +31,9 @@ impl Binder<'_> {
         arbiter: &Arbiter,
     ) -> Result<Vec<UniqueKey>> {
         let columns_of = |key: &UniqueKey| key.columns.iter().copied().sorted().dedup().collect_vec();
+        if !matches!(arbiter, Arbiter::AllKeys) {
+            self.need(table, model::acl::Privileges::SELECT);
+        }
         let all = table.properties.keys.values();
         let named = match arbiter {
             Arbiter::AllKeys => all.collect_vec(),

@@ -59,7 +59,11 @@ pub struct Proposed {
 impl Binder<'_> {
     pub fn insert(&mut self, insert: &Insert) -> Result<Statement> {
         insert.with.iter().try_for_each(|with| self.with(with))?;
-        let mut rows = self.proposed(self.table(&insert.table)?, insert)?;
+        self.insert_into(self.table(&insert.table)?, insert)
+    }
+
+    pub fn insert_into(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Statement> {
+        let mut rows = self.proposed(table, insert)?;
         let keys = match &insert.on_conflict {
             Some(clause @ OnConflict { assignments: Some(list), .. }) => {
                 return self.upsert(rows, insert, clause, list);
@@ -70,6 +74,7 @@ impl Binder<'_> {
         let (Proposed { table, mut plan, row, order, are_few, .. }, mut returning) = (rows, Vec::new());
         if !insert.returning.is_empty() {
             let scope = scope_of(&table, insert.alias.as_ref(), &row);
+            self.need_select_to_name(&table, &row);
             returning = self.returning(&insert.returning, scope, &mut plan, (&row, &order))?;
         } else if are_few && insert.on_conflict.is_some() {
             self.end_step(&mut plan, row.clone(), &[])?;
