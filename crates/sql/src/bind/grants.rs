@@ -39,6 +39,9 @@ impl Binder<'_> {
                     .try_for_each(|(kind, (_, named))| named.check_kind(name, **kind))?;
                 vec![self.secured(name)?]
             }
+            Targets::Sequences(names) => {
+                names.iter().map(|name| self.sequence(name).and_then(|_| self.secured(name))).try_collect()?
+            }
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
             Targets::Schemas(names) => {
                 names.iter().try_for_each(|name| self.check_permanent_schema(name, "changing the privileges of"))?;
@@ -71,8 +74,9 @@ impl Binder<'_> {
 
     fn secured(&mut self, name: &Name) -> Result<Secured> {
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
+        self.refuse_sequence_of_column(name, "an owner or a privilege for")?;
         match self.source(name)? {
-            (_, Named::Table(table)) => Ok(Secured::Table(table.origin)),
+            (_, Named::Table(table)) => Ok(Secured::of(&table)),
             (source, Named::View(_)) => Ok(Secured::View(source.name)),
             (source, Named::System(_) | Named::Catalog(_)) => permission_denied(&source.name.schema),
         }
@@ -89,7 +93,7 @@ impl Binder<'_> {
     }
 
     fn all_relations(&self) -> impl Iterator<Item = (Secured, FullName, Arc<Acl>)> {
-        let tables = self.schema.tables().map(|it| (Secured::Table(it.origin), it.full_name(), it.properties.acl()));
+        let tables = self.schema.tables().map(|it| (Secured::of(&it), it.full_name(), it.properties.acl()));
         let views = self
             .schema
             .views()
@@ -121,7 +125,9 @@ impl Binder<'_> {
                 (true, _) => {}
             }
             match object {
-                Secured::Table(origin) => tables.extend(self.schema.table_by_origin(origin)),
+                Secured::Table(origin) | Secured::Sequence(origin) => {
+                    tables.extend(self.schema.table_by_origin(origin))
+                }
                 _ => views.push(name),
             }
         }
@@ -130,6 +136,7 @@ impl Binder<'_> {
         if let (Some(name), false) = (foreign.as_ref().or(views.get(own)), cascade) {
             return Err(depended_on("what", "the role owns", name));
         }
+        self.check_types_unused(&tables, &views, cascade)?;
         Ok(Statement::Drop { tag: "DROP OWNED", dependents: views.split_off(own), views, tables, schemas })
     }
 }

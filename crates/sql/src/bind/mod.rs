@@ -15,8 +15,10 @@ mod decimals;
 mod deferred;
 mod definition;
 mod derived;
+mod draws;
 mod drop;
 mod effects;
+mod enums;
 mod expr;
 mod files;
 mod formulas;
@@ -45,6 +47,7 @@ mod row_order;
 mod sample;
 mod scope;
 mod select;
+mod sequences;
 mod series;
 mod set_functions;
 mod set_operation;
@@ -64,9 +67,11 @@ pub use aggregate::NAMES as AGGREGATES;
 pub use definition::definition;
 pub use expr::signed_number;
 use expression::Environment;
+pub use formulas::default_as_written_now;
 use model::{Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, logical::Logical};
 pub use naming::column_name;
 use row_order::RowOrder;
+pub use sequences::Found as FoundSequence;
 pub use window::NAMES as WINDOW_FUNCTIONS;
 
 use crate::{
@@ -85,7 +90,8 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         .retain(|name| schema.has_schema(name) && rights::may_use(schema, name) || is_built_in(name));
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
-        let mut statement = binder.statement(parsed.syntax())?;
+        let statement = binder.statement(parsed.syntax());
+        let mut statement = binder.unless_draws_are_left(statement)?;
         binder.check_populated()?;
         binder.needs_of(&mut statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
@@ -99,6 +105,7 @@ struct Binder<'a> {
     builder: Builder,
     /// Those of a write that come before the query that is being built.
     steps: Vec<crate::Step>,
+    draws: draws::State,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
@@ -117,6 +124,8 @@ struct Binder<'a> {
     listed_sources: Vec<ListedSource>,
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
     is_outlining: bool,
+    /// Whether a default or a CHECK is being bound.
+    is_in_formula: bool,
     catalog: pg_catalog::State<'a>,
     materialized: materialized::State,
     rights: rights::State,
@@ -138,10 +147,11 @@ impl<'a> Binder<'a> {
     fn new(schema: &'a dyn Schema, environment: &Environment, parameters: Parameters<'a>) -> Self {
         Self {
             schema,
-            environment: environment.clone(),
+            environment: Environment { enums: Default::default(), ..environment.clone() },
             parameters: parameters::Inference::new(parameters),
             builder: Builder::default(),
             steps: Vec::new(),
+            draws: Default::default(),
             blocks: Vec::new(),
             ctes: Vec::new(),
             mentions: Vec::new(),
@@ -151,6 +161,7 @@ impl<'a> Binder<'a> {
             column_uses: None,
             listed_sources: Vec::new(),
             is_outlining: false,
+            is_in_formula: false,
             catalog: Default::default(),
             materialized: Default::default(),
             rights: Default::default(),
