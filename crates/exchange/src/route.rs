@@ -68,7 +68,7 @@ pub async fn send(
             return Ok(Sent { piggybacked: vec![frame], piggybacked_rows: rows.num_rows() as u64, ..sent() });
         }
         if let Rule::Everyone = router.rule {
-            return router.push(rows, Some(frame), 0).await.map(|()| sent());
+            return router.push(rows, |_| Ok(frame), 0).await.map(|()| sent());
         }
     }
     if last.batches.is_empty() {
@@ -178,7 +178,7 @@ impl Router {
                 continue;
             }
             if stays_here {
-                self.push(batch, None, 0).await?;
+                self.push(batch, codec::encode_in_any_order, 0).await?;
             } else if let Some(full) = self.add(batch) {
                 self.flush(&full.sort(self.groups), 0..self.groups).await?;
             }
@@ -235,6 +235,7 @@ impl Router {
     async fn flush(&self, sorted: &Sorted, groups: impl Iterator<Item = usize>) -> Result<()> {
         // Each sender starts after itself, so that they do not all fall on the same receiver at once.
         let first = self.receivers.partition_point(|&receiver| receiver <= self.me);
+        let mut encoder = codec::Encoder::default();
         for group in groups.map(|group| (first + group) % self.groups) {
             let rows = &sorted.rows[sorted.starts[group]..sorted.starts[group + 1]];
             if rows.is_empty() || !self.receivers_of(group).any(|receiver| self.outbox.is_wanted_by(receiver)) {
@@ -243,7 +244,7 @@ impl Router {
             let frames = (rows.len() * sorted.row_bytes / FRAME_ROWS_BYTES).max(1);
             for rows in rows.chunks(rows.len().div_ceil(frames)) {
                 memory::check_room(rows.len() * sorted.row_bytes)?;
-                self.push(picking::pick(&sorted.buffer.batches, rows)?, None, group).await?;
+                self.push(picking::pick(&sorted.buffer.batches, rows)?, |batch| encoder.encode_in_any_order(batch), group).await?;
                 let_others_run().await;
             }
         }
@@ -254,8 +255,7 @@ impl Router {
         if group == self.groups - 1 { 0..self.receivers.len() } else { group..group + 1 }
     }
 
-    /// `frame` is the batch, if it is encoded already.
-    async fn push(&self, batch: RecordBatch, frame: Option<Bytes>, group: usize) -> Result<()> {
+    async fn push(&self, batch: RecordBatch, encode: impl FnOnce(&RecordBatch) -> Result<Bytes>, group: usize) -> Result<()> {
         let is_local = |&receiver: &usize| self.receivers[receiver] == self.me && !self.is_relayed;
         let (local, remote): (Vec<_>, Vec<_>) = self.receivers_of(group).partition(is_local);
         let mut sent = RowCounts::default();
@@ -265,7 +265,7 @@ impl Router {
         }
         if !remote.is_empty() {
             memory::check_room_for(&batch)?;
-            let frame = frame.map_or_else(|| codec::encode_in_any_order(&batch), Ok)?;
+            let frame = encode(&batch)?;
             self.outbox.push(Payload::Frame(frame), remote).await?;
         }
         if !local.is_empty() {

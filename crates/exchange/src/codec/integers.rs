@@ -8,7 +8,7 @@ use model::Result;
 use pco::{ChunkConfig, DeltaSpec, ModeSpec, data_types::Number, standalone};
 
 use super::{
-    bits::{Input, pack_unary, unpack, unpack_unary, write_piece, write_signed, write_varint},
+    bits::{Input, Word, pack_unary, unpack, unpack_unary, write_piece, write_signed, write_varint},
     garbled,
 };
 
@@ -19,6 +19,8 @@ const CONSTANT: u8 = 0;
 const PACKED: u8 = 1;
 const RICE: u8 = 2;
 const PCO: u8 = 3;
+/// Of offsets that fit in 32 bits, which `pco` handles faster.
+const NARROW_PCO: u8 = 4;
 
 /// Below this, the header and the set-up time of `pco` outweigh what it can find.
 const PCO_MIN_VALUES: usize = 256;
@@ -32,28 +34,35 @@ const PCO_WORTH: f64 = 0.95;
 const SAMPLE_VALUES: usize = 256;
 const RANGE_VALUES: usize = 8;
 
+/// How a series was best written.
+#[derive(Clone, Copy)]
+pub struct Choice {
+    as_differences: bool,
+    by_pco: bool,
+}
+
 pub fn write(values: &[i64], out: &mut Vec<u8>) {
+    write_as(values, &mut None, out);
+}
+
+/// Follows the `choice` that was made for a similar series. If there is none, it weighs all ways and notes the best.
+pub fn write_as(values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
     let Some(&first) = values.first() else { return };
-    let mut best = Series::new(values);
-    let (mut flags, mut pco) = (0, None);
-    if best.method != CONSTANT {
-        let mut differences = Series::new(
-            &vectors::zip_noting(&values[1..], &values[..values.len() - 1], |next, last| (next.wrapping_sub(last), 0))
-                .0,
-        );
-        differences.bits += u64::from(significant_bits(first.unsigned_abs())) + 8;
-        let (simple_bits, pco_bits) = (best.bits.min(differences.bits), [best.pco_bits(), differences.pco_bits()]);
-        let mut differ = differences.bits < best.bits;
-        if pco_bits[0].min(pco_bits[1]) < simple_bits as f64 * PCO_WORTH {
-            let series = if pco_bits[1] < pco_bits[0] { &differences } else { &best };
-            pco = series.by_pco().filter(|bytes| bytes.len() as u64 * 8 < simple_bits);
-            differ = if pco.is_some() { pco_bits[1] < pco_bits[0] } else { differ };
+    let (best, as_differences, pco) = match choice.filter(|_| values.len() > 1) {
+        Some(Choice { as_differences, by_pco }) => {
+            let series = if as_differences { Series::of_differences(values) } else { Series::new(values) };
+            let pco = (by_pco && series.method != CONSTANT).then(|| series.by_pco(series.bits)).flatten();
+            (series, as_differences, pco)
         }
-        if differ {
-            (best, flags) = (differences, DIFFERENCES);
-        }
-    }
-    let method = if pco.is_some() { PCO } else { best.method };
+        None => weigh(values),
+    };
+    *choice = (best.method != CONSTANT).then_some(Choice { as_differences, by_pco: pco.is_some() });
+    let flags = if as_differences { DIFFERENCES } else { 0 };
+    let method = match pco {
+ Some(_) if best.is_narrow => NARROW_PCO,
+ Some(_) => PCO,
+ None => best.method,
+};
     out.push(flags | method | if best.step > 1 { STEPPED } else { 0 });
     if flags == DIFFERENCES {
         write_signed(first, out);
@@ -73,35 +82,63 @@ pub fn write(values: &[i64], out: &mut Vec<u8>) {
     }
 }
 
+/// The shorter of the values and their differences, whether it is the latter, and its bytes if `pco` does better yet.
+fn weigh(values: &[i64]) -> (Series, bool, Option<Vec<u8>>) {
+    let plain = Series::new(values);
+    if plain.method == CONSTANT {
+        return (plain, false, None);
+    }
+    let differences = Series::of_differences(values);
+    let (simple_bits, pco_bits) = (plain.bits.min(differences.bits), [plain.pco_bits(), differences.pco_bits()]);
+    let (mut differ, mut pco) = (differences.bits < plain.bits, None);
+    if pco_bits[0].min(pco_bits[1]) < simple_bits as f64 * PCO_WORTH {
+        pco = if pco_bits[1] < pco_bits[0] { &differences } else { &plain }.by_pco(simple_bits);
+        differ = if pco.is_some() { pco_bits[1] < pco_bits[0] } else { differ };
+    }
+    (if differ { differences } else { plain }, differ, pco)
+}
+
 pub fn read(input: &mut Input, count: usize) -> Result<Vec<i64>> {
+    read_low_bits(input, count)
+}
+
+/// As many low bits of each value as `T` has. Sums and products wrap, so the high bits never reach them.
+pub fn read_low_bits<T: Word>(input: &mut Input, count: usize) -> Result<Vec<T>> {
     if count == 0 {
         return Ok(Vec::new());
     }
     let head = input.byte()?;
-    let first = if head & DIFFERENCES != 0 { Some(input.signed()?) } else { None };
+    let first = if head & DIFFERENCES != 0 { Some(T::low_bits_of(input.signed()? as u64)) } else { None };
     let count = count - usize::from(first.is_some());
-    let base = input.signed()?;
-    let step = if head & STEPPED != 0 { input.varint()? } else { 1 };
-    let offsets = match head & !(DIFFERENCES | STEPPED) {
-        CONSTANT => vec![0; count],
-        PCO => from_pco(input, count)?,
+    let base = T::low_bits_of(input.signed()? as u64);
+    let step = T::low_bits_of(if head & STEPPED != 0 { input.varint()? } else { 1 });
+    let mut values = match head & !(DIFFERENCES | STEPPED) {
+        CONSTANT => vec![T::ZERO; count],
+        PCO => vectors::map(&from_pco(input, count)?, T::low_bits_of),
+        NARROW_PCO => T::all_of(from_pco(input, count)?),
         method @ (PACKED | RICE) => {
-            let width = input.count(64)? as u32;
-            let mut offsets = unpack(input, count, width)?;
+            let width = input.count(if method == RICE { 63 } else { 64 })? as u32;
+            let mut offsets = unpack::<T>(input, count, width)?;
             if method == RICE {
-                unpack_unary(input, width, &mut offsets)?;
+                let unit = T::low_bits_of(1 << width);
+                let add = move |low: T, high: u32| low.add_wrapping(T::low_bits_of(high.into()).mul_wrapping(unit));
+                vectors::update(&mut offsets, &unpack_unary(input, count)?, add);
             }
             offsets
         }
         _ => return Err(garbled("a series has an unknown method")),
     };
-    let values = vectors::map(&offsets, move |offset: u64| base.wrapping_add(offset.wrapping_mul(step) as i64));
+    if base != T::ZERO || step != T::ONE {
+        values = vectors::map(&values, move |offset| base.add_wrapping(offset.mul_wrapping(step)));
+    }
     let Some(mut sum) = first else { return Ok(values) };
-    let add = |difference| {
-        sum = sum.wrapping_add(difference);
+    let mut sums = Vec::with_capacity(count + 1);
+    sums.push(sum);
+    sums.extend(values.iter().map(move |&difference| {
+        sum = sum.add_wrapping(difference);
         sum
-    };
-    Ok(std::iter::once(0).chain(values).map(add).collect())
+    }));
+    Ok(sums)
 }
 
 /// Each value is `base + offset * step`.
@@ -109,6 +146,8 @@ struct Series {
     base: i64,
     step: u64,
     offsets: Vec<u64>,
+    /// Every offset fits in 32 bits.
+    is_narrow: bool,
     method: u8,
     /// The bits that are packed. With `RICE`, the rest of each offset is in unary.
     width: u32,
@@ -116,11 +155,18 @@ struct Series {
 }
 
 impl Series {
+    fn of_differences(values: &[i64]) -> Self {
+        let difference = |next: i64, last| (next.wrapping_sub(last), 0);
+        let mut series = Self::new(&vectors::zip_noting(&values[1..], &values[..values.len() - 1], difference).0);
+        series.bits += u64::from(significant_bits(values[0].unsigned_abs())) + 8;
+        series
+    }
+
     fn new(values: &[i64]) -> Self {
         let (base, max) =
             vectors::fold(values, (i64::MAX, i64::MIN), |(min, max), value| (min.min(value), max.max(value)));
         if base == max {
-            return Self { base, step: 1, offsets: Vec::new(), method: CONSTANT, width: 0, bits: 0 };
+            return Self { base, step: 1, offsets: Vec::new(), is_narrow: true, method: CONSTANT, width: 0, bits: 0 };
         }
         let mut offsets = vectors::map(values, move |value| value.wrapping_sub(base) as u64);
         let step = common_divisor(&offsets);
@@ -139,7 +185,7 @@ impl Series {
             let unary_bits = vectors::fold(&offsets, 0, move |bits, offset| bits + (offset >> low));
             best = best.min((count * u64::from(low + 1) + unary_bits + 4, RICE, low));
         }
-        Self { base, step, offsets, bits: best.0, method: best.1, width: best.2 }
+        Self { base, step, offsets, is_narrow: width <= u32::BITS, bits: best.0, method: best.1, width: best.2 }
     }
 
     /// About what `pco` would take. It cuts the values into ranges by their frequency, and so does this, on a sample.
@@ -163,9 +209,14 @@ impl Series {
         bits / sample.len() as f64 * count as f64 + PCO_HEADER_BITS
     }
 
-    fn by_pco(&self) -> Option<Vec<u8>> {
+    /// None unless that takes fewer bits than these.
+    fn by_pco(&self, bits: u64) -> Option<Vec<u8>> {
         let config = ChunkConfig::default().with_mode_spec(ModeSpec::Classic).with_delta_spec(DeltaSpec::NoOp);
-        standalone::simple_compress(&self.offsets, &config).ok()
+        let bytes = match self.is_narrow {
+            true => standalone::simple_compress(&vectors::map(&self.offsets, |offset| offset as u32), &config),
+            false => standalone::simple_compress(&self.offsets, &config),
+        };
+        bytes.ok().filter(|bytes| bytes.len() as u64 * 8 < bits)
     }
 }
 

@@ -24,7 +24,7 @@ use model::{
 };
 
 use bits::{Input, write_varint};
-pub use order::best as best_order;
+use integers::Choice;
 
 /// Keeps a garbled row count from becoming an allocation. No batch comes near it.
 const MAX_ROWS: usize = 1 << 26;
@@ -32,24 +32,61 @@ const MAX_ROWS: usize = 1 << 26;
 /// Enough rows to show how well a column compresses, and few enough to cost next to nothing.
 const SAMPLE_ROWS: usize = 512;
 
+/// A frame with fewer rows takes longer to weigh than to write. So many such frames follow the choices of one before them.
+const WEIGHED_ROWS: usize = 16_384;
+const FOLLOWING_FRAMES: usize = 31;
+
 /// Encodes the rows in their order.
 pub fn encode(batch: &RecordBatch) -> Bytes {
-    let mut out = Vec::new();
-    write_varint(batch.num_rows() as u64, &mut out);
-    batch.columns().iter().for_each(|column| write_column(&writable(column), &mut out));
-    out.into_boxed_slice().into()
+    Encoder::default().write(batch.columns(), batch.num_rows())
 }
 
 /// Encodes the rows in whichever order is likely to take the fewest bytes.
 pub fn encode_in_any_order(batch: &RecordBatch) -> Result<Bytes> {
-    let batch = &form::map_columns(batch, writable);
-    Ok(match order::best(batch) {
-        Some(order) => {
-            let columns = batch.columns().iter().map(|column| model::take(column, &order));
-            encode(&form::batch(batch.schema_ref(), columns.collect::<Result<_>>()?, order.len())?)
+    Encoder::default().encode_in_any_order(batch)
+}
+
+/// For frames that are alike, as those that a shuffle cuts from one buffer are. Choosing the order and the methods for a
+/// small frame takes most of its time, so it is done for one and followed for the next few. Any choice gives the same rows.
+#[derive(Default)]
+pub struct Encoder {
+    /// The rows of the frame that was weighed last, and how many may still follow it.
+    weighed_rows: usize,
+    following_frames: usize,
+    sorted_by: Option<usize>,
+    choices: Vec<Option<Choice>>,
+}
+
+impl Encoder {
+    pub fn encode_in_any_order(&mut self, batch: &RecordBatch) -> Result<Bytes> {
+        let (mut columns, rows): (Vec<_>, _) = (batch.columns().iter().map(writable).collect(), batch.num_rows());
+        let is_alike = (self.weighed_rows / 2 + 1..WEIGHED_ROWS.min(2 * self.weighed_rows)).contains(&rows);
+        let order = if self.following_frames > 0 && is_alike {
+            self.following_frames -= 1;
+            self.sorted_by.and_then(|key| order::by(&columns[key]))
+        } else {
+            let (sorted_by, order) = order::best(&columns).unzip();
+            *self = Self { weighed_rows: rows, following_frames: FOLLOWING_FRAMES, sorted_by, choices: Vec::new() };
+            order
+        };
+        if let Some(order) = order {
+            columns = columns.iter().map(|column| model::take(column, &order)).collect::<Result<_>>()?;
         }
-        None => encode(batch),
-    })
+        Ok(self.write(&columns, rows))
+    }
+
+    fn write(&mut self, columns: &[ArrayRef], rows: usize) -> Bytes {
+        let mut out = Vec::new();
+        write_varint(rows as u64, &mut out);
+        self.choices.resize(columns.len(), None);
+        columns.iter().zip(&mut self.choices).for_each(|(column, choice)| write_column(&writable(column), choice, &mut out));
+        out.into_boxed_slice().into()
+    }
+}
+
+/// The rows in a better order, if there is one.
+pub fn best_order(batch: &RecordBatch) -> Option<UInt32Array> {
+    Some(order::best(batch.columns())?.1)
 }
 
 /// The column in a form that is encoded as it is, and that keeps little more alive than its own rows.
@@ -94,7 +131,7 @@ fn garbled(why: impl std::fmt::Display) -> Error {
 }
 
 /// Which rows are not NULL, and then the values of only those.
-fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
+fn write_column(column: &ArrayRef, choice: &mut Option<Choice>, out: &mut Vec<u8>) {
     let column = match column.logical_nulls().filter(|nulls| nulls.null_count() > 0) {
         Some(nulls) => {
             write_flags(nulls.inner(), out);
@@ -106,7 +143,7 @@ fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
         }
     };
     if let Some(values) = as_integers(&column) {
-        return integers::write(&values, out);
+        return integers::write_as(&values, choice, out);
     }
     match column.data_type() {
         DataType::Boolean => write_flags(column.as_boolean().values(), out),
@@ -117,14 +154,14 @@ fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
             integers::write_floats(column.as_primitive::<Float64Type>().values(), f64::to_le_bytes, out)
         }
         DataType::Decimal64(..) => {
-            integers::write(column.as_primitive::<Decimal64Type>().values(), out);
+            integers::write_as(column.as_primitive::<Decimal64Type>().values(), choice, out);
             integers::write(&[0][..column.len().min(1)], out);
         }
-        DataType::Decimal128(..) => write_wide(column.as_primitive::<Decimal128Type>().values(), out),
+        DataType::Decimal128(..) => write_wide(column.as_primitive::<Decimal128Type>().values(), choice, out),
         DataType::FixedSizeBinary(16) => {
             let uuids = column.as_fixed_size_binary().iter().flatten();
             let words = uuids.map(|uuid| i128::from_be_bytes(uuid.try_into().expect("it has 16 bytes")));
-            write_wide(&words.collect::<Vec<_>>(), out);
+            write_wide(&words.collect::<Vec<_>>(), choice, out);
         }
         DataType::Interval(_) => {
             let intervals = column.as_primitive::<IntervalMonthDayNanoType>().values();
@@ -133,7 +170,7 @@ fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
             parts.iter().for_each(|part| integers::write(&intervals.iter().map(part).collect::<Vec<_>>(), out));
         }
         DataType::Utf8 | DataType::Binary | DataType::LargeBinary | DataType::Dictionary(..) => {
-            strings::write(&column, out)
+            strings::write(&column, choice, out)
         }
         other => panic!("{other} is not the Arrow form of any SQL type"),
     }
@@ -146,8 +183,8 @@ fn read_column(input: &mut Input, ty: DataType, rows: usize) -> Result<ArrayRef>
     let mut series = || integers::read(input, count);
     Ok(match ty {
         DataType::Int16 => primitive::<Int16Type>(series()?.iter().map(|&v| v as i16).collect(), nulls, ty),
-        DataType::Int32 => primitive::<Int32Type>(series()?.iter().map(|&v| v as i32).collect(), nulls, ty),
-        DataType::Date32 => primitive::<Date32Type>(series()?.iter().map(|&v| v as i32).collect(), nulls, ty),
+        DataType::Int32 => of_32_bits::<Int32Type>(integers::read_low_bits(input, count)?, nulls),
+        DataType::Date32 => of_32_bits::<Date32Type>(integers::read_low_bits(input, count)?, nulls),
         DataType::Int64 => primitive::<Int64Type>(series()?, nulls, ty),
         DataType::Timestamp(..) => primitive::<TimestampMicrosecondType>(series()?, nulls, ty),
         DataType::Interval(_) => {
@@ -184,7 +221,7 @@ fn read_column(input: &mut Input, ty: DataType, rows: usize) -> Result<ArrayRef>
 /// The values, if the type is an integer of at most 64 bits. Those of NULL rows are arbitrary.
 fn as_integers(column: &ArrayRef) -> Option<Vec<i64>> {
     fn widen<T: ArrowPrimitiveType<Native: Into<i64>>>(column: &ArrayRef) -> Option<Vec<i64>> {
-        Some(column.as_primitive::<T>().values().iter().map(|&value| value.into()).collect())
+        Some(vectors::map(column.as_primitive::<T>().values(), Into::into))
     }
     match column.data_type() {
         DataType::Int16 => widen::<Int16Type>(column),
@@ -200,6 +237,10 @@ fn primitive<T: ArrowPrimitiveType>(values: Vec<T::Native>, nulls: Option<NullBu
     Arc::new(PrimitiveArray::<T>::new(spread(values, nulls.as_ref()).into(), nulls).with_data_type(ty))
 }
 
+fn of_32_bits<T: ArrowPrimitiveType<Native = i32>>(bits: Vec<u32>, nulls: Option<NullBuffer>) -> ArrayRef {
+    primitive::<T>(bits.into_iter().map(u32::cast_signed).collect(), nulls, T::DATA_TYPE)
+}
+
 /// Puts the values at the rows that are not NULL.
 fn spread<T: Copy + Default>(values: Vec<T>, nulls: Option<&NullBuffer>) -> Vec<T> {
     let Some(nulls) = nulls else { return values };
@@ -209,9 +250,9 @@ fn spread<T: Copy + Default>(values: Vec<T>, nulls: Option<&NullBuffer>) -> Vec<
 }
 
 /// The signed low words and then what remains, which for nearly all decimals is a series of zeros.
-fn write_wide(values: &[i128], out: &mut Vec<u8>) {
+fn write_wide(values: &[i128], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
     let high = |&value: &i128| (value.wrapping_sub((value as i64).into()) >> 64) as i64;
-    integers::write(&values.iter().map(|&value| value as i64).collect::<Vec<_>>(), out);
+    integers::write_as(&vectors::map(values, |value| value as i64), choice, out);
     integers::write(&values.iter().map(high).collect::<Vec<_>>(), out);
 }
 

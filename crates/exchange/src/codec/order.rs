@@ -4,7 +4,7 @@
 //! travels as small gaps. But the order that the rows came in may be saving as much in other columns already.
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch, UInt32Array},
+    array::{Array, ArrayRef, AsArray, UInt32Array},
     datatypes::{Decimal64Type, Decimal128Type},
 };
 
@@ -16,27 +16,35 @@ const MIN_ROWS: usize = 16;
 /// Pairs of neighbouring rows by which an order is judged.
 const SAMPLE_PAIRS: usize = 128;
 
+/// The product of so many numbers of 64 bits fits in a float.
+const FACTORS: usize = 15;
+
 /// A sort has to save this much of a row to be worth its time.
 const MIN_GAIN_BITS: f64 = 0.75;
 
 /// For the gaps between randomly placed values: e to the power of Euler's constant.
 const MEAN_OVER_GEOMETRIC_MEAN: f64 = 1.78;
 
-/// The rows in a better order, if there is one.
-pub fn best(batch: &RecordBatch) -> Option<UInt32Array> {
-    let rows = batch.num_rows();
-    if rows < MIN_ROWS {
+/// The column to sort the rows by and their new order, if that is better than the one they have.
+pub fn best(all: &[ArrayRef]) -> Option<(usize, UInt32Array)> {
+    if all.first()?.len() < MIN_ROWS {
         return None;
     }
-    let columns: Vec<_> = batch.columns().iter().filter_map(Numbers::new).collect();
+    let (positions, columns): (Vec<_>, Vec<_>) =
+        all.iter().enumerate().filter_map(|(at, column)| Some((at, Numbers::new(column)?))).unzip();
     let unsorted: Vec<_> = columns.iter().map(|column| column.bits(|row| row)).collect();
     // A sort scrambles all other columns, so the best key is the one that would lose most by being scrambled itself.
-    let worth = |column: &Numbers| column.packed_bits() - column.bits_if_sorted();
-    let keys = columns.iter().zip(&unsorted).filter(|(column, bits)| *bits - column.bits_if_sorted() >= MIN_GAIN_BITS);
-    let order = keys.map(|(column, _)| column).max_by(|a, b| worth(a).total_cmp(&worth(b)))?.order();
+    let worth = |&at: &usize| columns[at].packed_bits() - columns[at].bits_if_sorted();
+    let keys = (0..columns.len()).filter(|&at| unsorted[at] - columns[at].bits_if_sorted() >= MIN_GAIN_BITS);
+    let key = keys.max_by(|a, b| worth(a).total_cmp(&worth(b)))?;
+    let order = columns[key].order();
     let sorted = columns.iter().map(|column| column.bits(|row| order[row] as usize));
     let saved = unsorted.iter().sum::<f64>() - sorted.sum::<f64>();
-    (saved >= MIN_GAIN_BITS).then(|| order.into())
+    (saved >= MIN_GAIN_BITS).then(|| (positions[key], order.into()))
+}
+
+pub fn by(key: &ArrayRef) -> Option<UInt32Array> {
+    Some(Numbers::new(key)?.order().into())
 }
 
 /// A column's values, counted from the smallest. NULLs count as the smallest.
@@ -46,7 +54,7 @@ struct Numbers {
 }
 
 impl Numbers {
-    fn new(column: &arrow::array::ArrayRef) -> Option<Self> {
+    fn new(column: &ArrayRef) -> Option<Self> {
         let decimals =
             || Some(column.as_primitive_opt::<Decimal128Type>()?.values().iter().map(|&v| v as i64).collect());
         let narrow = || Some(column.as_primitive_opt::<Decimal64Type>()?.values().to_vec());
@@ -66,8 +74,9 @@ impl Numbers {
             positions.map(|at| self.offsets[row_at(at)].abs_diff(self.offsets[row_at(at - 1)])).collect();
         let least = gaps.iter().min().unwrap_or(&0);
         // By logarithms, so that a few jumps between sorted runs do not hide the runs.
-        let mean_log = gaps.iter().map(|gap| ((gap - least) as f32 + 1.0).log2()).sum::<f32>() / gaps.len() as f32;
-        gap_bits((f64::from(mean_log).exp2() - 1.0) * MEAN_OVER_GEOMETRIC_MEAN).min(self.packed_bits())
+        let log_of_product = |some: &[u64]| some.iter().map(|gap| (gap - least) as f64 + 1.0).product::<f64>().log2();
+        let mean_log = gaps.chunks(FACTORS).map(log_of_product).sum::<f64>() / gaps.len() as f64;
+        gap_bits((mean_log.exp2() - 1.0) * MEAN_OVER_GEOMETRIC_MEAN).min(self.packed_bits())
     }
 
     fn packed_bits(&self) -> f64 {
@@ -83,22 +92,20 @@ impl Numbers {
     /// A stable sort, so that rows with equal keys keep what order they had.
     fn order(&self) -> Vec<u32> {
         /// Its counts fit the processor's first cache, and two passes cover the usual range of keys.
-        const DIGIT_BITS: u32 = 11;
-        /// Below this, clearing the counts takes longer than comparing.
-        const RADIX_MIN_ROWS: usize = 256;
+        const MOST_DIGIT_BITS: u32 = 11;
         let mut order: Vec<_> = (0..self.offsets.len() as u32).collect();
-        if order.len() < RADIX_MIN_ROWS {
-            order.sort_by_key(|&row| self.offsets[row as usize]);
-            return order;
-        }
-        let mut next_order = order.clone();
-        for shift in (0..significant_bits(self.range)).step_by(DIGIT_BITS as usize) {
-            let digit = |offset: u64| (offset >> shift) as usize % (1 << DIGIT_BITS);
-            let mut starts = [0_u32; 1 << DIGIT_BITS];
-            self.offsets.iter().for_each(|&offset| starts[digit(offset)] += 1);
+        // With many more counts than rows, clearing and adding them up would take longer than another pass.
+        let (bits, most_digit_bits) = (significant_bits(self.range), significant_bits(order.len() as u64) + 1);
+        let passes = bits.div_ceil(most_digit_bits.min(MOST_DIGIT_BITS));
+        let digit_bits = bits.div_ceil(passes.max(1));
+        let (mut next_order, mut starts) = (order.clone(), vec![0_u32; 1 << digit_bits]);
+        for shift in (0..passes).map(|pass| pass * digit_bits) {
+            let digits = vectors::map(&self.offsets, move |offset| (offset >> shift) as u16 & ((1 << digit_bits) - 1));
+            starts.fill(0);
+            digits.iter().for_each(|&digit| starts[usize::from(digit)] += 1);
             starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
             for &row in &order {
-                let start = &mut starts[digit(self.offsets[row as usize])];
+                let start = &mut starts[usize::from(digits[row as usize])];
                 next_order[*start as usize] = row;
                 *start += 1;
             }

@@ -13,7 +13,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use super::{
     bits::{Input, write_piece, write_varint},
-    garbled, integers, spread,
+    garbled, integers::{self, Choice}, spread,
 };
 
 const ZSTD_LEVEL: i32 = 1;
@@ -37,7 +37,7 @@ thread_local! {
 }
 
 /// `column` has no NULLs, and may be a dictionary. It starts with the size of the frame's own dictionary, or zero.
-pub fn write(column: &ArrayRef, out: &mut Vec<u8>) {
+pub fn write(column: &ArrayRef, choice: &mut Option<Choice>, out: &mut Vec<u8>) {
     let (own_codes, values) = form::as_dictionary(column).map_or((None, column), |(codes, all)| (Some(codes), all));
     let values = as_bytes(values);
     let Some((words, codes)) = dictionary(&values, own_codes) else {
@@ -49,7 +49,7 @@ pub fn write(column: &ArrayRef, out: &mut Vec<u8>) {
     };
     write_varint(words.len() as u64, out);
     write_plain(words.iter().map(|word| word.len()), &words.concat(), out);
-    integers::write(&codes, out);
+    integers::write_as(&codes, choice, out);
 }
 
 fn as_bytes(flat: &ArrayRef) -> BinaryArray {
@@ -76,14 +76,14 @@ pub fn read(input: &mut Input, ty: &DataType, count: usize, nulls: Option<NullBu
     if word_count == 0 {
         return array(lengths, bytes, nulls);
     }
-    let codes = integers::read(input, count)?;
-    if vectors::fold(&codes, 0, |most, code| (code as usize).max(most)) >= word_count {
+    let codes = integers::read_low_bits(input, count)?;
+    if vectors::fold(&codes, 0, u32::max) as usize >= word_count {
         return Err(garbled("a code has no string"));
     }
     if *ty == DataType::Utf8 && lengths.iter().all(|length| length * count <= MOST_CODED_BYTES) {
         let entries = array(lengths.clone(), bytes.clone(), None)?;
         if form::are_even(&entries) {
-            let codes = spread(vectors::map(&codes, |code| code as u32), nulls.as_ref());
+            let codes = spread(codes, nulls.as_ref());
             return Ok(form::dictionary(UInt32Array::new(codes.into(), nulls), entries));
         }
     }
@@ -92,7 +92,7 @@ pub fn read(input: &mut Input, ty: &DataType, count: usize, nulls: Option<NullBu
 }
 
 /// The lengths and the bytes of the words that `codes` name.
-fn look_up(word_lengths: &[usize], mut words: Vec<u8>, codes: &[i64]) -> Result<(Vec<usize>, Vec<u8>)> {
+fn look_up(word_lengths: &[usize], mut words: Vec<u8>, codes: &[u32]) -> Result<(Vec<usize>, Vec<u8>)> {
     let starts = word_lengths.iter().scan(0, |start, length| Some(std::mem::replace(start, *start + length)));
     let starts: Vec<_> = starts.collect();
     let lengths: Vec<_> = codes.iter().map(|&code| word_lengths[code as usize]).collect();
