@@ -39,7 +39,7 @@ pub enum Sink {
     Answer,
     /// The rows, with all of the table's columns in order, become segments. Rows of a hashed table must be on their
     /// shard's owner; rows of a replicated table must be on one node. With three more columns each is a change: the
-    /// `RowId` to delete, or NULLs, and whether to add the row.
+    /// `RowId` to delete, or NULLs, and whether to add the row. That is NULL if another change adds the row's successor.
     Write,
     /// The rows, with all of a table's columns in order, are summed up as its statistics.
     Analyze,
@@ -212,13 +212,26 @@ pub enum Source {
     Changes(TableId, Changes),
 }
 
-/// The committed rows that a table has at one of two versions, and not at the other.
+/// Committed rows that a table has at one of two versions.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Changes {
     pub after: Version,
     pub through: Version,
-    /// Those of the earlier version, or else of the later.
-    pub are_deleted: bool,
+    pub rows: ChangedRows,
+    /// How many they are at most, if that is known. It decides only costs.
+    pub most_rows: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChangedRows {
+    /// Those that only the later version has.
+    Added,
+    /// Those that only the earlier version has.
+    Deleted,
+    /// All of the earlier version, with which the changes of other tables are joined.
+    Earlier,
+    /// The live rows that the statement's own transaction has added, from this one on. The versions do not matter.
+    Own(crate::RowId),
 }
 
 impl Source {
