@@ -40,6 +40,11 @@ const HELD_BYTES: (usize, usize) = (512 << 10, 16 << 20);
 const STALL: Duration = Duration::from_millis(400);
 const MAX_STALL_HALVINGS: u32 = 4;
 
+/// A wide shuffle cuts each buffer into frames of a few kilobytes. So many of a pair's share one ask, one grant and one
+/// write to the socket, which take longer than encoding such a frame does (journal 1541).
+const GATHERED_BYTES: usize = 32 << 10;
+const GATHERED_FRAMES: usize = 16;
+
 /// Spilled frames that may be back in memory at once, waiting for their sockets.
 const READ_BACK_FRAMES: usize = 4;
 
@@ -51,6 +56,8 @@ pub struct Outbox {
     pairs: Vec<Pair>,
     open_pairs: AtomicUsize,
     meter: Arc<Meter>,
+    /// What each pair may gather, so that all together leave room in the meter.
+    gathered_bytes: usize,
     stalls: AtomicU32,
     file: Mutex<Option<SpillFile>>,
     read_back: Semaphore,
@@ -106,6 +113,7 @@ impl Outbox {
         Arc::new(Self {
             traffic: traffic.clone(),
             open_pairs: pairs.len().into(),
+            gathered_bytes: GATHERED_BYTES.min(limit_bytes * 3 / 4 / pairs.len().max(1)),
             pairs,
             meter: Arc::new(Meter { reservation: account.reservation().into(), limit_bytes, freed: Notify::new() }),
             stalls: AtomicU32::new(0),
@@ -125,6 +133,16 @@ impl Outbox {
 
     /// Queues `payload` for the receivers at these positions, once there is room.
     pub async fn push(self: &Arc<Self>, payload: Payload, receivers: impl IntoIterator<Item = usize>) -> Result<()> {
+        self.queue(payload, receivers, false).await
+    }
+
+    /// The same. If `more_will_follow`, a small payload waits for those, and the caller must end with `release_all`.
+    pub async fn queue(
+        self: &Arc<Self>,
+        payload: Payload,
+        receivers: impl IntoIterator<Item = usize>,
+        more_will_follow: bool,
+    ) -> Result<()> {
         let cost_bytes = payload.cost_bytes();
         let place = Place::Memory { _held: self.room(cost_bytes).await?, payload };
         // From here on the reservation counts it, and the thread that sends it will free it.
@@ -134,22 +152,35 @@ impl Outbox {
             let mut queue = self.pairs[receiver].queue.lock();
             if !queue.closed {
                 queue.parcels.push_back(parcel.clone());
-                if !std::mem::replace(&mut queue.pumping, true) {
-                    // It only passes on what is reserved, and may do so after the stage has ended.
-                    let pump = transport::writing_here(self.clone().pump(receiver));
-                    self.traffic.spawn_on(&Handle::current(), self.pairs[receiver].stream.exchange, TheNode, pump);
+                let waiting_bytes = || queue.parcels.iter().map(|parcel| parcel.cost_bytes).sum::<usize>();
+                if !more_will_follow || queue.parcels.len() >= GATHERED_FRAMES || waiting_bytes() >= self.gathered_bytes
+                {
+                    self.release(receiver, &mut queue);
                 }
             }
         }
         Ok(())
     }
 
-    async fn room(&self, bytes: usize) -> Result<Held> {
+    pub fn release_all(self: &Arc<Self>) {
+        self.pairs.iter().enumerate().for_each(|(receiver, pair)| self.release(receiver, &mut pair.queue.lock()));
+    }
+
+    fn release(self: &Arc<Self>, receiver: usize, queue: &mut Queue) {
+        if !queue.parcels.is_empty() && !std::mem::replace(&mut queue.pumping, true) {
+            // It only passes on what is reserved, and may do so after the stage has ended.
+            let pump = transport::writing_here(self.clone().pump(receiver));
+            self.traffic.spawn_on(&Handle::current(), self.pairs[receiver].stream.exchange, TheNode, pump);
+        }
+    }
+
+    async fn room(self: &Arc<Self>, bytes: usize) -> Result<Held> {
         loop {
             let freed = self.meter.freed.notified();
             if let Some(held) = self.meter.try_hold(bytes) {
                 return Ok(held);
             }
+            self.release_all();
             let stalls = self.stalls.load(Relaxed);
             if timeout(STALL / (1 << stalls), freed).await.is_err() {
                 self.stalls.store(MAX_STALL_HALVINGS.min(stalls + 1), Relaxed);

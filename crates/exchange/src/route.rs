@@ -3,9 +3,15 @@
 //! There is one buffer, not one for each receiver. It holds the batches as they came, and is sorted by receiver when
 //! it is full, so 400 receivers need no more memory than four.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use memory::{Account, Caller, Reservation, Tasks};
@@ -21,7 +27,8 @@ use crate::{
     codec,
     message::{Payload, ReaderKind, StreamId},
     outbox::Outbox,
-    picking, piggyback,
+    picking::{JOINED_VALUE_BYTES, Picker},
+    piggyback,
     relay::Tree,
     rule::{self, DROPPED, Rule},
 };
@@ -36,8 +43,8 @@ pub const FRAME_ROWS_BYTES: usize = 1 << 20;
 const SHARE_DIVISOR: usize = 10;
 const MIN_BUFFER_BYTES: usize = 256 << 10;
 
-/// A buffered row's group, and its place in the sorted order.
-const ROW_OVERHEAD_BYTES: usize = 12;
+/// A buffered row's place in the sorted order. Beside that there is first its group, and then a copy of one value.
+const ROW_OVERHEAD_BYTES: usize = size_of::<u32>() + JOINED_VALUE_BYTES;
 
 /// The last buffer is encoded by several tasks if each gets this many rows, because the query is waiting for it.
 const ROWS_WORTH_A_TASK: usize = 8192;
@@ -55,7 +62,21 @@ pub async fn send(
     let worker_count = streams.len();
     run_all(streams.into_iter().map(|stream| router.clone().drain(stream))).await?;
 
-    let last = std::mem::replace(&mut *router.buffer.lock(), Buffer::new(account));
+    router.has_ended.store(true, Relaxed);
+    let sent = send_last(&router, traffic, assignment, exchange, tree, worker_count).await?;
+    router.outbox.release_all();
+    Ok(sent)
+}
+
+async fn send_last(
+    router: &Arc<Router>,
+    traffic: &Traffic,
+    assignment: &Assignment,
+    exchange: &Exchange,
+    tree: Option<CountingTree>,
+    worker_count: usize,
+) -> Result<Sent> {
+    let last = std::mem::replace(&mut *router.buffer.lock(), Buffer::new(&router.account));
     let sent = || Sent { counts: std::mem::take(&mut *router.sent.lock()), ..Sent::default() };
     // Rows that go nowhere must not travel first.
     let tree = tree.filter(|_| !last.groups.iter().any(|groups| groups.contains(&DROPPED)));
@@ -74,7 +95,7 @@ pub async fn send(
     if last.batches.is_empty() {
         return Ok(sent());
     }
-    let last = Arc::new(last.sort(router.groups));
+    let last = Arc::new(last.sort(router.groups)?);
     let tasks = (last.rows.len() / ROWS_WORTH_A_TASK).min(worker_count).min(router.groups).max(1);
     let flush_part = |task| {
         let (router, last) = (router.clone(), last.clone());
@@ -125,6 +146,8 @@ struct Router {
     buffer: Mutex<Buffer>,
     buffer_limit_bytes: usize,
     sent: Mutex<RowCounts>,
+    /// Only the last buffer is left.
+    has_ended: AtomicBool,
 }
 
 impl Router {
@@ -166,6 +189,7 @@ impl Router {
             buffer: Buffer::new(account).into(),
             buffer_limit_bytes: (account.share_bytes() / SHARE_DIVISOR).min(groups * FRAME_ROWS_BYTES),
             sent: Mutex::default(),
+            has_ended: false.into(),
         })
     }
 
@@ -180,7 +204,7 @@ impl Router {
             if stays_here {
                 self.push(batch, codec::encode_in_any_order, 0).await?;
             } else if let Some(full) = self.add(batch) {
-                self.flush(&full.sort(self.groups), 0..self.groups).await?;
+                self.flush(&full.sort(self.groups)?, 0..self.groups).await?;
             }
             let_others_run().await;
         }
@@ -190,7 +214,10 @@ impl Router {
     /// Returns the buffer if it is full.
     fn add(&self, batch: RecordBatch) -> Option<Buffer> {
         let groups = self.groups_of(&batch);
-        let batch = form::map_columns(&batch, codec::writable);
+        let batch = form::map_columns(&batch, |column| {
+            let column = codec::writable(column);
+            form::narrowed(&column).map_or(column, |narrow| Arc::new(narrow) as ArrayRef)
+        });
         // It is flattened if other batches of the buffer are flat.
         let bytes = memory::held_bytes(&batch).max(memory::batch_bytes(&batch)) + batch.num_rows() * ROW_OVERHEAD_BYTES;
 
@@ -222,8 +249,7 @@ impl Router {
             Hot::None => {}
             Hot::Stay(hot) => rule::staying(&keys, &hashes, hot).for_each(|row| groups[row] = stay),
             Hot::Copied(hot) => {
-                let copied = groups.iter_mut().zip(&hashes).filter(|(_, hash)| hot.binary_search(hash).is_ok());
-                copied.for_each(|(group, _)| *group = self.groups as u32 - 1);
+                rule::hot_rows(&hashes, hot).for_each(|(row, _)| groups[row] = self.groups as u32 - 1);
             }
         }
         for nulls in keys.iter().filter(|_| self.exceptions.nulls_stay).filter_map(|key| key.nulls()) {
@@ -237,14 +263,15 @@ impl Router {
         let first = self.receivers.partition_point(|&receiver| receiver <= self.me);
         let mut encoder = codec::Encoder::default();
         for group in groups.map(|group| (first + group) % self.groups) {
-            let rows = &sorted.rows[sorted.starts[group]..sorted.starts[group + 1]];
+            let rows = sorted.starts[group]..sorted.starts[group + 1];
             if rows.is_empty() || !self.receivers_of(group).any(|receiver| self.outbox.is_wanted_by(receiver)) {
                 continue;
             }
             let frames = (rows.len() * sorted.row_bytes / FRAME_ROWS_BYTES).max(1);
-            for rows in rows.chunks(rows.len().div_ceil(frames)) {
+            let step = rows.len().div_ceil(frames);
+            for rows in rows.clone().step_by(step).map(|start| sorted.rows.slice(start, step.min(rows.end - start))) {
                 memory::check_room(rows.len() * sorted.row_bytes)?;
-                self.push(picking::pick(&sorted.buffer.batches, rows)?, |batch| encoder.encode_in_any_order(batch), group).await?;
+                self.push(sorted.picker.pick(&rows)?, |batch| encoder.encode_in_any_order(batch), group).await?;
                 let_others_run().await;
             }
         }
@@ -255,7 +282,12 @@ impl Router {
         if group == self.groups - 1 { 0..self.receivers.len() } else { group..group + 1 }
     }
 
-    async fn push(&self, batch: RecordBatch, encode: impl FnOnce(&RecordBatch) -> Result<Bytes>, group: usize) -> Result<()> {
+    async fn push(
+        &self,
+        batch: RecordBatch,
+        encode: impl FnOnce(&RecordBatch) -> Result<Bytes>,
+        group: usize,
+    ) -> Result<()> {
         let is_local = |&receiver: &usize| self.receivers[receiver] == self.me && !self.is_relayed;
         let (local, remote): (Vec<_>, Vec<_>) = self.receivers_of(group).partition(is_local);
         let mut sent = RowCounts::default();
@@ -266,7 +298,8 @@ impl Router {
         if !remote.is_empty() {
             memory::check_room_for(&batch)?;
             let frame = encode(&batch)?;
-            self.outbox.push(Payload::Frame(frame), remote).await?;
+            let more_will_follow = self.groups > 1 && !self.has_ended.load(Relaxed);
+            self.outbox.queue(Payload::Frame(frame), remote, more_will_follow).await?;
         }
         if !local.is_empty() {
             self.outbox.push(Payload::Rows(form::flatten_batch(batch)), local).await?;
@@ -285,9 +318,9 @@ struct Buffer {
 
 /// A buffer's rows in the order of their groups.
 struct Sorted {
-    buffer: Buffer,
-    /// Each is a batch, and a row in it.
-    rows: Vec<(u32, u32)>,
+    picker: Picker,
+    _reservation: Reservation,
+    rows: UInt32Array,
     /// Where each group starts, and the last one ends.
     starts: Vec<usize>,
     row_bytes: usize,
@@ -299,24 +332,19 @@ impl Buffer {
     }
 
     /// A counting sort. It keeps the order within a group, which often compresses well.
-    fn sort(mut self, group_count: usize) -> Sorted {
-        picking::make_alike(&mut self.batches);
-        let mut starts = vec![0; group_count + 1];
-        self.groups
-            .iter()
-            .flatten()
-            .filter(|&&group| group != DROPPED)
-            .for_each(|&group| starts[group as usize + 1] += 1);
-        (0..group_count).for_each(|group| starts[group + 1] += starts[group]);
-        let (mut next, mut rows) = (starts.clone(), vec![(0, 0); starts[group_count]]);
-        for (batch, groups) in self.groups.iter().enumerate() {
-            for (row, &group) in groups.iter().enumerate().filter(|&(_, &group)| group != DROPPED) {
-                rows[next[group as usize]] = (batch as u32, row as u32);
-                next[group as usize] += 1;
-            }
-        }
-        let bytes: usize = self.batches.iter().map(memory::batch_bytes).sum();
-        let row_bytes = bytes.div_ceil(self.groups.iter().map(Vec::len).sum::<usize>().max(1)).max(LEAST_ROW_BYTES);
-        Sorted { buffer: self, rows, starts, row_bytes }
+    fn sort(self, group_count: usize) -> Result<Sorted> {
+        let Self { batches, groups, reservation } = self;
+        // Rows that go nowhere are sorted behind the last group.
+        let (mut starts, slot) = (vec![0; group_count + 2], |group: u32| group_count.min(group as usize));
+        groups.iter().flatten().for_each(|&group| starts[slot(group) + 1] += 1);
+        (0..=group_count).for_each(|group| starts[group + 1] += starts[group]);
+        let (mut next, mut rows) = (starts.clone(), vec![0; starts[group_count + 1]]);
+        groups.into_iter().flatten().enumerate().for_each(|(row, group)| {
+            rows[next[slot(group)]] = row as u32;
+            next[slot(group)] += 1;
+        });
+        let bytes: usize = batches.iter().map(memory::batch_bytes).sum();
+        let row_bytes = bytes.div_ceil(rows.len().max(1)).max(LEAST_ROW_BYTES);
+        Ok(Sorted { picker: Picker::new(batches)?, _reservation: reservation, rows: rows.into(), starts, row_bytes })
     }
 }

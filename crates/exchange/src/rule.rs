@@ -77,11 +77,21 @@ pub fn staying<'a>(keys: &[ArrayRef], hashes: &'a [u64], hot: &'a [u64]) -> impl
     let comparator =
         |key: &ArrayRef| make_comparator(key, key, Default::default()).expect("every SQL type has an order");
     let (comparators, mut firsts): (Vec<_>, _) = (keys.iter().map(comparator).collect(), vec![None; hot.len()]);
-    (0..hashes.len()).filter(move |&row| {
-        let Ok(at) = hot.binary_search(&hashes[row]) else { return false };
+    hot_rows(hashes, hot).filter_map(move |(row, at)| {
         let first = *firsts[at].get_or_insert(row);
-        first != row && comparators.iter().all(|compare| compare(first, row).is_eq())
+        (first != row && comparators.iter().all(|compare| compare(first, row).is_eq())).then_some(row)
     })
+}
+
+/// The rows whose hashes are among the `hot` ones, each with that hash's position there.
+pub fn hot_rows<'a>(hashes: &'a [u64], hot: &'a [u64]) -> impl Iterator<Item = (usize, usize)> + use<'a> {
+    // Two Bloom filters of one word each spare most rows the search.
+    let bits = |hash: u64| [1_u64 << (hash % 64), 1 << (hash / 64 % 64)];
+    let [first, second] =
+        hot.iter().map(|&hash| bits(hash)).fold([0, 0], |all, own| [all[0] | own[0], all[1] | own[1]]);
+    let may_be_hot = move |hash, _| (bits(hash)[0] & first != 0) & (bits(hash)[1] & second != 0);
+    let rows = vectors::positions(&vectors::bits_where(hashes, hashes, may_be_hot)).into_iter();
+    rows.filter_map(|row| Some((row as usize, hot.binary_search(&hashes[row as usize]).ok()?)))
 }
 
 /// Tells a receiver which of its rows are here only because `Hot::Copied` sent them everywhere.

@@ -59,10 +59,10 @@ pub fn write_as(values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) 
     *choice = (best.method != CONSTANT).then_some(Choice { as_differences, by_pco: pco.is_some() });
     let flags = if as_differences { DIFFERENCES } else { 0 };
     let method = match pco {
- Some(_) if best.is_narrow => NARROW_PCO,
- Some(_) => PCO,
- None => best.method,
-};
+        Some(_) if best.is_narrow => NARROW_PCO,
+        Some(_) => PCO,
+        None => best.method,
+    };
     out.push(flags | method | if best.step > 1 { STEPPED } else { 0 });
     if flags == DIFFERENCES {
         write_signed(first, out);

@@ -79,7 +79,10 @@ impl Encoder {
         let mut out = Vec::new();
         write_varint(rows as u64, &mut out);
         self.choices.resize(columns.len(), None);
-        columns.iter().zip(&mut self.choices).for_each(|(column, choice)| write_column(&writable(column), choice, &mut out));
+        columns
+            .iter()
+            .zip(&mut self.choices)
+            .for_each(|(column, choice)| write_column(&writable(column), choice, &mut out));
         out.into_boxed_slice().into()
     }
 }

@@ -13,7 +13,9 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use super::{
     bits::{Input, write_piece, write_varint},
-    garbled, integers::{self, Choice}, spread,
+    garbled,
+    integers::{self, Choice},
+    spread,
 };
 
 const ZSTD_LEVEL: i32 = 1;
