@@ -46,6 +46,7 @@ impl Run {
             retries.time_for_catalog = is_retried_write.then(|| clocks.time_for_catalog(&work, &retries));
             let cost_before = self.totals.cost_seconds;
             self.derived.used = None;
+            let had_tried_a_group = self.has_tried_a_group;
             let outcome = tokio::select! {
                 biased;
                 outcome = Box::pin(self.try_once(&work, &retries)) => outcome,
@@ -83,6 +84,14 @@ impl Run {
                 Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
                     has_left_point_plan = true;
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
+                }
+                // All nodes together have three times the room of a replica group.
+                Err(Setback::Failed(error))
+                    if self.has_tried_a_group != had_tried_a_group
+                        && matches!(error.state, SqlState::OUT_OF_MEMORY | SqlState::DISK_FULL)
+                        && memory::check().is_ok() =>
+                {
+                    clocks.attempt.restart();
                 }
                 Err(Setback::Failed(error)) if self.gives_up_derived(&error) => {}
                 Err(Setback::Failed(error)) => {
@@ -124,7 +133,7 @@ impl Run {
                 }
             }
             Work::Analyze(stage, table) => {
-                let mut attempt = self.start_attempt(Class::Heavy, avoided, None, &[*table])?;
+                let mut attempt = self.start_attempt(Class::Heavy, avoided, None, None, &[*table])?;
                 tokio::select! {
                     finished = attempt.run(stage) => Ok(finished?),
                     setback = retries.bad_news(work) => Err(setback),
@@ -135,7 +144,7 @@ impl Run {
 
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
-        let mut admitted = pin!(self.wait_for_ticket(planned.planner.rows_per_node(), false));
+        let mut admitted = pin!(self.wait_for_ticket(planned.planner.rows_per_node() * planned.share_of_nodes, false));
         if let Ok(ticket) = timeout(PLAN_KEPT, &mut admitted).await {
             return Ok((ticket?, Some(planned)));
         }

@@ -15,6 +15,7 @@ mod outcome;
 mod part;
 mod premises;
 mod replay;
+mod replica_groups;
 mod retry;
 mod reuse;
 mod run;

@@ -7,7 +7,7 @@ use memory::{Account, Governor};
 use model::{Error, Result};
 use shards::Shards;
 
-use crate::Reuse;
+use crate::{Reuse, replica_groups::GroupsInUse};
 
 /// What all statements that one node coordinates have in common.
 pub struct Coordinator {
@@ -21,13 +21,15 @@ pub struct Coordinator {
     pub(crate) uncommitted_statistics: Account,
     /// The threads that run queries.
     pub workers: usize,
+    pub(crate) groups_in_use: GroupsInUse,
 }
 
 impl Coordinator {
     pub fn new(catalog: Catalog, shards: Shards, executor: Executor, governor: Arc<Governor>, workers: usize) -> Self {
         let (uncommitted, uncommitted_statistics) = (governor.account(), governor.account());
         let reuse = Reuse::new(&governor.account());
-        Self { catalog, shards, executor, governor, reuse, uncommitted, uncommitted_statistics, workers }
+        let groups_in_use = GroupsInUse::default();
+        Self { catalog, shards, executor, governor, reuse, uncommitted, uncommitted_statistics, workers, groups_in_use }
     }
 
     /// For planning that is of no statement. The statistics of `tables` should have been fetched.

@@ -6,7 +6,7 @@ use catalog::{Class, Ticket};
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::Account;
 use model::{
-    Assignment, Batches, Distribution, Error, Expr, QueryId, Result, SqlState, Table, TableId,
+    Batches, Distribution, Error, Expr, QueryId, Result, SqlState, Table, TableId,
     files::{DeclaredLocation, FileOptions},
     logical::{self, Logical, Names, Query},
     plan::{Job, Nodes, Operator, Plan, Scan, Sink, Source, Stage},
@@ -34,6 +34,7 @@ pub struct Run {
     pub(crate) account: Account,
     /// This node has failed an attempt, because it could not get a file that it lacks.
     pub(crate) lacks_files: bool,
+    pub(crate) has_tried_a_group: bool,
     pub(crate) derived: crate::reuse::Offered,
 }
 
@@ -59,6 +60,7 @@ impl Run {
             id,
             account,
             lacks_files: false,
+            has_tried_a_group: false,
             derived: Default::default(),
         }
     }
@@ -130,9 +132,14 @@ impl Run {
 
     pub(crate) async fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
         self.fetch_statistics(&query).await;
-        let assignment = Assignment::new(self.view.snapshot.shard_map(), self.view.down())?;
-        self.explanation =
-            self.scope.watched(|| Ok(self.explained(&self.planner(query, goal, Arc::new(assignment))?)))?;
+        let all = self.scope.node.executor.assignments(self.view.snapshot.shard_map(), self.view.down())?;
+        let group = self.plan_for_few_nodes(&query, &goal, &all)?.and_then(|planned| planned.group);
+        let assignment = all.within(group.as_deref().copied())?;
+        self.explanation = self.scope.watched(|| {
+            let mut planner = self.planner(query, goal, assignment)?;
+            group.inspect(|_| planner.note(planner::Technique::ReplicaGroups));
+            Ok(self.explained(&planner))
+        })?;
         Ok(())
     }
 

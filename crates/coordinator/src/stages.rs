@@ -22,7 +22,10 @@ use crate::{Run, Scope, part, tables_read};
 /// An attempt that is ready to run.
 pub struct Planned {
     pub planner: Planner,
-    first_stage: Option<Stage>,
+    pub(crate) first_stage: Option<Stage>,
+    /// The replica group that it runs within, and that group's part of all nodes.
+    pub(crate) group: Option<Arc<u8>>,
+    pub(crate) share_of_nodes: f64,
     /// Those that the query reads.
     tables: Vec<TableId>,
     /// The one that it writes.
@@ -44,11 +47,22 @@ impl Judge for Watching<'_> {
 
 impl Run {
     pub(crate) fn plan(&self, query: &Query, goal: &Goal, avoided: &[NodeId]) -> Result<Planned> {
-        let assignment = Assignment::new(self.view.snapshot.shard_map(), avoided)?;
+        let all = self.scope.node.executor.assignments(self.view.snapshot.shard_map(), avoided)?;
+        self.plan_for_few_nodes(query, goal, &all)?.map_or_else(|| self.plan_on(query, goal, all.widest.clone()), Ok)
+    }
+
+    pub(crate) fn plan_on(&self, query: &Query, goal: &Goal, assignment: Arc<Assignment>) -> Result<Planned> {
         self.scope.watched(|| {
-            let mut planner = self.planner(query.clone(), goal.clone(), Arc::new(assignment))?;
+            let mut planner = self.planner(query.clone(), goal.clone(), assignment)?;
             let target = if let Goal::Write(table) = goal { Some(table.clone()) } else { None };
-            Ok(Planned { first_stage: planner.next_stage()?, planner, tables: tables_read(query), target })
+            Ok(Planned {
+                first_stage: planner.next_stage()?,
+                planner,
+                group: None,
+                share_of_nodes: 1.0,
+                tables: tables_read(query),
+                target,
+            })
         })
     }
 
@@ -59,11 +73,12 @@ impl Run {
         input: Option<Batches>,
         avoided: &[NodeId],
     ) -> Result<Finished> {
-        let Planned { mut planner, first_stage: mut next, tables, target } = planned;
+        let Planned { mut planner, first_stage: mut next, group, tables, target, .. } = planned;
+        self.has_tried_a_group |= group.is_some();
         let _pins = self.hold_derived(planner.derived_used().to_vec()).await?;
         // A load's first ticket is a short one, however many rows may follow.
         let class = if self.ticket.holds(Class::Short) && input.is_none() { Class::Short } else { Class::Heavy };
-        let mut attempt = self.start_attempt(class, avoided, target.as_deref(), &tables)?;
+        let mut attempt = self.start_attempt(class, avoided, group.as_deref().copied(), target.as_deref(), &tables)?;
         self.tables = tables;
         attempt.set_input(input);
         let (mut last, mut late, started) = (None, BTreeSet::new(), Instant::now());
@@ -119,6 +134,7 @@ impl Run {
         &mut self,
         class: Class,
         avoided: &[NodeId],
+        replica_group: Option<u8>,
         target: Option<&Table>,
         read: &[TableId],
     ) -> Result<Attempt> {
@@ -129,6 +145,7 @@ impl Run {
             history: self.scope.node.catalog.history(),
             uncommitted: self.view.uncommitted_in(read),
             avoided: avoided.to_vec(),
+            replica_group,
             later_replicas: self.view.snapshot.later_replicas().to_vec(),
             class,
             write: target.cloned().zip(self.view.intent),

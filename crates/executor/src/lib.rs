@@ -18,6 +18,7 @@ mod padding;
 mod participant;
 mod pipeline;
 mod progress;
+mod replica_groups;
 mod report;
 mod roaming;
 mod sink;
@@ -39,10 +40,11 @@ use catalog::Catalog;
 use exchange::Exchanges;
 use memory::{Account, Governor};
 pub use message::Terms;
-use model::AttemptId;
+use model::{AttemptId, NodeId, Result, ShardMap};
 use parking_lot::Mutex;
-use participant::{KnownAssignment, Participant};
+use participant::Participant;
 pub use progress::Progress;
+pub use replica_groups::{Assignments, REPLICA_GROUPS};
 use shards::Shards;
 use tokio::runtime::Handle;
 use transport::{Service, Transport};
@@ -62,12 +64,23 @@ struct ExecutorState {
     /// For what a stage's tree cannot do on the I/O thread.
     control: Handle,
     /// Most attempts have the same as the one before, and making one takes a pass over all shards.
-    last_assignment: Mutex<Option<KnownAssignment>>,
+    last_assignments: Mutex<Option<Arc<Assignments>>>,
     /// For what all answers have decoded ahead of their clients.
     whole_frames: Account,
     /// How many tasks run one operator side by side.
     workers_per_operator: usize,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
+}
+
+impl ExecutorState {
+    fn assignments(&self, map: &Arc<ShardMap>, avoided: &[NodeId]) -> Result<Arc<Assignments>> {
+        if let Some(last) = self.last_assignments.lock().as_ref().filter(|last| last.follow_from(map, avoided)) {
+            return Ok(last.clone());
+        }
+        let assignments = Arc::new(Assignments::new(map, avoided)?);
+        *self.last_assignments.lock() = Some(assignments.clone());
+        Ok(assignments)
+    }
 }
 
 impl Executor {
@@ -90,7 +103,7 @@ impl Executor {
             governor,
             workers,
             control: Handle::current(),
-            last_assignment: Mutex::default(),
+            last_assignments: Mutex::default(),
             workers_per_operator,
             participants: Mutex::default(),
         });
@@ -100,6 +113,10 @@ impl Executor {
         let (served, _on_these_threads) = (node.clone(), node.workers.short.enter());
         node.transport.serve(Service::Fetch, move |_, channel| fetch::serve(served.clone(), channel));
         Self(node.clone())
+    }
+
+    pub fn assignments(&self, map: &Arc<ShardMap>, avoided: &[NodeId]) -> Result<Arc<Assignments>> {
+        self.0.assignments(map, avoided)
     }
 
     /// The attempts that this node takes part in, whoever coordinates them.

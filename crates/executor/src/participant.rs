@@ -2,7 +2,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Segment, Snapshot};
 use memory::{Account, Reservation, Spooled};
-use model::{Assignment, Error, HeldId, NodeId, Result, ShardMap, SqlState, plan::Nodes};
+use model::{Assignment, Error, HeldId, NodeId, Result, SqlState, plan::Nodes};
 use parking_lot::Mutex;
 use timeouts::{Deadline, STAGE_CATCH_UP};
 
@@ -53,7 +53,7 @@ impl Participant {
         account: Account,
         listings: Option<Reservation>,
     ) -> Result<Arc<Self>> {
-        let assignment = assignment(node, snapshot.shard_map(), &terms.avoided)?;
+        let assignment = node.assignments(snapshot.shard_map(), &terms.avoided)?.within(terms.replica_group)?;
         node.shards.suspect(&terms.avoided);
         let participant = Arc::new(Self {
             node: node.clone(),
@@ -77,20 +77,6 @@ impl Participant {
     pub fn is_among(&self, nodes: &Nodes) -> bool {
         nodes.resolve(&self.assignment).binary_search(&self.me()).is_ok()
     }
-}
-
-/// An assignment, behind what it follows from.
-pub type KnownAssignment = (Arc<ShardMap>, Vec<NodeId>, Arc<Assignment>);
-
-fn assignment(node: &ExecutorState, map: &Arc<ShardMap>, avoided: &[NodeId]) -> Result<Arc<Assignment>> {
-    if let Some((_, _, last)) =
-        node.last_assignment.lock().as_ref().filter(|it| Arc::ptr_eq(&it.0, map) && it.1 == avoided)
-    {
-        return Ok(last.clone());
-    }
-    let assignment = Arc::new(Assignment::new(map, avoided)?);
-    *node.last_assignment.lock() = Some((map.clone(), avoided.to_vec(), assignment.clone()));
-    Ok(assignment)
 }
 
 /// They are copied on a thread that cannot wait for memory, so many of them must be known to fit.

@@ -55,15 +55,27 @@ impl Assignment {
 
     /// The same shards, each on an imagined node that has its number. A plan that is right there is right on any replicas.
     pub fn with_a_node_for_each_shard(&self) -> Self {
-        let shards: Vec<_> = self.shards.iter().map(|&(shard, _)| (shard, NodeId(shard.0))).collect();
+        Self { replicas: self.shards.len(), ..self.with_owners(|position, _| NodeId(self.shards[position].0.0)) }
+    }
+
+    /// The same shards, each on the node that `owner` gives for its position and its present owner.
+    pub fn with_owners(&self, mut owner: impl FnMut(usize, NodeId) -> NodeId) -> Self {
+        let shards: Vec<_> =
+            self.shards.iter().enumerate().map(|(at, &(shard, now))| (shard, owner(at, now))).collect();
         let mut owners: Vec<_> = shards.iter().map(|&(_, owner)| owner).collect();
         owners.sort_unstable();
-        Self { starts: self.starts.clone(), replicas: shards.len(), shards, owners }
+        owners.dedup();
+        Self { starts: self.starts.clone(), replicas: self.replicas, shards, owners }
     }
 
     /// The position in `shards()` of the shard that holds this key hash.
     #[inline]
     pub fn position_of(&self, hash: u64) -> usize {
+        // Shards are equally wide, unless a split is under way.
+        let guess = crate::hash::range_of(hash, self.starts.len());
+        if self.starts[guess] <= hash && self.starts.get(guess + 1).is_none_or(|&next| hash < next) {
+            return guess;
+        }
         self.starts.partition_point(|&start| start <= hash) - 1
     }
 

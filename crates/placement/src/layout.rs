@@ -5,7 +5,7 @@ use std::{
 
 use model::NodeId;
 
-use crate::{EligibleNode, REPLICAS};
+use crate::{EligibleNode, REPLICAS, SHARDS_PER_NODE};
 
 /// No data moves between two nodes whose disks differ by less than a tenth. Reads are evened out for free anyway.
 const UNEVEN_ONE_IN: u64 = 10;
@@ -79,6 +79,8 @@ impl Layout {
     /// Gives each shard the replicas that it lacks: where there is room, in a new domain if there is one, and there on the emptiest node.
     pub fn fill(&mut self) {
         let count = self.ids.len();
+        // With this stride, every third node between them have every shard, and can answer a query without the others.
+        let stride = if count >= 2 * REPLICAS * SHARDS_PER_NODE { REPLICAS } else { 1 };
         for wanted in 1..=self.replicas {
             for shard in 0..self.shards.len() {
                 let holders = &self.shards[shard].holders;
@@ -86,7 +88,7 @@ impl Layout {
                     continue;
                 }
                 // Each of a node's shards looks from a different neighbour, so that its failure burdens several.
-                let from = shard + 1 + shard / count % (count - 1).max(1);
+                let from = shard + 1 + stride * (shard / count) % (count - 1).max(1);
                 let candidates = (from..from + count).map(|node| node % count).filter(|node| !holders.contains(node));
                 let node = candidates
                     .min_by_key(|&node| (self.is_full[node], self.sharing_domain(holders, node) > 0, self.loads[node]))

@@ -77,6 +77,7 @@ impl Cluster {
             history: catalog.history(),
             uncommitted: Vec::new(),
             avoided: Vec::new(),
+            replica_group: None,
             later_replicas: Vec::new(),
             class: Class::Heavy,
             write,

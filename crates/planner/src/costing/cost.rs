@@ -64,6 +64,7 @@ const UNEVEN: f64 = 2.0;
 
 /// Putting a row into a hash table, as against looking one up.
 const BUILD_ROWS: f64 = 3.0;
+const ARRAY_BUILD_ROWS: f64 = 1.25;
 
 /// Writing a byte to disk and reading it back.
 const SPILL: f64 = 0.25;
@@ -113,6 +114,11 @@ pub fn table(rows: f64, row_bytes: f64, nodes: f64, memory_bytes: f64) -> f64 {
 /// The same for a join that sets a bit for each row, which is no more work than passing over it.
 pub fn bitmap(rows: f64, row_bytes: f64, nodes: f64, memory_bytes: f64) -> f64 {
     work(rows * nodes, nodes) + SPILL * (2.0 * rows * row_bytes - memory_bytes).max(0.0) * nodes
+}
+
+/// What `table` overstates if the rows only have to be put in their places in an array.
+pub fn saved_by_array(rows: f64, nodes: f64) -> f64 {
+    work((BUILD_ROWS - ARRAY_BUILD_ROWS) * rows * nodes, nodes)
 }
 
 /// One exchange.

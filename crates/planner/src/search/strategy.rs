@@ -31,6 +31,12 @@ use crate::{
 /// A bitmap that is sparser than this is larger than a hash table, and is not made.
 const MOST_BITS_PER_KEY: f64 = 100.0;
 
+/// The same for an array with a place for every integer in the keys' range.
+const MOST_PLACES_PER_KEY: f64 = 6.0;
+
+/// Distinct values are only estimated, so a column with this many for each row may well be a key.
+const DISTINCT_SHARE: f64 = 0.9;
+
 pub struct Pair<'a> {
     pub search: &'a Search<'a>,
     pub graph: &'a Graph,
@@ -266,6 +272,16 @@ fn is_lookup(plan: &Candidate, key: &[Column]) -> bool {
         && key.iter().any(|&column| is_unique(plan.estimate.of(column)))
 }
 
+/// Whether each node's rows of `side` have distinct integers that lie close together as their key, as a whole dimension has.
+fn has_dense_key(join: &Join, side: Side, plan: &Candidate) -> bool {
+    let [key] = &join.keys[..] else { return false };
+    let key = plan.estimate.of(column_of(key, side));
+    let is_whole = plan.nodes() <= 1.0 && !matches!(plan.step, Step::Exchange(Route::ToNode(_), ..));
+    is_whole
+        && key.distinct >= DISTINCT_SHARE * plan.rows()
+        && key.range_bits.is_some_and(|bits| bits.exp2() < MOST_PLACES_PER_KEY * plan.rows())
+}
+
 /// The forms of a side that are cheapest to send to a plan of the other side.
 fn partners<'a>(movers: &'a [Mover], stays: &Arc<Candidate>, price: impl Fn(&Mover) -> f64) -> Vec<&'a Mover> {
     let stays = Mover::plain(stays);
@@ -331,7 +347,12 @@ impl Search<'_> {
         let probing = |side: &Candidate| cost::work(on_each(side) * nodes, nodes);
         let [on_left, on_right] = [table(left) + probing(right), for_right + probing(left)];
         // What a side lets a scan skip decides only this, and not the price, so that it is never bought with bytes.
-        let saved = |side, build, probe| span::saved(join, side, build, probe);
+        // So does the ease of filling an array.
+        let saved = |side, build: &Candidate, probe| {
+            let is_array = has_dense_key(join, side, build) && !(side == Side::Right && is_set_of_integers);
+            span::saved(join, side, build, probe)
+                + if is_array { cost::saved_by_array(on_each(build), nodes) } else { 0.0 }
+        };
         let is_left = on_left - saved(Side::Left, left, right) < on_right - saved(Side::Right, right, left);
         let build = if is_left && join.nearest.is_none() { Side::Left } else { Side::Right };
         let tried = if join.keys.is_empty() {

@@ -268,6 +268,11 @@ impl Planner {
         (round.measurements, round.profile) = (measurements, profile);
     }
 
+    /// Lets EXPLAIN name a technique that the caller has applied.
+    pub fn note(&mut self, technique: Technique) {
+        self.techniques = self.techniques.with(technique);
+    }
+
     /// Held results that no stage from now on will read.
     pub fn superseded(&self) -> Vec<HeldId> {
         let retired = self.parts.iter().flat_map(|parts| parts.retired.clone());

@@ -32,9 +32,10 @@ pub enum Technique {
     LocalReplicas,
     Thresholds,
     PointLookups,
+    ReplicaGroups,
 }
 
-const NAMES: [(Technique, &str); 17] = [
+const NAMES: [(Technique, &str); 18] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -52,6 +53,7 @@ const NAMES: [(Technique, &str); 17] = [
     (Technique::LocalReplicas, "local_copies"),
     (Technique::Thresholds, "thresholds"),
     (Technique::PointLookups, "point_lookups"),
+    (Technique::ReplicaGroups, "replica_groups"),
 ];
 
 /// A set of techniques. As text, it is their names with commas between them, or `none`, or `all`.

@@ -1,0 +1,77 @@
+//! Whether a query runs on all nodes, or within one replica group (journal 1540).
+//!
+//! A group has a third of the nodes. So it has a third of the messages that start and end a stage, a third of the copies
+//! of each broadcast, and a ninth of the pairs of a shuffle. But each of its nodes has three times the rows.
+
+use std::sync::Arc;
+
+use executor::{Assignments, REPLICA_GROUPS};
+use model::{
+    Result,
+    logical::Query,
+    plan::{Operator, Stage},
+};
+use planner::{Goal, Technique};
+
+use crate::{Run, run::uses_files, stages::Planned};
+
+/// On fewer nodes, a stage and a broadcast cost too little to give up two thirds of the cores for.
+const LEAST_NODES: usize = 24;
+
+/// Taking part in a query costs a node one or two milliseconds. For each node that is spared that, every thread of the
+/// others may handle so many rows, which take about a tenth as long.
+const ROWS_PER_SPARED_NODE: f64 = 25_000.0;
+
+/// However large the cluster is, a group adds no more than about a tenth of a second to the wait.
+const MOST_ROWS_PER_THREAD: f64 = 10e6;
+
+/// Each query that this node coordinates within a group holds a clone of that group's number.
+pub(crate) struct GroupsInUse([Arc<u8>; REPLICA_GROUPS]);
+
+impl Default for GroupsInUse {
+    fn default() -> Self {
+        Self(std::array::from_fn(|group| Arc::new(group as u8)))
+    }
+}
+
+impl Run {
+    /// A plan that leaves most nodes out, if the query has few enough rows for that.
+    pub(crate) fn plan_for_few_nodes(&self, query: &Query, goal: &Goal, all: &Assignments) -> Result<Option<Planned>> {
+        let nodes = all.widest.owners().len();
+        let is_allowed = !self.scope.settings.without.has(Technique::ReplicaGroups);
+        // Failover reasons about first replicas, and an attempt that has failed may need all the room that there is.
+        if nodes < LEAST_NODES || !is_allowed || !matches!(goal, Goal::Answer) || self.has_tried_a_group {
+            return Ok(None);
+        }
+        let group = self.least_busy_group(all);
+        let assignment = all.within(Some(*group))?;
+        let spared_nodes = nodes.saturating_sub(assignment.owners().len()) as f64;
+        let mut planned = self.plan_on(query, goal, assignment)?;
+        if planned.first_stage.as_ref().is_some_and(is_point_plan) {
+            return Ok(Some(planned));
+        }
+        let most_rows =
+            (ROWS_PER_SPARED_NODE * spared_nodes).min(MOST_ROWS_PER_THREAD) * self.scope.node.workers as f64;
+        let most_rows = most_rows * std::env::var("X").map_or(1.0, |it| it.parse().unwrap());
+        if planned.planner.rows_per_node() > most_rows || planned.first_stage.as_ref().is_some_and(uses_files) {
+            return Ok(None);
+        }
+        planned.planner.note(Technique::ReplicaGroups);
+        (planned.group, planned.share_of_nodes) = (Some(group), 1.0 - spared_nodes / nodes as f64);
+        Ok(Some(planned))
+    }
+
+    /// Of equally busy groups it takes this node's own. Then a lone client always finds warm caches, and clients of
+    /// different nodes use different groups.
+    fn least_busy_group(&self, all: &Assignments) -> Arc<u8> {
+        let me = self.scope.node.catalog.me();
+        let is_own = |group: u8| all.within(Some(group)).is_ok_and(|it| it.owners().binary_search(&me).is_ok());
+        let groups = self.scope.node.groups_in_use.0.iter();
+        groups.min_by_key(|group| (Arc::strong_count(group), !is_own(***group))).expect("there are groups").clone()
+    }
+}
+
+/// Such a plan is right under any assignment, and calls only a few nodes anyway.
+fn is_point_plan(stage: &Stage) -> bool {
+    stage.operators().iter().any(|plan| matches!(plan.operator, Operator::Fetch(_)))
+}

@@ -1,0 +1,170 @@
+//! A replica group is a set of nodes that has a replica of every shard, and so can answer a query without the others.
+//!
+//! With three replicas there are three groups, each of about a third of the nodes. They follow from the shard map alone, so
+//! every node works out the same ones (journal 1540).
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    sync::{Arc, OnceLock},
+};
+
+use model::{Assignment, Error, NodeId, Result, ShardMap};
+
+pub const REPLICA_GROUPS: usize = 3;
+
+/// All the assignments that one shard map allows without some nodes.
+pub struct Assignments {
+    map: Arc<ShardMap>,
+    avoided: Vec<NodeId>,
+    /// Each shard on its first replica, which spreads them over all nodes.
+    pub widest: Arc<Assignment>,
+    groups: OnceLock<[Arc<Assignment>; REPLICA_GROUPS]>,
+}
+
+impl Assignments {
+    pub(crate) fn new(map: &Arc<ShardMap>, avoided: &[NodeId]) -> Result<Self> {
+        let widest = Arc::new(Assignment::new(map, avoided)?);
+        Ok(Self { map: map.clone(), avoided: avoided.to_vec(), widest, groups: OnceLock::new() })
+    }
+
+    pub(crate) fn follow_from(&self, map: &Arc<ShardMap>, avoided: &[NodeId]) -> bool {
+        Arc::ptr_eq(&self.map, map) && self.avoided == avoided
+    }
+
+    pub fn within(&self, group: Option<u8>) -> Result<Arc<Assignment>> {
+        let Some(group) = group else { return Ok(self.widest.clone()) };
+        let groups = self.groups.get_or_init(|| members(&self.map).map(|members| Arc::new(self.among(members))));
+        groups.get(usize::from(group)).cloned().ok_or_else(|| Error::internal("there is no such replica group"))
+    }
+
+    /// A shard whose replicas among the `members` are all avoided keeps its usual owner.
+    fn among(&self, members: Vec<NodeId>) -> Assignment {
+        let usable = members.into_iter().filter(|node| !self.avoided.contains(node));
+        let mut loads: BTreeMap<_, _> = usable.map(|node| (node, 0)).collect();
+        self.widest.with_owners(|position, usual| {
+            let holders = self.map.shards[position].replicas.iter().map(|replica| replica.node);
+            let owner = holders.filter(|node| loads.contains_key(node)).min_by_key(|node| loads[node]).unwrap_or(usual);
+            loads.entry(owner).and_modify(|load| *load += 1);
+            owner
+        })
+    }
+}
+
+/// A node, and the positions of its shards.
+struct Holder {
+    node: NodeId,
+    shards: Vec<usize>,
+    /// How many groups it is in so far.
+    groups: usize,
+}
+
+fn members(map: &ShardMap) -> [Vec<NodeId>; REPLICA_GROUPS] {
+    // They are in the order of their first shards, which is the one in which replicas were dealt out.
+    let (mut holders, mut places) = (Vec::new(), BTreeMap::new());
+    for (position, shard) in map.shards.iter().enumerate() {
+        for node in shard.replicas.iter().map(|replica| replica.node) {
+            let place = *places.entry(node).or_insert_with(|| {
+                holders.push(Holder { node, shards: Vec::new(), groups: 0 });
+                holders.len() - 1
+            });
+            holders[place].shards.push(position);
+        }
+    }
+    std::array::from_fn(|_| {
+        let chosen = cover(&holders, map.shards.len());
+        chosen.iter().for_each(|&place| holders[place].groups += 1);
+        chosen.into_iter().map(|place| holders[place].node).collect()
+    })
+}
+
+/// The greedy set cover: again and again, the holder with the most shards that no chosen one has. One that is in a group
+/// already counts for less, so that the groups share few nodes.
+fn cover(holders: &[Holder], shards: usize) -> Vec<usize> {
+    let (mut replicas, mut chosen) = (vec![0_u8; shards], Vec::new());
+    let bid = |place: usize, replicas: &[u8]| {
+        let Holder { shards, groups, .. } = &holders[place];
+        (shards.iter().filter(|&&shard| replicas[shard] == 0).count() << (REPLICA_GROUPS - groups), Reverse(place))
+    };
+    // A bid only ever falls, so it need not be renewed until it is the highest.
+    let mut bids: BinaryHeap<_> = (0..holders.len()).map(|place| bid(place, &replicas)).collect();
+    while let Some(old @ (1.., Reverse(place))) = bids.pop() {
+        let new = bid(place, &replicas);
+        if new < old {
+            bids.push(new);
+        } else {
+            holders[place].shards.iter().for_each(|&shard| replicas[shard] += 1);
+            chosen.push(place);
+        }
+    }
+    chosen.retain(|&place| {
+        let is_needed = holders[place].shards.iter().any(|&shard| replicas[shard] == 1);
+        holders[place].shards.iter().filter(|_| !is_needed).for_each(|&shard| replicas[shard] -= 1);
+        is_needed
+    });
+    chosen
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use model::{Replica, ShardId};
+    use placement::EligibleNode;
+
+    use super::*;
+
+    /// Laid out on the `first` nodes, and then rebalanced over `all`.
+    fn map(first: usize, all: usize, domains: usize) -> Arc<ShardMap> {
+        let names: Vec<_> = (0..domains).map(|domain| domain.to_string()).collect();
+        let nodes =
+            Vec::from_iter((0..all).map(|at| EligibleNode { id: NodeId(at as u32), domain: &names[at % domains] }));
+        let mut map = placement::lay_out(&nodes[..first], ShardId(0), 1);
+        for step in placement::rebalance(&map, &nodes) {
+            map.shards[step.shard.0 as usize].replicas =
+                step.to.iter().map(|&node| Replica { node, generation: 1 }).collect();
+        }
+        Arc::new(map)
+    }
+
+    /// Also checks that every owner has a replica, and is not avoided.
+    fn owners(map: &Arc<ShardMap>, avoided: &[NodeId]) -> [Vec<NodeId>; 3] {
+        let assignments = Assignments::new(map, avoided).unwrap();
+        [0, 1, 2].map(|group| {
+            let assignment = assignments.within(Some(group)).unwrap();
+            assert!(assignment.shards().iter().map(|it| it.0).eq(map.shards.iter().map(|it| it.id)));
+            for (shard, (_, owner)) in map.shards.iter().zip(assignment.shards()) {
+                assert!(shard.replicas.iter().any(|it| it.node == *owner) && !avoided.contains(owner));
+            }
+            assignment.owners().to_vec()
+        })
+    }
+
+    #[test]
+    fn each_group_has_few_nodes_and_together_they_have_nearly_all() {
+        for (first, all, domains, most_percent) in [
+            (400, 400, 1, 36),
+            (400, 400, 400, 36),
+            (399, 399, 3, 34),
+            (32, 32, 1, 50),
+            (400, 400, 8, 50),
+            (360, 400, 1, 50),
+            (50, 200, 1, 55),
+        ] {
+            let groups = owners(&map(first, all, domains), &[]);
+            let (sizes, used) = (groups.each_ref().map(Vec::len), BTreeSet::from_iter(groups.concat()).len());
+            println!("{first} nodes, then {all}, in {domains} domains: {sizes:?} of {used}");
+            assert!(sizes.iter().all(|size| size * 100 <= all * most_percent) && used * 10 >= all * 9);
+        }
+    }
+
+    #[test]
+    fn an_avoided_node_changes_only_the_owners_of_its_own_shards() {
+        let map = map(99, 99, 1);
+        let [first, second, _] = owners(&map, &[]);
+        let [without, unchanged, _] = owners(&map, &first[..1]);
+        assert!(first[1..].iter().all(|node| without.contains(node)) && without.len() < first.len() + 12);
+        assert_eq!(unchanged, second);
+        owners(&map, &first);
+    }
+}
