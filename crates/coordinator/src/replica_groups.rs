@@ -52,8 +52,11 @@ impl Run {
         }
         let most_rows =
             (ROWS_PER_SPARED_NODE * spared_nodes).min(MOST_ROWS_PER_THREAD) * self.scope.node.workers as f64;
-        let most_rows = most_rows * std::env::var("X").map_or(1.0, |it| it.parse().unwrap());
-        if planned.planner.rows_per_node() > most_rows || planned.first_stage.as_ref().is_some_and(uses_files) {
+        let would_spill = planned.planner.needs().memory_bytes > self.account.share_bytes() as f64;
+        if planned.planner.rows_per_node() > most_rows
+            || would_spill
+            || planned.first_stage.as_ref().is_some_and(uses_files)
+        {
             return Ok(None);
         }
         planned.planner.note(Technique::ReplicaGroups);

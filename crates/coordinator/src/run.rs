@@ -36,6 +36,8 @@ pub struct Run {
     pub(crate) lacks_files: bool,
     pub(crate) has_tried_a_group: bool,
     pub(crate) derived: crate::reuse::Offered,
+    /// How many attempts it has dropped to go around a slow node.
+    pub(crate) stragglers_avoided: usize,
 }
 
 impl Run {
@@ -62,6 +64,7 @@ impl Run {
             lacks_files: false,
             has_tried_a_group: false,
             derived: Default::default(),
+            stragglers_avoided: 0,
         }
     }
 

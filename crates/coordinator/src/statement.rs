@@ -176,6 +176,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         | Statement::User(_)
         | Statement::Location(_)
         | Statement::Derived(_)
+        | Statement::ResourceGroup(_)
         | Statement::Export { .. }
         | Statement::CancelQuery(_) => Err(Error::unsupported("EXPLAIN of this statement")),
     }

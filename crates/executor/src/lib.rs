@@ -23,6 +23,7 @@ mod report;
 mod roaming;
 mod sink;
 mod source;
+mod straggler;
 #[cfg(test)]
 mod tests;
 mod tree;

@@ -80,6 +80,7 @@ impl Cluster {
             replica_group: None,
             later_replicas: Vec::new(),
             class: Class::Heavy,
+            tenant: Some(model::Tenant::ungrouped("ann")),
             write,
             inline_bytes: 0,
             explain: false,
