@@ -47,6 +47,7 @@ mod moves;
 mod oracles;
 mod overruns;
 mod pairs;
+mod partition_wise;
 mod planning;
 mod protocol;
 mod raw_client;

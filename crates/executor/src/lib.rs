@@ -16,6 +16,7 @@ mod message;
 mod meter;
 mod padding;
 mod participant;
+mod partition_wise;
 mod pipeline;
 mod progress;
 mod replica_groups;

@@ -17,6 +17,7 @@ use model::{
     alarm::Reading,
     plan::{OperatorProfile, Profile},
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 use shards::Groups;
 use tokio::sync::Notify;
@@ -42,7 +43,8 @@ pub struct Meter {
     limit_rows: AtomicU64,
     bell: OnceLock<Arc<Notify>>,
     /// Weak, since meters outlive their stage and must not keep its files open.
-    scan: OnceLock<Weak<OnceLock<Arc<Groups>>>>,
+    /// A partition-wise join has one for each of its turns.
+    scans: Mutex<Vec<Weak<OnceLock<Arc<Groups>>>>>,
 }
 
 impl Meter {
@@ -56,12 +58,12 @@ impl Meter {
             ended_streams: 0.into(),
             limit_rows: u64::MAX.into(),
             bell: OnceLock::new(),
-            scan: OnceLock::new(),
+            scans: Mutex::default(),
         })
     }
 
     pub fn follow_scan(&self, scan: Option<Started>) {
-        self.scan.get_or_init(|| scan.as_ref().map(Arc::downgrade).unwrap_or_default());
+        self.scans.lock().extend(scan.as_ref().map(Arc::downgrade));
     }
 
     pub fn set_alarm(&self, rows: u64, bell: Arc<Notify>) {
@@ -120,9 +122,10 @@ impl Meter {
     }
 
     pub fn reading(&self) -> Reading {
-        let (streams, scan) = (self.streams.load(Relaxed), self.scan.get().and_then(Weak::upgrade));
+        let (streams, scans) = (self.streams.load(Relaxed), self.scans.lock());
         let has_ended = streams > 0 && self.ended_streams.load(Relaxed) >= streams;
-        let scanned = scan.and_then(|scan| Some(scan.get()?.share_taken())).unwrap_or(0.0);
+        let shares = scans.iter().filter_map(|scan| Some(scan.upgrade()?.get()?.share_taken()));
+        let scanned = shares.sum::<f64>() / scans.len().max(1) as f64;
         Reading {
             rows: self.rows.load(Relaxed),
             nodes: (streams > 0).into(),

@@ -11,7 +11,7 @@ use exchange::Payload;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{
     Batches, Column, Error, Expr, HeldId, Result, SplitId, Value,
-    plan::{Operator, Plan, Scan, Side},
+    plan::{Join, Operator, Plan, Scan, Side},
 };
 use operators::ProbeFilter;
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ use crate::{
     meter::Meter,
     padding,
     participant::Participant,
+    partition_wise,
     report::Coverage,
     source,
 };
@@ -118,10 +119,14 @@ impl<'a> Pipelines<'a> {
     ///
     /// They may have any form.
     pub fn on_shards(&mut self, plan: &Plan, shards: Vec<SplitId>, filters: &[ProbeFilter]) -> Result<Batches> {
+        Ok(operators::merge(self.reading_only(shards, |pipelines| pipelines.streams_in_any_form(plan, filters))?))
+    }
+
+    pub fn reading_only<T>(&mut self, shards: Vec<SplitId>, make: impl FnOnce(&mut Self) -> T) -> T {
         self.instead = Some(shards);
-        let streams = self.streams_in_any_form(plan, filters);
+        let made = make(self);
         self.instead = None;
-        Ok(operators::merge(streams?))
+        made
     }
 
     /// `filters` come from joins above, which have no use for rows that fail them.
@@ -163,18 +168,14 @@ impl<'a> Pipelines<'a> {
                 let inputs = plan.inputs.iter().map(|input| self.streams(input, &[])).collect::<Result<_>>()?;
                 padding::join(self.participant, plan, copied, inputs, &self.context)?
             }
-            Operator::Join(join) => {
-                let probe = usize::from(join.build == Side::Left);
-                let filter = ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe]))
-                    .preferring_keys(self.is_light);
-                let mut below = [0, 1].map(|input| passed(plan, input, filters));
-                below[probe].push(filter.clone());
-                let inputs = vec![
-                    self.streams_in_any_form(&plan.inputs[0], &below[0])?,
-                    self.streams_in_any_form(&plan.inputs[1], &below[1])?,
-                ];
-                operators::run_in_any_form(plan, inputs, &self.context, filter)?
+            Operator::Join(join)
+                if self.instead.is_none()
+                    && !self.is_point
+                    && let Some(turns) = partition_wise::turns(self.participant, plan, join, self.context.workers) =>
+            {
+                self.join_in_turns(plan, join, filters, turns)?
             }
+            Operator::Join(join) => self.join(plan, join, filters)?,
             _ => {
                 let filters = &passed(plan, 0, filters);
                 let inputs =
@@ -202,6 +203,19 @@ impl<'a> Pipelines<'a> {
         let metered = |stream| meter.clone().watch(checked(stream), |batch| Ok(batch.num_rows())).boxed();
         let bounded = |stream| if self.is_point { guards::bounded(stream) } else { stream };
         Ok(streams.into_iter().map(bounded).map(metered).collect())
+    }
+
+    pub fn join(&mut self, plan: &Plan, join: &Join, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+        let probe = usize::from(join.build == Side::Left);
+        let filter =
+            ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe])).preferring_keys(self.is_light);
+        let mut below = [0, 1].map(|input| passed(plan, input, filters));
+        below[probe].push(filter.clone());
+        let inputs = vec![
+            self.streams_in_any_form(&plan.inputs[0], &below[0])?,
+            self.streams_in_any_form(&plan.inputs[1], &below[1])?,
+        ];
+        operators::run_in_any_form(plan, inputs, &self.context, filter)
     }
 
     /// A scan filters a whole batch without a pause, while a filter above it takes few rows at a time and can be stopped.
