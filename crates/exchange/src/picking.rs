@@ -1,9 +1,12 @@
 //! Picking a frame's rows out of the batches in a sender's buffer, without flattening what the codec takes as it is.
 
+use std::ops::Range;
+
 use arrow::{
-    array::{ArrayRef, AsArray, RecordBatch, UInt32Array},
-    compute::{concat, interleave},
-    datatypes::SchemaRef,
+    array::{Array, ArrayData, ArrayRef, AsArray, BooleanBufferBuilder, RecordBatch, make_array},
+    buffer::{Buffer, NullBuffer},
+    compute::interleave,
+    datatypes::{ArrowNativeType, SchemaRef},
 };
 use model::{Result, dictionary, form};
 
@@ -11,62 +14,88 @@ use model::{Result, dictionary, form};
 const MOST_ENTRIES: usize = 2048;
 const MOST_ENTRIES_BYTES: usize = 48 << 10;
 
-/// For a moment, a buffer holds a column of such values twice.
-pub const JOINED_VALUE_BYTES: usize = 8;
+/// Values of this size are put in order all at once, so for a moment a buffer holds one such column twice.
+pub const ORDERED_VALUE_BYTES: usize = 8;
 
-/// A buffer's rows, numbered from the first of its first batch.
+/// A buffer's rows in a new order.
 pub struct Picker {
     schema: SchemaRef,
-    /// Each is in one piece, or in one for each batch.
-    columns: Vec<Vec<ArrayRef>>,
-    /// The number after each batch's last row.
-    ends: Vec<usize>,
+    columns: Vec<Picked>,
+    /// For each place in the order, a batch and a row in it. It is empty unless some column is in pieces.
+    sources: Vec<(u32, u32)>,
+}
+
+enum Picked {
+    Ordered(ArrayRef),
+    /// One for each batch, as they came.
+    Pieces(Vec<ArrayRef>),
 }
 
 impl Picker {
-    /// There is at least one batch. Narrow columns are joined, one at a time, since vectors can pick from one array.
-    pub fn new(mut batches: Vec<RecordBatch>) -> Result<Self> {
+    /// There is at least one batch, and `places` has the new position of each of their rows.
+    pub fn new(mut batches: Vec<RecordBatch>, places: &[Vec<u32>]) -> Result<Self> {
         make_alike(&mut batches);
-        let (schema, mut end) = (batches[0].schema(), 0);
+        let schema = batches[0].schema();
         let mut columns = vec![Vec::new(); schema.fields().len()];
-        let mut ends = Vec::new();
         for batch in batches {
-            end += batch.num_rows();
-            ends.push(end);
             columns.iter_mut().zip(batch.into_parts().1).for_each(|(pieces, piece)| pieces.push(piece));
         }
-        for pieces in &mut columns {
-            let values = pieces.iter().map(|piece| form::as_dictionary(piece).map_or(&**piece, |(codes, _)| codes));
-            let values: Vec<_> = values.collect();
-            if values[0].data_type().primitive_width().is_some_and(|bytes| bytes <= JOINED_VALUE_BYTES) {
-                let whole = concat(&values)?;
-                *pieces = vec![match form::as_dictionary(&pieces[0]) {
-                    Some((_, entries)) => form::dictionary(whole.as_primitive().clone(), entries.clone()),
-                    None => whole,
-                }];
+        let columns = columns.into_iter().map(|pieces| ordered(pieces, places)).collect::<Result<Vec<_>>>()?;
+        let mut sources = Vec::new();
+        if columns.iter().any(|column| matches!(column, Picked::Pieces(_))) {
+            sources.resize(places.iter().map(Vec::len).sum(), (0, 0));
+            for (batch, places) in (0..).zip(places) {
+                (0..).zip(places).for_each(|(row, &place)| sources[place as usize] = (batch, row));
             }
         }
-        Ok(Self { schema, columns, ends })
+        Ok(Self { schema, columns, sources })
     }
 
-    /// `rows` are in order.
-    pub fn pick(&self, rows: &UInt32Array) -> Result<RecordBatch> {
-        let places = std::cell::LazyCell::new(|| {
-            let (mut batch, mut start) = (0, 0);
-            let place = |&row: &u32| {
-                while row as usize >= self.ends[batch] {
-                    (start, batch) = (self.ends[batch], batch + 1);
-                }
-                (batch, row as usize - start)
-            };
-            Vec::from_iter(rows.values().iter().map(place))
-        });
-        let column = |pieces: &Vec<ArrayRef>| match &pieces[..] {
-            [whole] => model::take(whole, rows),
-            _ => Ok(interleave(&Vec::from_iter(pieces.iter().map(AsRef::as_ref)), &places)?),
+    /// The batch may keep whole columns of the buffer alive.
+    pub fn pick(&self, rows: Range<usize>) -> Result<RecordBatch> {
+        let sources = self.sources.get(rows.clone()).unwrap_or_default().iter();
+        let sources: Vec<_> = sources.map(|&(batch, row)| (batch as usize, row as usize)).collect();
+        let column = |column: &Picked| match column {
+            Picked::Ordered(whole) => Ok(whole.slice(rows.start, rows.len())),
+            Picked::Pieces(pieces) => Ok(interleave(&Vec::from_iter(pieces.iter().map(AsRef::as_ref)), &sources)?),
         };
         form::batch(&self.schema, self.columns.iter().map(column).collect::<Result<_>>()?, rows.len())
     }
+}
+
+/// Reading a column once and writing to each receiver's part misses the cache once for each line. Picking each receiver's
+/// rows from all over the column would miss it for each value.
+fn ordered(pieces: Vec<ArrayRef>, places: &[Vec<u32>]) -> Result<Picked> {
+    let data =
+        |piece: &ArrayRef| form::as_dictionary(piece).map_or_else(|| piece.to_data(), |(codes, _)| codes.to_data());
+    let (all, rows): (Vec<_>, usize) = (pieces.iter().map(data).collect(), places.iter().map(Vec::len).sum());
+    let values = match all[0].data_type().primitive_width() {
+        Some(4) => scatter::<u32>(&all, places, rows),
+        Some(ORDERED_VALUE_BYTES) => scatter::<u64>(&all, places, rows),
+        _ => return Ok(Picked::Pieces(pieces)),
+    };
+    let nulls = all.iter().any(|piece| piece.null_count() > 0).then(|| {
+        let mut valid = BooleanBufferBuilder::new(rows);
+        valid.append_n(rows, true);
+        for (nulls, places) in all.iter().zip(places).filter_map(|(piece, places)| Some((piece.nulls()?, places))) {
+            (!nulls.inner()).set_indices().for_each(|row| valid.set_bit(places[row] as usize, false));
+        }
+        NullBuffer::new(valid.finish())
+    });
+    let whole =
+        make_array(ArrayData::builder(all[0].data_type().clone()).len(rows).add_buffer(values).nulls(nulls).build()?);
+    Ok(Picked::Ordered(match form::as_dictionary(&pieces[0]) {
+        Some((_, entries)) => form::dictionary(whole.as_primitive().clone(), entries.clone()),
+        None => whole,
+    }))
+}
+
+fn scatter<T: ArrowNativeType>(pieces: &[ArrayData], places: &[Vec<u32>], rows: usize) -> Buffer {
+    let mut values = vec![T::default(); rows];
+    for (piece, places) in pieces.iter().zip(places) {
+        piece.buffer::<T>(0).iter().zip(places).for_each(|(&value, &place)| values[place as usize] = value);
+    }
+    values.into()
 }
 
 /// Gives each column one form in all batches. If that is a dictionary, they share its entries.

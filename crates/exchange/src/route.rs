@@ -11,7 +11,7 @@ use std::{
     },
 };
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use memory::{Account, Caller, Reservation, Tasks};
@@ -27,7 +27,7 @@ use crate::{
     codec,
     message::{Payload, ReaderKind, StreamId},
     outbox::Outbox,
-    picking::{JOINED_VALUE_BYTES, Picker},
+    picking::{ORDERED_VALUE_BYTES, Picker},
     piggyback,
     relay::Tree,
     rule::{self, DROPPED, Rule},
@@ -43,8 +43,8 @@ pub const FRAME_ROWS_BYTES: usize = 1 << 20;
 const SHARE_DIVISOR: usize = 10;
 const MIN_BUFFER_BYTES: usize = 256 << 10;
 
-/// A buffered row's place in the sorted order. Beside that there is first its group, and then a copy of one value.
-const ROW_OVERHEAD_BYTES: usize = size_of::<u32>() + JOINED_VALUE_BYTES;
+/// A buffered row's group, which becomes its place in the sorted order, and a copy of one of its values or its old place.
+const ROW_OVERHEAD_BYTES: usize = size_of::<u32>() + ORDERED_VALUE_BYTES;
 
 /// The last buffer is encoded by several tasks if each gets this many rows, because the query is waiting for it.
 const ROWS_WORTH_A_TASK: usize = 8192;
@@ -96,7 +96,7 @@ async fn send_last(
         return Ok(sent());
     }
     let last = Arc::new(last.sort(router.groups)?);
-    let tasks = (last.rows.len() / ROWS_WORTH_A_TASK).min(worker_count).min(router.groups).max(1);
+    let tasks = (last.starts[router.groups] / ROWS_WORTH_A_TASK).min(worker_count).min(router.groups).max(1);
     let flush_part = |task| {
         let (router, last) = (router.clone(), last.clone());
         async move { router.flush(&last, (task..router.groups).step_by(tasks)).await }
@@ -269,13 +269,22 @@ impl Router {
             }
             let frames = (rows.len() * sorted.row_bytes / FRAME_ROWS_BYTES).max(1);
             let step = rows.len().div_ceil(frames);
-            for rows in rows.clone().step_by(step).map(|start| sorted.rows.slice(start, step.min(rows.end - start))) {
+            for rows in rows.clone().step_by(step).map(|start| start..rows.end.min(start + step)) {
                 memory::check_room(rows.len() * sorted.row_bytes)?;
-                self.push(sorted.picker.pick(&rows)?, |batch| encoder.encode_in_any_order(batch), group).await?;
+                let mut batch = sorted.picker.pick(rows)?;
+                if self.receivers_of(group).any(|receiver| self.is_local(receiver)) {
+                    // A copy, since these rows are not encoded, and would keep the whole buffer alive.
+                    batch = form::concat(&[batch.slice(0, 0), batch])?;
+                }
+                self.push(batch, |batch| encoder.encode_in_any_order(batch), group).await?;
                 let_others_run().await;
             }
         }
         Ok(())
+    }
+
+    fn is_local(&self, receiver: usize) -> bool {
+        self.receivers[receiver] == self.me && !self.is_relayed
     }
 
     fn receivers_of(&self, group: usize) -> Range<usize> {
@@ -288,8 +297,7 @@ impl Router {
         encode: impl FnOnce(&RecordBatch) -> Result<Bytes>,
         group: usize,
     ) -> Result<()> {
-        let is_local = |&receiver: &usize| self.receivers[receiver] == self.me && !self.is_relayed;
-        let (local, remote): (Vec<_>, Vec<_>) = self.receivers_of(group).partition(is_local);
+        let (local, remote): (Vec<_>, Vec<_>) = self.receivers_of(group).partition(|&receiver| self.is_local(receiver));
         let mut sent = RowCounts::default();
         match group == self.groups - 1 {
             true => sent = RowCounts::for_everyone(batch.num_rows() as u64),
@@ -320,7 +328,6 @@ struct Buffer {
 struct Sorted {
     picker: Picker,
     _reservation: Reservation,
-    rows: UInt32Array,
     /// Where each group starts, and the last one ends.
     starts: Vec<usize>,
     row_bytes: usize,
@@ -333,18 +340,19 @@ impl Buffer {
 
     /// A counting sort. It keeps the order within a group, which often compresses well.
     fn sort(self, group_count: usize) -> Result<Sorted> {
-        let Self { batches, groups, reservation } = self;
+        let Self { batches, mut groups, reservation } = self;
         // Rows that go nowhere are sorted behind the last group.
         let (mut starts, slot) = (vec![0; group_count + 2], |group: u32| group_count.min(group as usize));
         groups.iter().flatten().for_each(|&group| starts[slot(group) + 1] += 1);
         (0..=group_count).for_each(|group| starts[group + 1] += starts[group]);
-        let (mut next, mut rows) = (starts.clone(), vec![0; starts[group_count + 1]]);
-        groups.into_iter().flatten().enumerate().for_each(|(row, group)| {
-            rows[next[slot(group)]] = row as u32;
-            next[slot(group)] += 1;
+        let mut next = starts.clone();
+        groups.iter_mut().flatten().for_each(|group| {
+            let place = &mut next[slot(*group)];
+            *group = *place as u32;
+            *place += 1;
         });
         let bytes: usize = batches.iter().map(memory::batch_bytes).sum();
-        let row_bytes = bytes.div_ceil(rows.len().max(1)).max(LEAST_ROW_BYTES);
-        Ok(Sorted { picker: Picker::new(batches)?, _reservation: reservation, rows: rows.into(), starts, row_bytes })
+        let row_bytes = bytes.div_ceil(starts[group_count + 1].max(1)).max(LEAST_ROW_BYTES);
+        Ok(Sorted { picker: Picker::new(batches, &groups)?, _reservation: reservation, starts, row_bytes })
     }
 }

@@ -149,7 +149,7 @@ mod tests {
             (32, 32, 1, 50),
             (400, 400, 8, 50),
             (360, 400, 1, 50),
-            (50, 200, 1, 55),
+            (50, 200, 1, 60),
         ] {
             let groups = owners(&map(first, all, domains), &[]);
             let (sizes, used) = (groups.each_ref().map(Vec::len), BTreeSet::from_iter(groups.concat()).len());

@@ -79,7 +79,7 @@ impl Layout {
     /// Gives each shard the replicas that it lacks: where there is room, in a new domain if there is one, and there on the emptiest node.
     pub fn fill(&mut self) {
         let count = self.ids.len();
-        // With this stride, every third node between them have every shard, and can answer a query without the others.
+        // With this stride, a shard has a replica among every third node, so those can answer a query by themselves.
         let stride = if count >= 2 * REPLICAS * SHARDS_PER_NODE { REPLICAS } else { 1 };
         for wanted in 1..=self.replicas {
             for shard in 0..self.shards.len() {
@@ -90,8 +90,17 @@ impl Layout {
                 // Each of a node's shards looks from a different neighbour, so that its failure burdens several.
                 let from = shard + 1 + stride * (shard / count) % (count - 1).max(1);
                 let candidates = (from..from + count).map(|node| node % count).filter(|node| !holders.contains(node));
+                let is_off_stride =
+                    |node: usize| (node + count - shard % count) % count % stride != (wanted - 1) % stride;
                 let node = candidates
-                    .min_by_key(|&node| (self.is_full[node], self.sharing_domain(holders, node) > 0, self.loads[node]))
+                    .min_by_key(|&node| {
+                        (
+                            self.is_full[node],
+                            self.sharing_domain(holders, node) > 0,
+                            self.loads[node],
+                            is_off_stride(node),
+                        )
+                    })
                     .expect("there are as many nodes as replicas");
                 self.loads[node] += self.shards[shard].share;
                 self.shards[shard].holders.push(node);

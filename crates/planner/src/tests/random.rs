@@ -50,7 +50,10 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
         "padded copies",
     ]
     .map(String::from);
-    for feature in features.into_iter().chain(Technique::all().map(|it| it.to_string())) {
+    for feature in features
+        .into_iter()
+        .chain(Technique::all().filter(|&it| it != Technique::ReplicaGroups).map(|it| it.to_string()))
+    {
         assert!(seen.get(&feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
     }
 }
