@@ -55,6 +55,7 @@ mod regret;
 mod repair;
 mod replica_groups;
 mod restores;
+mod rights;
 mod routing;
 mod scarcity;
 mod searches;

@@ -136,13 +136,16 @@ impl Run {
     pub(crate) async fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
         self.fetch_statistics(&query).await;
         let all = self.scope.node.executor.assignments(self.view.snapshot.shard_map(), self.view.down())?;
-        let group = self.plan_for_few_nodes(&query, &goal, &all)?.and_then(|planned| planned.group);
-        let assignment = all.within(group.as_deref().copied())?;
-        self.explanation = self.scope.watched(|| {
-            let mut planner = self.planner(query, goal, assignment)?;
-            group.inspect(|_| planner.note(planner::Technique::ReplicaGroups));
-            Ok(self.explained(&planner))
-        })?;
+        let explain = |run: &Self| {
+            let group = run.plan_for_few_nodes(&query, &goal, &all)?.and_then(|planned| planned.group);
+            run.scope.watched(|| {
+                let mut planner = run.planner(query.clone(), goal.clone(), all.within(group.as_deref().copied())?)?;
+                group.inspect(|_| planner.note(planner::Technique::ReplicaGroups));
+                Ok(run.explained(&planner))
+            })
+        };
+        self.explanation =
+            explain(self).or_else(|error| if self.gives_up_derived(&error) { explain(self) } else { Err(error) })?;
         Ok(())
     }
 

@@ -38,7 +38,8 @@ impl Facts<'_> {
         let (snapshot, int) = (&self.view.snapshot, |number: u64| Value::Int(number as i64));
         let rows = snapshot.derived_tables().into_iter().filter_map(|(id, freshness)| {
             let (it, (derivation, _)) = (reuse.available(snapshot, id, &freshness)?, reuse.derivation(snapshot, id)?);
-            let bases = freshness.bases.iter().map(|&(base, _)| snapshot.table_by_id(base));
+            let bases =
+                freshness.bases.iter().map(|&(base, _)| snapshot.table_by_id(base).filter(|it| self.may_read(it)));
             let bases: Vec<_> = bases.collect::<Option<_>>()?;
             let savings = self.heard.savings.iter().find(|savings| savings.table == id);
             let seconds = |seconds: f64| Value::Float(Float((seconds * 1e3).round() / 1e3));
