@@ -25,6 +25,9 @@ const ROWS_PER_SPARED_NODE: f64 = 25_000.0;
 /// However large the cluster is, a group adds no more than about a tenth of a second to the wait.
 const MOST_ROWS_PER_THREAD: f64 = 10e6;
 
+/// A group also has a third of the links. Each takes 30 ms for so many bytes at a gigabit a second.
+const MOST_SHUFFLED_BYTES: f64 = 4e6;
+
 /// Each query that this node coordinates within a group holds a clone of that group's number.
 pub(crate) struct GroupsInUse([Arc<u8>; REPLICA_GROUPS]);
 
@@ -55,6 +58,7 @@ impl Run {
         let would_spill = planned.planner.needs().memory_bytes > self.account.share_bytes() as f64;
         if planned.planner.rows_per_node() > most_rows
             || would_spill
+            || planned.planner.shuffled_bytes_per_node() > MOST_SHUFFLED_BYTES
             || planned.first_stage.as_ref().is_some_and(uses_files)
         {
             return Ok(None);

@@ -1,6 +1,6 @@
 //! What a plan is expected to keep on each node, which admission counts.
 
-use model::plan::{Operator, Side};
+use model::plan::{Operator, Route, Side};
 
 use super::Planner;
 use crate::{
@@ -21,6 +21,18 @@ pub struct Needs {
 }
 
 impl Planner {
+    /// What the latest plan's shuffles put on the link of one of the owners, on average.
+    pub fn shuffled_bytes_per_node(&self) -> f64 {
+        let mut bytes = 0.0;
+        let mut add = |it: &Candidate| {
+            if let Step::Exchange(Route::Spread(_) | Route::ToShards(_) | Route::ToNode(_), _, more) = it.step {
+                bytes += more;
+            }
+        };
+        self.rounds.last().inspect(|round| round.plan.walk(&mut add));
+        bytes / self.context.assignment.owners().len().max(1) as f64
+    }
+
     /// Of the latest plan. Operators are added up, although some may end before others begin.
     pub fn needs(&self) -> Needs {
         let bytes = |it: &Candidate| it.rows() * it.estimate.row_bytes() / it.nodes();
