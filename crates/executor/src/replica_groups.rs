@@ -60,17 +60,12 @@ struct Holder {
 }
 
 fn members(map: &ShardMap) -> [Vec<NodeId>; REPLICA_GROUPS] {
-    // They are in the order of their first shards, which is the one in which replicas were dealt out.
-    let (mut holders, mut places) = (Vec::new(), BTreeMap::new());
+    let mut shards_of = BTreeMap::<NodeId, Vec<usize>>::new();
     for (position, shard) in map.shards.iter().enumerate() {
-        for node in shard.replicas.iter().map(|replica| replica.node) {
-            let place = *places.entry(node).or_insert_with(|| {
-                holders.push(Holder { node, shards: Vec::new(), groups: 0 });
-                holders.len() - 1
-            });
-            holders[place].shards.push(position);
-        }
+        shard.replicas.iter().for_each(|replica| shards_of.entry(replica.node).or_default().push(position));
     }
+    // Ties go to the lowest id, since replicas were first dealt out in that order.
+    let mut holders = Vec::from_iter(shards_of.into_iter().map(|(node, shards)| Holder { node, shards, groups: 0 }));
     std::array::from_fn(|_| {
         let chosen = cover(&holders, map.shards.len());
         chosen.iter().for_each(|&place| holders[place].groups += 1);
@@ -78,13 +73,14 @@ fn members(map: &ShardMap) -> [Vec<NodeId>; REPLICA_GROUPS] {
     })
 }
 
-/// The greedy set cover: again and again, the holder with the most shards that no chosen one has. One that is in a group
-/// already counts for less, so that the groups share few nodes.
+/// The greedy set cover: again and again, the holder whose shards the chosen ones most often lack. One that is in a
+/// group already counts for less, so that the groups share few nodes.
 fn cover(holders: &[Holder], shards: usize) -> Vec<usize> {
     let (mut replicas, mut chosen) = (vec![0_u8; shards], Vec::new());
     let bid = |place: usize, replicas: &[u8]| {
         let Holder { shards, groups, .. } = &holders[place];
-        (shards.iter().filter(|&&shard| replicas[shard] == 0).count() << (REPLICA_GROUPS - groups), Reverse(place))
+        let lacking = shards.iter().filter(|&&shard| replicas[shard] == 0).count();
+        ((1000 * lacking).div_ceil(shards.len()) << (REPLICA_GROUPS - groups), Reverse(place))
     };
     // A bid only ever falls, so it need not be renewed until it is the highest.
     let mut bids: BinaryHeap<_> = (0..holders.len()).map(|place| bid(place, &replicas)).collect();
@@ -147,9 +143,9 @@ mod tests {
             (400, 400, 400, 36),
             (399, 399, 3, 34),
             (32, 32, 1, 50),
-            (400, 400, 8, 50),
-            (360, 400, 1, 50),
-            (50, 200, 1, 60),
+            (400, 400, 8, 36),
+            (360, 400, 1, 45),
+            (50, 200, 1, 55),
         ] {
             let groups = owners(&map(first, all, domains), &[]);
             let (sizes, used) = (groups.each_ref().map(Vec::len), BTreeSet::from_iter(groups.concat()).len());
