@@ -202,6 +202,10 @@ impl Transaction {
         Ok(())
     }
 
+    pub(crate) fn has_deleted_from(&self, table: TableId) -> bool {
+        self.writes.iter().any(|(own, written)| own.id == table && written.deleted_rows() > 0)
+    }
+
     pub(crate) fn next_row_id(&self) -> RowId {
         RowId { write: self.intent.as_ref().map_or(0, |intent| intent.id().0), number: self.numbered_rows }
     }
@@ -435,8 +439,8 @@ fn change_bytes(change: &Change) -> usize {
         Change::CommentOnSchema { text, .. } => text.as_ref().map_or(0, String::len),
         Change::SetAcl { .. } | Change::User(_) => 2 * model::encoded_len(change),
         Change::FollowRename(_) => CHANGE_BYTES,
-        Change::CreateTable(table) => columns(&table.columns) + properties(&table.properties),
-        Change::AlterTable(table)
+        Change::CreateTable(table)
+        | Change::AlterTable(table)
         | Change::ReplaceTable { new: table, .. }
         | Change::Expect(table)
         | Change::ExpectToDrop(table) => columns(&table.columns) + properties(&table.properties),

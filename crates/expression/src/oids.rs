@@ -63,7 +63,11 @@ pub fn scalar_types() -> impl Iterator<Item = Type> {
 }
 
 pub fn oid(ty: Type) -> u32 {
-    if ty.is_array() { entry(ty).4 } else { entry(ty).1 }
+    match ty {
+        Type::VECTOR => 22,
+        Type::Array(_) => entry(ty).4,
+        _ => entry(ty).1,
+    }
 }
 
 pub fn length(ty: Type) -> i16 {
@@ -97,6 +101,8 @@ pub fn type_named(name: &str) -> Option<Type> {
     TYPES.iter().find(|(.., known, _)| *known == name).map(|(ty, ..)| *ty)
 }
 
+/// To clients, the values of an enum type are texts.
 fn entry(ty: Type) -> Entry {
+    let ty = if let Type::Enum(_) = ty.scalar() { Type::Text } else { ty };
     *TYPES.iter().find(|(listed, ..)| *listed == without_modifier(ty.scalar())).expect("every type is listed")
 }

@@ -85,6 +85,11 @@ pub struct ViewSource {
 }
 
 impl View {
+    /// Whether it is a view in its own right, and not the query of a materialized one.
+    pub fn is_plain(&self) -> bool {
+        self.properties.materialized.is_none()
+    }
+
     /// Each source, with the name by which the text knows it.
     pub fn sources_as_written(&self) -> impl Iterator<Item = (&FullName, &ViewSource)> {
         let sources = self.sources.iter().enumerate();
@@ -165,6 +170,19 @@ impl Table {
             Distribution::Hashed(positions) => positions,
             Distribution::Replicated => &[],
         }
+    }
+
+    /// That of the sequence of the column at this position, in the table's schema.
+    pub fn sequence_name(&self, position: usize) -> String {
+        match self.properties.sequence_names.get(&position) {
+            _ if self.properties.is_sequence => self.name.clone(),
+            Some(name) => name.clone(),
+            None => self.usual_sequence_name(position),
+        }
+    }
+
+    pub fn usual_sequence_name(&self, position: usize) -> String {
+        format!("{}_{}_seq", self.name, self.columns[position].name)
     }
 
     /// Whether all rows that are equal in these columns are in one shard.

@@ -19,29 +19,50 @@ pub fn schema_definition(name: &str, schema: &dyn Schema) -> String {
 }
 
 pub fn table_definition(table: &Table, schema: &dyn Schema) -> String {
-    table_statements(table, |counter| schema.drawn(counter)).join(";\n")
+    table_statements(table, |counter| schema.drawn(counter), schema).join(";\n")
 }
 
 /// CREATE TABLE, and then what that cannot say.
-fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<String> {
+fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dyn Schema) -> Vec<String> {
+    let next = |sequence: &Sequence| sequence.value(sequence.counter.map_or(0, &drawn));
     let (name, properties) = (quote_full_name(&table.full_name()), &table.properties);
+    if let Some(labels) = &properties.labels {
+        let labels = labels.names().map(|label| format!("'{}'", label.replace('\'', "''"))).join(", ");
+        return [vec![format!("CREATE TYPE {name} AS ENUM ({labels})")], comments("TYPE", &name, &[], properties)]
+            .concat();
+    } else if properties.is_sequence {
+        let (ty, sequence) = (table.columns[0].ty, &properties.sequences[&0]);
+        let create =
+            format!("CREATE SEQUENCE {name} AS {ty} {} RESTART WITH {}", sequence_options(sequence), next(sequence));
+        return [vec![create], comments("SEQUENCE", &name, &table.columns, properties)].concat();
+    }
     let (mut elements, mut later) = (Vec::new(), Vec::new());
     for (at, column) in table.visible() {
         let mut alter =
             |change| later.push(format!("ALTER TABLE {name} ALTER COLUMN {} {change}", quote(&column.name)));
         let sequence = properties.sequences.get(&at);
-        elements.push(match (sequence, properties.defaults.get(&at)) {
+        let mut default = crate::bind::default_as_written_now(table, at, schema, quote_full_name);
+        if let Some(default) =
+            default.take_if(|_| properties.drawn_from.get(&at).is_some_and(|it| it.origin == table.origin))
+        {
+            alter(format!("SET DEFAULT {}{}", default.sql, clock_text(&default)));
+        }
+        elements.push(match (sequence, &default) {
             (Some(Sequence { generated: Generated::Serial, .. }), _) => {
                 if !column.not_null {
                     alter("DROP NOT NULL".into());
                 }
                 format!("{} serial{}", quote(&column.name), expression::oids::length(column.ty))
             }
-            (Some(sequence), _) => format!("{} {}", column_text(column), identity_text(sequence)),
-            (_, Some(default)) => format!("{} DEFAULT {}{}", column_text(column), default.sql, clock_text(default)),
-            (None, None) => column_text(column),
+            (Some(sequence), _) => format!("{} {}", column_text(column, schema), identity_text(sequence)),
+            (_, Some(default)) => {
+                format!("{} DEFAULT {}{}", column_text(column, schema), default.sql, clock_text(default))
+            }
+            (None, None) => column_text(column, schema),
         });
-        let next = |sequence: &Sequence| sequence.value(sequence.counter.map_or(0, &drawn));
+        if let (Some(element), Some(own)) = (elements.last_mut(), sequence.and(properties.sequence_names.get(&at))) {
+            *element += &format!(" SEQUENCE NAME {}", quote(own));
+        }
         if let Some(sequence) = sequence.filter(|sequence| next(sequence) != sequence.start.into()) {
             alter(format!("RESTART WITH {}", next(sequence)));
         }
@@ -55,6 +76,12 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<Stri
             KeyKind::Index => later.push(unique_index_definition(own, key, &table.full_name(), &table.columns, quote)),
             _ => elements.push(format!("CONSTRAINT {} {}", quote(own), key_definition(key, &table.columns, quote))),
         }
+    }
+    for (sequence, &at) in
+        properties.owned_sequences.iter().filter_map(|(&it, at)| Some((schema.table_by_origin(it)?, at)))
+    {
+        let (sequence, column) = (quote_full_name(&sequence.full_name()), quote(&table.columns[at].name));
+        later.push(format!("ALTER SEQUENCE {sequence} OWNED BY {name}.{column}"));
     }
     let indexes = properties.indexes.iter();
     later.extend(indexes.map(|(own, index)| index_definition(own, index, &table.full_name(), &table.columns, quote)));
@@ -71,11 +98,14 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<Stri
     [create].into_iter().chain(later).collect()
 }
 
-fn identity_text(Sequence { generated, start, increment, min, max, .. }: &Sequence) -> String {
-    let when = if *generated == Generated::Always { "ALWAYS" } else { "BY DEFAULT" };
+fn identity_text(sequence: &Sequence) -> String {
+    let when = if sequence.generated == Generated::Always { "ALWAYS" } else { "BY DEFAULT" };
+    format!("GENERATED {when} AS IDENTITY ({})", sequence_options(sequence))
+}
+
+fn sequence_options(Sequence { start, increment, min, max, .. }: &Sequence) -> String {
     let limit = |word, value: &Option<i64>| value.map(|value| format!(" {word} {value}")).unwrap_or_default();
-    let limits = limit("MINVALUE", min) + &limit("MAXVALUE", max);
-    format!("GENERATED {when} AS IDENTITY (START WITH {start} INCREMENT BY {increment}{limits})")
+    format!("START WITH {start} INCREMENT BY {increment}{}{}", limit("MINVALUE", min), limit("MAXVALUE", max))
 }
 
 fn clock_text(formula: &Formula) -> String {
@@ -163,6 +193,12 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
             Some((source.name.clone(), schema.view(&source.name).map_or_else(|| source.columns.clone(), names)))
         }
     });
+    let rows = schema.table(&view.name).and_then(|table| table.properties.materialized);
+    let create = if rows == Some(model::Materialized::Rows { is_populated: false }) {
+        create + "\nWITH NO DATA"
+    } else {
+        create
+    };
     let comments = comments("VIEW", &quote_full_name(&view.name), &view.columns, &view.properties);
     // The view's text may end in a comment that runs to the end of its line.
     [create].into_iter().chain(comments).join("\n;\n")
@@ -185,9 +221,11 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
         }
         Ok(())
     };
-    let check_table = |table| check(table_statements(table, |_| u64::MAX), MAX_PIECE_BYTES);
+    let check_table =
+        |table| check(table_statements(table, |_| i64::MAX as u64, &crate::MemorySchema::default()), MAX_PIECE_BYTES);
     match statement {
         Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),
+        Statement::Steps { steps, .. } => steps.iter().try_for_each(|step| check_restorable(step, most_bytes)),
         Statement::CreateTable { table, .. } => check_table(table),
         Statement::AlterTable(Some(alteration)) => check_table(&alteration.new),
         Statement::Annotate { tables, .. } => tables.iter().try_for_each(|(_, new)| check_table(new)),
@@ -208,16 +246,24 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
 
 /// `name` and `distribution` are SQL already.
 pub fn create_table(name: &str, columns: &[TableColumn], distribution: &str) -> String {
-    create_table_of(name, columns.iter().map(column_text).collect()) + " DISTRIBUTED " + distribution
+    create_table_of(name, columns.iter().map(|column| column_text(column, &crate::MemorySchema::default())).collect())
+        + " DISTRIBUTED "
+        + distribution
 }
 
 fn create_table_of(name: &str, elements: Vec<String>) -> String {
     format!("CREATE TABLE {name} (\n    {}\n)", elements.join(",\n    "))
 }
 
-fn column_text(column: &TableColumn) -> String {
+fn column_text(column: &TableColumn, schema: &dyn Schema) -> String {
+    let ty = match column.ty.scalar() {
+        Type::Enum(id) if let Some(definition) = schema.table_by_origin(id.origin()) => {
+            quote_full_name(&definition.full_name()) + if column.ty.is_array() { "[]" } else { "" }
+        }
+        _ => declaration(column.ty),
+    };
     let not_null = if column.not_null { " NOT NULL" } else { "" };
-    format!("{} {}{not_null}", quote(&column.name), declaration(column.ty))
+    format!("{} {ty}{not_null}", quote(&column.name))
 }
 
 /// What follows DISTRIBUTED.
@@ -250,7 +296,8 @@ pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, V
         sources => format!(" SOURCES ({sources})"),
     };
     let written = view.written.as_ref().map(written_at).unwrap_or_default();
-    format!("CREATE VIEW {}{sources}{written} AS {}", quote_full_name(&view.name), view.sql)
+    let kind = if view.is_plain() { "" } else { " PREBUILT MATERIALIZED" };
+    format!("CREATE{kind} VIEW {}{sources}{written} AS {}", quote_full_name(&view.name), view.sql)
 }
 
 fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {
@@ -263,6 +310,8 @@ fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {
 pub fn declaration(ty: Type) -> String {
     match ty.modifier_text() {
         _ if let Some(element) = ty.element() => declaration(element) + "[]",
+        // Only the catalog knows its name.
+        _ if let Type::Enum(_) = ty => "text".into(),
         // A bare `character` would be one of a single character.
         modifier if modifier.is_empty() && ty != Type::Bpchar => expression::oids::without_modifier(ty).to_string(),
         modifier => format!("{}{modifier}", expression::oids::type_name(ty)),

@@ -123,7 +123,7 @@ impl<'base> Commit<'base> {
         match change {
             Change::CreateSchema(name) => definitions::create_schema(rows, &mut self.draft.objects, name)?,
             Change::DropSchema(name) => definitions::drop_schema(rows, &mut self.draft.objects, name)?,
-            Change::CreateTable(table) => definitions::create_table(rows, &mut self.draft.objects, Arc::new(table))?,
+            Change::CreateTable(table) => definitions::create_table(rows, &mut self.draft.objects, table)?,
             Change::CommentOnSchema { name, text } => {
                 definitions::comment_on_schema(rows, &mut self.draft.objects, name, text)?
             }
@@ -159,7 +159,9 @@ impl<'base> Commit<'base> {
             Change::DropTable(table) => self.drop_table(rows, table)?,
             Change::Truncate(table) => self.clear(rows, &*self.table(rows, table)?)?,
             Change::CreateView { view, replace } => {
-                definitions::claim_name(&self.objects(rows), &view.name, replace)?;
+                if view.is_plain() {
+                    definitions::claim_name(&self.objects(rows), &view.name, replace)?;
+                }
                 self.draft.objects.put(ObjectKey::View(view.name.clone()), Object::View(view));
             }
             Change::FollowRename(rename) => {

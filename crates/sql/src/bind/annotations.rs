@@ -35,26 +35,23 @@ impl Binder<'_> {
         let (column, mut properties) = (column.map(position).transpose()?, Properties::clone(&named.properties()));
         properties.comments.remove(&column);
         properties.comments.extend(text.clone().map(|text| (column, text)));
-        match (named, on) {
-            (Named::System(_) | Named::Catalog(_), _) => permission_denied(&source.name.schema),
-            (Named::Table(_), Commented::Relation { is_view: true, .. }) => {
-                fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{relation}\" is not a view"))
-            }
-            (Named::View(_), Commented::Relation { is_view: false, .. }) => {
-                fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{relation}\" is not a table"))
-            }
-            (Named::Table(old), _) => {
+        if let (Commented::Relation { kind, .. }, false) = (on, source.name.is_system()) {
+            named.check_kind(relation, *kind)?;
+        }
+        match named {
+            Named::System(_) | Named::Catalog(_) => permission_denied(&source.name.schema),
+            Named::Table(old) => {
                 let new = Table { properties, ..Table::clone(&old) };
                 Ok(Statement::Annotate { tag: "COMMENT", tables: vec![(old, new)] })
             }
-            (Named::View(old), _) => {
+            Named::View(old) => {
                 Ok(Statement::CommentOnView { new: Arc::new(View { properties, ..View::clone(&old) }), old })
             }
         }
     }
 
     pub fn create_index(&mut self, definition: &IndexDefinition) -> Result<Statement> {
-        let (tag, old) = ("CREATE INDEX", self.table(&definition.table)?);
+        let (tag, old) = ("CREATE INDEX", self.stored_relation(&definition.table)?);
         let created = match &definition.unique {
             Some(key) => self.alteration(tag, old, &[Action::AddConstraint(Constraint::Key(key.clone()))]),
             None => self.with_hint(&old, definition).map(|new| Statement::Annotate { tag, tables: vec![(old, new)] }),
@@ -84,13 +81,20 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// For a new hint or key: the name that was `given`, if it is free, or else one that is made of its columns.
+    /// For a new hint, key or sequence: the name that was `given`, if it is free, or else one that is made of its columns.
     pub fn index_name(&self, table: &Table, given: Option<String>, columns: &[usize], label: &str) -> Result<String> {
         // A restore takes the names as they are. It would otherwise read every table for each hint.
         let is_new = !self.schema.is_being_restored();
         let others = is_new.then(|| self.tables_in(&table.schema)).into_iter().flatten();
-        let names =
-            |table: &Table| table.properties.indexes.keys().chain(table.properties.keys.keys()).cloned().collect_vec();
+        let names = |table: &Table| {
+            let Properties { indexes, keys, sequences, .. } = &table.properties;
+            indexes
+                .keys()
+                .chain(keys.keys())
+                .cloned()
+                .chain(sequences.keys().map(|&at| table.sequence_name(at)))
+                .collect_vec()
+        };
         let others = others.filter(|other| other.name != table.name);
         let taken: BTreeSet<_> = others.flat_map(|other| names(&other)).chain(names(table)).collect();
         let is_taken =
@@ -133,7 +137,7 @@ impl Binder<'_> {
         Ok(Statement::Annotate { tag: "DROP INDEX", tables })
     }
 
-    fn tables_in(&self, schema: &str) -> impl Iterator<Item = Arc<Table>> {
+    pub fn tables_in(&self, schema: &str) -> impl Iterator<Item = Arc<Table>> {
         self.schema.tables().inspect(|_| interrupt::poll()).filter(move |table| table.schema == schema)
     }
 }

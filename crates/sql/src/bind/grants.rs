@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Statement,
-    parse::{Name, Targets},
+    parse::{Name, RelationKind, Targets},
     rights::{AclCommand, DATABASE, Secured},
 };
 
@@ -31,12 +31,17 @@ impl Binder<'_> {
             Targets::Altered { name, if_exists: true } if self.look_up(name).is_none() => {
                 self.check_database(name).map(|()| Vec::new())?
             }
-            Targets::Altered { name, .. } => match self.secured(name)? {
-                Secured::Table(_) if tag == "ALTER VIEW" => {
-                    return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
-                }
-                object => vec![object],
-            },
+            Targets::Altered { name, .. } => {
+                let said =
+                    RelationKind::ALL[1..].iter().find(|kind| tag["ALTER ".len()..].eq_ignore_ascii_case(kind.name()));
+                said.zip(self.look_up(name))
+                    .iter()
+                    .try_for_each(|(kind, (_, named))| named.check_kind(name, **kind))?;
+                vec![self.secured(name)?]
+            }
+            Targets::Sequences(names) => {
+                names.iter().map(|name| self.sequence(name).and_then(|_| self.secured(name))).try_collect()?
+            }
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
             Targets::Schemas(names) => {
                 names.iter().try_for_each(|name| self.check_permanent_schema(name, "changing the privileges of"))?;
@@ -69,8 +74,9 @@ impl Binder<'_> {
 
     fn secured(&mut self, name: &Name) -> Result<Secured> {
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
+        self.refuse_sequence_of_column(name, "an owner or a privilege for")?;
         match self.source(name)? {
-            (_, Named::Table(table)) => Ok(Secured::Table(table.origin)),
+            (_, Named::Table(table)) => Ok(Secured::of(&table)),
             (source, Named::View(_)) => Ok(Secured::View(source.name)),
             (source, Named::System(_) | Named::Catalog(_)) => permission_denied(&source.name.schema),
         }
@@ -87,9 +93,12 @@ impl Binder<'_> {
     }
 
     fn all_relations(&self) -> impl Iterator<Item = (Secured, FullName, Arc<Acl>)> {
-        let tables = self.schema.tables().map(|it| (Secured::Table(it.origin), it.full_name(), it.properties.acl()));
-        let views =
-            self.schema.views().map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
+        let tables = self.schema.tables().map(|it| (Secured::of(&it), it.full_name(), it.properties.acl()));
+        let views = self
+            .schema
+            .views()
+            .filter(|view| view.is_plain())
+            .map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
         tables.chain(views).inspect(|_| interrupt::poll())
     }
 
@@ -116,7 +125,9 @@ impl Binder<'_> {
                 (true, _) => {}
             }
             match object {
-                Secured::Table(origin) => tables.extend(self.schema.table_by_origin(origin)),
+                Secured::Table(origin) | Secured::Sequence(origin) => {
+                    tables.extend(self.schema.table_by_origin(origin))
+                }
                 _ => views.push(name),
             }
         }
@@ -125,6 +136,7 @@ impl Binder<'_> {
         if let (Some(name), false) = (foreign.as_ref().or(views.get(own)), cascade) {
             return Err(depended_on("what", "the role owns", name));
         }
+        self.check_types_unused(&tables, &views, cascade)?;
         Ok(Statement::Drop { tag: "DROP OWNED", dependents: views.split_off(own), views, tables, schemas })
     }
 }

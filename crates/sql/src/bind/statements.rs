@@ -23,16 +23,27 @@ impl Binder<'_> {
     pub fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {
         match syntax {
             Syntax::Query(query) => {
-                let rows = self.query(query)?;
+                let mut rows = self.query(query)?;
                 let scales = rows.outputs.iter().map(|(_, output)| self.scale_of(output)).collect_vec();
+                let (shown, order) = (
+                    rows.order.shown_keys().iter().map(|key| key.column).collect_vec(),
+                    rows.order.breaking_ties_of(&[]),
+                );
+                self.draw(&mut rows.plan, rows.outputs.iter_mut().map(|(_, output)| output), (&shown, &order))?;
                 let (query, names) = self.finish(rows)?;
                 let types = match self.environment.decimals {
                     true => decimal_types(&query),
                     false => query.output.iter().zip(scales).map(|(it, scale)| declared_type(it.ty, scale)).collect(),
                 };
-                Ok(Statement::Query { query, columns: names.into_iter().zip(types).collect() })
+                let columns = names.into_iter().zip(types).collect();
+                Ok(match self.steps.pop() {
+                    Some(step) => Statement::Drawing { step: Box::new(step), query, columns },
+                    None => Statement::Query { query, columns },
+                })
             }
             Syntax::Insert(insert) => self.insert(insert),
+            Syntax::Sequence(command) => self.sequence_command(command),
+            Syntax::Type(command) => self.type_command(command),
             Syntax::Merge(merge) => self.merge(merge),
             Syntax::Modify(modify) => self.modify(modify),
             Syntax::Copy { table, columns, options } => {
@@ -50,7 +61,10 @@ impl Binder<'_> {
                 self.create_table(name, *if_not_exists, contents, layout, lifetime.on_commit)
             }
             Syntax::CreateView(definition) => self.create_view(definition),
-            Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
+            Syntax::CreateMaterialized(definition) => self.create_materialized(definition),
+            Syntax::Refresh { name, with_data } => self.refresh(name, *with_data),
+            Syntax::AlterMaterialized(syntax) => self.alter_materialized(syntax),
+            Syntax::Drop { kind, names, if_exists, cascade } => self.drop(*kind, names, *if_exists, *cascade),
             Syntax::AlterTable { only_view, name, if_exists, actions } => {
                 self.alter_table(*only_view, name, *if_exists, actions)
             }
@@ -64,13 +78,23 @@ impl Binder<'_> {
             Syntax::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists),
             Syntax::Comment { on, text } => self.comment(on, text),
             Syntax::Truncate { names, restarts } => {
-                Ok(Statement::Truncate { tables: self.named_tables(names)?, restarts: *restarts })
+                let mut tables = self.named_tables(names, Self::table)?;
+                if *restarts {
+                    self.add_owned_sequences(&mut tables);
+                }
+                Ok(Statement::Truncate { tables, restarts: *restarts })
             }
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
             Syntax::Derived(command) => self.derived_command(command).map(Statement::Derived),
+            Syntax::ReadLock(names) => {
+                names.iter().try_for_each(|name| self.source(name).map(|(_, named)| self.need_to_read(&named)))?;
+                Ok(Statement::Steps { tag: "LOCK TABLE", steps: Vec::new() })
+            }
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
-            Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
+            Syntax::Analyze(names) => {
+                Ok(Statement::Analyze { tables: self.named_tables(names, Self::stored_relation)? })
+            }
             Syntax::Explain { analyze, statement } => {
                 Ok(Statement::Explain { analyze: *analyze, statement: Box::new(self.statement(statement)?) })
             }
@@ -95,8 +119,8 @@ impl Binder<'_> {
         }
     }
 
-    fn named_tables(&self, names: &[Name]) -> Result<Vec<Arc<Table>>> {
-        names.iter().map(|name| self.table(name)).process_results(|tables| tables.unique_by(|it| it.id).collect())
+    fn named_tables(&self, names: &[Name], find: fn(&Self, &Name) -> Result<Arc<Table>>) -> Result<Vec<Arc<Table>>> {
+        names.iter().map(|name| find(self, name)).process_results(|tables| tables.unique_by(|it| it.id).collect())
     }
 }
 

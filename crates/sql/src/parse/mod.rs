@@ -8,17 +8,20 @@ mod cursors;
 mod depth;
 mod derived;
 mod dialect;
+mod enums;
 mod escapes;
 mod files;
 mod grants;
 mod insert;
 mod keys;
+mod materialized;
 mod merge;
 mod modify;
 mod names;
 mod offsets;
 mod reader;
 mod resource_groups;
+mod sequences;
 mod session;
 mod split;
 mod statements;
@@ -34,10 +37,12 @@ pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
 pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
+pub use enums::TypeCommand;
 pub use grants::Targets;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
 pub use keys::KeyDefinition;
+pub use materialized::MaterializedDefinition;
 pub use merge::{Merge, MergeAction};
 use model::{Error, NodeId, Result, Right, files::FileOptions};
 pub use modify::{Assignments, Modify};
@@ -45,6 +50,7 @@ pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use resource_groups::GroupCommand;
+pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
@@ -200,6 +206,7 @@ impl Parsed {
                 | Syntax::CopyToFiles { .. }
                 | Syntax::Explain { .. }
                 | Syntax::Session(_)
+                | Syntax::ReadLock(_)
                 | Syntax::CancelQuery(_)
         )
     }
@@ -228,6 +235,8 @@ pub enum Syntax {
     Query(Box<ast::Query>),
     Insert(Box<Insert>),
     Merge(Box<Merge>),
+    Sequence(Box<SequenceCommand>),
+    Type(Box<TypeCommand>),
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
@@ -236,7 +245,10 @@ pub enum Syntax {
     Declare { query: Box<Syntax>, cursor: Declaration },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, layout: Layout, lifetime: Lifetime },
     CreateView(ViewDefinition),
-    Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
+    CreateMaterialized(Box<MaterializedDefinition>),
+    Refresh { name: Name, with_data: bool },
+    AlterMaterialized(Box<Syntax>),
+    Drop { kind: RelationKind, names: Vec<Name>, if_exists: bool, cascade: bool },
     AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },
     CreateSchema { name: String, if_not_exists: bool, owner: Option<RoleName> },
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
@@ -248,6 +260,7 @@ pub enum Syntax {
     CancelQuery(Box<ast::Expr>),
     Bookmark { name: String, is_dropped: bool, is_lenient: bool },
     Analyze(Vec<Name>),
+    ReadLock(Vec<Name>),
     Derived(DerivedSyntax),
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),
@@ -255,6 +268,29 @@ pub enum Syntax {
     Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
     ResourceGroup(GroupCommand),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RelationKind {
+    Table,
+    View,
+    Materialized,
+    Sequence,
+    Type,
+}
+
+impl RelationKind {
+    pub const ALL: [Self; 5] = [Self::Table, Self::View, Self::Materialized, Self::Sequence, Self::Type];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Table => "table",
+            Self::View => "view",
+            Self::Materialized => "materialized view",
+            Self::Sequence => "sequence",
+            Self::Type => "type",
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -272,7 +308,7 @@ pub enum Overriding {
 }
 
 /// One value of an INSERT. Most are literals, which take a tenth of the room of a syntax tree's node.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub enum Cell {
     Default,
     Null,

@@ -25,7 +25,14 @@ impl Directory<'_> {
             _ => Ok(()),
         };
         let functions = || FUNCTIONS.iter().zip(1_u32..);
+        if let Some(added) = self.map_of_parts(map, &mut add) {
+            return added;
+        }
+        if ["type oid", "type name", "type is visible"].contains(&map) {
+            self.map_enums(map, &mut add)?;
+        }
         match map {
+            "type is visible" => Ok(()),
             "relation oid" => self.all_relations().try_for_each(|(name, oid)| {
                 let is_temporary = self.schema.temporary_schema() == Some(&name.schema);
                 let alias = is_temporary.then(|| qualified(&FullName::new(temporary::ALIAS, &name.name)));
@@ -85,7 +92,10 @@ impl Directory<'_> {
             }),
             "view" => self.each_relation(|it| match it.view.filter(|_| is_wanted(&it.oid.to_string())) {
                 Some(view) => {
-                    add(&it.oid, &crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone()))
+                    let text = crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone());
+                    // pg_dump cuts off the last character, and must not find itself within a comment.
+                    let may_end_in_comment = text.lines().last().is_some_and(|line| line.contains("--"));
+                    add(&it.oid, &format!("{text}{};", if may_end_in_comment { "\n" } else { "" }))
                 }
                 None => Ok(()),
             }),
@@ -105,7 +115,7 @@ impl Directory<'_> {
     }
 }
 
-fn qualified(name: &FullName) -> String {
+pub(super) fn qualified(name: &FullName) -> String {
     format!("{}.{}", quote_ident(&name.schema), quote_ident(&name.name))
 }
 
@@ -118,7 +128,7 @@ fn descriptions(
     Described { table, columns, properties, .. }: &Described,
 ) -> std::collections::BTreeMap<Option<usize>, String> {
     let mut texts = std::collections::BTreeMap::new();
-    match table.map(|table| &table.distribution) {
+    match table.filter(|_| !properties.is_sequence).map(|table| &table.distribution) {
         None => {}
         Some(Distribution::Replicated) => texts.extend([(None, "distributed replicated".into())]),
         Some(Distribution::Hashed(key)) if properties.hidden.contains(&key[0]) => {
