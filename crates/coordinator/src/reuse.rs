@@ -201,7 +201,7 @@ impl Run {
     }
 
     pub(crate) fn note_wanted_copies(&mut self, planner: &planner::Planner) {
-        if self.scope.settings.reuse && self.totals.cost_seconds > LEAST_COST_SECONDS {
+        if self.is_worth_telling(self.totals.cost_seconds) {
             self.derived.wanted = self.scope.watched_aside(|| Ok(planner.wanted_copies())).unwrap_or_default();
         }
     }
@@ -222,6 +222,14 @@ impl Run {
         true
     }
 
+    fn is_worth_telling(&self, seconds: f64) -> bool {
+        // A plan that was forced says little about what the query costs.
+        let is_natural = self.scope.settings == Settings::default() && !self.explain && self.part.is_none();
+        is_natural
+            && seconds > LEAST_COST_SECONDS
+            && self.scope.node.reuse.notes.lock().demands.len() < NOTED_STATEMENTS
+    }
+
     /// For a query whose last attempt has succeeded, at this cost.
     pub(crate) fn tell_adviser(&self, query: &Query, seconds: f64) {
         let (reuse, snapshot) = (&self.scope.node.reuse, &self.view.snapshot);
@@ -231,9 +239,7 @@ impl Run {
                 notes.uses.extend(used.iter().map(|&table| Use { table, seconds, one_of: used.len(), saved_share }))
             });
         }
-        // A plan that was forced says little about what the query costs.
-        let is_natural = self.scope.settings == Settings::default() && !self.explain && self.part.is_none();
-        if !is_natural || seconds <= LEAST_COST_SECONDS || reuse.notes.lock().demands.len() >= NOTED_STATEMENTS {
+        if !self.is_worth_telling(seconds) {
             return;
         }
         let demands = self.scope.watched_aside(|| {

@@ -21,6 +21,7 @@ use crate::{
     node::Node,
     review::{Proposed, Review, review},
     shapes::Shapes,
+    writes::{SAMPLE_EVERY, Writes},
 };
 
 /// The rest between rounds while there are derived tables or jobs, and otherwise.
@@ -48,6 +49,8 @@ struct Keeper {
     began: Instant,
     shapes: Shapes<Demand>,
     ledger: Ledger,
+    writes: Writes,
+    sampled: Instant,
     jobs: Tasks<(Job, Purpose, Result<Done>)>,
     /// The estimated bytes of the tables that are being built, by their shapes.
     building: BTreeMap<u64, u64>,
@@ -99,6 +102,8 @@ impl Keeper {
             jobs,
             building,
             copying: None,
+            writes: Writes::default(),
+            sampled: began,
             snapshot,
             seen,
             available,
@@ -115,6 +120,7 @@ impl Keeper {
                 demands.iter().any(|it| !it.definition.is_copy() && self.shapes.is_promising(it.shape()));
             for demand in demands.into_iter().filter(|demand| !awaits_rollup || !demand.definition.is_copy()) {
                 let (shape, share) = (demand.shape(), demand.share);
+                demand.definition.relations.iter().for_each(|relation| self.writes.watch(relation.table));
                 self.ledger.wanted_for(shape);
                 self.shapes.hear(self.began.elapsed(), shape, demand, seconds, share);
             }
@@ -168,6 +174,10 @@ impl Keeper {
             self.is_paused = latest.is_deriving_paused();
             (self.snapshot, self.seen, self.available) = (latest, seen, available);
         }
+        if self.sampled.elapsed() >= SAMPLE_EVERY {
+            self.sampled = Instant::now();
+            self.writes.sample(|table| self.snapshot.size(table).written);
+        }
         for shape in self.ledger.see(self.began.elapsed(), &self.seen) {
             self.shapes.raise_price(shape);
         }
@@ -185,12 +195,15 @@ impl Keeper {
     }
 
     async fn consider_building(&mut self, room_bytes: u64) -> Result<()> {
-        let may_start = |sample: &Demand| self.copying.is_none() || !sample.definition.is_copy();
+        let may_start = |Demand { definition, .. }: &Demand| {
+            (self.copying.is_none() || !definition.is_copy())
+                && !definition.relations.iter().any(|it| self.writes.is_too_new(it.table))
+        };
         let Some((shape, samples)) = self.shapes.due(may_start) else { return Ok(()) };
         let node = &self.node.coordinator;
         node.shards.fetch_statistics(&self.snapshot, samples[0].definition.bases()).await;
         let scope = Scope::of_upkeep(node.clone(), "", Instant::now() + LONGEST_REVIEW);
-        let reviewed = scope.watched_aside(|| review(node, &self.snapshot, &self.available, samples));
+        let reviewed = scope.watched_aside(|| review(node, &self.snapshot, &self.available, &self.writes, samples));
         let mut options = match reviewed.inspect_err(|_| self.shapes.put_off(shape))? {
             Review::Options(options) => options,
             Review::ServedBy(table) => {

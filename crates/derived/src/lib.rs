@@ -13,6 +13,7 @@ mod ledger;
 mod node;
 mod review;
 mod shapes;
+mod writes;
 
 pub use commands::perform;
 pub use node::start;

@@ -8,11 +8,15 @@ use model::{
 };
 use planner::derived::Proposal;
 
-use crate::shapes::Candidate;
+use crate::{shapes::Candidate, writes::Writes};
 
 /// A guess at what building costs, in core-seconds: for each row of the base tables, and each byte that is stored.
 const ROW_SECONDS: f64 = 50e-9;
 const BYTE_SECONDS: f64 = 50e-9;
+
+/// A guess at what one base table's changes cost a reader: on each node, and for each row of the tables that they are joined with.
+const CHANGES_NODE_SECONDS: f64 = 2e-3;
+const JOINED_ROW_SECONDS: f64 = 10e-9;
 
 /// A table that covers a shape makes another needless, unless that would be so many times smaller.
 const SMALLER_TIMES: u64 = 16;
@@ -38,7 +42,13 @@ pub struct Proposed {
 }
 
 /// `samples` are of one shape. Their tables' statistics must have been fetched.
-pub fn review(node: &Coordinator, snapshot: &Snapshot, existing: &[Available], samples: &[Demand]) -> Result<Review> {
+pub fn review(
+    node: &Coordinator,
+    snapshot: &Snapshot,
+    existing: &[Available],
+    writes: &Writes,
+    samples: &[Demand],
+) -> Result<Review> {
     let are_current = samples.iter().all(|sample| sample.definition.fits(|id| snapshot.table_by_id(id)));
     let Some(bases) = crate::jobs::bases(snapshot, &samples[0].definition).filter(|_| are_current) else {
         return Ok(Review::Options(Vec::new()));
@@ -61,9 +71,17 @@ pub fn review(node: &Coordinator, snapshot: &Snapshot, existing: &[Available], s
             None => {}
         }
         let base_rows: u64 = definition.relations.iter().map(|relation| snapshot.rows(relation.table)).sum();
+        let lag_seconds = |table| {
+            let joined_rows = base_rows - snapshot.rows(table);
+            let seconds =
+                snapshot.members().len() as f64 * CHANGES_NODE_SECONDS + joined_rows as f64 * JOINED_ROW_SECONDS;
+            seconds * writes.lag_share(table)
+        };
         let candidate = Candidate {
             digest: xxhash_rust::xxh3::xxh3_64(&model::encode(&definition)),
             saved_share,
+            lag_seconds: definition.relations.iter().map(|relation| lag_seconds(relation.table)).sum(),
+            lag_share: definition.relations.iter().map(|it| writes.lag_share(it.table)).fold(0.0, f64::max),
             build_seconds: base_rows as f64 * ROW_SECONDS + bytes as f64 * BYTE_SECONDS,
         };
         let most_rows = (OVER_ESTIMATE_TIMES * rows).max(base_rows / SMALL_ONE_IN);

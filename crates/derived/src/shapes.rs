@@ -25,6 +25,9 @@ const SETBACK_TIMES: f64 = 4.0;
 
 const MOST_REFUSED: usize = 8;
 
+/// A smaller saving is within the error of its estimate.
+const LEAST_SHARE: f64 = 0.2;
+
 /// A shape whose best table would save less than this share may pay for other tables too.
 const PROMISING_SHARE: f64 = 0.5;
 
@@ -52,7 +55,12 @@ struct Shape<Sample> {
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
     pub digest: u64,
+    /// While it is up to date.
     pub saved_share: f64,
+    /// What its difference would add to a statement, on average.
+    pub lag_seconds: f64,
+    /// Of the time for which it would lag. A reader then does at worst without it.
+    pub lag_share: f64,
     pub build_seconds: f64,
 }
 
@@ -115,18 +123,20 @@ impl<Sample> Shapes<Sample> {
     }
 
     /// The position of the candidate that is to be built now, if the best is paid for. Then say `building` or `put_off`.
-    pub fn choose(&mut self, key: u64, best_first: &[Candidate]) -> Option<(usize, Reason)> {
+    pub fn choose(&mut self, key: u64, candidates: &[Candidate]) -> Option<(usize, Reason)> {
         let shape = self.0.get_mut(&key)?;
-        let is_possible = |it: &Candidate| it.saved_share > 0.0 && !shape.refused.contains(&it.digest);
-        let Some(best) = best_first.iter().position(is_possible) else {
+        let seconds_each = shape.spent_seconds / shape.statements as f64;
+        let possible = candidates.iter().enumerate().filter(|(_, it)| !shape.refused.contains(&it.digest));
+        let net = possible.map(|(at, it)| (at, it.saved_share - (it.lag_seconds / seconds_each).min(it.lag_share)));
+        let best = net.filter(|&(_, share)| share >= LEAST_SHARE).min_by(|one, other| other.1.total_cmp(&one.1));
+        let Some((best, saved_share)) = best else {
             self.put_off(key);
             return None;
         };
-        shape.is_promising = best_first[best].saved_share >= PROMISING_SHARE;
-        let seconds_each = shape.spent_seconds / shape.statements as f64;
+        shape.is_promising = saved_share >= PROMISING_SHARE;
         // A build does what one statement does, and more.
-        let build_seconds = LEAST_BUILD_SECONDS + best_first[best].build_seconds.max(seconds_each);
-        shape.review_at_seconds = build_seconds * shape.price_times / best_first[best].saved_share;
+        let build_seconds = LEAST_BUILD_SECONDS + candidates[best].build_seconds.max(seconds_each);
+        shape.review_at_seconds = build_seconds * shape.price_times / saved_share;
         let reason = Reason { statements: shape.statements, seconds_each, build_seconds };
         (shape.forgone_seconds >= shape.review_at_seconds).then_some((best, reason))
     }
@@ -160,8 +170,10 @@ impl<Sample> Shapes<Sample> {
 mod tests {
     use super::*;
 
-    const ROLLUP: Candidate = Candidate { digest: 1, saved_share: 1.0, build_seconds: 8.0 };
-    const COPY: Candidate = Candidate { digest: 2, saved_share: 0.5, build_seconds: 8.0 };
+    const ROLLUP: Candidate =
+        Candidate { digest: 1, saved_share: 1.0, lag_seconds: 0.0, lag_share: 1.0, build_seconds: 8.0 };
+    const COPY: Candidate =
+        Candidate { digest: 2, saved_share: 0.5, lag_seconds: 0.0, lag_share: 1.0, build_seconds: 8.0 };
 
     /// After how many statements, this far apart and at this cost, which candidate is built.
     fn until_built(shapes: &mut Shapes<()>, apart_seconds: u64, seconds: f64) -> Option<(u64, usize)> {
@@ -200,6 +212,14 @@ mod tests {
         shapes.served(7);
         shapes.raise_price(7);
         assert_eq!(until_built(&mut shapes, 0, 1.0), Some((82, 1)));
+    }
+
+    #[test]
+    fn a_table_is_judged_with_the_difference_that_its_readers_would_need() {
+        let (mut shapes, lagging) = (Shapes::default(), Candidate { lag_seconds: 0.9, ..ROLLUP });
+        (0..100).for_each(|_| shapes.hear(Duration::ZERO, 7, (), 1.0, 1.0));
+        assert_eq!(shapes.choose(7, &[lagging, COPY]).unwrap().0, 1);
+        assert!(shapes.choose(7, &[lagging]).is_none() && !shapes.is_promising(7));
     }
 
     #[test]
