@@ -10,7 +10,7 @@ through which it is complete. A refresh moves that by compare-and-swap, in the c
 |---|---|---|
 | How does it end with a base table? | (a) DROP, TRUNCATE and ALTER drop it in their commit. That needs an index from base tables to derived ones, and premises for a builder that races them. (b) Each reader checks that the base ids exist, were not truncated since, and still have the columns | (b). It covers a transaction's uncommitted DDL with the same lines, and a builder that loses a race merely commits a table that nobody can read. The leader drops such tables within a second |
 | How large is the difference? | (a) Read the log: a call to a voter for each table and statement. (b) Subtract sizes: compaction changes them, and an UPDATE leaves the count of rows as it was. (c) Two counters for each table that only grow | (c). A small commit does not write them: its rows are already in the table's unflushed tally, and the flush moves that to the counters. So inlined commits cost exactly what they did |
-| How is the definition stored? | (a) As SQL, like a view. The planner's definitions have no SQL, and text would have to mean the same for ever. (b) As a frozen format. That freezes every expression. (c) In the wire's encoding, behind the wire's version and the cluster's | (c). Any other build takes the table for ended. An upgrade costs the rebuilds, and loses tables that were made by hand |
+| How is the definition stored? | (a) As SQL, like a view. The planner's definitions have no SQL, and text would have to mean the same for ever. (b) As a frozen format. That freezes every expression. (c) In the wire's encoding, behind the wire's version and the cluster's | (c). Any other build drops the table. That first lost an admin's tables too, against the promise that what a release stored opens whole. So those also keep their statement as in (a), and are rebuilt from it |
 | What keeps the old rows? | (a) A watermark for each table. Every collector would have to learn it. (b) The bookmarks' hold, and the leader moves on the versions of tables whose bases have not changed, in one commit every ten seconds | (b). An idle cluster makes no such commit, since a table that lags by one version counts as fresh |
 | How does a query keep them? | (a) As for bookmarks: two calls to the leader for each scan of changes. (b) A local pin, which the node's next renewal carries | (b). If that comes too late the scan fails, and the query starts again on its base tables |
 

@@ -197,6 +197,24 @@ async fn a_derived_table_ends_with_what_it_reads_and_outlasts_other_changes() {
 }
 
 #[tokio::test]
+async fn a_table_is_rebuilt_from_its_statement_whatever_has_been_renamed_since() {
+    let cluster = Cluster::start(1).await;
+    let client = connect(&cluster, 1).await;
+    client.run(&format!("CREATE SCHEMA shop; SET search_path = shop; {TABLES}")).await;
+    client.run(&format!("CREATE DERIVED TABLE totals AS {TOTALS} DISTRIBUTED BY (store); RESET search_path")).await;
+    client.run("ALTER TABLE shop.orders RENAME store TO branch; ALTER TABLE shop.orders RENAME TO sales").await;
+    client.run(&format!("{TABLES}; PAUSE DERIVED TABLES; DELETE FROM shop.lines WHERE amount = 5")).await;
+    for _ in 0..2 {
+        client.run("REBUILD DERIVED TABLE totals").await;
+        assert_eq!(client.row("SELECT name, lag_rows FROM shardline.derived").await, "totals|0");
+        assert!(
+            is_derived(&client, "SELECT branch, sum(amount) FROM shop.sales JOIN shop.lines USING (id) GROUP BY 1")
+                .await
+        );
+    }
+}
+
+#[tokio::test]
 async fn users_cannot_name_list_or_manage_a_derived_table() {
     let cluster = Cluster::start(1).await;
     let client = paused(&cluster).await;
@@ -208,7 +226,7 @@ async fn users_cannot_name_list_or_manage_a_derived_table() {
         assert!(!client.rows(&format!("SELECT {list}")).await.concat().contains("totals"), "{list}");
     }
     client.run("CREATE USER ann PASSWORD 'secret' RIGHTS write; CREATE TEMP TABLE own (k int)").await;
-    assert_eq!(client.state("CREATE DERIVED TABLE d AS SELECT k FROM own").await, "55000");
+    assert_eq!(client.state("CREATE DERIVED TABLE d AS SELECT k FROM own").await, "0A000");
     let ann = as_ann(&cluster).await;
     for sql in ["DROP DERIVED TABLE totals", "RESUME DERIVED TABLES", &format!("CREATE DERIVED TABLE d AS {LARGE}")] {
         assert_eq!(ann.state(sql).await, "42501", "{sql}");

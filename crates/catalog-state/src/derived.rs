@@ -21,14 +21,12 @@ pub enum DerivedChange {
         table: Arc<Table>,
         definition: Bytes,
         freshness: Freshness,
+        /// If an admin has asked for it, the statement. Unlike `definition`, every later build can read this.
+        recipe: Option<Arc<model::View>>,
     },
     /// Belongs in the commit that writes the difference. It fails with 40001 unless the table is still complete through
     /// exactly `from`, so no difference is added twice.
-    Advance {
-        table: TableId,
-        from: Version,
-        to: Freshness,
-    },
+    Advance { table: TableId, from: Version, to: Freshness },
     /// Stops or resumes all building and upkeep that nobody has asked for.
     Pause(bool),
 }

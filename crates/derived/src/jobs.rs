@@ -6,16 +6,20 @@
 use std::sync::Arc;
 
 use catalog::{Change, DERIVED_SCHEMA, DerivedChange, Snapshot};
-use coordinator::{Derivation, Run, Transaction};
+use coordinator::{Derivation, Run, Transaction, tables_read};
 use model::{
-    Error, FullName, Result, SqlState, Table, TableId,
+    Distribution, Error, FullName, Result, SqlState, Table, TableId, View,
     derived::{Available, Definition, Layout},
     logical::{Logical, Query},
 };
 use serde::{Deserialize, Serialize};
+use sql::NewDerived;
 
 /// Once one in this many of the base tables' rows has changed, the difference costs more than building anew.
 const REBUILD_ONE_IN: u64 = 3;
+
+/// Every node keeps all definitions.
+const MOST_DEFINITION_BYTES: usize = 32 << 10;
 
 /// An estimate can be a hundred times too low. So a build for a few nodes stops at so many rows for each, and starts again
 /// with many parts.
@@ -38,6 +42,8 @@ pub enum Job {
     /// Moves on the versions of those whose base tables have not changed, so that they hold back no collection.
     Advance(Vec<TableId>),
     Drop(TableId),
+    /// Makes an admin's table again, from the statement that created it.
+    Rebuild(TableId),
 }
 
 /// A build that turns out larger is abandoned, with 54000.
@@ -56,13 +62,9 @@ pub struct Done {
 
 impl Job {
     pub async fn run(self, run: &mut Run, transaction: &mut Transaction) -> Result<Done> {
-        if transaction.is_staged() {
-            return Err(Error::unsupported("a derived table in a staged transaction"));
-        }
-        run.scope.settings.reuse = false;
-        let mut work = Work { run, transaction, whole: None };
+        let mut work = Work::new(run, transaction)?;
         match self {
-            Self::Build { name, derivation, limit } => work.build(&name, &derivation, limit).await?,
+            Self::Build { name, derivation, limit } => work.build(&name, &derivation, None, limit).await?,
             Self::Refresh { table, most_rows } => work.refresh(table, most_rows).await?,
             Self::Advance(tables) => {
                 for table in tables {
@@ -71,6 +73,7 @@ impl Job {
                     }
                 }
             }
+            Self::Rebuild(table) => work.rebuild(table).await?,
             Self::Drop(table) => work.transaction.change(Change::DropTable(table)),
         }
         Ok(Done { seconds: work.run.totals.cost_seconds, whole: work.whole })
@@ -83,19 +86,48 @@ impl Job {
             Self::Build { name, .. } => format!("CREATE DERIVED TABLE {name}"),
             Self::Refresh { table, .. } => format!("REFRESH DERIVED TABLE {}", name(table)),
             Self::Advance(all) => format!("REFRESH DERIVED TABLE {}", Vec::from_iter(all.iter().map(name)).join(", ")),
+            Self::Rebuild(table) => format!("REBUILD DERIVED TABLE {}", name(table)),
             Self::Drop(table) => format!("DROP DERIVED TABLE {}", name(table)),
         }
     }
 }
 
-struct Work<'a> {
+pub struct Work<'a> {
     run: &'a mut Run,
     transaction: &'a mut Transaction,
     whole: Option<(TableId, u64)>,
 }
 
-impl Work<'_> {
-    async fn build(&mut self, name: &str, derivation: &Derivation, limit: Limit) -> Result<()> {
+impl<'a> Work<'a> {
+    pub fn new(run: &'a mut Run, transaction: &'a mut Transaction) -> Result<Self> {
+        if transaction.is_staged() {
+            return Err(Error::unsupported("a derived table in a staged transaction"));
+        }
+        run.scope.settings.reuse = false;
+        Ok(Self { run, transaction, whole: None })
+    }
+
+    pub async fn create(&mut self, new: NewDerived) -> Result<()> {
+        let derivation = Derivation { definition: Arc::new(define(self.run, &new).await?), reason: None };
+        self.build(&new.name, &derivation, Some(&new.recipe), Limit { rows: u64::MAX, bytes: u64::MAX }).await
+    }
+
+    async fn rebuild(&mut self, id: TableId) -> Result<()> {
+        let snapshot = &self.run.view.snapshot;
+        let recipe = snapshot.recipe(id).ok_or_else(|| Error::unsupported("REBUILD of one of the adviser's tables"))?;
+        let new = self.run.scope.watched(|| sql::follow_recipe(&recipe, &system::UserTables(snapshot)))?;
+        self.transaction.change(Change::DropTable(id));
+        self.look_again().await?;
+        self.create(new).await
+    }
+
+    async fn build(
+        &mut self,
+        name: &str,
+        derivation: &Derivation,
+        recipe: Option<&Arc<View>>,
+        limit: Limit,
+    ) -> Result<()> {
         let (snapshot, definition) = (self.run.view.snapshot.clone(), &derivation.definition);
         if snapshot.derived_named(name).is_some() {
             return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("derived table \"{name}\" already exists")));
@@ -110,6 +142,7 @@ impl Work<'_> {
             table: table.clone(),
             definition: derivation.stored(&snapshot),
             freshness,
+            recipe: recipe.cloned(),
         });
         self.look_again().await?;
         let (mut query, capacity) = (planner::derived::build(definition, &bases, &table), capacity(&definition.layout));
@@ -124,7 +157,13 @@ impl Work<'_> {
             self.transaction.go_back(before);
             self.look_again().await?;
             let wider = Definition { layout: Layout::Parts(MANY_PARTS), ..Definition::clone(definition) };
-            return Box::pin(self.build(name, &Derivation { definition: Arc::new(wider), ..*derivation }, limit)).await;
+            return Box::pin(self.build(
+                name,
+                &Derivation { definition: Arc::new(wider), ..*derivation },
+                recipe,
+                limit,
+            ))
+            .await;
         }
         self.whole = Some((id, rows));
         Ok(())
@@ -188,6 +227,36 @@ impl Work<'_> {
         self.run.view = self.transaction.peek(&self.run.scope.node).await?;
         Ok(&self.run.view.snapshot)
     }
+}
+
+async fn define(
+    run: &mut Run,
+    NewDerived { query, distribution, order, recipe, .. }: &NewDerived,
+) -> Result<Definition> {
+    let (shards, snapshot, tables) = (&run.scope.node.shards, &run.view.snapshot, tables_read(query));
+    shards.fetch_statistics(snapshot, tables.clone()).await;
+    let mut definition =
+        run.scope.watched(|| planner::derived::define(query, &run.scope.node.context(snapshot, &tables)?))?;
+    let mut named = order.clone();
+    match distribution {
+        Some(Distribution::Hashed(key)) => {
+            named.extend(key);
+            definition.layout = Layout::Hashed(key.clone());
+        }
+        Some(Distribution::Replicated) => definition.layout = Layout::Replicated,
+        None => {}
+    }
+    if !order.is_empty() {
+        definition.order.clone_from(order);
+    }
+    if named.iter().any(|&position| position >= definition.keys.len()) {
+        let message = "a derived table can be distributed and clustered only by the columns before its aggregates";
+        return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+    }
+    if model::encoded_len(&(&definition, recipe)) > MOST_DEFINITION_BYTES {
+        return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "the query is too long for a derived table"));
+    }
+    Ok(definition)
 }
 
 fn capacity(layout: &Layout) -> Option<u64> {

@@ -160,6 +160,9 @@ impl Keeper {
             for (table, freshness) in latest.derived_tables() {
                 let usable = reuse.available(&latest, table, &freshness);
                 let state = match &usable {
+                    None if reuse.derivation(&latest, table).is_none() && latest.recipe(table).is_some() => {
+                        State::Outdated
+                    }
                     None => State::Ended,
                     Some(it) if !it.lag.changed.is_empty() => State::Stale,
                     // The commit that moves it on is itself a version.
@@ -244,7 +247,12 @@ impl Keeper {
                     let active = pin.snapshot().members().iter().filter(|it| it.state == MemberState::Active);
                     let is_well = |node: &_| !pin.down().contains(node) && !pin.slow().contains(node);
                     let well = Vec::from_iter(active.map(|member| member.id).filter(is_well));
-                    if well.is_empty() { catalog.me() } else { well[choice % well.len()] }
+                    // During an upgrade, another node might write a definition that this one cannot read.
+                    if well.is_empty() || matches!(job, Job::Rebuild(_)) {
+                        catalog.me()
+                    } else {
+                        well[choice % well.len()]
+                    }
                 })?;
                 let done = node.run_on(worker, job.clone()).await?;
                 catalog.pin().await.map(|_| done)

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use coordinator::{Reason, Use};
-use model::{Result, TableId};
+use model::{Result, SqlState, TableId};
 use system::Savings;
 
 use crate::jobs::{Done, Job, is_passing};
@@ -64,6 +64,8 @@ pub enum State {
     Stale,
     /// No statement can read it any more.
     Ended,
+    /// An admin's, whose definition is of another build.
+    Outdated,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -182,6 +184,8 @@ impl Ledger {
         } else if let Some(&Entry { seen: Seen { table, .. }, whole_rows, .. }) = due {
             self.entries.entry(table).and_modify(|entry| entry.is_wanted = false);
             (Job::Refresh { table, most_rows: consolidates_over(whole_rows) }, vec![table])
+        } else if let Some(Entry { seen, .. }) = ready().find(|entry| entry.seen.state == State::Outdated) {
+            (Job::Rebuild(seen.table), vec![seen.table])
         } else if !behind.is_empty() && now >= self.advanced + ADVANCE_EVERY {
             self.advanced = now;
             (Job::Advance(behind.clone()), behind)
@@ -209,6 +213,8 @@ impl Ledger {
                 entry.failures += 1;
                 (entry.rest, entry.rests_until) = (Duration::ZERO, now + RETRY_AFTER * entry.failures);
                 entry.is_wanted = true;
+                let lacks_source = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN].contains(&error.state);
+                entry.is_doomed |= matches!(job, Job::Rebuild(_)) && lacks_source;
                 entry.is_doomed |= entry.seen.reason.is_some() && entry.failures > 1 && !is_passing(error);
             }
         }

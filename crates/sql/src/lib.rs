@@ -17,6 +17,7 @@ mod statement;
 #[cfg(test)]
 mod tests;
 
+pub use bind::follow_recipe;
 pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, signed_number};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;

@@ -379,6 +379,7 @@ impl Parameters<'_> {
 pub enum DerivedCommand {
     Create(Box<NewDerived>),
     Refresh(String),
+    Rebuild(String),
     Drop { name: String, if_exists: bool },
     Pause(bool),
 }
@@ -390,4 +391,6 @@ pub struct NewDerived {
     pub query: Query,
     pub distribution: Option<model::Distribution>,
     pub order: Vec<usize>,
+    /// The whole statement, in the form in which views are stored. A later build makes the table again from this.
+    pub recipe: Arc<View>,
 }

@@ -31,5 +31,6 @@ pub use naming::with_node_names;
 pub use node::System;
 pub use open_transactions::{Listing, OpenTransactions};
 pub use tally::{BUCKET_SECONDS, Counts, Tally};
+pub use user_tables::UserTables;
 pub use views::Savings;
 pub use vitals::Vitals;

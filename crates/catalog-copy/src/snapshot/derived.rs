@@ -26,6 +26,10 @@ impl Snapshot {
         if let Some(Object::Definition(bytes)) = found { Some(bytes) } else { None }
     }
 
+    pub fn recipe(&self, derived: TableId) -> Option<std::sync::Arc<model::View>> {
+        self.read(|objects| objects.get(&ObjectKey::Recipe(derived)))?.into_view()
+    }
+
     pub fn is_deriving_paused(&self) -> bool {
         self.read(|objects| objects.get(&ObjectKey::DerivingPaused)).is_some()
     }

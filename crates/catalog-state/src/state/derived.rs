@@ -37,7 +37,7 @@ impl<R: ReadRows> Objects<'_, R> {
 pub(super) fn apply(rows: &Rows, draft: &mut Overlay, change: DerivedChange) -> Result<(), Fault> {
     let objects = draft.over(rows, NEWEST);
     match change {
-        DerivedChange::Create { table, definition, freshness } => {
+        DerivedChange::Create { table, definition, freshness, recipe } => {
             if table.schema != DERIVED_SCHEMA || objects.table(table.id)?.is_some() {
                 return Err(Error::internal(format!("table {} cannot be a derived table", table.id)).into());
             } else if objects.is_taken(&table.full_name(), false)? {
@@ -45,6 +45,7 @@ pub(super) fn apply(rows: &Rows, draft: &mut Overlay, change: DerivedChange) -> 
             }
             draft.put(ObjectKey::Definition(table.id), Object::Definition(definition));
             draft.put(ObjectKey::Freshness(table.id), Object::Freshness(freshness));
+            recipe.into_iter().for_each(|recipe| draft.put(ObjectKey::Recipe(table.id), Object::View(recipe)));
             draft.create_table(table);
         }
         DerivedChange::Advance { table, from, to } => {
@@ -67,7 +68,9 @@ pub(super) fn count(rows: &Rows, draft: &mut Overlay, table: TableId, more: Chur
 
 /// For any table that is dropped.
 pub(super) fn forget(rows: &Rows, draft: &mut Overlay, table: &Table) -> io::Result<()> {
-    for key in [ObjectKey::Churn, ObjectKey::Freshness, ObjectKey::Definition].map(|key| key(table.id)) {
+    for key in
+        [ObjectKey::Churn, ObjectKey::Freshness, ObjectKey::Definition, ObjectKey::Recipe].map(|key| key(table.id))
+    {
         if draft.over(rows, NEWEST).get(&key)?.is_some() {
             draft.remove(key);
         }

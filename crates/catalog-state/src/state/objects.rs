@@ -43,6 +43,7 @@ pub enum ObjectKey {
     Freshness(TableId),
     Definition(TableId),
     DerivingPaused,
+    Recipe(TableId),
     /// That of a schema, or else of the database. Tables and views hold their own.
     Acl(Option<String>),
 }
@@ -94,6 +95,7 @@ pub enum Kind {
     Freshness = 41,
     Definition = 42,
     DerivingPaused = 43,
+    Recipe = 45,
 }
 
 impl ObjectKey {
@@ -112,6 +114,7 @@ impl ObjectKey {
             Self::Churn(id) => with_id(Kind::Churn, id),
             Self::Freshness(id) => with_id(Kind::Freshness, id),
             Self::Definition(id) => with_id(Kind::Definition, id),
+            Self::Recipe(id) => with_id(Kind::Recipe, id),
             Self::DerivingPaused => vec![Kind::DerivingPaused as u8],
             Self::Statistics(id) => with_id(Kind::Statistics, id),
             Self::View(name) => with_names(Kind::View, &[&name.schema, &name.name]),

@@ -93,6 +93,17 @@ fn room_goes_to_the_tables_that_save_most_for_each_byte() {
 }
 
 #[test]
+fn an_admins_table_of_another_build_is_made_again_unless_what_it_reads_is_gone() {
+    let mut ledger = ledger_of(&[Seen { reason: None, state: State::Outdated, ..ADVISED }]);
+    for (seconds, state) in [(0, SqlState::DISK_FULL), (10, SqlState::DISK_FULL), (20, SqlState::UNDEFINED_TABLE)] {
+        let job = next(&mut ledger, seconds, USUAL).unwrap();
+        assert!(matches!(job, Job::Rebuild(TABLE)));
+        ledger.done(Duration::from_secs(seconds), &job, TABLE, &Err(Error::new(state, "")));
+    }
+    assert!(matches!(next(&mut ledger, 30, USUAL), Some(Job::Drop(TABLE))));
+}
+
+#[test]
 fn a_pause_stops_all_but_drops() {
     let (paused, stale) = (Conditions { is_paused: true, ..USUAL }, Seen { state: State::Stale, ..ADVISED });
     let mut ledger = ledger_of(&[stale, Seen { table: TableId(2), state: State::Ended, ..ADVISED }]);

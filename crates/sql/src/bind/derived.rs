@@ -1,22 +1,48 @@
 //! CREATE DERIVED TABLE. Whether its query can be kept up is for the planner to say.
 
-use itertools::Itertools;
-use model::{Distribution, Error, Result, SqlState};
+use std::sync::Arc;
 
-use super::{Binder, fail};
+use expression::Environment;
+use itertools::Itertools;
+use model::{Distribution, Error, FullName, Result, SqlState, View};
+
+use super::{Binder, fail, views::literal_clock};
 use crate::{
-    DerivedCommand, NewDerived,
-    parse::{DerivedSyntax, Distributed},
+    DerivedCommand, NewDerived, Parameters, Schema,
+    limits::on_large_stack,
+    parse::{DerivedSyntax, Distributed, Syntax, parse},
 };
 
+/// Binds `NewDerived::recipe` again. As in a view, its names and quoted times mean what they did when it was written.
+pub fn follow_recipe(recipe: &Arc<View>, schema: &dyn Schema) -> Result<NewDerived> {
+    let no_recipe = || Error::internal("this is no recipe of a derived table");
+    let (parsed, clock) = (parse(&recipe.sql)?, literal_clock(recipe.written.as_ref().ok_or_else(no_recipe)?)?);
+    let Some(Syntax::Derived(syntax)) = parsed.first().map(|parsed| parsed.syntax()) else { return Err(no_recipe()) };
+    let (now, time_zone) = (clock.now, clock.time_zone);
+    let environment = Environment { now, statement_start: now, time_zone, ..Environment::default() };
+    on_large_stack(|| {
+        let mut binder = Binder::new(schema, &environment, Parameters::NONE);
+        binder.open_views.push(recipe.clone());
+        let DerivedCommand::Create(new) = binder.derived_command(syntax)? else { return Err(no_recipe()) };
+        Ok(NewDerived { recipe: recipe.clone(), ..*new })
+    })
+}
+
 impl Binder<'_> {
-    pub fn derived_command(&mut self, syntax: &DerivedSyntax) -> Result<DerivedCommand> {
-        let (name, query, layout) = match syntax {
-            DerivedSyntax::Create { name, query, layout } => (name.clone(), query, layout),
+    pub fn derived_command(&self, syntax: &DerivedSyntax) -> Result<DerivedCommand> {
+        let (name, query, layout, text) = match syntax {
+            DerivedSyntax::Create { name, query, layout, text } => (name.clone(), query, layout, text),
             DerivedSyntax::Other(command) => return Ok(command.clone()),
         };
-        let rows = self.query(query)?;
-        let (query, names) = self.finish(rows)?;
+        let (mut binder, full_name) =
+            (Binder::new(self.schema, &self.environment, Parameters::NONE), FullName::new("shardline", &name));
+        (binder.defined_view, binder.open_views) = (Some((full_name.clone(), Vec::new())), self.open_views.clone());
+        let rows = binder.query(query)?;
+        let (query, names) = binder.finish(rows)?;
+        let (sources, written) =
+            (binder.defined_view.map(|(_, sources)| sources).unwrap_or_default(), Some(self.clock()));
+        let (columns, properties) = Default::default();
+        let recipe = Arc::new(View { name: full_name, sql: text.clone(), columns, sources, written, properties });
         let position = |name: &String| match names.iter().positions(|own| own == name).at_most_one() {
             Ok(Some(position)) => Ok(position),
             Ok(None) => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
@@ -30,6 +56,6 @@ impl Binder<'_> {
             Distributed::Randomly => return Err(Error::unsupported("a derived table that is DISTRIBUTED RANDOMLY")),
         };
         let order = positions(&layout.cluster_by)?;
-        Ok(DerivedCommand::Create(Box::new(NewDerived { name, query, distribution, order })))
+        Ok(DerivedCommand::Create(Box::new(NewDerived { name, query, distribution, order, recipe })))
     }
 }

@@ -62,6 +62,7 @@ use std::{collections::HashMap, sync::Arc};
 
 pub use aggregate::NAMES as AGGREGATES;
 pub use definition::definition;
+pub use derived::follow_recipe;
 pub use expr::signed_number;
 use expression::Environment;
 use model::{Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, logical::Logical};

@@ -42,7 +42,11 @@ pub fn read(text: &StatementText) -> Result<Syntax> {
     } else if let Some(insert) = insert::read_in_pieces(&text.pieces)? {
         return Ok(Syntax::Insert(insert));
     }
-    read_all(text.whole, |reader| reader.statement())
+    let mut syntax = read_all(text.whole, |reader| reader.statement())?;
+    if let Syntax::Derived(super::DerivedSyntax::Create { text: kept, .. }) = &mut syntax {
+        *kept = text.whole.into();
+    }
+    Ok(syntax)
 }
 
 impl Reader<'_> {
