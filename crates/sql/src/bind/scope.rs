@@ -57,6 +57,8 @@ pub struct Item {
     /// It is a function with one column, for which its own name stands too.
     pub is_scalar: bool,
     pub presence: Presence,
+    /// Of a table that has one which is enforced.
+    pub primary_key: Option<Vec<Column>>,
 }
 
 /// How to tell whether an item has a row, or an outer join has put NULLs in its place.
@@ -84,6 +86,7 @@ impl Scope {
                 system_fields: Vec::new(),
                 is_scalar: false,
                 presence: Presence::Always,
+                primary_key: None,
             }],
         }
     }
