@@ -62,7 +62,7 @@ pub fn define(query: &Query, context: &Context) -> Result<Definition> {
     })?;
     definition.keys.sort_by_key(|key| listed.iter().position(|it| it == key).unwrap_or(usize::MAX));
     let bases = tables(&query.root).into_iter().cloned().collect_vec();
-    Ok(laid_out(Demand { definition, joined_by: vec![], share: 1.0 }, &bases, context)?.0)
+    Ok(laid_out(Demand { definition, joined_by: vec![], share: 1.0 }, &bases, context)?.remove(0).definition)
 }
 
 /// Whether a derived table could serve the query that made `demand`. `bases` has that one's tables.

@@ -97,7 +97,7 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
     let cost = |context| Some(whole_cost(&Planner::new(top.clone(), Goal::Answer, context).ok()?.search()));
     let Some(cost_without) = cost(Context { derived: vec![], ..context.clone() }) else { return vec![] };
     let few_rows = ROWS_PER_PART.min(FEW_ROWS_SHARE * rows_at(largest));
-    let proposal = |leaves: Vec<usize>| {
+    let proposals = |leaves: Vec<usize>| {
         let sized = |is_fixed: &dyn Fn(&Expr) -> bool| {
             let mut demand = block.demand(&leaves, is_fixed)?;
             if leaves.len() == block.leaves.len() {
@@ -112,19 +112,21 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
                 .collect();
             laid_out(demand, bases, context).ok()
         };
-        let (definition, rows, bytes) =
-            sized(&is_no_filter).filter(|it| it.1 <= few_rows).or_else(|| sized(&is_fixed))?;
-        let mut context = context.clone();
-        let table = imagined(&definition);
-        context.stats.insert(table.id, expected_stats(&definition, rows as u64, &context).into());
-        context.derived = vec![Available { definition: definition.clone().into(), table, lag: Lag::default() }];
-        let saved_share = 1.0 - cost(context)? / cost_without;
-        Some(Proposal { definition, rows: rows as u64, bytes: bytes as u64, saved_share })
+        sized(&is_no_filter).filter(|it| it[0].rows as f64 <= few_rows).or_else(|| sized(&is_fixed))
     };
+    let priced = |proposal: Proposal| {
+        let (mut context, table) = (context.clone(), imagined(&proposal.definition));
+        context.stats.insert(table.id, expected_stats(&proposal.definition, proposal.rows, &context).into());
+        context.derived =
+            vec![Available { definition: proposal.definition.clone().into(), table, lag: Lag::default() }];
+        Some(Proposal { saved_share: 1.0 - cost(context)? / cost_without, ..proposal })
+    };
+    let best =
+        |all: Vec<Proposal>| all.into_iter().filter_map(priced).max_by(|a, b| a.saved_share.total_cmp(&b.saved_share));
     // Without its dimensions a rollup is larger, but their changes leave it alone.
     let candidates =
         [with_share(0.0), with_share(FACT_SHARE), vec![largest]].into_iter().dedup_by(|a, b| a.len() == b.len());
-    let proposals = candidates.filter_map(proposal).filter(|it| it.saved_share > 0.0);
+    let proposals = candidates.filter_map(proposals).filter_map(best).filter(|it| it.saved_share > 0.0);
     proposals.sorted_by(|a, b| b.saved_share.total_cmp(&a.saved_share)).collect()
 }
 
@@ -165,8 +167,8 @@ fn imagined(definition: &Definition) -> Arc<Table> {
     definition.table(TableId(u32::MAX), FullName::public("proposed")).into()
 }
 
-/// The demand's definition with a layout that suits its size, and its estimated rows and bytes.
-pub fn laid_out(demand: Demand, bases: &[Arc<Table>], context: &Context) -> Result<(Definition, f64, f64)> {
+/// The demand's definition with each layout that may suit its size. There is at least one. What they save is left open.
+pub fn laid_out(demand: Demand, bases: &[Arc<Table>], context: &Context) -> Result<Vec<Proposal>> {
     let Demand { mut definition, joined_by, .. } = demand;
     let estimate = estimate(&definition, bases, context)?;
     let (owners, distinct) =
@@ -176,14 +178,21 @@ pub fn laid_out(demand: Demand, bases: &[Arc<Table>], context: &Context) -> Resu
         keys.into_iter().max_by_key(distinct).filter(|at| distinct(at) as f64 >= VALUES_PER_NODE * owners)
     };
     let all = (0..definition.keys.len()).collect_vec();
-    definition.layout = match parts <= (MOST_PARTS_SHARE * owners).clamp(1.0, MOST_PARTS) || all.is_empty() {
-        true => Layout::Parts(parts.min(MOST_PARTS) as u8),
-        false => Layout::Hashed(spreading(joined_by).or_else(|| spreading(all.clone())).map_or(all, |key| vec![key])),
-    };
+    let mut layouts = vec![];
+    if parts > 1.0 && !all.is_empty() {
+        layouts
+            .push(Layout::Hashed(spreading(joined_by).or_else(|| spreading(all.clone())).map_or(all, |key| vec![key])));
+    }
+    if parts <= (MOST_PARTS_SHARE * owners).min(MOST_PARTS) || layouts.is_empty() {
+        layouts.push(Layout::Parts(parts.min(MOST_PARTS) as u8));
+    }
     // The more values a key has, the narrower a range of them is likely to be.
     definition.order.sort_by_key(|at| std::cmp::Reverse(distinct(at)));
     definition.order.truncate(MOST_SORT_KEYS);
-    Ok((definition, estimate.rows, estimate.rows * encoded_row_bytes(&estimate, PAGE_ROWS)))
+    let (rows, bytes) = (estimate.rows as u64, (estimate.rows * encoded_row_bytes(&estimate, PAGE_ROWS)) as u64);
+    let with =
+        |layout| Proposal { definition: Definition { layout, ..definition.clone() }, rows, bytes, saved_share: 0.0 };
+    Ok(layouts.into_iter().map(with).collect())
 }
 
 /// Until a derived table has been analyzed, each of its keys is taken to be like the columns that it is made from.

@@ -145,10 +145,16 @@ impl History {
                 let later = rows.clone();
                 if rng.random_bool(0.6) {
                     rows.retain(|_| rng.random_bool(0.8));
-                    let deleted = 0..rng.random_range(0..=most_deleted);
-                    rows.extend(
-                        history.with_ids(deleted.map(|_| table.columns.iter().map(|_| value(rng)).collect()).collect()),
-                    );
+                    // Most deleted rows were updated, so that their groups live on.
+                    let deleted = (0..rng.random_range(0..=most_deleted)).map(|_| {
+                        let successor = later.choose(rng);
+                        let earlier = |at: usize| match successor.map(|row| &row[at]) {
+                            Some(same) if *same != Value::Null && rng.random_bool(0.7) => same.clone(),
+                            _ => value(rng),
+                        };
+                        (0..table.columns.len()).map(earlier).collect()
+                    });
+                    rows.extend(history.with_ids(deleted.collect()));
                 }
                 later
             });

@@ -27,7 +27,7 @@ impl Warehouse {
         Self::new(400, 25_000.0, 1000.0, 4 << 30)
     }
 
-    fn new(nodes: u32, fact_growth: f64, dimension_growth: f64, memory_bytes: u64) -> Self {
+    pub fn new(nodes: u32, fact_growth: f64, dimension_growth: f64, memory_bytes: u64) -> Self {
         let definitions = std::fs::read_to_string(format!("{WORKLOAD}/schema.sql")).unwrap();
         let schema = MemorySchema::new(&definitions, &Environment::default()).unwrap();
         let stats = stats(&schema, |mark| match mark {

@@ -81,6 +81,12 @@ fn a_large_rollup_is_distributed_by_the_key_of_the_join_above_it_and_stays_so_wi
 }
 
 #[test]
+fn so_is_one_that_would_fit_a_few_shards_if_that_is_cheaper() {
+    let best = Warehouse::new(24, 0.55, 1.0, 64 << 20).proposals(&published("09")).remove(0).remove(0);
+    assert_eq!(best.definition.layout, model::derived::Layout::Hashed(vec![0]));
+}
+
+#[test]
 fn a_difference_is_read_only_while_that_is_cheaper_than_the_base_tables() {
     let text = published("03");
     let plan = prepared_for(&text, &[("orders", 2000, 30)]).explain(&text);
