@@ -66,4 +66,6 @@ exists because no rollup is cheaper on such small data. Six bugs were planted:
 | Emptied groups stay | 19 |
 | A left join is taken for linear | 75 |
 | The extreme of a key sees deleted rows | 421 |
-| A sum whose values are all deleted is 0 | none of 700. SEED6 |
+| A sum whose values are all deleted is 0 | 2,648, once most deletions were updates |
+
+The suite runs 700 seeds, so `tests/matching.rs` has a case for the last.

@@ -14,25 +14,25 @@ A rollup that is up to date nearly always wins. With a difference it may cost fi
 ## Measurements
 
 24 nodes, 1.6 GB, fresh literals, on a busy machine. The planner and the executor were barely optimised, so fixed costs are too high. Figures are CPU milliseconds of all nodes, as medians of three alternating runs.
-"Behind" is after one load with corrections in facts and dimensions. A lookup of one order, which is the floor for any query, took 16.
+"Behind" is after one load with corrections in facts and dimensions. A lookup of one order, which is the floor for any query, took 16. Each refresh was measured once.
 
 | query | base tables | up to date | behind, forced | behind, by cost | refresh |
 |---|---|---|---|---|---|
 | 01 | 495 | 20 | 107 | 123 | 248 |
 | 03 | 770 | 50 | 235 | 222 | 299 |
-| 04 | 255 | 35 | 432 | 301, declined | |
-| 05 | 345 | 32 | 239 | 223 | |
-| 06 | 126 | 16 | 337 | 146, declined | |
-| 07 | 324 | 28 | 245 | 263 | |
+| 04 | 255 | 35 | 432 | 301, declined | 653 |
+| 05 | 345 | 32 | 239 | 223 | 416 |
+| 06 | 126 | 16 | 337 | 146, declined | 524 |
+| 07 | 324 | 28 | 245 | 263 | 366 |
 | 08 | 524 | 23 | 148 | 142 | 335 |
-| 10 | 427 | 21 | 2,106 | 463, declined | |
+| 10 | 427 | 21 | 2,106 | 463, declined | 2,154 |
 | 12 | 357 | 16 | 106 | 112 | 216 |
 | 14 | 746 | 29 | 488 | 481 | 582 |
 | 15 | 1,006 | 67 | 468 | 510 | 589 |
 | 16 | 670 | 18 | 1,437 | 677, declined | 1,983 |
 | 19 | 976 | 455 | 498 | 529 | 179 |
 | 20 | 611 | 15 | 551 | 677 | 1,002 |
-| 21 | 365 | 172 | 215 | 239 | |
+| 21 | 365 | 172 | 215 | 239 | 151 |
 
 Worse runs were mostly within a third of these. One of query 03 took 1,386 while up to date, for a reason that was not traced.
 

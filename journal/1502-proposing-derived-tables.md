@@ -12,7 +12,8 @@ the largest such parts of any other expression become keys. One rule so covers `
 A filter that has not varied yet becomes a key too, if the rollup stays small. "Small" first meant one shard's worth. A test then got no table at all: `md5(id) > '1'` had become a key with 400,000 values,
 which saves nothing. Now it must also be under 2% of the largest table.
 
-Three sets of tables are tried: the whole join, its facts, and its largest table. Each is priced by planning the demand with an imagined table, so what is proposed is what the planner will read.
+Three kinds of candidate are tried: the whole join, its facts, and its largest table. Each is priced by planning the demand with an imagined table, so what is proposed is what the planner will read.
+Its bytes count against it too, by a weight that is a guess. Facts are told by two thresholds of size. With one, customers counted as a fact on small data, and every row got their names.
 With the harder mix's literals at 1.6 GB, the whole join won for twelve queries, the facts for one, and one table for two.
 
 ## Where a small rollup lives

@@ -32,11 +32,14 @@ const ROWS_PER_PART: f64 = 500_000.0;
 const MOST_PARTS_SHARE: f64 = 0.25;
 const MOST_PARTS: f64 = 64.0;
 
-/// A table with at least this share of the largest one's rows counts as a fact.
-const FACT_SHARE: f64 = 0.05;
+/// Each candidate has the tables with at least one of these shares of the largest one's rows.
+const TABLE_SHARES: [f64; 3] = [0.0, 0.03, 0.2];
 
 /// A rollup with this share of its largest table's rows still saves nearly everything.
 const FEW_ROWS_SHARE: f64 = 0.02;
+
+/// For each use: three replicas are written once, and read a hundred times.
+const STORED_BYTE_COST: f64 = 0.03;
 
 /// Row groups are too large for a third sort key to rule any out.
 const MOST_SORT_KEYS: usize = 2;
@@ -63,7 +66,7 @@ pub struct Proposal {
     pub saved_share: f64,
 }
 
-/// `demands` have one shape, and `bases` has their tables. The proposal that saves most comes first.
+/// `demands` have one shape, and `bases` has their tables. The best proposal comes first.
 ///
 /// What is the same in all of them may stay a condition. The columns under the other conditions become keys.
 pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> Vec<Proposal> {
@@ -125,9 +128,10 @@ pub fn propose(demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> V
         |all: Vec<Proposal>| all.into_iter().filter_map(priced).max_by(|a, b| a.saved_share.total_cmp(&b.saved_share));
     // Without its dimensions a rollup is larger, but their changes leave it alone.
     let candidates =
-        [with_share(0.0), with_share(FACT_SHARE), vec![largest]].into_iter().dedup_by(|a, b| a.len() == b.len());
+        TABLE_SHARES.map(with_share).into_iter().chain([vec![largest]]).dedup_by(|a, b| a.len() == b.len());
     let proposals = candidates.filter_map(proposals).filter_map(best).filter(|it| it.saved_share > 0.0);
-    proposals.sorted_by(|a, b| b.saved_share.total_cmp(&a.saved_share)).collect()
+    let worth = |it: &Proposal| it.saved_share * cost_without - STORED_BYTE_COST * it.bytes as f64;
+    proposals.sorted_by(|a, b| worth(b).total_cmp(&worth(a))).collect()
 }
 
 /// Whether it is a sum of numerics with room for `ROOM_ROWS` rows that each have the product of its columns' greatest values.
