@@ -172,6 +172,16 @@ def test_very_large_and_very_small_quotients_arrive(cursor, output, value):
     assert Decimal(rows(cursor, f"SELECT {output} FROM generate_series(1, 3) g")[0][0]) == Decimal(value)
 
 
+def test_an_ingest_heeds_keys_and_an_upsert_returns_rows(cursor):
+    cursor.execute("CREATE TABLE t (id bigint PRIMARY KEY, n numeric(6,2))")
+    cursor.adbc_ingest("t", pa.table({"id": [1, 2]}), mode="append")
+    with pytest.raises(Error, match="duplicate key"):
+        cursor.adbc_ingest("t", pa.table({"id": [2, 3]}), mode="append")
+    upsert = "INSERT INTO t VALUES (2, 1), (3, 2) ON CONFLICT (id) DO UPDATE SET n = 5 RETURNING id, n::integer"
+    assert rows(cursor, upsert) == [(2, 5), (3, 2)]
+    assert rows(cursor, "SELECT count(*) FROM t") == [(3,)]
+
+
 def test_ingest_in_each_mode(cursor):
     table = pa.table({"id": [1, 2], 'Odd "name"': ["a", None], "at": [datetime(2024, 1, 1, 1, 1, 1, 1), None]})
     with pytest.raises(Error, match="does not exist"):

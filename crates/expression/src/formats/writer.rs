@@ -73,10 +73,18 @@ impl ColumnWriter {
             Type::Timestamp => Values::Timestamp(array.as_primitive().clone(), None),
             Type::TimestampTz => Values::Timestamp(array.as_primitive().clone(), Some(time_zone)),
             Type::Interval => Values::Interval(array.as_primitive().clone()),
-            Type::Array(element) => Values::Array(Box::new(ArrayWriter::new(&array, element.ty(), time_zone))),
+            Type::Array(element) => Values::Array(Box::new(ArrayWriter::of(&array, element, time_zone))),
             Type::Jsonb => Values::Jsonb(array.as_binary().clone()),
             Type::Oid => Values::Oid(array.as_primitive().clone()),
             Type::Letter => Values::Letter(array.as_string().clone()),
+            Type::Enum(_) => {
+                let labels = array.as_string::<i32>().iter().map(|value| value.map(model::enums::label_of));
+                return Self::new(
+                    &(std::sync::Arc::new(StringArray::from_iter(labels)) as ArrayRef),
+                    Type::Text,
+                    time_zone,
+                );
+            }
             Type::Reg(_) => Values::Reg(array.as_binary().clone()),
             Type::Rounded(..) => return Self::new(&array, ty.unrounded(), time_zone),
             Type::Uuid => Values::Uuid(array.as_fixed_size_binary().clone()),

@@ -33,7 +33,11 @@ impl Binder<'_> {
                 },
             }
         }
-        let tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
+        let mut tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
+        self.add_owned_sequences(&mut tables);
+        if !cascade {
+            self.check_no_default_draws(kind, &tables, |_| true)?;
+        }
         let mut views = views.into_iter().unique().collect_vec();
         let named = views.len();
         self.add_dependents(&tables, &mut views);
@@ -62,6 +66,7 @@ impl Binder<'_> {
         }
         let within = views.len();
         self.add_dependents(&tables, &mut views);
+        self.check_types_unused(&tables, &views, cascade)?;
         Ok(Statement::Drop { tag: "DROP SCHEMA", dependents: views.split_off(within), views, tables, schemas })
     }
 

@@ -24,6 +24,8 @@ impl Named {
     pub fn check_kind(&self, name: &Name, kind: RelationKind) -> Result<()> {
         let own = match self {
             Self::Table(table) if table.properties.materialized.is_some() => RelationKind::Materialized,
+            Self::Table(table) if table.properties.is_sequence => RelationKind::Sequence,
+            Self::Table(table) if table.properties.labels.is_some() => RelationKind::Type,
             Self::Table(_) => RelationKind::Table,
             Self::View(_) | Self::System(_) | Self::Catalog(_) => RelationKind::View,
         };

@@ -8,6 +8,7 @@ mod cursors;
 mod depth;
 mod derived;
 mod dialect;
+mod enums;
 mod escapes;
 mod files;
 mod grants;
@@ -20,6 +21,7 @@ mod names;
 mod offsets;
 mod reader;
 mod resource_groups;
+mod sequences;
 mod session;
 mod split;
 mod statements;
@@ -35,6 +37,7 @@ pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
 pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
+pub use enums::TypeCommand;
 pub use grants::Targets;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
@@ -47,6 +50,7 @@ pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use resource_groups::GroupCommand;
+pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
@@ -231,6 +235,8 @@ pub enum Syntax {
     Query(Box<ast::Query>),
     Insert(Box<Insert>),
     Merge(Box<Merge>),
+    Sequence(Box<SequenceCommand>),
+    Type(Box<TypeCommand>),
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
@@ -269,16 +275,20 @@ pub enum RelationKind {
     Table,
     View,
     Materialized,
+    Sequence,
+    Type,
 }
 
 impl RelationKind {
-    pub const ALL: [Self; 3] = [Self::Table, Self::View, Self::Materialized];
+    pub const ALL: [Self; 5] = [Self::Table, Self::View, Self::Materialized, Self::Sequence, Self::Type];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Table => "table",
             Self::View => "view",
             Self::Materialized => "materialized view",
+            Self::Sequence => "sequence",
+            Self::Type => "type",
         }
     }
 }
@@ -298,7 +308,7 @@ pub enum Overriding {
 }
 
 /// One value of an INSERT. Most are literals, which take a tenth of the room of a syntax tree's node.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub enum Cell {
     Default,
     Null,

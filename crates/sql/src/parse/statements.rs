@@ -65,6 +65,10 @@ impl Reader<'_> {
             Ok(syntax)
         } else if let Some(syntax) = self.acl_command()? {
             Ok(syntax)
+        } else if let Some(syntax) = self.sequence_command()? {
+            Ok(syntax)
+        } else if let Some(syntax) = self.type_command()? {
+            Ok(syntax)
         } else if let Some(names) = self.attempt(Self::read_lock)? {
             Ok(Syntax::ReadLock(names))
         } else if self.eat("copy") {
@@ -154,6 +158,8 @@ impl Reader<'_> {
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
             | Syntax::ResourceGroup(_)
+            | Syntax::Sequence(_)
+            | Syntax::Type(_)
             | Syntax::Location(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
@@ -167,7 +173,8 @@ impl Reader<'_> {
         if self.eat_any(&["view", "materialized view"]).is_some() {
             // One that is well formed has been read in its parts.
             self.view_name().and_then(|_| Err(self.unexpected()))
-        } else if !or_replace && self.eat("table") {
+        } else if !or_replace && self.eat_any(&["table", "unlogged table"]).is_some() {
+            // UNLOGGED allows a crash to lose the rows, and does not promise that it will.
             self.create_table(false)
         } else if self.eat_any(TEMPORARY).is_some() {
             match !or_replace && self.eat("table") {

@@ -1,10 +1,10 @@
 //! The grammar of CREATE TABLE, and of the columns and constraints that ALTER TABLE can add.
 
 use model::{Error, Formula, Generated, Result, Sequence, SqlState, TableColumn, Type};
-use sqlparser::tokenizer::Token;
+use sqlparser::{ast::DataType, tokenizer::Token};
 
 use super::{
-    Contents, Distributed, KeyDefinition, Layout, Name, Syntax,
+    Contents, Distributed, KeyDefinition, Layout, Name, SequenceDefinition, Syntax,
     reader::{Reader, switch},
     sql_type,
 };
@@ -20,9 +20,11 @@ pub enum Element {
 
 #[derive(Debug)]
 pub struct ColumnDefinition {
+    /// Its type is `Type::Unknown` if it is not built in. Only the binder can look that up.
     pub column: TableColumn,
+    pub user_type: Option<Box<DataType>>,
     pub default: Option<Formula>,
-    pub sequence: Option<Sequence>,
+    pub sequence: Option<SequenceDefinition>,
     pub constraints: Vec<Constraint>,
 }
 
@@ -30,6 +32,8 @@ pub struct ColumnDefinition {
 pub enum Constraint {
     Check(CheckDefinition),
     Key(KeyDefinition),
+    /// A foreign key that is NOT ENFORCED.
+    Unenforced,
 }
 
 #[derive(Debug)]
@@ -208,8 +212,10 @@ impl Reader<'_> {
     /// `[CONSTRAINT name]`, and a CHECK or a key. It also takes the name from before a NOT NULL or a DEFAULT.
     fn constraint(&mut self, column: Option<&str>, place: &str) -> Result<Option<Constraint>> {
         let name = self.eat("constraint").then(|| self.word()).transpose()?;
-        self.refuse(&["references", "foreign key", "exclude using"], place)?;
-        if let Some(key) = self.key(name.clone(), column, place)? {
+        self.refuse(&["exclude using"], place)?;
+        if self.foreign_key(column.is_some())? {
+            return Ok(Some(Constraint::Unenforced));
+        } else if let Some(key) = self.key(name.clone(), column, place)? {
             return Ok(Some(Constraint::Key(key)));
         } else if !self.eat("check") {
             return Ok(None);
@@ -227,14 +233,22 @@ impl Reader<'_> {
     pub fn column_definition(&mut self, place: &str) -> Result<ColumnDefinition> {
         let name = self.word()?;
         let serial = SERIAL_TYPES.iter().find(|(names, _)| self.eat_any(names).is_some()).map(|(_, ty)| *ty);
-        let mut ty = serial.map_or_else(|| sql_type(&self.data_type()?), Ok)?;
+        let written = serial.is_none().then(|| self.data_type()).transpose()?;
+        let mut ty = match written.as_ref().map(sql_type).transpose() {
+            Err(error) if error.state == SqlState::UNDEFINED_OBJECT => Type::Unknown,
+            ty => ty?.or(serial).expect("it is one or the other"),
+        };
+        let user_type = written.filter(|_| ty == Type::Unknown).map(Box::new);
         // Older backups say this of a column that CREATE TABLE AS made from a computed numeric.
         if ty.is_numeric() && self.eat("not rounded") {
             ty = Type::LongNumeric;
         }
         let conflict = |what| Err(Error::new(SqlState::SYNTAX_ERROR, format!("{what} for column \"{name}\"")));
-        let (mut default, mut sequence, mut constraints) =
-            (None, serial.map(|_| Sequence::new(Generated::Serial)), vec![]);
+        let (mut default, mut sequence, mut constraints) = (
+            None,
+            serial.map(|_| SequenceDefinition { sequence: Sequence::new(Generated::Serial), name: None }),
+            vec![],
+        );
         let (mut says_null, mut says_not_null) = (false, false);
         loop {
             if let Some(constraint) = self.constraint(Some(&name), place)? {
@@ -249,6 +263,8 @@ impl Reader<'_> {
                 default = Some(self.default_value()?);
             } else if self.eat("generated") {
                 sequence = Some(self.identity()?);
+            } else if let Some(definition) = sequence.as_mut().filter(|_| self.eat("sequence name")) {
+                definition.name = Some(self.word()?);
             } else if self.eat("encoding") {
                 self.storage_parameters()?;
             } else {
@@ -260,7 +276,7 @@ impl Reader<'_> {
         if not_null && says_null {
             return conflict("conflicting NULL/NOT NULL declarations");
         }
-        Ok(ColumnDefinition { column: TableColumn { name, ty, not_null }, default, sequence, constraints })
+        Ok(ColumnDefinition { column: TableColumn { name, ty, not_null }, user_type, default, sequence, constraints })
     }
 
     /// After DEFAULT.
@@ -275,40 +291,6 @@ impl Reader<'_> {
         } else {
             self.expect("by default").map(|()| Generated::ByDefault)
         }
-    }
-
-    /// After GENERATED.
-    pub fn identity(&mut self) -> Result<Sequence> {
-        let (mut sequence, mut start) = (Sequence::new(self.generated()?), None);
-        self.expect("as")?;
-        if !self.eat("identity") {
-            return Err(Error::unsupported("a column that is GENERATED from an expression"));
-        }
-        let has_options = self.eat_token(Token::LParen);
-        while has_options && !self.eat_token(Token::RParen) {
-            if self.eat_any(&["start with", "start"]).is_some() {
-                start = Some(self.whole_number()?);
-            } else if self.eat_any(&["increment by", "increment"]).is_some() {
-                sequence.increment = self.whole_number()?;
-            } else if self.eat("minvalue") {
-                sequence.min = Some(self.whole_number()?);
-            } else if self.eat("maxvalue") {
-                sequence.max = Some(self.whole_number()?);
-            } else if self.eat("cache") {
-                // It allows gaps, and promises none.
-                self.whole_number::<i64>()?;
-            } else if self.eat("sequence name") {
-                // pg_dump says it. No statement here can name a sequence.
-                self.name()?;
-            } else if self.eat_any(&["no minvalue", "no maxvalue", "no cycle"]).is_none() {
-                self.refuse(&["cycle"], "an identity column")?;
-                return Err(self.unexpected());
-            }
-        }
-        let end = if sequence.increment > 0 { sequence.min.unwrap_or(1) } else { sequence.max.unwrap_or(-1) };
-        sequence.start = start.unwrap_or(end);
-        sequence.restart(None);
-        Ok(sequence)
     }
 
     pub fn whole_number<T: std::str::FromStr>(&mut self) -> Result<T> {
