@@ -154,3 +154,20 @@ async fn a_sum_that_outgrows_its_narrow_column_is_still_exact() {
     assert_eq!(client.state(&refresh).await, "22003");
     assert!(is_derived(&client, &query(3)).await);
 }
+
+#[tokio::test]
+async fn deleted_rows_keep_their_nulls_after_the_column_has_become_not_null() {
+    let cluster = Cluster::start(1).await;
+    let (client, priced) = (connect(&cluster, 1).await, "SELECT count(*) FROM sales WHERE price IS NOT NULL");
+    client.run(TABLES).await;
+    client.run(&format!("CREATE DERIVED TABLE d AS {priced}; CREATE BOOKMARK b")).await;
+    client.run("UPDATE sales SET price = 0 WHERE price IS NULL").await;
+    client.run("ALTER TABLE sales ALTER price SET NOT NULL").await;
+    assert!(is_derived(&client, priced).await);
+    assert_eq!(
+        client.row("SELECT count(*) FROM shardline.deleted_rows('sales', 'b') WHERE price IS NOT NULL").await,
+        "0"
+    );
+    client.run("REFRESH DERIVED TABLE d").await;
+    assert!(is_derived(&client, priced).await);
+}

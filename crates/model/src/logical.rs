@@ -122,9 +122,9 @@ impl Source {
     pub fn is_never_null(&self, position: usize) -> bool {
         match self {
             // A row's id comes after the table's own columns.
-            Self::Table(table) | Self::Changes(table, _) => {
-                table.columns.get(position).is_none_or(|column| column.not_null)
-            }
+            Self::Table(table) => table.columns.get(position).is_none_or(|column| column.not_null),
+            // Rows of an earlier version may be older than the constraint.
+            Self::Changes(table, _) => position >= table.columns.len(),
             Self::Files(_) => false,
         }
     }
