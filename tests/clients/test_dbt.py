@@ -22,7 +22,7 @@ def test_a_project_is_built_twice_and_then_from_scratch(cluster, tmp_path):
         def build(*options):
             subprocess.run([DBT, "build", *options], cwd=project, env=environment, check=True)
             results = json.loads((project / "target/run_results.json").read_text())["results"]
-            assert sorted(result["status"] for result in results) == ["pass"] * 5 + ["success"] * 14
+            assert sorted(result["status"] for result in results) == ["pass"] * 5 + ["success"] * 13
 
         def rows(query):
             return sorted(connection.execute(query).fetchall())

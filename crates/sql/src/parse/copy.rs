@@ -23,7 +23,7 @@ struct Forced {
 impl Reader<'_> {
     pub fn copy(&mut self) -> Result<Syntax> {
         if self.eat_token(Token::LParen) {
-            let query = self.query_or_write()?;
+            let query = if self.at_any(super::modify::WRITES) { self.write(None)? } else { self.query_or_write()? };
             self.expect_token(Token::RParen)?;
             self.expect("to")?;
             return self.copy_to(query);
