@@ -113,7 +113,7 @@ fn what_we_lack_is_refused() {
         "SELECT rank(1) WITHIN GROUP (ORDER BY k) FROM a",
         "SELECT count(generate_series(1, 2))",
         "CREATE TABLE c (k integer PRIMARY KEY DEFERRABLE)",
-        "CREATE TABLE c (k integer UNIQUE)",
+        "CREATE TABLE c (k integer UNIQUE) DISTRIBUTED RANDOMLY",
         "CREATE TEMP VIEW c AS SELECT 1",
         "INSERT INTO a VALUES (1) ON CONFLICT (abs(k)) DO NOTHING",
         "COPY a FROM STDIN WHERE k > 1",
