@@ -25,7 +25,7 @@ With the harder mix's literals at 1.6 GB, the whole join won for twelve queries,
 | **Hashed by a column with one value, or a few** | Pruning finds the shard, and a point plan fetches from any replica. Storage, moves and repair needed no change |
 
 A part has up to half a million rows. Beyond one part, distribution by a key competes with it on cost. At first size alone decided, and on 24 nodes the top customers got no proposal:
-two parts would have had all customers sent to them.
+two parts would have had all customers sent to them. Distributed by customer, their rollup takes the query from 564 to 207 ms of CPU.
 
 ## Narrow sums
 
@@ -42,6 +42,11 @@ A sum that outgrows them fails its refresh. Readers stay exact, since they widen
 
 These are read off the plan that ran: a scan whose rows are shuffled, a small table that is broadcast, a search of all shards for one value. Their shape is only the table and the key, so queries
 that never recur add up. Half of the exchange's share of the cost is taken as the saving. That is a guess, and no copy's gain has been measured.
+
+## Together
+
+On 24 nodes with 1.6 GB, each of the 22 shapes was asked 22 times with fresh literals. The adviser built 15 rollups of 53 MB, which served 16 shapes. Weighted as in the mix, a query then took
+69 ms of CPU, against 258 without them. That leaves out building, upkeep, differences and the queries that never recur.
 
 ## What no proposal reaches
 
