@@ -21,7 +21,8 @@ const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE 
     CREATE MATERIALIZED VIEW y AS SELECT name, sum("Total") FROM z GROUP BY 1;
     CREATE VIEW x AS SELECT * FROM y;
     CREATE MATERIALIZED VIEW w (most) AS SELECT max(sum) FROM x;
-    ALTER TABLE regions RENAME name TO title; ALTER TABLE regions OWNER TO analysts"#;
+    ALTER TABLE regions RENAME name TO title; ALTER TABLE regions OWNER TO analysts;
+    ALTER TABLE regions ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON regions TO analysts USING (title = current_user)"#;
 
 async fn succeeds(program: &str, arguments: &[&str]) {
     let output = Command::new(program).args(arguments).output().await.unwrap();
@@ -42,6 +43,7 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
     succeeds("psql", &["-Xq", "-f", file.to_str().unwrap(), &server.dsn()]).await;
     let tables = ["every", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
     let descriptions = [
+        "SELECT tablename, policyname, roles, cmd FROM pg_policies",
         "SELECT relname, relkind, pg_get_userbyid(relowner), relchecks, has_table_privilege('analysts', oid, 'SELECT')
             FROM pg_class WHERE relnamespace IN ('public'::regnamespace, 'sales'::regnamespace)",
         "SELECT table_name, column_name, data_type, is_nullable, column_default IS NULL, is_identity

@@ -1,5 +1,6 @@
 //! Roles, owners and grants.
 
+mod policies;
 mod random;
 
 use random::{GRANTS, sorted};

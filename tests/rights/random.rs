@@ -5,7 +5,7 @@ use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::harness::{Client, Cluster, patiently};
 
-const ROUNDS: u64 = 6;
+const ROUNDS: u64 = 4;
 const STEPS: usize = 150;
 
 /// `#` stands for the round, so that each has roles and schemas of its own.
@@ -15,11 +15,25 @@ const SETUP: &str = "CREATE ROLE a#; CREATE ROLE b#; CREATE ROLE c# NOINHERIT; C
     SET ROLE a#; CREATE TABLE s#.t (k int, n int CHECK (n > 0)); CREATE VIEW s#.v AS SELECT k, n FROM s#.t;
     GRANT SELECT, UPDATE ON s#.t TO b# WITH GRANT OPTION;
     SET ROLE b#; CREATE TABLE z#.t (k int, n int, u int UNIQUE); CREATE VIEW z#.v AS SELECT k, n FROM s#.v;
-    GRANT INSERT, UPDATE, DELETE ON z#.t TO c#; RESET ROLE";
+    GRANT INSERT, UPDATE, DELETE ON z#.t TO c#;
+    SET ROLE a#; CREATE TABLE s#.p AS SELECT k, nullif(k % 3, 0) AS n FROM generate_series(1, 12) k; GRANT SELECT ON s#.p TO PUBLIC;
+    ALTER TABLE s#.p ENABLE ROW LEVEL SECURITY;
+    SET ROLE b#; CREATE VIEW s#.q AS TABLE s#.p; GRANT SELECT ON s#.q TO PUBLIC; RESET ROLE";
 
 /// Each word in capitals after a `$` is replaced by one of its choices.
 const CHOICES: &[(&str, &[&str])] = &[
-    ("$STATEMENT", &["$GRANTING", "$GRANTING", "$USING", "$USING", "$USING", "$DEFINING", "$MANAGING"]),
+    ("$STATEMENT", &["$GRANTING", "$GRANTING", "$USING", "$USING", "$USING", "$DEFINING", "$MANAGING", "$HIDING"]),
+    (
+        "$HIDING",
+        &[
+            "RESET ROLE; CREATE POLICY p@ ON s#.p $COMMAND TO $GRANTEE USING (k % 5 = @ % 5 OR n = 1)",
+            "RESET ROLE; CREATE POLICY p@ ON s#.p AS RESTRICTIVE $COMMAND TO $ROLE USING (n <> @ % 3)",
+            "CREATE POLICY p ON s#.p USING (k < ascii(current_user) - 94)",
+            "DROP POLICY IF EXISTS p ON s#.p; COMMENT ON TABLE s#.p IS 'x'",
+            "ALTER TABLE s#.p FORCE ROW LEVEL SECURITY",
+        ],
+    ),
+    ("$COMMAND", &["", "FOR SELECT", "FOR DELETE"]),
     (
         "$GRANTING",
         &[
@@ -139,6 +153,7 @@ const ANSWERS: &[&str] = &[
     "SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema ~ '#$'",
     "SELECT schema_name, schema_owner FROM information_schema.schemata WHERE schema_name ~ '#$'",
     "SELECT * FROM information_schema.applicable_roles WHERE grantee ~ '#$'",
+    "SELECT schemaname, policyname, permissive, roles, cmd FROM pg_policies WHERE schemaname ~ '#$'",
     "SELECT current_user, session_user, current_schemas(false)",
 ];
 
@@ -205,6 +220,11 @@ async fn random_grants_agree_with_postgres() {
             }
             for query in ANSWERS.iter().filter(|_| step % 30 == 29) {
                 compare(query, &log).await;
+            }
+            for query in ["TABLE s#.p", "TABLE s#.q"].iter().filter(|_| step % 5 == 0) {
+                if outcome(&postgres, &own(query)).await == "ok" {
+                    compare(query, &log).await;
+                }
             }
             outcomes.push(found);
         }

@@ -190,6 +190,12 @@ impl Edit<'_> {
                 .with_detail(format!("It owns or has privileges on {}.", grants::described(&self.snapshot, &object)))
                 .with_hint("Run REASSIGN OWNED and then DROP OWNED."));
         }
+        let names_it = |table: &Arc<model::Table>| table.policies().any(|(_, policy)| policy.roles.contains(&role.id));
+        if let Some(table) = self.snapshot.tables().inspect(|_| model::interrupt::poll()).find(names_it) {
+            let message =
+                format!("role \"{name}\" cannot be dropped because a policy on table {} names it", table.full_name());
+            return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
+        }
         self.change(Change::User(UserChange::Drop { name, id: role.id }))
     }
 

@@ -19,6 +19,8 @@ pub struct Environment {
     /// As SET SESSION AUTHORIZATION and SET ROLE have said.
     pub session_user: Option<String>,
     pub role: Option<String>,
+    /// A query fails where row policies would hide rows from it, as those who make backups want.
+    pub refuses_policies: bool,
     pub database: String,
     pub backend_pid: i32,
     /// The schemas in which a name without one is looked for. The first that exists takes new tables.
@@ -70,6 +72,7 @@ impl Default for Environment {
             user,
             session_user: None,
             role: None,
+            refuses_policies: false,
             database,
             backend_pid: 0,
             search_path,

@@ -71,6 +71,7 @@ impl Backup {
 
     async fn save(&self, connection: &Connection, root: &Location, outputs: &mut Vec<Output>) -> Result<Manifest> {
         connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
+        connection.run("SET LOCAL row_security = off").await?;
         let objects = Objects::list(connection).await?;
         let mut manifest = without_rows(connection, &objects).await?;
         self.without.apply(&mut manifest)?;

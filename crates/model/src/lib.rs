@@ -24,6 +24,7 @@ pub mod long_numeric;
 pub mod padded_text;
 mod physical;
 pub mod plan;
+pub mod policy;
 mod properties;
 mod right;
 pub mod role;

@@ -8,7 +8,7 @@ use std::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, Type, Version, ViewClock, acl::Acl};
+use crate::{ClusterVersion, FullName, Type, Version, ViewClock, acl::Acl, policy::RowSecurity};
 
 /// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,7 @@ pub struct Properties {
     /// None stands for the default.
     pub acl: Option<Arc<Acl>>,
     pub materialized: Option<Materialized>,
+    pub row_security: Option<Arc<RowSecurity>>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -52,6 +53,7 @@ enum Property {
     UndeclaredDistribution,
     Acl(Arc<Acl>),
     Materialized(Materialized),
+    RowSecurity(Arc<RowSecurity>),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -161,12 +163,14 @@ impl Properties {
             has_undeclared_distribution,
             acl,
             materialized,
+            row_security,
         } = self;
         if !cluster_by.is_empty()
             || !keys.is_empty()
             || *has_undeclared_distribution
             || acl.is_some()
             || materialized.is_some()
+            || row_security.is_some()
         {
             return ClusterVersion::V3;
         }
@@ -241,6 +245,7 @@ impl From<Vec<Property>> for Properties {
                 Property::UndeclaredDistribution => all.has_undeclared_distribution = true,
                 Property::Acl(acl) => all.acl = Some(acl),
                 Property::Materialized(part) => all.materialized = Some(part),
+                Property::RowSecurity(security) => all.row_security = Some(security),
             }
         }
         all
@@ -262,6 +267,7 @@ impl From<Properties> for Vec<Property> {
             has_undeclared_distribution,
             acl,
             materialized,
+            row_security,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -276,6 +282,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(has_undeclared_distribution.then_some(Property::UndeclaredDistribution));
         stored.extend(acl.map(Property::Acl));
         stored.extend(materialized.map(Property::Materialized));
+        stored.extend(row_security.map(Property::RowSecurity));
         stored
     }
 }

@@ -163,6 +163,7 @@ impl Session {
             user: self.login.name().into(),
             session_user: self.settings.session_user.clone(),
             role: self.settings.role.clone(),
+            refuses_policies: self.settings.refuses_policies,
             database: self.database.clone(),
             backend_pid: self.backend_pid,
             search_path: self

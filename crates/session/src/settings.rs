@@ -29,6 +29,7 @@ pub struct Settings {
     /// Each statement checks anew that the user may take these on.
     pub session_user: Option<String>,
     pub role: Option<String>,
+    pub refuses_policies: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
@@ -236,7 +237,7 @@ const SETTINGS: &[Setting] = &[
         expected: "on or off",
         apply: |settings, value| switch(&mut settings.read_only, value),
     },
-    // There are no locks, functions or policies, so every value of these three is honoured.
+    // There are no locks or functions, so every value of these two is honoured.
     Setting {
         name: "lock_timeout",
         default: "0",
@@ -249,7 +250,12 @@ const SETTINGS: &[Setting] = &[
         expected: "on or off",
         apply: |_, value| switch(&mut true, value),
     },
-    Setting { name: "row_security", default: "on", expected: "on or off", apply: |_, value| switch(&mut true, value) },
+    Setting {
+        name: "row_security",
+        default: "on",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut true, value).inspect(|it| settings.refuses_policies = it == "off"),
+    },
     // pg_dump sets it. No scan here starts where another is.
     Setting {
         name: "synchronize_seqscans",

@@ -43,6 +43,26 @@ pub fn relation_rights(name: &str, acl: &Acl, roles: &Roles) -> String {
     [owner].into_iter().chain(grants(&format!("TABLE {name}"), acl, roles)).join(";\n")
 }
 
+/// A policy whose roles have all been dropped, by a race, holds for nobody.
+pub fn policies(table: &model::Table, roles: &Roles) -> Vec<String> {
+    let statement = |(name, policy): (&String, &model::policy::Policy)| {
+        let exists = |id: &&RoleId| **id == model::role::EVERYBODY || roles.get(**id).is_some();
+        let to = policy.roles.iter().filter(exists).map(|&id| role_text(roles, id)).join(", ");
+        let kind = if policy.is_permissive { "PERMISSIVE" } else { "RESTRICTIVE" };
+        let clause = |(words, check): (&str, &Option<model::CheckConstraint>)| {
+            check
+                .as_ref()
+                .map(|it| format!(" {words} {}{}", it.condition.sql, crate::script::clock_text(&it.condition)))
+        };
+        let clauses = String::from_iter(
+            [("USING", &policy.using), ("WITH CHECK", &policy.with_check)].into_iter().filter_map(clause),
+        );
+        let (name, table, command) = (quote(name), crate::quote_full_name(&table.full_name()), policy.command_name());
+        (!to.is_empty()).then(|| format!("CREATE POLICY {name} ON {table} AS {kind} FOR {command} TO {to}{clauses}"))
+    };
+    table.policies().filter_map(statement).collect()
+}
+
 /// Those of a schema, or else of the database.
 pub fn container_rights(schema: Option<&str>, acl: &Acl, roles: &Roles) -> String {
     // What was never changed must not undo what the other cluster has granted.

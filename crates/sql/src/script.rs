@@ -58,6 +58,11 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64) -> Vec<Stri
     }
     let indexes = properties.indexes.iter();
     later.extend(indexes.map(|(own, index)| index_definition(own, index, &table.full_name(), &table.columns, quote)));
+    // The policies come with the grants. Without them, the table shows no rows.
+    if let Some(security) = &properties.row_security {
+        let said = [security.is_enabled.then_some("ENABLE"), security.is_forced.then_some("FORCE")];
+        later.extend(said.iter().flatten().map(|word| format!("ALTER TABLE {name} {word} ROW LEVEL SECURITY")));
+    }
     later.extend(comments("TABLE", &name, &table.columns, properties));
     let mut create = create_table_of(&name, elements);
     // Keys that lack the distribution key are accepted only where that is not declared.
@@ -78,7 +83,7 @@ fn identity_text(Sequence { generated, start, increment, min, max, .. }: &Sequen
     format!("GENERATED {when} AS IDENTITY (START WITH {start} INCREMENT BY {increment}{limits})")
 }
 
-fn clock_text(formula: &Formula) -> String {
+pub(crate) fn clock_text(formula: &Formula) -> String {
     formula.written.as_ref().map(written_at).unwrap_or_default()
 }
 

@@ -19,6 +19,7 @@ impl Binder<'_> {
         }
         let mut table = self.stored_relation(&self.name_given(&function, &args[..1])?)?;
         self.need(&table, model::acl::Privileges::SELECT);
+        self.check_unrestricted(&table, "reading the changes of")?;
         // The rows may be older than the constraints.
         Arc::make_mut(&mut table).columns.iter_mut().for_each(|column| column.not_null = false);
         let now = || self.schema.version().ok_or_else(|| Error::unsupported(format!("{function} here")));

@@ -7,7 +7,7 @@ use model::{Error, Expr, FullName, Result, Type, Value, logical::Logical};
 use super::{Binder, relations::Named, scope::Field};
 use crate::{
     parse::{Name, relation_name},
-    rights_script::{container_rights, relation_rights},
+    rights_script::{container_rights, policies, relation_rights},
 };
 
 const FIELDS: [(&str, Type); 6] = [
@@ -68,10 +68,11 @@ impl Binder<'_> {
         let Some(roles) = self.schema.roles() else { return Ok(None) };
         let of_container = |schema| container_rights(schema, &self.schema.acl(schema), roles);
         Ok(match kind {
-            "rights" => self
-                .look_up(&name)
-                .filter(|(full, _)| !full.is_system())
-                .map(|(full, named)| relation_rights(&crate::quote_full_name(&full), &named.properties().acl(), roles)),
+            "rights" => self.look_up(&name).filter(|(full, _)| !full.is_system()).map(|(full, named)| {
+                let grants = relation_rights(&crate::quote_full_name(&full), &named.properties().acl(), roles);
+                let policies = if let Named::Table(table) = named { policies(&table, roles) } else { Vec::new() };
+                [vec![grants], policies].concat().join(";\n")
+            }),
             "schema rights" => self.schema.has_schema(&name.name).then(|| of_container(Some(&name.name))),
             "database rights" => Some(of_container(None)),
             _ => return Err(Error::unsupported(format!("a definition of the kind '{kind}'"))),

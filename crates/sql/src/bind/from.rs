@@ -132,12 +132,8 @@ impl Binder<'_> {
                 let (columns, fields): (Vec<_>, Vec<_>) = fields.map(|(at, field)| ((at, field.column), field)).unzip();
                 self.note_declared(fields.iter().map(|field| field.column));
                 self.note_scan(&table, &columns);
-                self.labelled(
-                    Logical::Scan { source: Source::Table(table), alias: label.clone(), columns },
-                    fields,
-                    label,
-                    alias,
-                )?
+                let plan = self.visible_rows(table, label.clone(), columns)?;
+                self.labelled(plan, fields, label, alias)?
             }
             Named::System(mut table) => {
                 let fields = fields_for(&table.columns);

@@ -37,6 +37,7 @@ mod ordered_set;
 mod origins;
 mod parameters;
 mod pg_catalog;
+mod policies;
 mod query;
 mod recursion;
 mod relations;

@@ -125,6 +125,7 @@ impl Binder<'_> {
 
     /// Adds the needs of what the statement changes to those of what it reads, and gives what it creates an owner.
     pub fn needs_of(&self, statement: &mut Statement) -> Result<()> {
+        self.check_policies(statement)?;
         match statement {
             // One who may read every table learns nothing from a plan, and has always been able to ask for any.
             Statement::Explain { analyze: false, .. }
@@ -196,6 +197,18 @@ impl Binder<'_> {
             | Statement::Acl { .. } => {}
         }
         Ok(())
+    }
+
+    fn check_policies(&self, statement: &Statement) -> Result<()> {
+        match statement {
+            Statement::Explain { statement, .. } => self.check_policies(statement),
+            Statement::Write(write) => self.check_unrestricted(&write.table, "changing"),
+            Statement::Copy { table, .. } => self.check_unrestricted(table, "changing"),
+            Statement::AlterTable(Some(alteration)) => {
+                super::policies::check_columns_kept(&alteration.old, &alteration.new)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// An ANALYZE that names no table means those that its role owns.

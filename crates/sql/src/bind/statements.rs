@@ -72,6 +72,7 @@ impl Binder<'_> {
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
             Syntax::Derived(command) => self.derived_command(command).map(Statement::Derived),
+            Syntax::Policy(table, command) => self.policy_command(table, command),
             Syntax::ReadLock(names) => {
                 names.iter().try_for_each(|name| self.source(name).map(|(_, named)| self.need_to_read(&named)))?;
                 Ok(Statement::Steps { tag: "LOCK TABLE", steps: Vec::new() })

@@ -18,6 +18,7 @@ mod merge;
 mod modify;
 mod names;
 mod offsets;
+mod policies;
 mod reader;
 mod resource_groups;
 mod session;
@@ -45,6 +46,7 @@ use model::{Error, NodeId, Result, Right, files::FileOptions};
 pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
+pub use policies::{PolicyCommand, PolicyDefinition};
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use resource_groups::GroupCommand;
 pub use split::{controls_transaction, has_begin, memory_needed};
@@ -254,6 +256,7 @@ pub enum Syntax {
     CancelQuery(Box<ast::Expr>),
     Bookmark { name: String, is_dropped: bool, is_lenient: bool },
     Analyze(Vec<Name>),
+    Policy(Name, PolicyCommand),
     ReadLock(Vec<Name>),
     Derived(DerivedSyntax),
     Explain { analyze: bool, statement: Box<Syntax> },

@@ -63,6 +63,8 @@ impl Reader<'_> {
             Ok(Syntax::Derived(command))
         } else if let Some(syntax) = self.materialized_command()? {
             Ok(syntax)
+        } else if let Some((table, command)) = self.attempt(Self::policy_command)? {
+            Ok(Syntax::Policy(table, command))
         } else if let Some(syntax) = self.acl_command()? {
             Ok(syntax)
         } else if let Some(names) = self.attempt(Self::read_lock)? {

@@ -6,6 +6,7 @@
 //! | `views.sql` | the views |
 //! | `functions.txt` | the functions, as expressions over the maps of `maps.rs` |
 //! | `directory.rs` | an OID for everything |
+//! | `rights.rs` | the rows and maps of roles, grants and policies |
 
 mod built_in;
 mod directory;

@@ -11,10 +11,10 @@ use model::{
 };
 
 use super::{
-    Directory, NULL,
+    Directory,
     directory::{Described, hashed_oid},
     maps::array_text,
-    rows::Rows,
+    rows::{NO_VALUE, Rows},
 };
 
 impl Directory<'_> {
@@ -36,7 +36,7 @@ impl Directory<'_> {
             let letters = item.privileges.each().flat_map(|(_, letter, option)| [Some(letter), option.then_some('*')]);
             format!("{}={}/{}", name(item.grantee), String::from_iter(letters.flatten()), name(item.grantor))
         };
-        grants.map_or(NULL.into(), |all| array_text(all.iter().map(item).collect_vec().iter().map(String::as_str)))
+        grants.map_or(NO_VALUE.into(), |all| array_text(all.iter().map(item).collect_vec().iter().map(String::as_str)))
     }
 
     /// None if the table is about something else.
@@ -47,7 +47,7 @@ impl Directory<'_> {
                 let (inherits, logs_in) = (!role.has(Attribute::NoInherit), !role.has(Attribute::NoLogin));
                 let (roles, databases) = (is_admin || role.has(Attribute::CreateRole), role.has(Attribute::CreateDb));
                 let settings = match role.settings().map(|(name, value)| format!("{name}={value}")).collect_vec() {
-                    none if none.is_empty() => NULL.into(),
+                    none if none.is_empty() => NO_VALUE.into(),
                     all => array_text(all.iter().map(String::as_str)),
                 };
                 let bypasses = role.has(Attribute::BypassRls);
@@ -62,6 +62,7 @@ impl Directory<'_> {
                 let schemas = self.schemas.iter().map(|(name, &oid)| (Some(name.as_str()), oid));
                 schemas.chain([(None, 0)]).try_for_each(|(name, oid)| self.default_grants(name, oid, rows))
             }
+            "pg_policy" | "pg_policies" => self.each_relation(|it| self.policies(table == "pg_policies", it, rows)),
             "pg_table_grants()" => self.each_relation(|Described { name, properties, .. }| {
                 let acl = properties.acl();
                 let is_shown = |item: &&AclItem| {
@@ -83,6 +84,46 @@ impl Directory<'_> {
                     })
             }),
             _ => return None,
+        })
+    }
+
+    fn policies(
+        &self,
+        in_words: bool,
+        Described { oid, name: table, table: own, .. }: Described,
+        rows: &mut Rows,
+    ) -> Result<()> {
+        own.into_iter().flat_map(model::Table::policies).try_for_each(|(name, policy)| {
+            let [using, check] =
+                [&policy.using, &policy.with_check].map(|it| it.as_ref().map_or(NO_VALUE, |it| &it.condition.sql));
+            if in_words {
+                let roles = array_text(
+                    policy.roles.iter().map(|&id| if id == EVERYBODY { "public" } else { self.role_name(id) }).sorted(),
+                );
+                let kind = if policy.is_permissive { "PERMISSIVE" } else { "RESTRICTIVE" };
+                return rows.add(&[
+                    &table.schema,
+                    &table.name,
+                    name,
+                    &kind,
+                    &roles,
+                    &policy.command_name(),
+                    &using,
+                    &check,
+                ]);
+            }
+            let roles = format!("{{{}}}", policy.roles.iter().map(|&id| self.role_oid(id)).join(","));
+            let command = policy.command.and_then(|it| it.each().next()).map_or('*', |(_, letter, _)| letter);
+            rows.add(&[
+                &hashed_oid(&format!("{oid}.{name}")),
+                name,
+                &oid,
+                &command,
+                &policy.is_permissive,
+                &roles,
+                &using,
+                &check,
+            ])
         })
     }
 

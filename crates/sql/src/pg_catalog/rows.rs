@@ -18,6 +18,9 @@ const PG_CLASS: u32 = 1259;
 const PG_NAMESPACE: u32 = 2615;
 const PG_REWRITE: u32 = 2618;
 
+/// The cell for NULL. No text can be this.
+pub(super) const NO_VALUE: &str = "\0";
+
 /// A piece ends at this much text, so that it makes a batch of the usual size at most.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -44,7 +47,7 @@ impl Rows<'_> {
             write!(self.texts, "{cell}")?;
             match ty {
                 Type::Reg(_) => column.append_binary(&built_in::named_function(&cell.to_string()))?,
-                Type::Array(_) if self.texts[start..] == *super::NULL.as_bytes() => column.append_null(),
+                _ if self.texts[start..] == *NO_VALUE.as_bytes() => column.append_null(),
                 _ => column.append_text(&self.texts[start..])?,
             }
         }
@@ -154,6 +157,8 @@ impl Directory<'_> {
             &kind,
             &columns.len(),
             &checks,
+            &properties.row_security.as_ref().is_some_and(|it| it.is_enabled),
+            &properties.row_security.as_ref().is_some_and(|it| it.is_forced),
             &is_populated,
             &identity,
             &grants,

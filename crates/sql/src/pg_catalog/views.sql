@@ -2,7 +2,7 @@
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::text AS tablespace,
-    false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+    false AS hasindexes, false AS hasrules, false AS hastriggers, relrowsecurity AS rowsecurity
 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS

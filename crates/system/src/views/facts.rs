@@ -34,9 +34,10 @@ pub struct Heard {
 }
 
 impl Facts<'_> {
-    /// What is drawn from a table's values, such as its skew, is shown only to those who could query it.
+    /// What is drawn from a table's values, such as its skew, is shown only to those who could query all of it.
     pub fn may_read(&self, table: &Table) -> bool {
         self.actor.privileges(Kind::Table, &table.properties.acl()).contains(Privileges::SELECT)
+            && !table.restricts(self.actor)
     }
 
     pub fn name(&self, node: NodeId) -> Value {

@@ -1,0 +1,128 @@
+//! Defining row policies, and applying them to what a statement reads.
+
+use std::sync::Arc;
+
+use itertools::{Itertools, izip};
+use model::{
+    CheckConstraint, Column, Error, Expr, Formula, Result, SqlState, Table,
+    logical::{Logical, Source},
+    policy::{Policy, RowSecurity},
+    role::{Actor, denied},
+};
+
+use super::{Binder, fail};
+use crate::{
+    Statement,
+    lower::tree,
+    parse::{CheckDefinition, Name, PolicyCommand, PolicyDefinition},
+};
+
+impl Binder<'_> {
+    pub fn policy_command(&mut self, table: &Name, command: &PolicyCommand) -> Result<Statement> {
+        let old = self.table(table)?;
+        let mut security = old.properties.row_security.as_deref().cloned().unwrap_or_default();
+        let mut tag = "ALTER TABLE";
+        match command {
+            PolicyCommand::Enable(is_on) => security.is_enabled = *is_on,
+            PolicyCommand::Force(is_on) => security.is_forced = *is_on,
+            PolicyCommand::Create(definition) => {
+                let (name, policy) = (&definition.name, self.policy(&old, definition)?);
+                if security.policies.insert(name.clone(), policy).is_some() {
+                    return fail(
+                        SqlState::DUPLICATE_OBJECT,
+                        format!("policy \"{name}\" for table \"{table}\" already exists"),
+                    );
+                }
+                tag = "CREATE POLICY";
+            }
+            PolicyCommand::Drop { name, if_exists } => {
+                if security.policies.remove(name).is_none() && !if_exists {
+                    return fail(
+                        SqlState::UNDEFINED_OBJECT,
+                        format!("policy \"{name}\" for table \"{table}\" does not exist"),
+                    );
+                }
+                tag = "DROP POLICY";
+            }
+        }
+        let mut new = Table::clone(&old);
+        new.properties.row_security = (security != RowSecurity::default()).then(|| Arc::new(security));
+        Ok(Statement::Annotate { tag, tables: vec![(old, new)] })
+    }
+
+    fn policy(&mut self, table: &Table, definition: &PolicyDefinition) -> Result<Policy> {
+        let PolicyDefinition { is_permissive, command, roles, using, with_check, .. } = definition;
+        let identity = self.schema.identity().ok_or_else(|| Error::unsupported("CREATE POLICY here"))?;
+        let roles = roles.iter().map(|name| identity.grantee(name)).process_results(|ids| ids.unique().collect())?;
+        let [using, with_check] =
+            [using, with_check].map(|it| it.as_ref().map(|it| self.condition_on(table, it)).transpose());
+        Ok(Policy { is_permissive: *is_permissive, command: *command, roles, using: using?, with_check: with_check? })
+    }
+
+    /// It may say what a CHECK may, and is stored alike.
+    fn condition_on(&mut self, table: &Table, condition: &Formula) -> Result<CheckConstraint> {
+        let mut draft = table.clone();
+        draft.properties.checks.clear();
+        let added = self.add_check(&mut draft, &CheckDefinition { name: None, condition: condition.clone() });
+        added.map_err(|error| error.with_detail("A policy's condition has the limits of a check constraint."))?;
+        Ok(draft.properties.checks.into_values().next().expect("one was added"))
+    }
+
+    /// The role that reads or changes the table here, if policies hold for it.
+    pub fn restricted_role(&self, table: &Table) -> Option<Actor> {
+        let own = &table.properties.row_security.as_ref().and(self.schema.identity())?.actor;
+        let actor = self.open_views.last().map_or_else(|| own.clone(), |view| own.other(view.properties.acl().owner));
+        let is_restoring = self.schema.is_being_restored() && own.owns(&table.properties.acl());
+        Some(actor).filter(|actor| table.restricts(actor) && !is_restoring)
+    }
+
+    /// The rows that the role may see. Each of `columns` comes with its position in the table.
+    pub fn visible_rows(&mut self, table: Arc<Table>, alias: String, columns: Vec<(usize, Column)>) -> Result<Logical> {
+        let is_run = self.defined_view.is_none() && self.respellings.is_none() && !self.is_outlining;
+        let Some(actor) = self.restricted_role(&table).filter(|_| is_run) else {
+            return Ok(Logical::Scan { source: Source::Table(table), alias, columns });
+        };
+        if self.environment.refuses_policies {
+            return Err(denied(format!(
+                "query would be affected by row-level security policy for table \"{}\"",
+                table.name
+            )));
+        }
+        let (row, mut permissive, mut restrictive) = (self.row_of(&table, &alias), vec![Expr::FALSE], Vec::new());
+        for (_, policy) in table.policies().filter(|(_, policy)| policy.governs_reads_of(&actor)) {
+            let Some(using) = &policy.using else { continue };
+            let conditions = if policy.is_permissive { &mut permissive } else { &mut restrictive };
+            conditions.push(self.check(&using.condition, &table, &row)?.0);
+        }
+        let scanned = table.visible().map(|(at, _)| (at, row[at])).collect();
+        let mut plan = Logical::Scan { source: Source::Table(table), alias, columns: scanned };
+        let is_visible = Expr::all(restrictive.into_iter().chain([tree::any(permissive)]));
+        let is_visible = Expr::from(self.compute(&mut plan, vec![is_visible])?[0]);
+        // The planner may test the query's own conditions first, or on samples. An error or an estimate would then tell of
+        // hidden values. So the query gets columns that are NULL in a hidden row, whatever the order.
+        let masks = columns.iter().map(|&(at, _)| tree::when(is_visible.clone(), row[at].into())).collect_vec();
+        Ok(tree::map(
+            tree::filter(plan, [is_visible]),
+            izip!(columns, masks).map(|((_, own), mask)| (own, mask)).collect(),
+        ))
+    }
+
+    /// For what would reach the table's rows past its policies.
+    pub fn check_unrestricted(&self, table: &Table, action: &str) -> Result<()> {
+        match self.restricted_role(table) {
+            None => Ok(()),
+            Some(_) => Err(Error::unsupported(format!("{action} table \"{}\" under its row policies", table.name))),
+        }
+    }
+}
+
+/// A policy is stored as text, so the columns that it names must stay as they are.
+pub fn check_columns_kept(old: &Table, new: &Table) -> Result<()> {
+    let is_changed =
+        |&at: &usize| (&old.columns[at].name, old.columns[at].ty) != (&new.columns[at].name, new.columns[at].ty);
+    match old.policies().find(|(_, policy)| policy.conditions().flat_map(|it| &it.columns).any(is_changed)) {
+        None => Ok(()),
+        Some((name, _)) => Err(Error::unsupported("dropping, renaming or retyping a column that a policy names")
+            .with_hint(format!("Drop the policy \"{name}\" and create it again, in the same transaction."))),
+    }
+}
