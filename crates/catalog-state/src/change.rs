@@ -8,6 +8,7 @@ use crate::{Inlined, IntentId, KeyClaim, Segment, SegmentId, Tally, UserChange};
 
 /// One part of a commit. The parts apply in order, and all of them or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a commit has few changes, and its segments share one")]
 pub enum Change {
     CreateSchema(String),
     /// It must be empty by now.

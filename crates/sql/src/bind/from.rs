@@ -3,7 +3,7 @@
 use itertools::izip;
 use model::{
     Error, Expr, Result, SqlState,
-    logical::{JoinKind, Logical, Source},
+    logical::{JoinKind, Logical},
 };
 use sqlparser::ast;
 
