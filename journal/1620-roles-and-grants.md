@@ -51,3 +51,6 @@ We thought of letting the default of CREATE USER flip once a cluster has seen a 
 
 `tests/rights/random.rs` has random roles send random statements to us and to PostgreSQL 15. It compares each SQLSTATE, all lists of grants after each change, and the answers of `has_*_privilege` and `information_schema`.
 Its first find was ours: letting those who read everything EXPLAIN anything also skipped the privileges of a view's *owner*, which PostgreSQL checks even for a superuser.
+
+Reading the code for paths that PostgreSQL lacks found two more. `EXPLAIN ANALYZE CREATE BOOKMARK` ran without the right that the bare statement takes.
+And the detail of a doubled key quoted a row's values to a role that had UPDATE but not SELECT.

@@ -107,6 +107,13 @@ def test_passwords_and_rights(cluster, sql):
     for text in ["CREATE TABLE t (id integer)", "ingest"]:
         with pytest.raises(Error, match="42501"):
             run(text, **reader)
+    sql("ALTER USER reader RIGHTS none")
+    sql("CREATE VIEW granted AS SELECT 1 AS n")
+    with pytest.raises(Error, match="42501"):
+        run("SELECT * FROM granted", **reader)
+    sql("GRANT SELECT ON granted TO reader")
+    assert run("SELECT * FROM granted", **reader) == [(1,)]
+    sql("DROP VIEW granted")
     for options in [{}, reader | {"password": "wrong"}, {"adbc.flight.sql.authorization_header": "Bearer 1234"}]:
         with pytest.raises(Error, match="28P01"):
             run("SELECT 1", **options)

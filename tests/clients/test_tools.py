@@ -43,7 +43,7 @@ for refresh in CompletionRefresher.refreshers.values():
     refresh(completer, executor)
 print(list(completer.dbmetadata["tables"]["sales"]["regions"]))
 """
-    assert run(tmp_path, TOOLS / "python", "-c", complete, shop.dsn) == "['code', '\"name\"']\n"
+    assert run(tmp_path, TOOLS / "python", "-c", complete, shop.dsn) == "['code', 'name']\n"
 
 
 def test_node_postgres(cluster: Cluster, tmp_path: Path) -> None:

@@ -56,6 +56,7 @@ async fn no_statement_reaches_a_table_that_was_not_granted() {
         "SET SESSION AUTHORIZATION bob",
         "ALTER ROLE ann CREATEROLE",
         "DROP OWNED BY bob",
+        "EXPLAIN ANALYZE CREATE OR REPLACE BOOKMARK b",
         "DROP BOOKMARK b",
         "BEGIN STAGED",
     ] {
@@ -63,6 +64,9 @@ async fn no_statement_reaches_a_table_that_was_not_granted() {
     }
     assert_eq!(ann.rows("SELECT name FROM shardline.tables").await, ["own"]);
     assert_eq!(ann.row("SELECT count(verifier) FROM shardline.roles").await, "0");
+    admin.run("ALTER TABLE hr.pay ADD UNIQUE (id, amount); INSERT INTO hr.pay VALUES (3, 20); GRANT UPDATE ON hr.pay TO ann").await;
+    let doubled = refusal(ann.simple_query("UPDATE hr.pay SET id = 0").await);
+    assert_eq!((doubled.code().code(), doubled.detail()), ("23505", None));
     let dsn = format!("postgresql://ann:pw@{}/shardline?options=-c%20role%3Dbob", cluster.node(1).sql);
     assert_eq!(Client::connect(&dsn).await.unwrap().state("SELECT * FROM hr.pay").await, "42501");
 }

@@ -96,6 +96,7 @@ impl Request {
             return Ok(Outcome::CopyIn(CopyIn::start(run, on_end, drawer, columns, options, query)));
         }
         let outcome = Box::pin(self.perform(&mut run, transaction, statement)).instrument(span).await;
+        let outcome = outcome.map_err(transaction.teller());
         record.end(outcome.as_ref().err());
         // The adviser binds the text again in another session, where a temporary table's name means another table, or none.
         let is_temporary = |&id| run.view.snapshot.table_by_id(id).is_some_and(|it| is_temporary(&it.schema));

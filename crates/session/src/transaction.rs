@@ -1,7 +1,7 @@
 use access::Login;
 use catalog::Ticket;
 use coordinator::{Scope, TemporarySchema, Transaction, View};
-use model::{Result, Right};
+use model::{Error, Result, Right, SqlState};
 use system::{Caller, Listing};
 
 use crate::Engine;
@@ -13,13 +13,15 @@ pub struct UserTransaction {
     listing: Option<Listing>,
     /// The most that its statements have needed.
     right: Option<Right>,
+    /// It has changed a table that its role may not read.
+    pub has_written_blindly: bool,
 }
 
 impl UserTransaction {
     pub fn new(temporary: &TemporarySchema) -> Self {
         let mut work = Transaction::default();
         work.temporary = temporary.clone();
-        Self { work, listing: None, right: None }
+        Self { work, listing: None, right: None, has_written_blindly: false }
     }
 
     /// As `Transaction::view`.
@@ -48,6 +50,16 @@ impl UserTransaction {
         if let Some(right) = self.right.filter(|_| self.work.is_writing()) {
             login.require(engine.authenticator(), right)?;
         }
-        self.work.commit(scope).await
+        let tell = self.teller();
+        self.work.commit(scope).await.map_err(tell)
+    }
+
+    /// Gives an error as its client may see it. A doubled key's detail quotes values that the statement need not have named.
+    pub fn teller(&self) -> impl Fn(Error) -> Error + use<> {
+        let hides_keys = self.has_written_blindly;
+        move |error| match error.state {
+            SqlState::UNIQUE_VIOLATION if hides_keys => Error::new(error.state, &error.message),
+            _ => error,
+        }
     }
 }

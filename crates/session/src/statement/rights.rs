@@ -7,11 +7,12 @@ use catalog::Change;
 use coordinator::{Outcome, View};
 use model::{
     Error, Result, Right,
+    acl::{Kind, Privileges},
     files::{Access, DeclaredLocation},
 };
 use sql::{
     Bound, Parsed, Statement,
-    rights::{AclCommand, Identity, Secured, UserCommand},
+    rights::{AclCommand, Identity, Need, Secured, UserCommand},
 };
 
 use super::Request;
@@ -47,6 +48,11 @@ impl Request {
         let held = self.login.role(self.engine.authenticator())?.map_or(Right::Admin, |role| role.right);
         transaction.require(&self.engine, &self.login, relied_on.min(held))?;
         access::check(needs, actor)?;
+        let is_blind = |need: &Need| {
+            need.privileges == Some(Privileges::UPDATE)
+                && !actor.privileges(Kind::Table, &need.acl).contains(Privileges::SELECT)
+        };
+        transaction.has_written_blindly |= needs.iter().any(is_blind);
         let latest = self.engine.catalog().latest();
         match transaction.work.pinned().filter(|pinned| pinned.version() < latest.version()) {
             Some(pinned) => self.caller.scope.watched(|| access::check_again(needs, actor, pinned, &latest)),

@@ -20,6 +20,9 @@ use crate::{
 impl Binder<'_> {
     pub fn policy_command(&mut self, table: &Name, command: &PolicyCommand) -> Result<Statement> {
         let old = self.table(table)?;
+        if self.schema.identity().is_some_and(|it| !it.actor.owns(&old.properties.acl())) {
+            return Err(denied(format!("must be owner of table {}", old.name)));
+        }
         let mut security = old.properties.row_security.as_deref().cloned().unwrap_or_default();
         let mut tag = "ALTER TABLE";
         match command {

@@ -211,7 +211,7 @@ impl Parsed {
 
     /// The least that its role must have in the whole cluster. `Bound::needs` says what it takes on single objects.
     pub fn right(&self) -> Right {
-        match self.syntax() {
+        match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
             Syntax::ResourceGroup(_) => Right::Admin,
