@@ -8,13 +8,12 @@ use crate::{Inlined, IntentId, KeyClaim, Segment, SegmentId, Tally, UserChange};
 
 /// One part of a commit. The parts apply in order, and all of them or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "a commit has few changes, and its segments share one")]
 pub enum Change {
     CreateSchema(String),
     /// It must be empty by now.
     DropSchema(String),
     /// The id comes from `Catalog::reserve_table_id`. A schema's tables and views share one set of names (42P07).
-    CreateTable(Table),
+    CreateTable(Arc<Table>),
     /// Changes nothing. The commit fails with 40001 unless the table is still defined like this.
     Expect(Arc<Table>),
     /// Gives the table with this id another definition, under which its segments read as before.
@@ -83,7 +82,7 @@ pub enum Change {
         name: String,
         text: Option<String>,
     },
-    /// For a sequence that the commit has made or restarted. It is passed over unless the table still has that.
+    /// For a sequence that the commit has made, restarted or set. It is passed over unless the table still has that.
     CreateCounter {
         origin: TableId,
         counter: CounterId,

@@ -8,6 +8,7 @@ mod cursors;
 mod depth;
 mod derived;
 mod dialect;
+mod enums;
 mod escapes;
 mod files;
 mod grants;
@@ -21,6 +22,7 @@ mod offsets;
 mod policies;
 mod reader;
 mod resource_groups;
+mod sequences;
 mod session;
 mod split;
 mod statements;
@@ -36,6 +38,7 @@ pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
 pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
+pub use enums::TypeCommand;
 pub use grants::Targets;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
@@ -49,6 +52,7 @@ pub use offsets::respelled;
 pub use policies::{PolicyCommand, PolicyDefinition};
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use resource_groups::GroupCommand;
+pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
 pub use split::{controls_transaction, has_begin, memory_needed};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
@@ -233,6 +237,8 @@ pub enum Syntax {
     Query(Box<ast::Query>),
     Insert(Box<Insert>),
     Merge(Box<Merge>),
+    Sequence(Box<SequenceCommand>),
+    Type(Box<TypeCommand>),
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
@@ -272,16 +278,20 @@ pub enum RelationKind {
     Table,
     View,
     Materialized,
+    Sequence,
+    Type,
 }
 
 impl RelationKind {
-    pub const ALL: [Self; 3] = [Self::Table, Self::View, Self::Materialized];
+    pub const ALL: [Self; 5] = [Self::Table, Self::View, Self::Materialized, Self::Sequence, Self::Type];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Table => "table",
             Self::View => "view",
             Self::Materialized => "materialized view",
+            Self::Sequence => "sequence",
+            Self::Type => "type",
         }
     }
 }
@@ -301,7 +311,7 @@ pub enum Overriding {
 }
 
 /// One value of an INSERT. Most are literals, which take a tenth of the room of a syntax tree's node.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub enum Cell {
     Default,
     Null,
