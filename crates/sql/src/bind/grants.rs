@@ -26,7 +26,7 @@ use crate::{
 impl Binder<'_> {
     pub fn acl_command(&mut self, tag: &'static str, command: &AclCommand, targets: &Targets) -> Result<Statement> {
         let mut dropped = None;
-        let objects = match targets {
+        let mut objects: Vec<_> = match targets {
             Targets::Relations(names) => names.iter().map(|name| self.secured(name)).try_collect()?,
             Targets::Altered { name, if_exists: true } if self.look_up(name).is_none() => {
                 self.check_database(name).map(|()| Vec::new())?
@@ -69,6 +69,12 @@ impl Binder<'_> {
                 naming.map(|(object, ..)| object).collect()
             }
         };
+        // The sequences that belong to a table's columns follow it to its new owner.
+        if let (AclCommand::SetOwner(_), &[Secured::Table(origin)]) = (command, &objects[..]) {
+            let mut tables = Vec::from_iter(self.schema.table_by_origin(origin));
+            self.add_owned_sequences(&mut tables);
+            objects = tables.iter().map(|table| Secured::of(table)).collect();
+        }
         Ok(Statement::Acl { tag, command: Box::new(command.clone()), objects, dropped })
     }
 
