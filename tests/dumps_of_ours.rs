@@ -16,6 +16,10 @@ const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE 
     INSERT INTO sales.orders VALUES (1, '', 5, '{a,"b c",NULL}', '{"n": [1, 2.50]}'), (2, '', DEFAULT, NULL, NULL);
     ALTER TABLE sales.orders DROP gone; COMMENT ON COLUMN sales.orders.tags IS 'it''s a list';
     CREATE TABLE regions AS SELECT E'tab\there' AS name DISTRIBUTED REPLICATED;
+    CREATE TYPE sales.mood AS ENUM ('sad', 'glad'); CREATE SEQUENCE tickets START 7;
+    CREATE TABLE visits (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n serial UNIQUE,
+        ticket bigint DEFAULT nextval('tickets'), mood sales.mood DEFAULT 'glad');
+    INSERT INTO visits (mood) VALUES ('sad'), (DEFAULT);
     CREATE VIEW z AS SELECT name, "Total" FROM regions, sales.orders -- all of them
     ;
     CREATE MATERIALIZED VIEW y AS SELECT name, sum("Total") FROM z GROUP BY 1;
@@ -41,7 +45,11 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
     let file = cluster.dir().join("dump.sql");
     succeeds("pg_dump", &["-f", file.to_str().unwrap(), &cluster.node(2).dsn]).await;
     succeeds("psql", &["-Xq", "-f", file.to_str().unwrap(), &server.dsn()]).await;
-    let tables = ["every", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
+    for client in [&postgres, &ours] {
+        client.run("INSERT INTO visits DEFAULT VALUES").await;
+    }
+    let tables =
+        ["every", "visits", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
     let descriptions = [
         "SELECT tablename, policyname, roles, cmd FROM pg_policies",
         "SELECT relname, relkind, pg_get_userbyid(relowner), relchecks, has_table_privilege('analysts', oid, 'SELECT')

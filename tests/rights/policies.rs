@@ -44,9 +44,12 @@ async fn hidden_rows_show_in_no_answer_error_or_estimate() {
     ] {
         assert_eq!(ann.state(sql).await, "0A000", "{sql}");
     }
-    for sql in
-        ["DROP POLICY low ON pay", "ALTER TABLE pay DISABLE ROW LEVEL SECURITY", "SET row_security = off; TABLE pay"]
-    {
+    for sql in [
+        "DROP POLICY low ON pay",
+        "DROP OWNED BY ann",
+        "ALTER TABLE pay DISABLE ROW LEVEL SECURITY",
+        "SET row_security = off; TABLE pay",
+    ] {
         assert_eq!(ann.state(sql).await, "42501", "{sql}");
     }
     assert_eq!(

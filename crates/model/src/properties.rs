@@ -8,7 +8,9 @@ use std::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, TableId, Type, Version, ViewClock, acl::Acl, enums::Labels, policy::RowSecurity};
+use crate::{
+    ClusterVersion, FullName, TableId, Type, Version, ViewClock, acl::Acl, enums::Labels, policy::RowSecurity,
+};
 
 /// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

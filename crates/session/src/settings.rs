@@ -221,30 +221,14 @@ const SETTINGS: &[Setting] = &[
     },
     fixed("IntervalStyle", "postgres"),
     fixed("bytea_output", "hex"),
-    // A dump sets these. Nothing here takes a lock, or has a body, a tablespace or another way to be stored.
+    // A dump sets these. Tables have only one way to be stored.
     Setting {
         name: "default_table_access_method",
         default: "shardline",
         expected: "shardline or heap",
         apply: |_, value| one_of(value, &["heap"], "shardline"),
     },
-    Setting {
-        name: "lock_timeout",
-        default: "0",
-        expected: "a time in ms, s, min or h",
-        apply: |_, value| duration(value).map(|_| value.into()),
-    },
-    Setting {
-        name: "check_function_bodies",
-        default: "on",
-        expected: "on or off",
-        apply: |_, value| switch(&mut true, value),
-    },
-    Setting { name: "row_security", default: "on", expected: "on or off", apply: |_, value| switch(&mut true, value) },
-    fixed("default_tablespace", ""),
-    fixed("idle_in_transaction_session_timeout", "0"),
     fixed("transaction_timeout", "0"),
-    fixed("xmloption", "content"),
     // Pools of connections set it. Every transaction gets at least what these levels ask for.
     Setting {
         name: "default_transaction_isolation",

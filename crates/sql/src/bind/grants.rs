@@ -143,6 +143,10 @@ impl Binder<'_> {
             return Err(depended_on("what", "the role owns", name));
         }
         self.check_types_unused(&tables, &views, cascade)?;
-        Ok(Statement::Drop { tag: "DROP OWNED", dependents: views.split_off(own), views, tables, schemas })
+        let (tag, policies) = ("DROP OWNED", self.policies_without(roles, &tables));
+        Ok(Statement::Steps {
+            tag,
+            steps: vec![policies, Statement::Drop { tag, dependents: views.split_off(own), views, tables, schemas }],
+        })
     }
 }

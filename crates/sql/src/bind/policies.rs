@@ -7,7 +7,7 @@ use model::{
     CheckConstraint, Column, Error, Expr, Formula, Result, SqlState, Table,
     logical::{Logical, Source},
     policy::{Policy, RowSecurity},
-    role::{Actor, denied},
+    role::{Actor, RoleId, denied},
 };
 
 use super::{Binder, fail};
@@ -69,6 +69,24 @@ impl Binder<'_> {
         let added = self.add_check(&mut draft, &CheckDefinition { name: None, condition: condition.clone() });
         added.map_err(|error| error.with_detail("A policy's condition has the limits of a check constraint."))?;
         Ok(draft.properties.checks.into_values().next().expect("one was added"))
+    }
+
+    /// For DROP OWNED. It takes the table's owner, or a role could free itself of a restrictive policy.
+    pub fn policies_without(&self, roles: &[RoleId], dropped: &[Arc<Table>]) -> Statement {
+        let names_one = |table: &Arc<Table>| {
+            table.policies().flat_map(|(_, it)| &it.roles).any(|role| roles.contains(role)) && !dropped.contains(table)
+        };
+        let without = |old: Arc<Table>| {
+            self.need(&old, None);
+            let mut new = Table::clone(&old);
+            Arc::make_mut(new.properties.row_security.get_or_insert_default()).policies.retain(|_, policy| {
+                policy.roles.retain(|role| !roles.contains(role));
+                !policy.roles.is_empty()
+            });
+            (old, new)
+        };
+        let tables = self.schema.tables().inspect(|_| model::interrupt::poll());
+        Statement::Annotate { tag: "", tables: tables.filter(names_one).map(without).collect() }
     }
 
     /// The role that reads or changes the table here, if policies hold for it.
