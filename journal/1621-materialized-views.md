@@ -26,3 +26,7 @@ And the `shardline` views and files are read with the caller's rights, so an adm
 ## Backups
 
 Refreshing at the restore, as pg_dump does, would change the rows. So the table is saved like any other, and `CREATE PREBUILT MATERIALIZED VIEW` joins the query to it, in the views' order.
+
+## What the two halves cost
+
+DROP SCHEMA failed if a materialized view read a table of the same schema: it was listed once as a table and once as a dependent view, and so dropped twice. Trying the commands of the guide found that.

@@ -28,3 +28,5 @@ Three more would have given no error, but a wrong script:
 dbt now runs as a role that has nothing but CREATE on the database and SELECT on its source, since a superuser would pass whatever the grants were. It, dlt and node-postgres worked at the first try.
 
 pgcli seemed to as well. But it reads its completions on a thread whose errors nobody sees, so the test calls those readers itself. One failed on a cast to `regtype[]`.
+
+Enum types came later, and were not in the replayed log. pg_dump reads them with PREPARE and EXECUTE, which we lack, so it fails on a cluster that has one.

@@ -79,7 +79,9 @@ impl Binder<'_> {
                 Some(origin) => tables.iter().any(|table| table.origin == origin) || materialized.contains(&origin),
                 None => views.contains(&source.name),
             };
-            let depends = |view: &Arc<View>| !views.contains(&view.name) && view.sources.iter().any(goes);
+            // A materialized view may be among the tables already.
+            let is_listed = |name: &FullName| views.contains(name) || tables.iter().any(|table| table.is_called(name));
+            let depends = |view: &Arc<View>| view.sources.iter().any(goes) && !is_listed(&view.name);
             let more = self.schema.views().filter(depends).map(|view| view.name.clone()).collect_vec();
             if more.is_empty() {
                 return;
