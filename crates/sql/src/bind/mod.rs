@@ -66,6 +66,7 @@ use std::{collections::HashMap, sync::Arc};
 
 pub use aggregate::NAMES as AGGREGATES;
 pub use definition::definition;
+pub use derived::follow_recipe;
 pub use expr::signed_number;
 use expression::Environment;
 pub use formulas::default_as_written_now;
