@@ -104,6 +104,22 @@ proptest! {
     }
 
     #[test]
+    fn a_frame_comes_back_after_choices_that_were_made_for_quite_other_values(
+        ty in select(&TYPES[..]),
+        frames in vec((0..8_u8, any::<u64>(), select(&[0, 0, 50, 100][..])), 2..5),
+        rows in prop_oneof![1..40_usize, 250..600_usize],
+    ) {
+        let mut encoder = Encoder::default();
+        for (shape, seed, null_percent) in frames {
+            let is_null = |row| remix(row as u64, !seed) % 100 < null_percent;
+            let at = |row| if is_null(row) { Value::Null } else { value(ty, number(shape, seed, row)) };
+            let batch = batch(&[ty], vec![Value::to_array(ty, &Vec::from_iter((0..rows).map(at)))], rows);
+            let decoded = decode(&encoder.encode_in_any_order(&batch).unwrap(), &schema_of([ty])).unwrap();
+            prop_assert_eq!(sorted_rows(&decoded), sorted_rows(&batch));
+        }
+    }
+
+    #[test]
     fn every_form_gives_the_same_frame((_, batch) in batches(), form in select(&Form::ALL[..])) {
         let other = map_columns(&batch, |array| form.example(array));
         prop_assert_eq!(encode(&other), encode(&batch));
