@@ -6,6 +6,7 @@ use tokio::process::Command;
 use crate::{
     files::EVERY_TYPE,
     harness::{Client, Cluster},
+    known_bug,
 };
 
 /// The views' names sort against the order that they need.
@@ -16,12 +17,17 @@ const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE 
     INSERT INTO sales.orders VALUES (1, '', 5, '{a,"b c",NULL}', '{"n": [1, 2.50]}'), (2, '', DEFAULT, NULL, NULL);
     ALTER TABLE sales.orders DROP gone; COMMENT ON COLUMN sales.orders.tags IS 'it''s a list';
     CREATE TABLE regions AS SELECT E'tab\there' AS name DISTRIBUTED REPLICATED;
+    CREATE SEQUENCE tickets START 7;
+    CREATE TABLE visits (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n serial UNIQUE,
+        ticket bigint DEFAULT nextval('tickets'), mood text DEFAULT 'glad');
+    INSERT INTO visits (mood) VALUES ('sad'), (DEFAULT);
     CREATE VIEW z AS SELECT name, "Total" FROM regions, sales.orders -- all of them
     ;
     CREATE MATERIALIZED VIEW y AS SELECT name, sum("Total") FROM z GROUP BY 1;
     CREATE VIEW x AS SELECT * FROM y;
     CREATE MATERIALIZED VIEW w (most) AS SELECT max(sum) FROM x;
-    ALTER TABLE regions RENAME name TO title; ALTER TABLE regions OWNER TO analysts"#;
+    ALTER TABLE regions RENAME name TO title; ALTER TABLE regions OWNER TO analysts;
+    ALTER TABLE regions ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON regions TO analysts USING (title = current_user)"#;
 
 async fn succeeds(program: &str, arguments: &[&str]) {
     let output = Command::new(program).args(arguments).output().await.unwrap();
@@ -40,8 +46,13 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
     let file = cluster.dir().join("dump.sql");
     succeeds("pg_dump", &["-f", file.to_str().unwrap(), &cluster.node(2).dsn]).await;
     succeeds("psql", &["-Xq", "-f", file.to_str().unwrap(), &server.dsn()]).await;
-    let tables = ["every", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
+    for client in [&postgres, &ours] {
+        client.run("INSERT INTO visits DEFAULT VALUES").await;
+    }
+    let tables =
+        ["every", "visits", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
     let descriptions = [
+        "SELECT tablename, policyname, roles, cmd FROM pg_policies",
         "SELECT relname, relkind, pg_get_userbyid(relowner), relchecks, has_table_privilege('analysts', oid, 'SELECT')
             FROM pg_class WHERE relnamespace IN ('public'::regnamespace, 'sales'::regnamespace)",
         "SELECT table_name, column_name, data_type, is_nullable, column_default IS NULL, is_identity
@@ -53,4 +64,8 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
         dumped.sort();
         assert_eq!(loaded, dumped, "{sql}");
     }
+
+    ours.run("CREATE TYPE mood AS ENUM ('sad', 'glad')").await;
+    let dumped = Command::new("pg_dump").arg(cluster.node(1).dsn).output().await.unwrap();
+    known_bug::shows("pg_dump reads a cluster that has an enum type", dumped.status.success());
 }

@@ -8,7 +8,9 @@ use std::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, FullName, TableId, Type, Version, ViewClock, acl::Acl, enums::Labels};
+use crate::{
+    ClusterVersion, FullName, TableId, Type, Version, ViewClock, acl::Acl, enums::Labels, policy::RowSecurity,
+};
 
 /// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +47,7 @@ pub struct Properties {
     /// None stands for the default.
     pub acl: Option<Arc<Acl>>,
     pub materialized: Option<Materialized>,
+    pub row_security: Option<Arc<RowSecurity>>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -67,6 +70,7 @@ enum Property {
     OwnedSequence(TableId, usize),
     Labels(Labels),
     Acl(Arc<Acl>),
+    RowSecurity(Arc<RowSecurity>),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -188,6 +192,7 @@ impl Properties {
             owned_sequences,
             labels,
             materialized,
+            row_security,
         } = self;
         let names_sequences = *is_sequence || sequence_names.len() + drawn_from.len() + owned_sequences.len() > 0;
         if names_sequences
@@ -197,6 +202,7 @@ impl Properties {
             || *has_undeclared_distribution
             || acl.is_some()
             || materialized.is_some()
+            || row_security.is_some()
         {
             return ClusterVersion::V3;
         }
@@ -281,6 +287,7 @@ impl From<Vec<Property>> for Properties {
                 Property::OwnedSequence(origin, column) => drop(all.owned_sequences.insert(origin, column)),
                 Property::Acl(acl) => all.acl = Some(acl),
                 Property::Materialized(part) => all.materialized = Some(part),
+                Property::RowSecurity(security) => all.row_security = Some(security),
             }
         }
         all
@@ -307,6 +314,7 @@ impl From<Properties> for Vec<Property> {
             owned_sequences,
             labels,
             materialized,
+            row_security,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -326,6 +334,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(owned_sequences.into_iter().map(|(origin, column)| Property::OwnedSequence(origin, column)));
         stored.extend(acl.map(Property::Acl));
         stored.extend(materialized.map(Property::Materialized));
+        stored.extend(row_security.map(Property::RowSecurity));
         stored
     }
 }
