@@ -67,13 +67,14 @@ async fn calendars_self_joins_and_alternatives_are_estimated_within_a_factor_of_
     let cluster = Cluster::start(2).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT n AS id, n % 10 AS g FROM generate_series(1, 1000) n").await;
-    client.run("CREATE TABLE days AS SELECT n AS k, n / 365 AS y FROM generate_series(0, 72999) n").await;
+    client.run("CREATE TABLE days AS SELECT n AS k, n / 365 AS y, n / 7 AS w FROM generate_series(0, 72999) n").await;
     client.run("CREATE TABLE sales AS SELECT n AS id, 36500 + n % 1825 AS k FROM generate_series(1, 200000) n").await;
     client.run("ANALYZE").await;
     client.run("SET shardline.without = point_lookups").await;
     for sql in [
         "SELECT id FROM sales JOIN days USING (k) WHERE y = 102",
         "SELECT id FROM sales JOIN days USING (k) WHERE y = 101 OR y = 102",
+        "SELECT id FROM sales WHERE k IN (SELECT b.k FROM days a JOIN days b USING (w) WHERE a.y = 102)",
         "SELECT a.id, b.id AS other FROM t a JOIN t b USING (g) GROUP BY 1, 2",
         "SELECT DISTINCT y FROM days WHERE y = 1 OR y = 2",
         "SELECT sales.id FROM sales LEFT JOIN t USING (id) WHERE t.g IS NULL",

@@ -117,6 +117,8 @@ pub fn in_task<T: Send + 'static>(
 ) -> impl Future<Output = Result<T, Error>> {
     let mut task = Tasks::default();
     task.spawn(Caller, async move { work() });
+    // The task that was started last stays on this thread, and would hold the caller up when it next yields.
+    memory::spawn(Caller, async { Ok::<_, Error>(()) });
     async move { task.join_next().await.expect("it has one task").map_err(Error::internal)? }
 }
 

@@ -1,3 +1,4 @@
+mod ahead;
 mod find;
 mod pick;
 
@@ -137,7 +138,7 @@ struct Source {
     /// Workers that read the segment at the same time work out its live rows once.
     live: tokio::sync::Mutex<Weak<BooleanBuffer>>,
     /// All workers must agree on whether it is scanned, or its rows are looked up. The one with its first group takes them.
-    found: tokio::sync::OnceCell<Option<parking_lot::Mutex<Option<Found>>>>,
+    found: ahead::Lookup,
     /// The numbers that its row groups have among those of all sources.
     groups: std::ops::Range<usize>,
 }
@@ -270,8 +271,7 @@ impl Work {
         picked: &mut Picked<'a>,
         account: &Account,
     ) -> Result<bool> {
-        let find = async || Result::<_>::Ok(self.find(source, account).await?.map(|found| Some(found).into()));
-        let Some(found) = source.found.get_or_try_init(find).await? else { return Ok(false) };
+        let Some(found) = self.found(source, account).await? else { return Ok(false) };
         self.groups.set_taken(source.groups.end);
         let found = found.lock().take_if(|found| group == 0 && !found.rows.is_empty());
         if let Some(Found { index, rows }) = found {

@@ -8,7 +8,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -56,6 +56,7 @@ struct Shared {
     words: Vec<AtomicU64>,
     next: OnceLock<Result<Vec<AtomicU32>>>,
     locks: [Lock; REGIONS],
+    has_given_up: AtomicBool,
 }
 
 /// It has a cache line to itself.
@@ -80,6 +81,7 @@ pub async fn link(
         words: vec![0; length(layout.filter)].into_iter().map(AtomicU64::new).collect(),
         next: OnceLock::new(),
         locks: std::array::from_fn(|_| Lock::default()),
+        has_given_up: AtomicBool::new(false),
         layout,
     });
     let clear = |shared: &Shared, lists: Range<usize>| {
@@ -167,6 +169,9 @@ impl Shared {
     /// In each list that starts at one of these rows, leaves one row of each code, and chains the others to it.
     fn chain_equal_codes(&self, rows: Range<usize>) -> Result<usize> {
         let Some((spread, lists)) = self.layout.lists else { return Ok(0) };
+        if self.has_given_up.load(Relaxed) {
+            return Ok(usize::MAX);
+        }
         let link = |row: u32| &self.entries[row as usize][2];
         let code = |row: u32| {
             let [low, high, _] = &self.entries[row as usize];
@@ -185,7 +190,10 @@ impl Shared {
                 memory::check_every(steps)?;
                 match known {
                     Some(at) => self.next()?[std::mem::replace(&mut codes[at].2, row) as usize].store(row, Relaxed),
-                    None if codes.len() == self.layout.most_codes_per_list => return Ok(usize::MAX),
+                    None if codes.len() == self.layout.most_codes_per_list => {
+                        self.has_given_up.store(true, Relaxed);
+                        return Ok(usize::MAX);
+                    }
                     None => codes.push((code(row), row, row)),
                 }
                 row = link(row).load(Relaxed);
