@@ -22,7 +22,8 @@ with five to seven cores busy. Now those workers take the next segments (`storag
 ## Measurements
 
 One node of 32 threads on a quiet virtual machine with EPYC cores, with every answer checked. Geometric means of each query's median of three, in one run. **This was before the change to lookups, and before a sort's slabs
-were pushed out of the slot**, neither of which has been timed on a quiet machine.
+were pushed out of the slot**, neither of which has been timed on a quiet machine. In single runs on a very busy one, at scale factor 2, query 17 then waited 320 ms instead of 450,
+query 19 as long as before, and a sort's busiest thread had 590 ms instead of 840.
 
 | | wait before, ms | after | against DuckDB, before | after | CPU against DuckDB, before | after |
 |---|---|---|---|---|---|---|
