@@ -19,6 +19,7 @@ mod merge;
 mod modify;
 mod names;
 mod offsets;
+mod policies;
 mod reader;
 mod resource_groups;
 mod sequences;
@@ -48,6 +49,7 @@ use model::{Error, NodeId, Result, Right, files::FileOptions};
 pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
+pub use policies::{PolicyCommand, PolicyDefinition};
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
@@ -213,7 +215,7 @@ impl Parsed {
 
     /// The least that its role must have in the whole cluster. `Bound::needs` says what it takes on single objects.
     pub fn right(&self) -> Right {
-        match self.syntax() {
+        match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
             Syntax::ResourceGroup(_) => Right::Admin,
@@ -260,6 +262,7 @@ pub enum Syntax {
     CancelQuery(Box<ast::Expr>),
     Bookmark { name: String, is_dropped: bool, is_lenient: bool },
     Analyze(Vec<Name>),
+    Policy(Name, PolicyCommand),
     ReadLock(Vec<Name>),
     Derived(DerivedSyntax),
     Explain { analyze: bool, statement: Box<Syntax> },
