@@ -158,7 +158,7 @@ impl Disk {
     }
 
     pub fn rows(&self) -> io::Result<FrozenRows> {
-        self.read(|transaction| Ok(FrozenRows(transaction.open_table(ROWS)?)))
+        self.read(|transaction| Ok(FrozenRows(transaction.open_table(ROWS)?, None)))
     }
 }
 

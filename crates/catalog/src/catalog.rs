@@ -30,7 +30,7 @@ use health::Evidence;
 use memory::TheNode;
 use model::{ClusterVersion, Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
@@ -38,7 +38,7 @@ use crate::{
     config::Config,
     host::Host,
     spare_intents::SpareIntents,
-    ticket::{Loan, Ticket},
+    ticket::{Loan, TICKETS_ON_CREDIT, Ticket},
 };
 
 /// A node's handle on the catalog. A call that needs the voters fails when the caller's `Deadline` passes.
@@ -47,6 +47,8 @@ pub struct Catalog {
     pub(crate) node: Arc<CatalogNode>,
     host: Arc<Host>,
     spare_intents: Arc<SpareIntents>,
+    /// Each `ticket_on_credit` holds one of these.
+    credits: Arc<Semaphore>,
     _closes_with_the_last_handle: Arc<DropGuard>,
 }
 
@@ -70,7 +72,13 @@ impl Catalog {
         let node = host.node.clone();
         // Not on the catalog's own threads, which a disk that hangs must leave free for the feed.
         memory::spawn(TheNode, node.closed.clone().run_until_cancelled_owned(node.clone().keep_memos()));
-        Ok(Self { node, host, spare_intents: Arc::default(), _closes_with_the_last_handle: Arc::new(guard) })
+        Ok(Self {
+            node,
+            host,
+            spare_intents: Arc::default(),
+            credits: Arc::new(Semaphore::new(TICKETS_ON_CREDIT)),
+            _closes_with_the_last_handle: Arc::new(guard),
+        })
     }
 
     /// Waits until this process must end: a later one has taken its place, or it has met another history of the catalog,
@@ -144,6 +152,11 @@ impl Catalog {
     /// `Ticket::wanted_back`.
     pub async fn ticket(&self, user: &str, class: Class, gives_way: bool) -> Result<Ticket> {
         Ticket::wait_for(self.node.clone(), user, class, gives_way).await
+    }
+
+    /// A short ticket that the leader hears of only if it is kept for long. None while this node has its share of those.
+    pub fn ticket_on_credit(&self, user: &str) -> Option<Ticket> {
+        Some(Ticket::borrowed(self.node.clone(), user, self.credits.clone().try_acquire_owned().ok()?))
     }
 
     /// A short ticket, even if all are taken.

@@ -22,6 +22,9 @@ use transport::{Channel, Service};
 /// A borrower that is still running after this long makes a claim, before the leader forgets the loan.
 const LOAN_LASTS: Duration = Duration::from_secs(1);
 
+/// The tickets that one node may have taken without asking. They are for lookups, which need next to no memory.
+pub(crate) const TICKETS_ON_CREDIT: usize = 8;
+
 /// After a leader has dropped a claim, the voters need a moment to agree on the next.
 const RECLAIM_PAUSE: Duration = Duration::from_millis(50);
 
@@ -78,18 +81,19 @@ impl Loan {
     }
 
     pub fn into_ticket(self, user: &str) -> Ticket {
+        Ticket::borrowed(self.0.clone(), user, self)
+    }
+}
+
+impl Ticket {
+    /// It keeps `loan` until it makes its claim.
+    pub(crate) fn borrowed(node: Arc<CatalogNode>, user: &str, loan: impl Send + 'static) -> Self {
         let (class, wanted_back) = (Class::Short, CancellationToken::new());
-        let keeper = Keeper {
-            node: self.0.clone(),
-            user: user.into(),
-            class,
-            gives_way: true,
-            waiter: None,
-            wanted_back: wanted_back.clone(),
-        };
+        let keeper =
+            Keeper { node, user: user.into(), class, gives_way: true, waiter: None, wanted_back: wanted_back.clone() };
         let keeper = memory::spawn(TheNode, async move {
             sleep(LOAN_LASTS).await;
-            drop(self);
+            drop(loan);
             keeper.run().await;
         });
         Ticket { class, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }

@@ -121,6 +121,9 @@ impl Run {
 
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
+        if self.view.intent.is_some() && planned.is_light() {
+            self.ticket.take_on_credit();
+        }
         let mut admitted = pin!(self.wait_for_ticket(planned.planner.rows_per_node(), false));
         if let Ok(ticket) = timeout(PLAN_KEPT, &mut admitted).await {
             return Ok((ticket?, Some(planned)));

@@ -11,7 +11,7 @@ use model::{
     Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, Table, TableId,
     alarm::{Alarm, Reading},
     logical::Query,
-    plan::{Measurement, Profile, Stage},
+    plan::{Measurement, Operator, Plan, Profile, Stage},
 };
 use planner::{Context, Goal, Planner};
 use timeouts::Deadline;
@@ -27,6 +27,14 @@ pub struct Planned {
     tables: Vec<TableId>,
     /// The one that it writes.
     target: Option<Arc<Table>>,
+}
+
+impl Planned {
+    /// Whether it is a point plan that takes less of any node than a place in the cluster's queue does of the leader.
+    pub fn is_light(&self) -> bool {
+        let fetch = |plan: &Plan| if let Operator::Fetch(fetch) = &plan.operator { Some(fetch.is_light) } else { None };
+        self.first_stage.iter().flat_map(Stage::operators).filter_map(fetch).min().unwrap_or(false)
+    }
 }
 
 /// The planner as the judge of the stage that it has given out.
@@ -148,6 +156,7 @@ impl Run {
         let spares_disk = self.lacks_files || writes_replicated && !assignment.owners().contains(&me);
         let context = Context {
             replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && spares_disk),
+            may_inline: self.inline_bytes() > 0,
             assignment,
             coordinator: me,
             stats: tables_read(&query).into_iter().map(stats).collect::<HashMap<_, _>>(),

@@ -32,6 +32,11 @@ impl Participant {
         if let Some(known) = node.participants.lock().get(&terms.id).and_then(|known| known.upgrade()) {
             return Ok(known);
         }
+        Self::enter(node, terms, uncommitted).await
+    }
+
+    /// A new one, which sees these changes on top of the version of `terms`.
+    pub async fn enter(node: &Arc<ExecutorState>, terms: &Terms, uncommitted: Vec<Change>) -> Result<Arc<Self>> {
         // The coordinator has this version, so a node that cannot get it is at fault, and other replicas will do better.
         let deadline = Deadline::with_left(STAGE_CATCH_UP.min(Duration::from_secs(terms.seconds_left.into())));
         let snapshot = deadline.within(node.catalog.at_in_history(terms.version, terms.history)).await.map_err(

@@ -54,6 +54,8 @@ pub struct Write {
     pub participant: Arc<Participant>,
     /// If this node's rows are no more than this, they go to the coordinator in its report instead.
     pub inline_bytes: usize,
+    /// A point plan has not brought its rows to their owners, which alone can make their files.
+    pub must_inline: bool,
 }
 
 impl Sink for Write {
@@ -75,6 +77,9 @@ impl Sink for Write {
             },
             Err(many) => many,
         };
+        if self.must_inline {
+            return Err(crate::fetch::guards::too_much());
+        }
         let written =
             node.shards.write_side_by_side(snapshot, table, *intent, rows, account, node.workers_per_operator).await?;
         Ok(Report { written, ..Report::default() })

@@ -1,8 +1,9 @@
 use std::{
-    collections::HashMap,
     hash::Hash,
     sync::{Mutex, PoisonError},
 };
+
+use hashbrown::HashMap;
 
 use crate::{Account, Reservation};
 

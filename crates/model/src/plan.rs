@@ -88,6 +88,13 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Whether it is a point plan.
+    pub fn has_fetch(&self) -> bool {
+        let mut has_fetch = false;
+        self.walk(&mut |plan| has_fetch |= matches!(plan.operator, Operator::Fetch(_)));
+        has_fetch
+    }
+
     /// Every node recurses over a plan to decode and to run it. This allows four operators for each of a query's levels.
     pub const MAX_DEPTH: usize = 1200;
 

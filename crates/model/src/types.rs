@@ -1,6 +1,6 @@
-use std::{fmt, sync::Arc};
+use std::{cell::RefCell, fmt, sync::Arc};
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{Element, Physical};
@@ -196,8 +196,24 @@ impl Type {
 
 /// The schema of every flat batch whose columns have these types.
 pub fn schema_of(types: impl IntoIterator<Item = Type>) -> SchemaRef {
-    let fields = types.into_iter().enumerate().map(|(at, ty)| Field::new(format!("c{at}"), ty.arrow(), true));
-    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+    Arc::new(Schema::new(types.into_iter().enumerate().map(|(at, ty)| field(at, ty)).collect::<Fields>()))
+}
+
+/// Every operator of every query makes schemas, so a thread keeps the fields that it made last.
+fn field(position: usize, ty: Type) -> FieldRef {
+    const KEPT_POSITIONS: usize = 24;
+    const KEPT_TYPES: usize = 12;
+    thread_local!(static KEPT: RefCell<[Vec<(Type, FieldRef)>; KEPT_POSITIONS]> = RefCell::default());
+    let make = || Arc::new(Field::new(format!("c{position}"), ty.arrow(), true));
+    KEPT.with_borrow_mut(|kept| {
+        let Some(kept) = kept.get_mut(position) else { return make() };
+        if let Some((_, field)) = kept.iter().find(|(known, _)| *known == ty) {
+            return field.clone();
+        }
+        kept.truncate(KEPT_TYPES - 1);
+        kept.insert(0, (ty, make()));
+        kept[0].1.clone()
+    })
 }
 
 impl fmt::Display for Type {

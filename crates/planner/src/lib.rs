@@ -48,6 +48,8 @@ pub struct Context {
     pub coordinator: NodeId,
     /// The node that reads and writes replicated tables for all others, because the coordinator's disk cannot take them.
     pub replicated_from: Option<NodeId>,
+    /// Whether the coordinator may keep a write's rows for its commit's record, if they are few.
+    pub may_inline: bool,
     /// A table that is missing here is planned on defaults.
     pub stats: HashMap<TableId, Arc<TableStats>>,
     /// The derived tables that may be read. `stats` must know their sizes.

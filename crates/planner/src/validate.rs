@@ -121,6 +121,10 @@ impl Validator {
             (Sink::Files(export), Goal::Export(wanted)) if export == wanted => {
                 require(!export.is_one_file || nodes.len() == 1, "several nodes write one file")?
             }
+            // Such a write makes no file, so its rows need not be with their owners.
+            (Sink::Write, Goal::Write(_)) if job.plan.has_fetch() => {
+                require(nodes == [self.coordinator], "fetched rows are kept away from the coordinator")?
+            }
             (Sink::Write, Goal::Write(table)) => match &table.distribution {
                 Distribution::Replicated => require(nodes.len() == 1, "several nodes write a replicated table")?,
                 Distribution::Hashed(positions) => {

@@ -57,6 +57,14 @@ impl AdmissionTicket {
         Ok(self.granted.insert(ticket))
     }
 
+    /// Passes the queue, if the node has credit left. That is for the lookups of a transaction that writes: it would
+    /// wait once for each of its statements, and conflict with more writers the longer it lasts.
+    pub fn take_on_credit(&mut self) {
+        if self.granted.is_none() && !self.overstayed {
+            self.granted = self.catalog.ticket_on_credit(&self.user);
+        }
+    }
+
     /// For a statement that may wait long before it has any work.
     pub fn release(&mut self) {
         self.granted = None;

@@ -11,7 +11,7 @@ use catalog::{Segment, Snapshot};
 use futures::{StreamExt, TryStreamExt};
 use memory::HotCache;
 use model::{Result, ShardId, ShardMap, Table, TableId, Version};
-use storage::{Repair, SegmentFile};
+use storage::Repair;
 use tokio::time::Instant;
 
 use crate::{
@@ -24,12 +24,14 @@ use crate::{
 /// a listing is used only for as long as a scan might have taken anyway.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 
-/// A scan with more segments than this takes them a window at a time.
-const MOST_SEGMENTS: usize = 4 * WINDOW_SEGMENTS;
+/// A scan whose listings take more than this, and more than this part of the cache, takes them a window at a time.
+const SCAN_BYTES: usize = 8 * WINDOW_SEGMENTS * LISTING_BYTES;
+const SCAN_ONE_IN: usize = 4;
 
 pub(crate) struct Listings {
     cache: Arc<HotCache<Name, Arc<Listing>>>,
     started: Instant,
+    most_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -44,29 +46,31 @@ struct Name {
 }
 
 struct Listing {
-    files: Vec<SegmentFile>,
+    files: storage::Listing,
+    bytes: usize,
     placed: Vec<(FileId, Segment)>,
     _map: Weak<ShardMap>,
 }
 
 impl Listings {
     pub fn new(limit_bytes: usize, account: &memory::Account) -> Self {
-        Self { cache: HotCache::new(limit_bytes, account), started: Instant::now() }
+        let most_bytes = SCAN_BYTES.max(limit_bytes / SCAN_ONE_IN);
+        Self { cache: HotCache::new(limit_bytes, account), started: Instant::now(), most_bytes }
     }
 }
 
 impl Shards {
-    /// The files of these shards, as a window has them. None unless they are few and committed.
+    /// The files of these shards, and the memory that they take. None unless they are few and committed.
     pub(crate) async fn hot_files(
         &self,
         snapshot: &Arc<Snapshot>,
         table: &Table,
         shards: &[ShardId],
-    ) -> Result<Option<(Vec<SegmentFile>, Repair)>> {
+    ) -> Result<Option<(Vec<storage::Listing>, usize, Repair)>> {
         if snapshot.has_changed_segments(table.id) {
             return Ok(None);
         }
-        let (Listings { cache, started }, map) = (&self.0.listings, snapshot.shard_map());
+        let (Listings { cache, started, most_bytes }, map) = (&self.0.listings, snapshot.shard_map());
         let of_table = Name {
             table: table.id,
             columns: table.columns.len(),
@@ -75,7 +79,7 @@ impl Shards {
             period: started.elapsed().as_secs() / FRESH_FOR.as_secs(),
             shard: ShardId::default(),
         };
-        let (mut listings, mut segments) = (Vec::with_capacity(shards.len()), 0);
+        let (mut listings, mut bytes) = (Vec::with_capacity(shards.len()), 0);
         for name in shards.iter().map(|&shard| Name { shard, ..of_table }) {
             let listing = match cache.get(name) {
                 Some(listing) => listing,
@@ -86,29 +90,26 @@ impl Shards {
                         return Ok(None);
                     }
                     listed.sort_by_key(|segment| segment.ids.first);
-                    let bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len()).sum();
                     let placed = self.placed(snapshot, &listed);
-                    let listing = Listing {
-                        files: self.files_of_rows(placed.clone(), table).0,
-                        placed,
-                        _map: Arc::downgrade(map),
-                    };
-                    let listing = Arc::new(listing);
+                    let files = storage::Listing::decoded(self.files_of_rows(placed.clone(), table).0)?;
+                    let bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len());
+                    let bytes = bytes.sum::<usize>() + files.summary_bytes();
+                    let listing = Arc::new(Listing { files, bytes, placed, _map: Arc::downgrade(map) });
                     cache.put(name, listing.clone(), bytes);
                     listing
                 }
             };
-            segments += listing.files.len();
+            bytes += listing.bytes;
             listings.push(listing);
-            if segments > MOST_SEGMENTS {
+            if bytes > *most_bytes {
                 return Ok(None);
             }
         }
-        let (files, node) = (listings.iter().flat_map(|listing| listing.files.iter().cloned()).collect(), self.clone());
+        let (files, node) = (listings.iter().map(|listing| listing.files.clone()).collect(), self.clone());
         let repair = move |position: usize| {
             let placed = listings.iter().flat_map(|listing| &listing.placed).skip(position).take(1);
             node.files(placed.cloned().collect(), 0).1(0)
         };
-        Ok(Some((files, Arc::new(repair))))
+        Ok(Some((files, bytes, Arc::new(repair))))
     }
 }

@@ -38,7 +38,7 @@ const INDEX_CACHE_ONE_IN: usize = 16;
 
 /// The share that keeps the latest listings. They are out of date within seconds, so a large node needs no more than this.
 const LISTINGS_ONE_IN: usize = 64;
-const MOST_LISTINGS_BYTES: usize = 16 << 20;
+const MOST_LISTINGS_BYTES: usize = 32 << 20;
 
 /// Long enough for a verdict, unless the peers' queues are long too.
 const MOVING_QUEUE_WAIT: Duration = timeouts::PROBE_STALLED_AFTER.saturating_mul(2);

@@ -8,7 +8,7 @@ use catalog::{Segment, Snapshot};
 use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use memory::{Account, Reservation};
 use model::{Batches, Error, Result, RowIds, SegmentKind, ShardId, Table};
-use storage::{Groups, ScanRequest};
+use storage::{Groups, Listing, ScanRequest};
 use tokio::sync::Mutex;
 
 use crate::Shards;
@@ -51,10 +51,10 @@ impl Shards {
         workers: usize,
         account: &Account,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        if let Some((files, repair)) = self.hot_files(&snapshot, &table, &shards).await? {
+        if let Some((listings, bytes, repair)) = self.hot_files(&snapshot, &table, &shards).await? {
             let mut reservation = account.reservation();
-            reservation.resize(files.iter().map(|file| LISTING_BYTES + file.summary.len()).sum());
-            let (streams, groups) = self.0.scanner.scan_live(None, files, request, workers, account, repair)?;
+            reservation.resize(bytes);
+            let (streams, groups) = self.0.scanner.scan_live(None, &listings, request, workers, account, repair)?;
             return Ok((holding(reservation, streams), groups));
         }
         let progress = Arc::new(Groups::new(shards.len()));
@@ -66,7 +66,7 @@ impl Shards {
             reservation.resize(listed_bytes.chain(live.iter().flatten().map(|bits| bits.len() / 8)).sum());
             let (files, repair) = node.files_of_rows(node.placed(&snapshot, &listed), &table);
             let (streams, groups) =
-                node.0.scanner.scan_live(live, files, request.clone(), workers, &account, repair)?;
+                node.0.scanner.scan_live(live, &[Listing::new(files)], request.clone(), workers, &account, repair)?;
             Ok((holding(reservation, streams), groups))
         };
         let first = windows.try_next().await?.ok_or_else(|| Error::internal("a scan has no window"))?;

@@ -10,7 +10,7 @@ use arrow::{
     buffer::BooleanBuffer,
     datatypes::Int64Type,
 };
-use model::{RowId, RowIds, SegmentKind, Type, Value, form::flatten, schema_of};
+use model::{RowId, RowIds, SegmentKind, Type, Value, Version, form::flatten, schema_of};
 use statistics::Range;
 
 use crate::{
@@ -23,9 +23,15 @@ use crate::{
 /// The sieve has this many bits for each id, so that few rows need a search.
 const SIEVE_BITS_PER_ID: usize = 64;
 
+/// Ids in their order, each with the version that deleted its row.
+pub type DeletedIds = Arc<Vec<(RowId, Version)>>;
+
 pub struct IdFilter {
-    /// In order, and without overlaps.
-    ranges: Vec<RowIds>,
+    /// In order, and without overlaps. They are made from `deleted` once there are many rows to test.
+    ranges: OnceLock<Vec<RowIds>>,
+    deleted: Vec<DeletedIds>,
+    /// Later deletions do not count.
+    seen_at: Version,
     /// Whether it passes the rows within them, or all others.
     passes_named: bool,
     /// A Bloom filter of one hash. It is made for the first batch that is worth it, if each range is one id.
@@ -33,30 +39,53 @@ pub struct IdFilter {
 }
 
 impl IdFilter {
-    pub fn without(ids: impl IntoIterator<Item = RowId>) -> Self {
-        Self { passes_named: false, ..Self::only(ids.into_iter().map(|id| RowIds { first: id, last: id }).collect()) }
+    pub fn without(deleted: Vec<DeletedIds>, seen_at: Version) -> Self {
+        Self { ranges: OnceLock::new(), deleted, seen_at, passes_named: false, sieve: OnceLock::new() }
     }
 
     /// The ranges must not overlap.
     pub fn only(mut ranges: Vec<RowIds>) -> Self {
-        // They come in a few sorted runs, which this sort only merges.
         ranges.sort_by_key(|range| range.first);
-        Self { ranges, passes_named: true, sieve: OnceLock::new() }
+        Self { ranges: ranges.into(), passes_named: true, ..Self::without(Vec::new(), Version::default()) }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.ranges.len() * (size_of::<RowIds>() + SIEVE_BITS_PER_ID / 4)
+        self.most_ranges() * (size_of::<RowIds>() + size_of::<(RowId, Version)>() + SIEVE_BITS_PER_ID / 4)
+    }
+
+    fn most_ranges(&self) -> usize {
+        self.ranges.get().map_or_else(|| self.deleted.iter().map(|ids| ids.len()).sum(), Vec::len)
+    }
+
+    fn ranges(&self) -> &[RowIds] {
+        self.ranges.get_or_init(|| {
+            let seen = self.deleted.iter().flat_map(|ids| ids.iter()).filter(|(_, version)| *version <= self.seen_at);
+            let mut ranges = Vec::with_capacity(self.most_ranges());
+            ranges.extend(seen.map(|&(id, _)| RowIds { first: id, last: id }));
+            // They come in a few sorted runs, which this sort only merges.
+            ranges.sort_by_key(|range| range.first);
+            ranges
+        })
+    }
+
+    fn is_deleted(&self, id: RowId) -> bool {
+        let has = |ids: &DeletedIds| ids.binary_search_by_key(&id, |it| it.0).is_ok_and(|at| ids[at].1 <= self.seen_at);
+        self.deleted.iter().any(has)
     }
 
     /// `ids` has the two halves of each row's id.
     pub(crate) fn passes(&self, ids: &RecordBatch) -> BooleanBuffer {
         let halves = [0, 1].map(|half| flatten(ids.column(half)));
         let [writes, numbers] = halves.each_ref().map(|half| &half.as_primitive::<Int64Type>().values()[..]);
-        let is_worth_a_sieve = 8 * writes.len() > self.ranges.len();
+        let id_of = |row: usize| RowId { write: writes[row] as u64, number: numbers[row] as u64 };
+        if self.ranges.get().is_none() && writes.len() * self.deleted.len() <= self.most_ranges() / 2 {
+            return BooleanBuffer::collect_bool(writes.len(), |row| !self.is_deleted(id_of(row)));
+        }
+        let is_worth_a_sieve = 8 * writes.len() > self.ranges().len();
         let sieve = if is_worth_a_sieve { Some(self.sieve.get_or_init(|| self.sieve())) } else { self.sieve.get() };
         let sieve = sieve.and_then(Option::as_deref).unwrap_or(&[u64::MAX]);
         BooleanBuffer::collect_bool(writes.len(), |row| {
-            let id = RowId { write: writes[row] as u64, number: numbers[row] as u64 };
+            let id = id_of(row);
             let (word, bit) = place_in_sieve(id, sieve.len());
             (sieve[word] & bit != 0 && !self.within(RowIds { first: id, last: id }).is_empty()) == self.passes_named
         })
@@ -87,13 +116,13 @@ impl IdFilter {
 
     /// The ranges that overlap these ids.
     fn within(&self, ids: RowIds) -> &[RowIds] {
-        let later = &self.ranges[self.ranges.partition_point(|range| range.last < ids.first)..];
+        let later = &self.ranges()[self.ranges().partition_point(|range| range.last < ids.first)..];
         &later[..later.partition_point(|range| range.first <= ids.last)]
     }
 
     fn sieve(&self) -> Option<Vec<u64>> {
-        let mut words = vec![0; (self.ranges.len() * SIEVE_BITS_PER_ID / 64).next_power_of_two()];
-        for range in &self.ranges {
+        let mut words = vec![0; (self.ranges().len() * SIEVE_BITS_PER_ID / 64).next_power_of_two()];
+        for range in self.ranges() {
             let (word, bit) = place_in_sieve(Some(range.first).filter(|&id| id == range.last)?, words.len());
             words[word] |= bit;
         }

@@ -45,6 +45,10 @@ impl KeyIndex {
         6 * rows + size_of::<Self>()
     }
 
+    pub fn may_have_any(&self, hashes: &[u64]) -> bool {
+        hashes.iter().any(|&hash| self.rows(hash, &(0..self.entries.len() as u32)).len() > 0)
+    }
+
     /// As `rows`, for all of these hashes, unless they have more than `most_rows`.
     pub fn rows_of_all(&self, hashes: &[u64], within: &Range<u32>, most_rows: usize) -> Option<Vec<u32>> {
         let mut rows = Vec::new();

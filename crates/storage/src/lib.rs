@@ -28,10 +28,10 @@ mod tests;
 
 pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
-pub use foreign::Extremes;
-pub use id_filter::IdFilter;
+pub use foreign::{BatchIndexes, Extremes};
+pub use id_filter::{DeletedIds, IdFilter};
 pub use index::{is_large_when_decoded, without_bounds};
 pub use request::{RuntimeFilter, ScanRequest};
 pub use row_codec::{RowDecoder, RowEncoder};
-pub use scan::{Groups, Repair, Scanner, SegmentFile};
+pub use scan::{Groups, Listing, Repair, Scanner, SegmentFile};
 pub use segment_writer::{FinishedSegment, SegmentWriter, slices};

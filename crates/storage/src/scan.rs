@@ -1,10 +1,11 @@
 mod find;
+mod listing;
 mod pick;
 
 use std::{
     path::PathBuf,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
@@ -21,7 +22,8 @@ use model::{
     hash::key_hashes,
 };
 
-use self::{find::Found, pick::Picked};
+pub use self::listing::Listing;
+use self::{find::Found, listing::ListedFile, pick::Picked};
 use crate::{
     Fingerprint, ScanRequest,
     chunk_reader::PageSource,
@@ -40,10 +42,9 @@ const LEAST_GROUP_COST_ROWS: usize = 1024;
 /// Workers take turns at row groups that need more than this part of the pool. Only very wide tables have such groups.
 const LARGE_GROUP_ONE_IN: usize = 4;
 
-/// The parts of the pool that indexes of keys, decoded pages and decoded summaries may take, while no statement wants them.
+/// The parts of the pool that indexes of keys and decoded pages may take, while no statement wants them.
 const KEY_INDEXES_ONE_IN: usize = 8;
 const PAGES_ONE_IN: usize = 4;
-const SUMMARIES_ONE_IN: usize = 64;
 
 /// Reads segments, and remembers their indexes from one scan to the next.
 #[derive(Clone)]
@@ -51,7 +52,6 @@ pub struct Scanner {
     indexes: Arc<Cache<Fingerprint, Arc<Index>>>,
     /// Which rows of a segment are live.
     live: Arc<Cache<Files, Arc<BooleanBuffer>>>,
-    summaries: Arc<HotCache<Fingerprint, Arc<Summary>>>,
     /// By the column's position.
     key_indexes: Arc<HotCache<(Fingerprint, usize), Arc<KeyIndex>>>,
     /// Decoded, by their offsets in the file.
@@ -98,7 +98,6 @@ struct Work {
     scanner: Scanner,
     request: Arc<ScanRequest>,
     sources: Vec<Source>,
-    vectors: Vec<(usize, SegmentFile)>,
     /// The live rows of each file, if the caller has read the vectors itself.
     live: Option<Vec<BooleanBuffer>>,
     /// Whether it reads the deleted rows instead of the live ones.
@@ -132,10 +131,10 @@ impl Groups {
 
 struct Source {
     position: usize,
-    file: SegmentFile,
+    file: ListedFile,
     index: Extent,
     /// Workers that read the segment at the same time work out its live rows once.
-    live: tokio::sync::Mutex<Weak<BooleanBuffer>>,
+    working_out_live: tokio::sync::Mutex<()>,
     /// All workers must agree on whether it is scanned, or its rows are looked up. The one with its first group takes them.
     found: tokio::sync::OnceCell<Option<parking_lot::Mutex<Option<Found>>>>,
     /// The numbers that its row groups have among those of all sources.
@@ -148,7 +147,6 @@ impl Scanner {
         Self {
             indexes: Arc::new(Cache::new(cache_bytes, account)),
             live: Arc::new(Cache::new(cache_bytes, account)),
-            summaries: HotCache::new(pool_bytes / SUMMARIES_ONE_IN, account),
             key_indexes: HotCache::new(pool_bytes / KEY_INDEXES_ONE_IN, account),
             pages: HotCache::new(pool_bytes / PAGES_ONE_IN, account),
         }
@@ -164,20 +162,20 @@ impl Scanner {
         account: &Account,
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        self.scan_live(None, files, Arc::new(request), workers, account, repair)
+        self.scan_live(None, &[Listing::new(files)], Arc::new(request), workers, account, repair)
     }
 
     /// As `scan`. If the `live` rows of each file are given, they stand in place of any vectors.
     pub fn scan_live(
         &self,
         live: Option<Vec<BooleanBuffer>>,
-        files: Vec<SegmentFile>,
+        listings: &[Listing],
         request: Arc<ScanRequest>,
         workers: usize,
         account: &Account,
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        let work = Arc::new(Work { live, ..self.work(files, request, repair)? });
+        let work = Arc::new(Work { live, ..self.work(listings, request, repair)? });
         let rows: u64 = work.sources.iter().map(|source| source.file.rows).sum();
         let streams =
             (0..workers.min(rows as usize / BATCH_ROWS).max(1)).map(|_| worker(work.clone(), account.clone()));
@@ -192,14 +190,16 @@ impl Scanner {
         account: &Account,
         repair: Repair,
     ) -> Result<Batches> {
-        let work = self.work(files, Arc::new(request), repair)?;
+        let work = self.work(&[Listing::new(files)], Arc::new(request), repair)?;
         Ok(worker(Arc::new(Work { deleted: true, ..work }), account.clone()))
     }
 
     /// How many of the table's first columns it takes to hold every value in these segments. The rest are all NULL.
     pub async fn used_columns(&self, files: Vec<SegmentFile>, repair: Repair) -> Result<usize> {
-        let (work, mut used) =
-            (self.work(files, ScanRequest::new(&[], &Expr::TRUE, &[], Vec::new())?.into(), repair)?, 0);
+        let (work, mut used) = (
+            self.work(&[Listing::new(files)], ScanRequest::new(&[], &Expr::TRUE, &[], Vec::new())?.into(), repair)?,
+            0,
+        );
         for source in &work.sources {
             for Group { chunks, .. } in &work.open_or_repair(source).await?.1.groups {
                 let own = &chunks[..source.file.own_columns(chunks.len())];
@@ -210,33 +210,25 @@ impl Scanner {
         Ok(used)
     }
 
-    fn summary(&self, file: &SegmentFile, may_cache: bool) -> Result<Arc<Summary>> {
-        if may_cache && let Some(summary) = self.summaries.get(file.fingerprint) {
-            return Ok(summary);
-        }
-        let summary = Arc::new(Summary::decode(&file.summary, &file.path)?);
-        if may_cache {
-            self.summaries.put(
-                file.fingerprint,
-                summary.clone(),
-                size_of_val(&summary.columns[..]) + file.summary.len(),
-            );
-        }
-        Ok(summary)
-    }
-
-    fn work(&self, files: Vec<SegmentFile>, request: Arc<ScanRequest>, repair: Repair) -> Result<Work> {
-        let (mut sources, mut vectors, mut groups) = (Vec::new(), Vec::new(), 0);
-        for (position, file) in files.into_iter().enumerate() {
+    fn work(&self, listings: &[Listing], request: Arc<ScanRequest>, repair: Repair) -> Result<Work> {
+        let (mut sources, mut groups) = (Vec::new(), 0);
+        let files = listings.iter().flat_map(|listing| listing.0.iter().enumerate().map(move |it| (listing, it)));
+        for (position, (listing, (at, listed))) in files.enumerate() {
+            let file = &listed.file;
             if file.kind == SegmentKind::Deletions {
-                vectors.push((position, file));
                 continue;
             }
-            let summary = self.summary(&file, request.may_look_up)?;
+            let summary = match &listed.summary {
+                Some(summary) => summary,
+                None => &Summary::decode(&file.summary, &file.path)?,
+            };
             let summarized = &summary.columns[..file.own_columns(summary.columns.len())];
-            if request.may_match(|column| summarized.get(column).unwrap_or(&Bounds::UNKNOWN)) {
-                let (index, (live, found)) = (summary.index, Default::default());
-                sources.push(Source { position, file, index, live, found, groups: groups..groups + summary.groups });
+            if request.may_match(|column| summarized.get(column).unwrap_or(&Bounds::UNKNOWN))
+                && find::may_have_keys(&request, listed)
+            {
+                let (file, index) = (ListedFile(listing.clone(), at), summary.index);
+                let (own, (working_out_live, found)) = (groups..groups + summary.groups, Default::default());
+                sources.push(Source { position, file, index, working_out_live, found, groups: own });
                 groups += summary.groups;
             }
         }
@@ -245,7 +237,6 @@ impl Scanner {
             scanner: self.clone(),
             request,
             sources,
-            vectors,
             live: None,
             deleted: false,
             groups,
@@ -305,7 +296,7 @@ impl Work {
 
     /// A bit for each row in the file of a part, set if the row belongs to the part.
     async fn within_hashes(&self, source: &Source, account: &Account) -> Result<BooleanBuffer> {
-        let mut file = source.file.clone();
+        let mut file = SegmentFile::clone(&source.file);
         let ((low, high), mut within) = (file.hashes, BooleanBufferBuilder::new(file.rows as usize));
         let column = |((position, ty), id)| (position, Column { id: ColumnId(id), ty });
         let columns: Vec<_> = std::mem::take(&mut file.part_key).into_iter().zip(0..).map(column).collect();
@@ -326,29 +317,37 @@ impl Work {
         if let Some(live) = &self.live {
             return Ok(Some(Arc::new(live[source.position].clone())));
         }
-        let SegmentFile { ids, hashes, .. } = source.file;
+        let SegmentFile { ids, hashes, .. } = *source.file;
         let bears = |vector: &SegmentFile| {
             vector.ids.overlaps(ids) && vector.hashes.0 <= hashes.1 && hashes.0 <= vector.hashes.1
         };
-        let vectors: Vec<_> = self.vectors.iter().filter(|(_, vector)| bears(vector)).cloned().collect();
+        let wanted = |live: Arc<BooleanBuffer>| Some(if self.deleted { Arc::new(!&*live) } else { live });
+        let known = || source.file.shortcuts().live.upgrade();
+        if let Some(live) = known() {
+            return Ok(wanted(live));
+        }
+        let ListedFile(listing, at) = &source.file;
+        let files = (source.position - at..).zip(listing.0.iter().map(|listed| &listed.file));
+        let vectors = files.filter(|(_, file)| file.kind == SegmentKind::Deletions && bears(file));
+        let vectors = Vec::from_iter(vectors.map(|(position, vector)| (position, vector.clone())));
         if vectors.is_empty() {
             return Ok(self.deleted.then(|| Arc::new(BooleanBuffer::new_unset(source.file.rows as usize))));
         }
-        let files = vectors.iter().map(|(_, vector)| vector).chain([&source.file]);
+        let files = vectors.iter().map(|(_, vector)| vector).chain([&*source.file]);
         let key: Vec<_> = files.map(|file| (file.fingerprint, file.ids)).collect();
-        let mut shared = source.live.lock().await;
-        let live = match shared.upgrade().or_else(|| self.scanner.live.get_or_make(key.clone(), || Err(())).ok()) {
+        let _turn = source.working_out_live.lock().await;
+        let live = match known().or_else(|| self.scanner.live.get(key.clone())) {
             Some(live) => live,
             None => {
                 let named = self.scanner.ids_within(vectors, ids, account, self.repair.clone())?;
-                let segment = [(source.position, source.file.clone())];
+                let segment = [(source.position, SegmentFile::clone(&source.file))];
                 let live = self.scanner.live_rows(&segment, named, account, self.repair.clone()).await?.remove(0);
                 let bytes = live.inner().capacity() + size_of_val(&key[..]) + CACHE_ENTRY_BYTES;
                 self.scanner.live.get_or_make(key, || Ok::<_, model::Error>((Arc::new(live), bytes)))?
             }
         };
-        *shared = Arc::downgrade(&live);
-        Ok(Some(if self.deleted { Arc::new(!&*live) } else { live }))
+        source.file.shortcuts().live = Arc::downgrade(&live);
+        Ok(wanted(live))
     }
 
     async fn open_or_repair(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {

@@ -89,7 +89,7 @@ fn transact(
     let transaction = database.begin_write()?;
     work(&mut Rows(transaction.open_table(ROWS)?))?;
     transaction.commit()?;
-    Ok(Arc::new(FrozenRows(database.begin_read()?.open_table(ROWS)?)))
+    Ok(Arc::new(FrozenRows(database.begin_read()?.open_table(ROWS)?, Some(Default::default()))))
 }
 
 impl Drop for Store {

@@ -16,6 +16,7 @@ pub mod inventory;
 pub mod log;
 pub mod manifests;
 mod members;
+pub mod newest;
 pub mod objects;
 pub mod parts;
 mod premises;

@@ -153,7 +153,15 @@ pub fn has_statistics(rows: &impl ReadRows, table: TableId) -> io::Result<bool> 
 /// The entry that the version sees.
 pub fn entry(rows: &impl ReadRows, key: &ObjectKey, version: Version) -> io::Result<Option<ObjectEntry>> {
     let version = if matches!(key, ObjectKey::Statistics(_)) { NEWEST } else { version };
-    Ok(rows.scan(key.history(), &key.row(version))?.next().transpose()?.map(|(_, entry)| entry))
+    let read = |version| {
+        let row = rows.scan::<ObjectEntry>(key.history(), &key.row(version))?.next().transpose()?;
+        Ok(row.map(|(_, (_, made, object))| (made, object)))
+    };
+    let found = match rows.newest().map(|newest| newest.get_or_read(key.encoded(), || read(NEWEST))).transpose()? {
+        Some(found) if found.as_ref().is_none_or(|(made, _)| *made <= version) => found,
+        _ => read(version)?,
+    };
+    Ok(found.map(|(made, object)| (key.clone(), made, object)))
 }
 
 /// The table's last definition, even if it has been dropped since the GC watermark.

@@ -3,6 +3,8 @@ use std::{io, marker::PhantomData};
 use redb::{ReadableTable, TableDefinition};
 use serde::{Serialize, de::DeserializeOwned};
 
+use super::newest::Newest;
+
 type Raw = &'static [u8];
 
 /// The whole state is one ordered table of bytes, so that sending it to another voter needs no knowledge of it.
@@ -13,7 +15,7 @@ const VISITED_AT_ONCE: usize = 128;
 
 pub struct Rows<'transaction>(pub redb::Table<'transaction, Raw, Raw>);
 
-pub struct FrozenRows(pub redb::ReadOnlyTable<Raw, Raw>);
+pub struct FrozenRows(pub redb::ReadOnlyTable<Raw, Raw>, pub Option<Newest>);
 
 /// The first byte of a key. The numbers that follow it are given with each.
 #[derive(Clone, Copy)]
@@ -93,6 +95,10 @@ fn end_of(mut prefix: Vec<u8>) -> Vec<u8> {
 pub trait ReadRows {
     fn table(&self) -> &impl ReadableTable<Raw, Raw>;
 
+    fn newest(&self) -> Option<&Newest> {
+        None
+    }
+
     fn read<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         self.table().get(key).map_err(io::Error::other)?.map(|value| decode(value.value())).transpose()
     }
@@ -129,6 +135,10 @@ impl ReadRows for Rows<'_> {
 }
 
 impl ReadRows for FrozenRows {
+    fn newest(&self) -> Option<&Newest> {
+        self.1.as_ref()
+    }
+
     fn table(&self) -> &impl ReadableTable<Raw, Raw> {
         &self.0
     }

@@ -14,6 +14,7 @@ use arrow::{
     compute::take_record_batch,
 };
 use bytes::Bytes;
+use catalog::Change;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use memory::Reservation;
 use model::{
@@ -35,6 +36,8 @@ const UNEVENNESS: usize = 4;
 struct Call {
     /// Encoded once for all nodes. Their one job has the plan to run.
     orders: Bytes,
+    /// In place of those of the orders: what the transaction has done, as far as it bears on the splits.
+    uncommitted: Vec<Change>,
     limits: Limits,
     splits: Vec<SplitId>,
     /// Only rows with one of these values in each of these columns are of use.
@@ -79,7 +82,8 @@ pub fn open(
 ) -> Batches {
     let terms = &run.participant.terms;
     // A node forgets a call at once, and must not take that for the end of the attempt.
-    let terms = Terms { id: AttemptId { number: !terms.id.number, ..terms.id }, ..terms.clone() };
+    let id = AttemptId { number: !terms.id.number, ..terms.id };
+    let terms = Terms { id, uncommitted: Vec::new(), write: None, inline_bytes: 0, ..terms.clone() };
     let stage = Stage { jobs: vec![Job { plan: input.clone(), nodes: Nodes::Owners, sink: Sink::Answer }] };
     let tree = exchange::CountingTree { root: run.participant.me(), depth: 0 };
     let orders = Orders { terms, run: RunId::default(), tree, stage, alarms: Vec::new(), held: Vec::new() };
@@ -124,7 +128,8 @@ impl Fetching {
     ) -> Result<((Vec<RecordBatch>, Reservation), Usage)> {
         let (Part { node, splits, keys }, participant) = (part, &self.run.participant);
         let keys = keys.into_iter().map(|keys| Ok((keys.column, keys.ty, encode_keys(keys)?)));
-        let call = model::encode(&Call { orders, limits, splits, keys: keys.collect::<Result<_>>()? });
+        let uncommitted = route::uncommitted(participant, &self.orders.stage.jobs[0].plan, &splits);
+        let call = model::encode(&Call { orders, uncommitted, limits, splits, keys: keys.collect::<Result<_>>()? });
         let (sender, mut receiver) = participant.node.transport.open(node, Service::Fetch).split();
         let sent_bytes = call.len() as u64;
         let reply = transport::writing_here(sender.send_last(call)).and_then(|()| receiver.recv()).await;

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use arrow::array::UInt32Array;
+use catalog::{Change, Snapshot};
 use model::{
     NodeId, Result, SplitId,
     hash::{key_hashes, remix},
-    plan::Fetch,
+    plan::{Fetch, Operator, Plan, Source},
 };
 use operators::Keys;
 
@@ -47,6 +48,22 @@ pub(super) fn parts(participant: &Participant, fetch: &Fetch, mut keys: Vec<Vec<
         Ok(Part { node, splits: positions.into_iter().map(split).collect(), keys })
     };
     cover(readers, is_wanted.len(), participant.me(), terms.id.query.0).into_iter().rev().map(part).collect()
+}
+
+/// The transaction's changes, without the inlined rows that `plan` cannot meet in these splits.
+pub(super) fn uncommitted(participant: &Participant, plan: &Plan, splits: &[SplitId]) -> Vec<Change> {
+    let Participant { assignment, terms, .. } = participant;
+    let bearing = |change: &Change| {
+        let Change::Inline { inlined, checked } = change else { return Some(change.clone()) };
+        let (table, mut is_read) = (Source::Table(inlined.table), false);
+        plan.walk(&mut |plan| is_read |= matches!(&plan.operator, Operator::Scan(scan) if scan.source == table));
+        let is_met = |hash: u64| {
+            let (shard, _) = assignment.shards()[assignment.position_of(hash)];
+            is_read && (hash == Snapshot::home_hash(inlined.table) || splits.contains(&shard.into()))
+        };
+        Some(Change::Inline { inlined: inlined.part(|hash| is_met(hash.get()))?.into(), checked: *checked })
+    };
+    terms.uncommitted.iter().filter_map(bearing).collect()
 }
 
 /// The hash of each key by which rows are distributed, if `keys` have all of its parts.

@@ -26,9 +26,10 @@ pub async fn serve(node: Arc<ExecutorState>, channel: Channel) {
 }
 
 async fn reply(node: &Arc<ExecutorState>, call: Bytes) -> Result<Reply> {
-    let Call { orders, limits, splits, keys } = model::decode(&call)?;
-    let mut orders: Orders = node.governor.account().watch().run(|| model::decode(&orders))?;
-    let participant = Participant::join(node, &mut orders.terms).await?;
+    let watch = node.governor.account().watch();
+    let Call { orders, uncommitted, limits, splits, keys } = watch.run(|| model::decode(&call))?;
+    let orders: Orders = watch.run(|| model::decode(&orders))?;
+    let participant = Participant::enter(node, &orders.terms, uncommitted).await?;
     let (watch, class) = (participant.account.watch(), orders.terms.class);
     let _stop = watch.stop_on_drop();
     let work = async move {

@@ -77,10 +77,14 @@ fn narrow_spans(scan: &mut Estimate, sample: &RecordBatch, passed: Vec<usize>, f
     };
     for (it, values) in Arc::make_mut(&mut scan.columns).iter_mut().zip(sample.columns()) {
         for rows in witnesses.iter().filter(|_| it.range_bits.is_some()) {
-            let values = rows.iter().filter(|&&row| values.is_valid(row)).map(|&row| Value::from_array(values, row));
-            let values = values.collect_vec();
-            if let Some((least, greatest)) = values.iter().minmax().into_option().filter(|it| it.0 != it.1) {
-                let span = Span::between(least, greatest).widened(values.len() as f64);
+            let rows = || rows.iter().copied().filter(is_valid(values));
+            let ends = match integers(values) {
+                Some(integers) => rows().minmax_by_key(|&row| integers(row)),
+                None => rows().minmax_by_key(|&row| Value::from_array(values, row)),
+            };
+            let ends = ends.into_option().map(|ends| <[_; 2]>::from(ends).map(|row| Value::from_array(values, row)));
+            if let Some([least, greatest]) = ends.filter(|[least, greatest]| least != greatest) {
+                let span = Span::between(&least, &greatest).widened(rows().count() as f64);
                 if is_trusted || it.domain_span.share_within(span) < CLOSE_SHARE {
                     it.span = it.span.within(span);
                 }
@@ -97,14 +101,35 @@ fn narrow_spans(scan: &mut Estimate, sample: &RecordBatch, passed: Vec<usize>, f
 /// few to be trusted, the nearest others make up the number.
 fn nearly_passing(column: Column, values: &ArrayRef, filter: &[Expr]) -> Option<Vec<usize>> {
     let (low, high) = Some(bounds(filter, column)).filter(|&it| it != (i64::MIN, i64::MAX))?;
-    let distance = |row| match Value::from_array(values, row) {
-        Value::Int(value) => Some((low.saturating_sub(value).max(value.saturating_sub(high)).max(0), row)),
-        _ => None,
+    let integers = integers(values).filter(|_| values.data_type().primitive_width() <= Some(size_of::<i64>()))?;
+    let distance = |row| {
+        let value = integers(row) as i64;
+        (low.saturating_sub(value).max(value.saturating_sub(high)).max(0), row)
     };
-    let mut rows = (0..values.len()).filter_map(distance).collect_vec();
+    let mut rows = Vec::with_capacity(values.len());
+    rows.extend((0..values.len()).filter(is_valid(values)).map(distance));
     let last = Some(TRUSTED_HITS as usize - 1).filter(|&last| last < rows.len())?;
     let furthest = rows.select_nth_unstable(last).1.0;
     Some(rows.into_iter().filter(|it| it.0 <= furthest).map(|it| it.1).collect())
+}
+
+fn is_valid(values: &ArrayRef) -> impl Fn(&usize) -> bool {
+    let nulls = values.nulls();
+    move |&row| nulls.is_none_or(|nulls| nulls.is_valid(row))
+}
+
+/// The stored number of each row, if the values are ordered as those are. It is many times as fast as `Value::from_array`.
+fn integers(values: &ArrayRef) -> Option<impl Fn(usize) -> i128 + use<>> {
+    use arrow::datatypes::DataType::*;
+    let is_integer = matches!(values.data_type(), Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..));
+    let (width, data) = (values.data_type().primitive_width().filter(|_| is_integer)?, values.to_data());
+    let bytes = data.buffers()[0].slice(data.offset() * width);
+    Some(move |row: usize| match width {
+        2 => bytes.typed_data::<i16>()[row].into(),
+        4 => bytes.typed_data::<i32>()[row].into(),
+        8 => bytes.typed_data::<i64>()[row].into(),
+        _ => bytes.typed_data::<i128>()[row],
+    })
 }
 
 pub fn filter(input: &Estimate, conditions: &[Expr]) -> Estimate {

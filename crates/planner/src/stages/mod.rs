@@ -324,7 +324,12 @@ impl Planner {
     fn point_plan(&self) -> Option<Arc<Candidate>> {
         let Context { settings, replicated_from, assignment, .. } = &self.context;
         let is_allowed = settings.is_free() && settings.uses(Technique::PointLookups) && !settings.keeps_join_order;
-        let is_possible = matches!(self.goal, Goal::Answer)
+        let may_end_here = match self.goal {
+            Goal::Answer => true,
+            Goal::Write(_) => self.context.may_inline,
+            Goal::Export(_) => false,
+        };
+        let is_possible = may_end_here
             && self.rounds.is_empty()
             && self.shared.iter().all(Option::is_none)
             && replicated_from.is_none()
@@ -358,6 +363,7 @@ impl Planner {
                 search.answer(plan, &self.output, &self.order)
             }
             Goal::Export(_) => search.pinned(plan).project(&self.output, vec![]),
+            Goal::Write(_) if point.is_some() => search.answer(plan, &self.output, &[]),
             Goal::Write(table) => search.write(plan, &self.output, table),
         };
         search.plan(&self.root, &Learned::default()).iter().map(finish).collect::<Choices>().best().clone()

@@ -3,6 +3,7 @@
 //! The plan starts from the relation whose filter leaves least, and builds each join on the rows that it has so far. The
 //! join's keys then choose the shards of the next relation, and are looked up there. All of it is one stage, in which rows
 //! move only by `Operator::Fetch`. If a fetch finds too much, the coordinator runs the query again without this technique.
+//! A write can have such a plan too, as long as its rows are inlined: they must come to the coordinator for that anyway.
 //!
 //! It is the ordinary search with fewer choices, on an imagined cluster in which each shard is a node of its own. So a plan
 //! never relies on two shards being together, and any replica can run any of them. Its gathers are the fetches.
@@ -166,6 +167,8 @@ pub fn is_legal(plan: &Candidate) -> bool {
     let is_foreign = |it: &Candidate| match &it.step {
         Step::Exchange(..) => !it.is_fetch() || it.partitioning.only_node() != Some(COORDINATOR),
         Step::Checkpoint(_) => true,
+        // The client's rows may be gone by the time that the plan is given up.
+        Step::Source(operator, _) if **operator == Operator::Input => true,
         Step::Source(operator, _) if let Operator::Scan(scan) = &**operator => !matches!(scan.source, Source::Table(_)),
         _ => false,
     };

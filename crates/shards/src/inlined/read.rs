@@ -7,21 +7,42 @@ use arrow::{
     compute::filter_record_batch,
 };
 use async_stream::try_stream;
-use catalog::{Inlined, Snapshot, Unflushed, Wanted};
-use futures::{TryStreamExt, future::ready};
+use catalog::{Inlined, KeyRows, Snapshot, Unflushed, Wanted};
+use futures::{TryStreamExt, future::ready, stream::BoxStream};
 use memory::Account;
 use model::{Batches, Distribution, Error, Result, RowIds, SegmentKind, ShardId, Table, Version};
 use storage::{IdFilter, ScanRequest, row_ids};
 
-use super::{conflicts::VECTORS_AT_ONCE, decoded::decode};
+use super::{
+    conflicts::VECTORS_AT_ONCE,
+    decoded::{Rows, decode, decode_runs},
+};
 use crate::Shards;
 
-/// One shard of a scan.
-struct Part {
-    shard: ShardId,
-    committed: Option<Wanted>,
-    /// What the scan's own transaction has written.
-    own: Vec<Inlined>,
+/// Encoded rows are collected from shard after shard, and decoded together once they take this much.
+const LOOSE_BYTES: usize = 64 << 10;
+
+/// The rows of tails, and of the scan's own transaction, that it may want. Each run comes with its write.
+#[derive(Default)]
+struct Loose {
+    runs: Vec<(u64, KeyRows)>,
+    bytes: usize,
+}
+
+impl Loose {
+    fn add(&mut self, inlined: &Inlined, request: &ScanRequest, hashes: (u64, u64)) {
+        let keys = request.distribution_hashes();
+        for run in inlined.rows.iter().filter(|run| run.hash.is_within(hashes)) {
+            if keys.is_none_or(|keys| keys.binary_search(&run.hash.get()).is_ok()) {
+                self.bytes += size_of::<(u64, KeyRows)>() + run.values.len();
+                self.runs.push((inlined.write, run.clone()));
+            }
+        }
+    }
+
+    fn decode<'a>(&'a self, table: &'a Table) -> Box<dyn Iterator<Item = Result<Rows>> + Send + 'a> {
+        decode_runs(table, self.runs.iter().map(|(write, run)| (Version::default(), *write, run)))
+    }
 }
 
 impl Shards {
@@ -39,38 +60,38 @@ impl Shards {
         if unflushed.is_none() && own.is_empty() {
             return Ok((Arc::new(request), None));
         }
-        let (seen_at, mut parts, mut deleted) = (snapshot.version(), Vec::new(), Vec::new());
-        for &shard in shards {
-            let hashes = hashes_of(snapshot, table, shard)?;
-            let wanted =
-                |it: Unflushed| Wanted { seen_at, table: table.id, hashes, after: it.after, through: it.written };
-            let own = Vec::from_iter(own.iter().filter_map(|own| own.part(|hash| hash.is_within(hashes))));
-            deleted.extend(own.iter().flat_map(|own| &own.deleted).map(|row| row.id));
-            let committed = unflushed.map(wanted);
-            if let Some(wanted) = committed.filter(|_| unflushed.is_some_and(|it| it.tally.deleted > 0)) {
+        let ranges = shards.iter().map(|&shard| hashes_of(snapshot, table, shard)).collect::<Result<Vec<_>>>()?;
+        let own_deleted = own.iter().flat_map(|own| &own.deleted).map(|row| (row.id, Version::default()));
+        let mut own_deleted = Vec::from_iter(own_deleted);
+        own_deleted.sort_unstable();
+        let mut deleted = vec![Arc::new(own_deleted)];
+        for &hashes in &ranges {
+            if let Some(wanted) = wanted(snapshot, table, unflushed.filter(|it| it.tally.deleted > 0), hashes) {
                 let decoded = self.decoded(table, wanted).await?;
-                deleted.extend(decoded.deleted.iter().filter(|(_, version)| *version <= seen_at).map(|&(id, _)| id));
+                deleted.extend([decoded.settled.deleted.clone(), decoded.tail.deleted.clone()]);
             }
-            parts.push(Part { shard, committed, own });
         }
+        deleted.retain(|ids| !ids.is_empty());
         let mut reservation = account.reservation();
         if !deleted.is_empty() {
-            let undeleted = IdFilter::without(deleted);
+            let undeleted = IdFilter::without(deleted, snapshot.version());
             reservation.resize(undeleted.memory_bytes());
             request = request.with_ids(table.columns.len(), Arc::new(undeleted));
         }
 
         let has_vectors = unflushed.is_some_and(|it| it.vectors > it.after) || snapshot.has_own_vectors(table.id);
         let (this, snapshot, table, account) = (self.clone(), snapshot.clone(), table.clone(), account.clone());
-        let request = Arc::new(request);
+        let (request, shards) = (Arc::new(request), shards.to_vec());
         let for_segments = request.clone();
         let selected = try_stream! {
             let _reservation = reservation;
-            for part in parts {
-                let (shard, mut rows) = (part.shard, this.clone().rows_of(table.clone(), part, &account));
+            // Each shard has vectors of its own.
+            let at_once = if has_vectors { 1 } else { shards.len().max(1) };
+            for (shards, ranges) in shards.chunks(at_once).zip(ranges.chunks(at_once)) {
+                let mut rows = this.rows_of(&snapshot, &table, unflushed, ranges, &request, &account);
                 while let Some(mut batch) = rows.try_next().await? {
                     if has_vectors {
-                        batch = this.unnamed_by_vectors(batch, &snapshot, &table, shard, &account).await?;
+                        batch = Box::pin(this.unnamed_by_vectors(batch, &snapshot, &table, shards[0], &account)).await?;
                     }
                     if let Some(selected) = select(&request, &batch)? {
                         yield selected;
@@ -82,29 +103,47 @@ impl Shards {
         Ok((for_segments, Some(Box::pin(selected))))
     }
 
-    /// Deleted or not.
-    fn rows_of(self, table: Arc<Table>, Part { committed, own, .. }: Part, account: &Account) -> Batches {
-        let mut reservation = account.reservation();
+    /// Those within these ranges of key hashes that the request may want, deleted or not.
+    fn rows_of<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        table: &'a Table,
+        unflushed: Option<Unflushed>,
+        ranges: &'a [(u64, u64)],
+        request: &'a ScanRequest,
+        account: &Account,
+    ) -> BoxStream<'a, Result<RecordBatch>> {
+        let (mut reservation, mut loose) = (account.reservation(), Loose::default());
         Box::pin(try_stream! {
-            if let Some(mut wanted) = committed {
-                let decoded = self.decoded(&table, wanted).await?;
-                // The cache may let go of them meanwhile.
-                reservation.resize(decoded.rows_bytes());
-                for rows in &decoded.rows {
-                    yield rows.committed_by(wanted.through);
+            for (at, &hashes) in ranges.iter().enumerate() {
+                if let Some(wanted) = wanted(snapshot, table, unflushed, hashes) {
+                    let decoded = self.decoded(table, wanted).await?;
+                    for rows in &decoded.settled.rows {
+                        if request.may_have_keys(&rows.batch, &rows.indexes, hashes) {
+                            // The cache may let go of them meanwhile.
+                            reservation.resize(decoded.memory_bytes() + loose.bytes);
+                            yield rows.committed_by(wanted.through);
+                        }
+                    }
+                    let (mut after, through) = (decoded.settled.rows_through, decoded.settled.through.min(wanted.through));
+                    while after < through {
+                        let page = self.0.catalog.inlined(Wanted { after, through, ..wanted }).await?;
+                        let commits = Vec::from_iter(page.commits.iter().map(|(version, inlined)| (*version, inlined)));
+                        for rows in decode(table, commits) {
+                            yield rows?.batch;
+                        }
+                        after = page.through;
+                    }
+                    for (_, inlined) in decoded.tail.commits.iter().take_while(|(made, _)| *made <= wanted.through) {
+                        loose.add(inlined, request, hashes);
+                    }
                 }
-                wanted.after = decoded.rows_through;
-                while wanted.after < wanted.through {
-                    let page = self.0.catalog.inlined(wanted).await?;
-                    let commits = Vec::from_iter(page.commits.iter().map(|(version, inlined)| (*version, inlined)));
-                    for rows in decode(&table, commits) {
+                snapshot.own_inlined(table.id).iter().for_each(|own| loose.add(own, request, hashes));
+                if loose.bytes >= LOOSE_BYTES || loose.bytes > 0 && at + 1 == ranges.len() {
+                    for rows in std::mem::take(&mut loose).decode(table) {
                         yield rows?.batch;
                     }
-                    wanted.after = page.through;
                 }
-            }
-            for rows in decode(&table, std::iter::repeat(Version::default()).zip(&own)) {
-                yield rows?.batch;
             }
         })
     }
@@ -134,6 +173,11 @@ impl Shards {
             &BooleanArray::from_iter(ids().map(|id| Some(named.binary_search(&id).is_err()))),
         )?)
     }
+}
+
+fn wanted(snapshot: &Snapshot, table: &Table, unflushed: Option<Unflushed>, hashes: (u64, u64)) -> Option<Wanted> {
+    let (seen_at, Unflushed { after, written, .. }) = (snapshot.version(), unflushed?);
+    Some(Wanted { seen_at, table: table.id, hashes, after, through: written })
 }
 
 /// `rows` have all of the table's columns, and then their ids.

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use memory::Account;
 use model::{Column, ColumnId, Expr, Result, hash::key_hashes};
 
-use super::{Source, Work};
+use super::{Source, Work, listing::Listed};
 use crate::{
     ScanRequest,
     group_reader::chunk,
@@ -28,22 +28,53 @@ const INDEX_COST_SCANS: u64 = 4;
 /// Reading a row group at all costs about as much as this many of its rows.
 const GROUP_COST_ROWS: u64 = 8192;
 
+/// Up to this many keys are probed once more, to rule a segment out before anything else is done for it.
+const EARLY_PROBES: usize = 16;
+
 /// The rows of one segment that may pass a scan's filter, in order. Some may be deleted.
 pub(super) struct Found {
     pub index: Arc<Index>,
     pub rows: Vec<u32>,
 }
 
+/// False if an index that is at hand shows that the segment has none of the scan's keys.
+pub(super) fn may_have_keys(request: &ScanRequest, listed: &Listed) -> bool {
+    let Some(keys) = request.keys.first().filter(|_| request.may_look_up) else { return true };
+    let (hashes, position) = (request.hashes_in(keys, listed.file.hashes), request.columns[keys.column].0);
+    if hashes.len() > EARLY_PROBES {
+        return true;
+    }
+    let index = listed.shortcuts.lock().key_index(position);
+    index.is_none_or(|index| index.may_have_any(hashes))
+}
+
 impl Work {
+    fn known_index(&self, source: &Source) -> Option<Arc<Index>> {
+        let mut shortcuts = source.file.shortcuts();
+        shortcuts.index.upgrade().or_else(|| {
+            self.scanner.indexes.get(source.file.fingerprint).inspect(|it| shortcuts.index = Arc::downgrade(it))
+        })
+    }
+
+    fn known_key_index(&self, source: &Source, position: usize) -> Option<Arc<KeyIndex>> {
+        let mut shortcuts = source.file.shortcuts();
+        shortcuts.key_index(position).or_else(|| {
+            let index = self.scanner.key_indexes.get((source.file.fingerprint, position))?;
+            shortcuts.key_indexes.retain(|(known, _)| *known != position);
+            shortcuts.key_indexes.push((position, Arc::downgrade(&index)));
+            Some(index)
+        })
+    }
+
     /// None if the segment is better scanned.
     pub(super) async fn find(&self, source: &Source, account: &Account) -> Result<Option<Found>> {
-        let (request, file) = (&*self.request, &source.file);
+        let (request, file) = (&*self.request, &*source.file);
         let is_small = file.rows <= SMALL_SEGMENT_ROWS;
         if !request.may_look_up || !file.part_key.is_empty() || request.keys.is_empty() {
             return Ok(None);
         }
         // A segment that no scan has opened lately has nothing in the other caches either.
-        let Ok(index) = self.scanner.indexes.get_or_make(file.fingerprint, || Err(())) else { return Ok(None) };
+        let Some(index) = self.known_index(source) else { return Ok(None) };
         let stored_columns = index.groups.first().map_or(0, |group| file.own_columns(group.chunks.len()));
         if stored_columns > file.table_columns {
             return Ok(None);
@@ -55,7 +86,7 @@ impl Work {
 
         // A rare key has fewer rows than the segment has row groups, so only the bounds of its own are worth a look.
         if let Some(keys) = stored_keys().next()
-            && let Some(key_index) = self.scanner.key_indexes.get((file.fingerprint, request.columns[keys.column].0))
+            && let Some(key_index) = self.known_key_index(source, request.columns[keys.column].0)
             && let hashes = request.hashes_in(keys, file.hashes)
             && hashes.len() <= index.groups.len()
             && let Some(mut rows) = key_index.rows_of_all(hashes, &(0..file.rows as u32), index.groups.len())
@@ -90,9 +121,9 @@ impl Work {
         scanned: impl FnOnce() -> u64,
         account: &Account,
     ) -> Result<Option<Arc<KeyIndex>>> {
-        let ((position, ty), file) = (self.request.columns[keys.column], &source.file);
+        let ((position, ty), file) = (self.request.columns[keys.column], &*source.file);
         let (cache, name) = (&self.scanner.key_indexes, (file.fingerprint, position));
-        if let Some(index) = cache.get(name) {
+        if let Some(index) = self.known_key_index(source, position) {
             return Ok(Some(index));
         }
         let (bytes, mut reservation) = (KeyIndex::bytes_for(file.rows as usize), account.reservation());
