@@ -172,3 +172,52 @@ async fn keys_of_every_type_are_looked_up_and_a_damaged_file_is_repaired() {
     check(0, 5000).await;
     assert_eq!(cluster.segments(1), sound);
 }
+
+#[tokio::test]
+async fn small_writes_have_point_plans_and_do_what_ordinary_plans_do() {
+    const WRITES: [&str; 8] = [
+        "UPDATE orders SET amount = amount + 1 WHERE id IN (3, 4, 5, 6, -1, -2)",
+        "UPDATE orders SET id = id + 1000000 WHERE id IN (5, 7, -2, -3)",
+        "DELETE FROM orders WHERE id IN (4, 5, 1000007, -4)",
+        "UPDATE orders SET note = 'again' WHERE customer = 5",
+        "UPDATE orders o SET note = s.kind FROM stores s WHERE s.id = o.store AND o.id IN (-1, -5, 8)",
+        "DELETE FROM lines WHERE order_id IN (SELECT id FROM orders WHERE customer = 5) AND line = 1",
+        "INSERT INTO customers SELECT -id, note FROM orders WHERE id IN (-1, -5, 8)",
+        "INSERT INTO stores SELECT -id, note FROM orders WHERE id IN (3, 8)",
+    ];
+    const TOTALS: &str = "SELECT (SELECT count(*) || ' ' || sum(id * amount) || ' ' || sum(id * length(note)) FROM orders),
+        (SELECT sum(order_id) FROM lines), (SELECT sum(id * length(name)) FROM customers), (SELECT sum(id) FROM stores)";
+    let (_cluster, client) = shop(5).await;
+    let mut outcomes = Vec::new();
+    for (strategy, end) in [("shuffle", "ROLLBACK"), ("lookup", "COMMIT")] {
+        client.run(&format!("SET shardline.join_strategy = {strategy}")).await;
+        client.run("BEGIN; INSERT INTO stores VALUES (999, 'uncommitted')").await;
+        client.run("INSERT INTO orders SELECT -i, 5, 999, i, 'own' FROM generate_series(1, 30) i").await;
+        let mut seen = Vec::new();
+        for sql in WRITES {
+            let ran = client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.join("\n");
+            assert_eq!(ran.contains("Fetch"), strategy == "lookup", "{ran}");
+            seen.push(client.row(TOTALS).await);
+        }
+        client.run(end).await;
+        outcomes.push(seen);
+    }
+    assert_eq!(outcomes[0], outcomes[1]);
+    assert_eq!(Some(&client.row(TOTALS).await), outcomes[0].last());
+
+    // The first has too much to fetch. The second fetches one row, and makes more of it than a commit may inline.
+    for (sql, note, rows) in [
+        ("UPDATE orders SET note = 'many' WHERE id BETWEEN 100001 AND 130000", "many", "30000"),
+        (
+            "INSERT INTO orders SELECT i, 1, 1, 1, 'more' FROM orders o, generate_series(1, 15000) i WHERE o.id = 9",
+            "more",
+            "15000",
+        ),
+    ] {
+        let ran = client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.join("\n");
+        assert!(ran.contains("a point plan met too many rows"), "{ran}");
+        assert_eq!(client.row(&format!("SELECT count(*) FROM orders WHERE note = '{note}'")).await, rows);
+    }
+    let plan = client.rows(&format!("SET shardline.inline = off; EXPLAIN {}", WRITES[0])).await.join("\n");
+    assert!(!plan.contains("Fetch"), "{plan}");
+}

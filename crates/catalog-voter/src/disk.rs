@@ -19,7 +19,7 @@ use redb::{
 use serde::de::DeserializeOwned;
 use tokio::{sync::watch, time::sleep};
 
-use crate::{backoff::Backoff, file::CheckedFile};
+use crate::{backoff::Backoff, file::CheckedFile, log_tail::LogTail};
 
 /// redb's default is 1 GiB. The kernel caches the file too, and that does not count against the node's budget.
 const CACHE_BYTES: usize = 2 << 20;
@@ -47,6 +47,7 @@ pub struct Disk {
     is_alone: Arc<AtomicBool>,
     /// Each write to the log holds a receiver.
     pub log_writes: watch::Sender<()>,
+    pub log_tail: LogTail,
 }
 
 impl Disk {
@@ -68,6 +69,7 @@ impl Disk {
             backoff: Backoff::default(),
             is_alone: Arc::default(),
             log_writes: watch::Sender::default(),
+            log_tail: LogTail::default(),
         };
         CATALOG.check(disk.format()?, path.display()).map_err(io::Error::other)?;
         disk.write(Durability::Immediate, |transaction| {

@@ -17,6 +17,7 @@ mod file;
 mod leader;
 mod leases;
 mod log;
+mod log_tail;
 mod machine;
 mod membership;
 mod network;
@@ -27,6 +28,7 @@ mod register;
 #[cfg(test)]
 mod replay_tests;
 mod slowness;
+mod succession;
 mod transfers;
 mod trimming;
 mod verdicts;

@@ -5,7 +5,7 @@ use std::{
 };
 
 use catalog_state::state::rows::decode;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use openraft::{
     EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -63,10 +63,10 @@ impl Log {
         self.entries((Bound::Included(start), Bound::Unbounded), BATCH_BYTES)
     }
 
-    async fn write(
+    async fn write<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&redb::WriteTransaction) -> Result<(), redb::Error> + Send + 'static,
-    ) -> io::Result<()> {
+        work: impl FnOnce(&redb::WriteTransaction) -> Result<T, redb::Error> + Send + 'static,
+    ) -> io::Result<T> {
         let (disk, _under_way) = (self.0.clone(), self.0.log_writes.subscribe());
         blocking(move || disk.write(Durability::Immediate, work)).await
     }
@@ -77,6 +77,9 @@ impl RaftLogReader<Types> for Log {
         &mut self,
         range: R,
     ) -> io::Result<Vec<LogEntry>> {
+        if let Some(entries) = self.0.log_tail.entries(&range) {
+            return Ok(entries);
+        }
         let (log, range) = (self.clone(), (range.start_bound().cloned(), range.end_bound().cloned()));
         blocking(move || log.entries(range, usize::MAX)).await
     }
@@ -86,6 +89,9 @@ impl RaftLogReader<Types> for Log {
         &mut self,
         range: R,
     ) -> impl Stream<Item = io::Result<LogEntry>> + Send {
+        if let Some(entries) = self.0.log_tail.entries(&range) {
+            return stream::iter(entries).map(Ok).boxed();
+        }
         let (log, start, end) = (self.clone(), range.start_bound().cloned(), range.end_bound().cloned());
         let batches = stream::try_unfold(start, move |start| {
             let log = log.clone();
@@ -95,10 +101,13 @@ impl RaftLogReader<Types> for Log {
                 Ok(next.map(|next| (stream::iter(batch.into_iter().map(Ok)), next)))
             })
         });
-        Box::pin(batches.try_flatten())
+        batches.try_flatten().boxed()
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
+        if let Some(entries) = self.0.log_tail.entries(&(start..end)) {
+            return Ok(entries);
+        }
         let log = self.clone();
         blocking(move || log.entries((Bound::Included(start), Bound::Excluded(end)), BATCH_BYTES)).await
     }
@@ -139,14 +148,16 @@ impl RaftLogStorage<Types> for Log {
                 self.0.set_voters(voters);
             }
         }
-        self.write(move |transaction| {
-            let mut log = transaction.open_table(LOG)?;
+        let written = self.write(move |transaction| {
+            let (mut log, mut written) = (transaction.open_table(LOG)?, Vec::new());
             for entry in entries {
-                log.insert(entry.log_id.index, &model::encode(&entry)[..])?;
+                let bytes = model::encode(&entry);
+                log.insert(entry.log_id.index, &bytes[..])?;
+                written.push((entry, bytes.len()));
             }
-            Ok(())
-        })
-        .await?;
+            Ok(written)
+        });
+        self.0.log_tail.extend(written.await?);
         flushed.io_completed(Ok(()));
         Ok(())
     }
@@ -157,10 +168,12 @@ impl RaftLogStorage<Types> for Log {
         if blocking(move || machine::progress(&disk.rows()?)).await?.last_log_id.is_some_and(|it| it.index >= start) {
             return Err(io::Error::other("the leader has another history: it lacks entries that were committed"));
         }
+        self.0.log_tail.clear();
         self.write(move |transaction| Ok(transaction.open_table(LOG)?.retain_in(start.., |_, _| false)?)).await
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.0.log_tail.clear();
         self.write(move |transaction| {
             transaction.open_table(MARKS)?.insert(PURGED, &model::encode(&last)[..])?;
             Ok(transaction.open_table(LOG)?.retain_in(..=last.index, |_, _| false)?)

@@ -8,6 +8,7 @@ use catalog_state::{
         Command, Intents, Outcome, State,
         inventory::Inventory,
         rows::{FrozenRows, ROWS, ReadRows, Rows, Space},
+        small_commits::SmallFeed,
     },
 };
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -60,6 +61,7 @@ pub struct Applied {
     pub gc_watermark: Version,
     pub cluster_version: ClusterVersion,
     pub intents: Intents,
+    pub small_feed: Option<Arc<SmallFeed>>,
     /// The last id that has been given.
     pub last_node: NodeId,
     /// That of the last log entry.
@@ -257,6 +259,7 @@ impl Applied {
             gc_watermark: state.records.gc_watermark,
             cluster_version: state.cluster_version(),
             intents: state.intents().clone(),
+            small_feed: state.small_feed().map(Arc::new),
             last_node: state.last_node(),
             log_index: progress(rows)?.last_log_id.map_or(0, |entry| entry.index),
             log_bytes: 0,

@@ -255,13 +255,14 @@ impl Membership {
             .map_err(Error::internal)?;
         let (office, compared, vote_fence) = (Mutex::default(), Mutex::default(), network.vote_fence.clone());
         let (tickets, transfers, draw) = (self.tickets, self.transfers.clone(), rand::random());
-        let confirmations = Default::default();
+        let (confirmations, succession) = Default::default();
         let voter = Arc::new(Voter {
             raft,
             machine,
             vote_fence,
             office,
             confirmations,
+            succession,
             limits,
             tickets,
             transfers,
@@ -276,6 +277,7 @@ impl Membership {
             result = self.watch_over(node, &voter, &network) => result,
             result = voter.lead_when_elected(node) => result,
             result = voter.trim_log() => result,
+            never = voter.succeed_dead_leaders(node) => match never {},
             _ = self.absence.until_absent() => Ok(()),
             result = voter.machine.disk.scrub(node.limits.scrub_every) => result,
             () = pass_on_versions(node, &voter) => Ok(()),
@@ -341,14 +343,15 @@ impl Membership {
     /// Answers another voter's messages, one after the other.
     pub async fn serve(&self, node: &CatalogNode, from: NodeId, mut channel: Channel) -> Result<()> {
         loop {
-            let (reading, message): (Option<_>, _) = receive(&mut channel).await?;
+            let hung_up = |_: &Error| self.voter().iter().for_each(|voter| voter.note_hang_up(from));
+            let (reading, message): (Option<_>, _) = receive(&mut channel).await.inspect_err(hung_up)?;
             let answer = async {
                 self.check_caller(node, from).await?;
                 self.absence.hear(reading.filter(|_| self.voter().is_none_or(|voter| voter.heeds(from, &message))))?;
                 self.answer(node, from, message, &mut channel).await
             };
             let answer = answer.await.unwrap_or_else(|error| model::encode(&Err::<(), _>(error)));
-            channel.send(model::encode(&(self.absence.reading(), answer))).await?;
+            channel.send(model::encode(&(self.absence.reading(), answer))).await.inspect_err(hung_up)?;
         }
     }
 
@@ -398,7 +401,8 @@ impl Membership {
             // A pre-vote decides nothing, and teaches the candidate what it must know for the vote.
             Message::PreVote(request, incarnations) => {
                 self.register.learn(&incarnations);
-                let response = self.willing(from, &request)?.raft.pre_vote(request).await;
+                let voter = Some(self.willing(from, &request)?).filter(|it| !it.succession.has_living_leader());
+                let response = voter.ok_or_else(not_ready)?.raft.pre_vote(request).await;
                 sent(response.map(|response| Ballot { response: Some(response), incarnations: self.register.all() }))
             }
             Message::Vote(request, incarnations) => {
@@ -425,6 +429,7 @@ impl Membership {
             let _ = timeout(PAUSE, voter.changed()).await;
         }
         let voter = self.voter().ok_or_else(not_ready)?;
+        voter.succession.note_call(vote);
         // Raft turns a deposed leader away. If that one has another history, it is the one that must stop.
         if vote.leader_id < voter.raft.metrics().borrow_watched().vote.leader_id {
             return Ok(voter);

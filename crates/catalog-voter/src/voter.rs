@@ -7,7 +7,11 @@ use catalog_copy::{
 };
 use catalog_state::{
     Limits,
-    state::{Command, feed::too_old, objects},
+    state::{
+        Command,
+        feed::{Position, Update, too_old},
+        objects,
+    },
 };
 use health::{Evidence, Judge};
 use model::{NodeId, Version};
@@ -24,6 +28,7 @@ use crate::{
     network::Message,
     queue::Queue,
     raft::{LogId, Proposal, Types, Vote},
+    succession::Succession,
     transfers::Transfers,
     vote_fence::{VoteFence, can_be_outnumbered},
 };
@@ -38,6 +43,7 @@ pub struct Voter {
     pub(crate) office: Mutex<Office>,
     /// Pins that arrive together share one check with a majority that this voter still leads.
     pub(crate) confirmations: Rounds<bool>,
+    pub(crate) succession: Succession,
     pub(crate) limits: &'static Limits,
     /// They hold for the whole cluster while this voter leads it.
     pub(crate) tickets: TicketLimits,
@@ -164,6 +170,9 @@ impl Voter {
         Some(match request {
             Request::Pull { position, through } => {
                 self.reach(through).await?;
+                if let Some(piece) = self.update_from_memory(from, &position) {
+                    return Some(Answer::done(&piece));
+                }
                 let piece = self.machine.read(move |state, rows| {
                     let update = state.update(rows, from, &position, state.limits.piece_bytes)?;
                     epochs::mark_of(rows, update.version).map(|mark| (update, mark))
@@ -269,6 +278,15 @@ impl Voter {
                 return None;
             }
         })
+    }
+
+    fn update_from_memory(&self, node: NodeId, position: &Position) -> Option<(Update, HistoryMark)> {
+        let (feed, mark) = {
+            let applied = self.machine.applied();
+            let applied = applied.borrow();
+            (applied.small_feed.clone()?, applied.mark())
+        };
+        Some((feed.update(node, position, self.limits.piece_bytes)?, mark))
     }
 
     pub async fn reach(&self, version: Version) -> Option<()> {

@@ -136,8 +136,18 @@ impl Bench {
     }
 
     fn pull_piece(&self, node: NodeId, mirror: &mut Mirror) -> usize {
-        let message =
-            model::encode(&self.state.update(&self.rows(), node, &mirror.position(), self.piece_bytes).unwrap());
+        let (position, piece_bytes) = (mirror.position(), self.piece_bytes);
+        let from_rows = |piece_bytes| self.state.update(&self.rows(), node, &position, piece_bytes).unwrap();
+        let from_memory = self.state.small_feed().and_then(|feed| feed.update(node, &position, piece_bytes));
+        if let Some(from_memory) = &from_memory {
+            let gist = |update: &Update| {
+                let mut inlined = update.inlined.clone().unwrap();
+                inlined.sort_by_key(|(version, inlined)| (*version, inlined.table));
+                (update.version, update.gc_watermark, update.is_only_inlined(), update.objects.clone(), inlined)
+            };
+            assert_eq!(gist(from_memory), gist(&from_rows(1 << 30)));
+        }
+        let message = model::encode(&from_memory.unwrap_or_else(|| from_rows(piece_bytes)));
         let mut update: Update = model::decode(&message).unwrap();
         if !mirror.begin_without_store(&mut update) {
             let (store, write) = mirror.begin(&mut update);

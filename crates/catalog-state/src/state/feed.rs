@@ -186,11 +186,9 @@ impl State {
         let ranges = self.records.hashes_on(node, update.manifests.iter().map(|(manifest, _)| *manifest));
         let (mut commits, mut bytes) = (Vec::new(), 0);
         for table in BTreeSet::from_iter(update.objects.iter().filter_map(table)) {
-            let home = KeyHash::new(home_hash(table));
             for commit in inlined::between(rows, table, since, update.version)? {
                 let (version, whole) = commit?;
-                let part = whole.part(|hash| hash == home || ranges.iter().any(|&range| hash.is_within(range)));
-                let Some(part) = part else { continue };
+                let Some(part) = part_for(&whole, &ranges) else { continue };
                 if bytes / INLINED_PIECES > piece_bytes {
                     return Ok(None);
                 }
@@ -236,6 +234,12 @@ impl State {
         }
         manifests::seen_at(rows, manifest, table, version, after, self.limits.page_segments).map(Ok)
     }
+}
+
+/// What a node that follows these ranges of key hashes is sent of a commit.
+pub(super) fn part_for(whole: &Inlined, ranges: &[(u64, u64)]) -> Option<Inlined> {
+    let home = KeyHash::new(home_hash(whole.table));
+    whole.part(|hash| hash == home || ranges.iter().any(|&range| hash.is_within(range)))
 }
 
 /// A piece that is being filled.

@@ -31,6 +31,13 @@ pub struct Edits {
     retired: Vec<Retired>,
 }
 
+impl Edits {
+    /// None if it adds nothing, or retires something.
+    pub(super) fn only_added(&self) -> Option<Vec<Arc<Inlined>>> {
+        (self.retired.is_empty() && !self.added.is_empty()).then(|| self.added.values().cloned().collect())
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Retired {
     table: TableId,

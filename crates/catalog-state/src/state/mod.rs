@@ -26,6 +26,7 @@ pub mod removals;
 mod replicas;
 pub mod replication;
 pub mod rows;
+pub mod small_commits;
 pub mod stages;
 mod temporary;
 mod users;
@@ -52,6 +53,7 @@ use crate::{
 pub struct State {
     pub records: Records,
     ledger: Ledger,
+    small_commits: small_commits::SmallCommits,
     pub limits: &'static Limits,
 }
 
@@ -159,7 +161,8 @@ impl State {
     pub fn load(rows: &impl ReadRows, limits: &'static Limits) -> io::Result<Self> {
         let (ledger, version, gc_watermark) = rows.read(&Space::Ledger.key([]))?.unwrap_or_default();
         let entries = rows.scan(Space::Record.key([]), &Space::Record.key([]))?.map(|row| Ok(row?.1));
-        Ok(Self { records: Records::new(entries.collect::<io::Result<_>>()?, version, gc_watermark), ledger, limits })
+        let records = Records::new(entries.collect::<io::Result<_>>()?, version, gc_watermark);
+        Ok(Self { records, ledger, small_commits: Default::default(), limits })
     }
 
     pub fn intents(&self) -> &Intents {
@@ -233,6 +236,7 @@ impl State {
         }
         self.raise_cluster_version(&mut draft);
         let version = self.next_version();
+        self.small_commits.note(version, &draft, self.limits);
         removals::record(rows, version, &draft.removals)?;
         log::record(rows, version, &draft.logged)?;
         self.counting_inlined(rows, |rows| inlined::record(rows, version, &draft.inlined))?;
