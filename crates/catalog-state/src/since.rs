@@ -75,7 +75,9 @@ impl Change {
             | Self::TemporarySchema(_)
             | Self::FollowRename(_)
             | Self::DropDependent { .. } => V2,
+            Self::ClaimKeys(_) => V3,
             Self::Location(_) | Self::Inline { .. } | Self::Flush { .. } | Self::Bookmark { .. } => V3,
+            Self::Derived(_) => V3,
         }
     }
 }

@@ -29,6 +29,7 @@ mod inlined;
 mod known_bug;
 mod listings;
 mod load;
+mod log_pages;
 mod node;
 mod order;
 mod pacing;
@@ -51,6 +52,8 @@ mod windows;
 mod write;
 mod writers;
 
+pub use changes::only_own_rows;
+pub use commit::KeyChecker;
 pub use inlined::{Kept, gather, keep};
 pub use node::Shards;
 pub use storage::{Groups, ScanRequest, without_bounds};

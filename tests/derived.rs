@@ -1,0 +1,302 @@
+//! Derived tables on real processes: their upkeep, the adviser, and what faults may cost.
+
+use std::fs;
+
+use rand::{prelude::*, rngs::StdRng};
+
+use crate::{
+    harness::{Client, Cluster, eventually},
+    shop::balanced,
+};
+
+const TABLES: &str = "
+    CREATE TABLE orders AS SELECT n AS id, n % 7 AS store FROM generate_series(1, 20000) n DISTRIBUTED BY (id);
+    CREATE TABLE lines AS SELECT n / 3 AS id, n % 100 AS amount, 0 AS spare FROM generate_series(1, 60000) n DISTRIBUTED BY (id)";
+const TOTALS: &str = "SELECT store, count(*), sum(amount) FROM orders JOIN lines USING (id) GROUP BY store";
+const EXTREMES: &str = "SELECT amount, max(id) FROM lines GROUP BY amount";
+const LARGE: &str = "SELECT amount, id FROM lines WHERE amount > 97";
+
+async fn connect(cluster: &Cluster, number: usize) -> Client {
+    let client = cluster.connect(number).await;
+    client.run("SET shardline.reuse = always").await;
+    client
+}
+
+/// With the derived table `totals`, and no upkeep.
+async fn paused(cluster: &Cluster) -> Client {
+    let client = connect(cluster, 1).await;
+    client.run(TABLES).await;
+    client.run(&format!("PAUSE DERIVED TABLES; CREATE DERIVED TABLE totals AS {TOTALS}")).await;
+    client
+}
+
+async fn sorted(client: &Client, sql: &str) -> Vec<String> {
+    let mut rows = client.rows(sql).await;
+    rows.sort();
+    rows
+}
+
+/// Checks the answer against that of the base tables, and says whether a derived table gave it.
+async fn is_derived(client: &Client, sql: &str) -> bool {
+    let expected = sorted(client, &format!("SET shardline.reuse = off; {sql}; SET shardline.reuse = always")).await;
+    assert_eq!(sorted(client, sql).await, expected, "{sql}");
+    reads_derived(client, sql).await
+}
+
+async fn reads_derived(client: &Client, sql: &str) -> bool {
+    client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.iter().any(|line| line.contains("Derived table"))
+}
+
+async fn until_count(client: &Client, condition: &str, count: usize) {
+    let sql = format!("SELECT count(*) FROM shardline.derived WHERE {condition}");
+    eventually(&format!("{sql} gives {count}"), async || client.row(&sql).await == count.to_string()).await;
+}
+
+fn random_write(dice: &mut StdRng) -> String {
+    let (first, count) = (dice.random_range(0..22_000), *[1, 5, 600].choose(dice).unwrap());
+    let (some, series) =
+        (format!("id BETWEEN {first} AND {first} + {count}"), format!("generate_series({first}, {first} + {count}) n"));
+    match dice.random_range(0..5) {
+        0 => format!("DELETE FROM orders WHERE {some}; DELETE FROM lines WHERE {some}"),
+        1 => format!("UPDATE orders SET store = store + 3 WHERE {some}"),
+        2 => format!("UPDATE lines SET amount = 99 - amount WHERE {some}"),
+        3 => "DELETE FROM lines WHERE id = (SELECT max(id) FROM lines)".into(),
+        _ => format!("INSERT INTO orders SELECT n, 9 FROM {series}; INSERT INTO lines SELECT n, 98 FROM {series}"),
+    }
+}
+
+#[tokio::test]
+async fn answers_are_exact_however_far_upkeep_lags_through_a_split_and_a_restart() {
+    let cluster = Cluster::start_with(2, "--memory 256MiB --threads 2 --inline-limit 4KiB").await;
+    let (mut client, mut dice) = (paused(&cluster).await, StdRng::seed_from_u64(1));
+    client.run(&format!("CREATE DERIVED TABLE extremes AS {EXTREMES} DISTRIBUTED REPLICATED")).await;
+    client.run(&format!("CREATE DERIVED TABLE large AS {LARGE} DISTRIBUTED BY (amount) CLUSTER BY (id)")).await;
+    for step in 0..20 {
+        client.run(&random_write(&mut dice)).await;
+        if step == 8 {
+            cluster.launcher("add --nodes 3").await;
+            balanced(&client, 5).await;
+        } else if step == 14 {
+            cluster.kill(1..=5).await;
+            cluster.launcher("up").await;
+            client = connect(&cluster, 4).await;
+        }
+        for (name, sql) in [("totals", TOTALS), ("extremes", EXTREMES), ("large", LARGE)] {
+            let is_refreshed = dice.random_ratio(1, 3);
+            if is_refreshed {
+                client.run(&format!("REFRESH DERIVED TABLE {name}")).await;
+            }
+            // A deleted maximum cannot be subtracted.
+            assert!(is_derived(&client, sql).await || sql == EXTREMES && !is_refreshed, "{name} at step {step}");
+        }
+    }
+    client.run("RESUME DERIVED TABLES").await;
+    until_count(&client, "lag_rows = 0", 3).await;
+    for sql in [TOTALS, EXTREMES, LARGE] {
+        assert!(is_derived(&client, sql).await);
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_reads_no_derived_table_that_is_newer_than_its_snapshot_or_lacks_its_writes() {
+    let cluster = Cluster::start(1).await;
+    let (writer, old) = (paused(&cluster).await, connect(&cluster, 1).await);
+    let before = sorted(&old, &format!("BEGIN; {TOTALS}")).await;
+    writer.run("DELETE FROM lines WHERE amount = 99").await;
+    writer.run(&format!("REFRESH DERIVED TABLE totals; CREATE DERIVED TABLE large AS {LARGE}")).await;
+    assert!(is_derived(&old, TOTALS).await && !is_derived(&old, LARGE).await);
+    assert_eq!(sorted(&old, TOTALS).await, before);
+
+    writer.run("INSERT INTO lines VALUES (2, 2)").await;
+    for own in ["INSERT INTO lines VALUES (1, 1)", "UPDATE lines SET amount = 1", "REFRESH DERIVED TABLE totals"] {
+        writer.run(&format!("BEGIN; SAVEPOINT s; {own}")).await;
+        assert!(!is_derived(&writer, TOTALS).await, "{own}");
+        assert_eq!(writer.state("REFRESH DERIVED TABLE totals").await, "55000");
+        writer.run("ROLLBACK TO s").await;
+        assert!(is_derived(&writer, TOTALS).await, "{own}");
+        writer.run("COMMIT").await;
+    }
+    writer.run("REFRESH DERIVED TABLE totals; INSERT INTO lines VALUES (3, 3)").await;
+    assert!(is_derived(&writer, TOTALS).await);
+    writer.run("SET shardline.reuse = off").await;
+    assert!(!reads_derived(&writer, TOTALS).await);
+}
+
+#[tokio::test]
+async fn two_refreshes_cannot_both_commit_and_neither_holds_up_a_writer() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (paused(&cluster).await, connect(&cluster, 1).await);
+    first.run("INSERT INTO lines VALUES (1, 1000)").await;
+    first.run("BEGIN; REFRESH DERIVED TABLE totals").await;
+    second.run("REFRESH DERIVED TABLE totals").await;
+    assert_eq!(first.state("COMMIT").await, "40001");
+    assert!(is_derived(&first, TOTALS).await);
+
+    first.run(&format!("BEGIN; REFRESH DERIVED TABLE totals; CREATE DERIVED TABLE large AS {LARGE}")).await;
+    second.run("TRUNCATE lines; INSERT INTO lines VALUES (1, 99)").await;
+    first.simple_query("COMMIT").await.ok();
+    assert!(!is_derived(&second, TOTALS).await && !is_derived(&second, LARGE).await);
+}
+
+#[tokio::test]
+async fn a_derived_table_ends_with_what_it_reads_and_outlasts_other_changes() {
+    let cluster = Cluster::start(1).await;
+    let client = paused(&cluster).await;
+    for harmless in ["DROP spare", "ADD note text", "RENAME note TO remark"] {
+        client
+            .run(&format!("ALTER TABLE lines {harmless}; DELETE FROM lines WHERE id % 1000 = {}", harmless.len()))
+            .await;
+        assert!(is_derived(&client, TOTALS).await, "{harmless}");
+    }
+    for ending in [
+        "ALTER TABLE lines ALTER amount TYPE bigint",
+        "ALTER TABLE lines SET DISTRIBUTED REPLICATED",
+        "ALTER TABLE lines DROP amount; ALTER TABLE lines ADD amount bigint",
+        "TRUNCATE orders",
+        &format!("DROP TABLE orders, lines; {TABLES}"),
+    ] {
+        client.run(&format!("BEGIN; {ending}")).await;
+        assert!(!is_derived(&client, TOTALS).await, "{ending}");
+        client.run("COMMIT").await;
+        assert!(!is_derived(&client, TOTALS).await, "{ending}");
+        let create = format!("CREATE DERIVED TABLE totals AS {TOTALS}");
+        eventually("its name is free", async || client.simple_query(&create).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn users_cannot_name_list_or_manage_a_derived_table() {
+    let cluster = Cluster::start(1).await;
+    let client = paused(&cluster).await;
+    for sql in ["SELECT * FROM", "DELETE FROM", "TRUNCATE", "DROP TABLE", "ANALYZE"] {
+        let state = client.state(&format!("{sql} shardline.totals")).await;
+        assert!(["42P01", "42501"].contains(&&*state), "{sql}: {state}");
+    }
+    for list in ["name FROM shardline.tables", "* FROM shardline.definitions", "relname FROM pg_class"] {
+        assert!(!client.rows(&format!("SELECT {list}")).await.concat().contains("totals"), "{list}");
+    }
+    client.run("CREATE USER ann PASSWORD 'secret' RIGHTS write; CREATE TEMP TABLE own (k int)").await;
+    assert_eq!(client.state("CREATE DERIVED TABLE d AS SELECT k FROM own").await, "55000");
+    let dsn = cluster.node(1).dsn.replace(&format!("shardline:{}", cluster.password()), "ann:secret");
+    let ann = Client::connect(&dsn).await.unwrap();
+    for sql in ["DROP DERIVED TABLE totals", "RESUME DERIVED TABLES", &format!("CREATE DERIVED TABLE d AS {LARGE}")] {
+        assert_eq!(ann.state(sql).await, "42501", "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn an_error_in_upkeep_reaches_neither_a_writer_nor_a_reader() {
+    let cluster = Cluster::start(1).await;
+    let client = connect(&cluster, 1).await;
+    client.run(TABLES).await;
+    client.run("CREATE DERIVED TABLE shares AS SELECT store, sum(1000 / id) FROM orders GROUP BY store").await;
+    let others = "SELECT store, sum(1000 / id) FROM orders WHERE store < 5 GROUP BY store";
+    client.run("INSERT INTO orders VALUES (0, 6)").await;
+    cluster.until_logged(1, "a job on a derived table failed").await;
+    is_derived(&client, others).await;
+    client.run("DELETE FROM orders WHERE id = 0").await;
+    until_count(&client, "lag_rows = 0", 1).await;
+    assert!(is_derived(&client, others).await);
+}
+
+#[tokio::test]
+async fn appended_differences_are_consolidated_and_emptied_groups_vanish() {
+    let cluster = Cluster::start(1).await;
+    let (client, by_id) = (connect(&cluster, 1).await, "SELECT id % 1000, sum(amount) FROM lines GROUP BY 1");
+    client.run(TABLES).await;
+    client.run(&format!("CREATE DERIVED TABLE by_id AS {by_id}")).await;
+    client.run("DELETE FROM lines WHERE id % 1000 = 0").await;
+    let mut sizes = Vec::new();
+    while sizes.last().is_none_or(|rows| rows != "999") {
+        assert!(sizes.len() < 8, "{sizes:?}");
+        client.run("UPDATE lines SET amount = amount + 1 WHERE id < 1000").await;
+        until_count(&client, "lag_rows = 0", 1).await;
+        sizes.push(client.row("SELECT rows FROM shardline.derived").await);
+    }
+    assert!(sizes.len() > 1 && is_derived(&client, by_id).await);
+}
+
+/// Returns once the files of `totals`, and no others, are gone from all nodes.
+async fn with_lost_files(cluster: &Cluster, nodes: usize) -> Client {
+    let client = connect(cluster, 1).await;
+    client.run(TABLES).await;
+    client.run(&format!("CREATE DERIVED TABLE totals AS {TOTALS} DISTRIBUTED BY (store)")).await;
+    let is_derived = |(_, bytes): &(_, Vec<u8>)| bytes.windows(9).any(|name| name == b"measure_1");
+    let lost = (1..=nodes).flat_map(|number| cluster.segments(number)).filter(is_derived);
+    assert!(lost.map(|(path, _)| fs::remove_file(path)).filter(Result::is_ok).count() >= 3);
+    client
+}
+
+#[tokio::test]
+async fn losing_every_derived_file_costs_only_time() {
+    let cluster = Cluster::on_files(3).await;
+    let client = with_lost_files(&cluster, 3).await;
+    assert!(!is_derived(&client, TOTALS).await);
+    assert_eq!(client.row("SELECT count(*) FROM shardline.shards WHERE state = 'damaged'").await, "0");
+    until_count(&client, "true", 0).await;
+}
+
+#[tokio::test]
+async fn a_lost_derived_file_that_nobody_reads_holds_up_no_drain() {
+    let cluster = Cluster::on_files(4).await;
+    let client = with_lost_files(&cluster, 4).await;
+    cluster.launcher("drain --node n4").await;
+    until_count(&client, "true", 0).await;
+    assert!(!is_derived(&client, TOTALS).await);
+}
+
+#[tokio::test]
+async fn killing_each_node_during_upkeep_costs_only_time() {
+    let (cluster, mut dice) = (Cluster::on_files(3).await, StdRng::seed_from_u64(2));
+    let client = paused(&cluster).await;
+    client.run(&format!("CREATE DERIVED TABLE large AS {LARGE}; CREATE DERIVED TABLE extremes AS {EXTREMES}")).await;
+    // Each node refreshes one of the three, and the first is the leader.
+    for victim in 1..=3 {
+        let client = connect(&cluster, victim % 3 + 1).await;
+        client.run(&format!("{}; DELETE FROM lines WHERE id = {victim}", random_write(&mut dice))).await;
+        client.run("RESUME DERIVED TABLES").await;
+        let refreshes = "SELECT count(*) FROM shardline.queries WHERE query LIKE 'REFRESH%' AND started_at >= '";
+        let refreshes = format!("{refreshes}{}'", client.row("SELECT now() - interval '0.1 seconds'").await);
+        let has_begun = async || {
+            client.row(&refreshes).await != "0"
+                || client.row("SELECT max(lag_rows) FROM shardline.derived").await == "0"
+        };
+        eventually("upkeep begins", has_begun).await;
+        cluster.kill([victim]).await;
+        assert!(is_derived(&client, TOTALS).await && is_derived(&client, LARGE).await);
+        cluster.launcher("up").await;
+        until_count(&client, "lag_rows = 0", 3).await;
+        client.run("PAUSE DERIVED TABLES").await;
+        for sql in [TOTALS, EXTREMES, LARGE] {
+            assert!(is_derived(&client, sql).await);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_table_whose_bases_do_not_change_moves_on_and_so_holds_back_no_collection() {
+    let cluster = Cluster::start(1).await;
+    let client = paused(&cluster).await;
+    client.run("RESUME DERIVED TABLES; CREATE TABLE other AS SELECT 1 AS k; CREATE BOOKMARK b").await;
+    until_count(&client, "version > (SELECT version FROM shardline.bookmarks)", 1).await;
+    assert!(is_derived(&client, TOTALS).await);
+}
+
+#[tokio::test]
+async fn the_adviser_builds_one_rollup_for_a_costly_shape_that_recurs_on_several_nodes() {
+    let cluster = Cluster::start(2).await;
+    let clients = [cluster.connect(1).await, cluster.connect(2).await];
+    let facts = "SELECT n AS id, n % 50 AS day, n % 7 AS store, md5(n::text) AS note FROM generate_series(1, 400000) n";
+    clients[0].run(&format!("CREATE TABLE facts AS {facts} DISTRIBUTED BY (id)")).await;
+    let query =
+        |day: usize| format!("SELECT store, sum(ascii(md5(note))) FROM facts WHERE day >= {day} GROUP BY store");
+    let mut asked = 0;
+    let is_built = async || {
+        asked += 1;
+        clients[asked % 2].run(&query(asked % 10)).await;
+        clients[0].row("SELECT count(*) FROM shardline.derived WHERE saved_seconds > 0").await == "1"
+    };
+    eventually("a table is built, and saves time", is_built).await;
+    assert_eq!(clients[1].row("SELECT rows, reason LIKE '% statements %' FROM shardline.derived").await, "350|t");
+    assert!(reads_derived(&clients[1], &query(33)).await && is_derived(&clients[1], &query(33)).await);
+}
