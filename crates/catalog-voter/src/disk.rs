@@ -12,6 +12,7 @@ use catalog_copy::identity::Badge;
 use catalog_state::state::rows::{FrozenRows, ROWS, decode};
 use memory::TheNode;
 use model::{Error, SqlState, format::CATALOG};
+use parking_lot::Mutex;
 use redb::{
     Database, DatabaseError, Durability, ReadTransaction, ReadableDatabase, ReadableTable, StorageError,
     TableDefinition, WriteTransaction,
@@ -19,7 +20,7 @@ use redb::{
 use serde::de::DeserializeOwned;
 use tokio::{sync::watch, time::sleep};
 
-use crate::{backoff::Backoff, file::CheckedFile, log_tail::LogTail};
+use crate::{backoff::Backoff, file::CheckedFile, log_tail::LogTail, raft::Vote};
 
 /// redb's default is 1 GiB. The kernel caches the file too, and that does not count against the node's budget.
 const CACHE_BYTES: usize = 2 << 20;
@@ -36,6 +37,8 @@ const SCRUB_PAUSE: Duration = Duration::from_millis(20);
 /// Among the marks: the node whose file this is.
 const OWNER: &str = "owner";
 
+pub const VOTE: &str = "vote";
+
 /// A voter's one file, with Raft's log and the state. Transactions reach the disk in order, so the state needs no
 /// fsync of its own: the log entries that could replay it are purged only by a later, synced transaction.
 #[derive(Clone)]
@@ -48,6 +51,8 @@ pub struct Disk {
     /// Each write to the log holds a receiver.
     pub log_writes: watch::Sender<()>,
     pub log_tail: LogTail,
+    /// It is set before a vote is written, and so before any candidate can count it.
+    pub latest_vote: Arc<Mutex<Option<Vote>>>,
 }
 
 impl Disk {
@@ -70,6 +75,7 @@ impl Disk {
             is_alone: Arc::default(),
             log_writes: watch::Sender::default(),
             log_tail: LogTail::default(),
+            latest_vote: Arc::default(),
         };
         CATALOG.check(disk.format()?, path.display()).map_err(io::Error::other)?;
         disk.write(Durability::Immediate, |transaction| {
@@ -80,6 +86,7 @@ impl Disk {
             Ok(())
         })?;
         catalog_copy::identity::sync_parent(path)?;
+        *disk.latest_vote.lock() = disk.mark(VOTE)?;
         Ok(disk)
     }
 
@@ -97,6 +104,11 @@ impl Disk {
         self.read(|transaction| {
             Ok(transaction.open_table(MARKS)?.get(name)?.map(|mark| decode(mark.value())).transpose()?)
         })
+    }
+
+    /// Whether this voter is sure to have cast no vote since it took on this leader's.
+    pub fn follows(&self, leader: Vote) -> bool {
+        *self.latest_vote.lock() == Some(leader)
     }
 
     pub fn set_voters(&self, voters: &openraft::Membership<model::NodeId, openraft::EmptyNode>) {

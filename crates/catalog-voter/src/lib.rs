@@ -11,6 +11,7 @@
 mod absence;
 mod backoff;
 mod bookmarks;
+mod confirm;
 mod disk;
 mod epochs;
 mod file;

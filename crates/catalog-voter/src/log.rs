@@ -14,12 +14,11 @@ use redb::{Durability, ReadableTable};
 use tokio::time::Instant;
 
 use crate::{
-    disk::{Disk, LOG, MARKS, blocking},
+    disk::{Disk, LOG, MARKS, VOTE, blocking},
     machine,
     raft::{LogEntry, LogId, Types, Vote},
 };
 
-const VOTE: &str = "vote";
 const PURGED: &str = "purged";
 
 /// One message to another voter carries about this much, so that a slow link does not hold up heartbeats for long.
@@ -131,6 +130,7 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        *self.0.latest_vote.lock() = Some(*vote);
         let (vote, began) = (model::encode(vote), Instant::now());
         self.write(move |transaction| Ok(transaction.open_table(MARKS)?.insert(VOTE, &vote[..]).map(drop)?)).await?;
         self.0.backoff.note_vote_written(began.elapsed());

@@ -30,6 +30,7 @@ use transport::{Channel, Transport, UNIDENTIFIED};
 
 use crate::{
     absence::AbsenceDetector,
+    confirm::Confirmer,
     disk::{Disk, blocking, only_copy_lost},
     file::Unreadable,
     log::Log,
@@ -257,6 +258,7 @@ impl Membership {
         let (tickets, transfers, draw) = (self.tickets, self.transfers.clone(), rand::random());
         let (confirmations, succession) = Default::default();
         let voter = Arc::new(Voter {
+            confirmer: Confirmer::new(raft.clone(), network.clone(), machine.disk.clone()),
             raft,
             machine,
             vote_fence,
@@ -370,6 +372,7 @@ impl Membership {
                 sent(Ok::<_, Error>(Testified { testimony, fresh, known, incarnations }))
             }
             Message::Vouch(mark) => sent(Ok::<_, Error>(self.voter().ok_or_else(not_ready)?.vouch_for(mark).await)),
+            Message::Follows(vote) => sent(self.voter().ok_or_else(not_ready).map(|it| it.machine.disk.follows(vote))),
             Message::Fence(vote) => match self.voter() {
                 Some(voter) => {
                     let request = VoteRequest::new(vote, voter.raft.data_metrics().borrow_watched().last_log);

@@ -52,6 +52,8 @@ pub enum Message {
     Fence(Vote),
     /// Asks a leader whether its history has what the sender has applied. It answers None if it cannot tell yet.
     Vouch(HistoryMark),
+    /// Asks whether this is still the voter's latest vote.
+    Follows(Vote),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -100,7 +102,7 @@ pub struct Network {
 
 pub struct Peer {
     network: Network,
-    node: NodeId,
+    pub node: NodeId,
     /// Kept between messages, and taken out during one so that a cancelled message cannot leave its answer behind.
     channel: Option<Channel>,
 }

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
+    confirm::Confirmer,
     disk::{Disk, LOG},
     epochs,
     leases::Leases,
@@ -43,6 +44,7 @@ pub struct Voter {
     pub(crate) office: Mutex<Office>,
     /// Pins that arrive together share one check with a majority that this voter still leads.
     pub(crate) confirmations: Rounds<bool>,
+    pub(crate) confirmer: Confirmer,
     pub(crate) succession: Succession,
     pub(crate) limits: &'static Limits,
     /// They hold for the whole cluster while this voter leads it.
@@ -214,8 +216,8 @@ impl Voter {
             }
             _ if !self.is_leader() => return None,
             Request::Pin { statements, loans_in_use } => {
-                let raft = self.raft.clone();
-                let confirm = move |_| async move { raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok() };
+                let confirmer = self.confirmer.clone();
+                let confirm = move |_| async move { confirmer.is_current().await };
                 self.confirmations.share(&Handle::current(), confirm).await.filter(|&(still_leads, _)| still_leads)?;
                 let mark = self.machine.applied().borrow().mark();
                 let mut office = self.office.lock();
