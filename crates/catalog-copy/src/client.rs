@@ -149,6 +149,23 @@ impl Client {
         }
     }
 
+    /// As `ask`, for a read that any voter can answer. If that takes longer than `patience`, the leader is asked as well.
+    pub async fn ask_in_haste<T: DeserializeOwned>(&self, request: Request, patience: Duration) -> Result<T> {
+        let from_leader = async {
+            sleep(patience).await;
+            let request = Request::After(*self.seen.borrow(), Box::new(request.clone()));
+            match Box::pin(self.send(self.leader()?, &request)).await {
+                Ok(Some(Answer::Done(bytes))) => Some(model::decode(&bytes)),
+                _ => None,
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.ask(request.clone()) => answer,
+            Some(answer) = from_leader => answer,
+        }
+    }
+
     /// Ends the node, for this reason unless there is an earlier one.
     pub fn halt(&self, reason: Error) -> Error {
         self.halted.send_modify(|halted| *halted = halted.take().or(Some(reason.clone())));

@@ -30,6 +30,11 @@ use crate::{
 /// After an update of nothing but inlined commits, the next waits this long unless somebody needs it.
 const STREAM_REST: Duration = Duration::from_millis(50);
 
+/// In such a stream a follower is behind the leader by a sync of its log, which is now and then slow. So after this long
+/// the leader is asked too. A large cluster waits longer, so that the leader gets at most a thousand such calls a second.
+const STREAM_PATIENCE: Duration = Duration::from_millis(15);
+const PATIENCE_PER_NODE: Duration = Duration::from_millis(1);
+
 /// Brings the node's mirror of the catalog up to the latest version that the node has heard of, from whomever.
 pub struct Follower {
     pub mirror: Mutex<Mirror>,
@@ -64,7 +69,7 @@ impl Follower {
 
     /// The only task that pulls, so every update answers the mirror's present position.
     pub async fn run(&self, client: &Client, directory: &Directory) -> Infallible {
-        let mut wanted = self.wanted.subscribe();
+        let (mut wanted, mut patience) = (self.wanted.subscribe(), STREAM_PATIENCE);
         loop {
             let Wanted { needed, heard_of } = *wanted.borrow_and_update();
             if heard_of <= self.version() {
@@ -72,13 +77,14 @@ impl Follower {
                 continue;
             }
             let through = needed.max(Version(self.version().0 + 1));
-            match self.pull(client, through).await {
+            match self.pull(client, through, patience).await {
                 Ok(()) => {
                     let latest = self.latest();
                     // No await may come between showing a version and fencing the processes that it has replaced. This
                     // thread also reads the sockets, so none of them is then heard by whoever has seen the version.
                     directory.follow(&latest);
                     self.reached.send_replace(latest.version());
+                    patience = STREAM_PATIENCE.max(PATIENCE_PER_NODE * latest.members().len() as u32);
                     drop(latest);
                     if let Some(rest) = self.rest() {
                         let _ = timeout(rest, wanted.wait_for(|wanted| wanted.needed > self.version())).await;
@@ -94,7 +100,7 @@ impl Follower {
     }
 
     /// Gets one update, in as many pieces as it takes. After an error, the next call goes on where this one stopped.
-    async fn pull(&self, client: &Client, through: Version) -> Result<()> {
+    async fn pull(&self, client: &Client, through: Version, patience: Duration) -> Result<()> {
         let mut renewed = Instant::now();
         loop {
             let position = self.mirror.lock().position();
@@ -106,7 +112,11 @@ impl Follower {
                 let _ = timeout(timeouts::RENEW_LEASE_EVERY, client.ask::<()>(renewal)).await;
                 renewed = Instant::now();
             }
-            let (mut update, mark): (Update, HistoryMark) = client.ask(Request::Pull { position, through }).await?;
+            let request = Request::Pull { position, through };
+            let (mut update, mark): (Update, HistoryMark) = match self.was_only_inlined.load(Relaxed) {
+                true => client.ask_in_haste(request, patience).await?,
+                false => client.ask(request).await?,
+            };
             for (.., record) in &update.entries {
                 // The version may have risen while this node was cut off and taken for lost.
                 if let Record::ClusterVersion(version) = *record {

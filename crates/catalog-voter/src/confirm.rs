@@ -49,7 +49,8 @@ impl Confirmer {
     async fn ask_majority(&self) -> Option<()> {
         let (vote, mut unasked) = self.settled_term()?;
         let (followers, needed) = (unasked.clone(), unasked.len().div_ceil(2));
-        let ask = |mut peer: Peer| async move { matches!(peer.call(Message::Follows(vote)).await, Ok(true)).then_some(peer) };
+        let ask =
+            |mut peer: Peer| async move { matches!(peer.call(Message::Follows(vote)).await, Ok(true)).then_some(peer) };
         let quickest = std::mem::take(&mut *self.quickest.lock());
         let mut asked: FuturesUnordered<_> =
             quickest.into_iter().filter(|it| unasked.remove(&it.node)).map(ask).collect();

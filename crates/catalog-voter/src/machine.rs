@@ -104,7 +104,7 @@ impl Machine {
         blocking(move || work(this.state.read().as_ref().ok_or_else(broken)?, &this.disk.rows()?)).await
     }
 
-    /// As `read`, for work that goes through all listings. Commits go on meanwhile. They need one of the two threads
+    /// As `read`, for work that goes through all listings. Commits go on meanwhile. They need one of the few threads
     /// that may wait for the disk, so scans take turns, and a scan keeps its turn even if its caller gives up.
     pub async fn scan<T: Send + 'static>(
         &self,
@@ -127,11 +127,12 @@ impl Machine {
     ) -> io::Result<T> {
         let this = self.clone();
         blocking(move || {
-            let mut slot = this.state.write();
-            let mut state = slot.take().ok_or_else(broken)?;
-            let (result, now) = this.disk.write(durability, |transaction| {
+            let (result, now, state, mut slot) = this.disk.write(durability, |transaction| {
+                // Only now, since the transaction may have waited for a sync of the log, and no reader should.
+                let mut slot = this.state.write();
+                let mut state = slot.take().ok_or_else(broken)?;
                 let mut rows = Rows(transaction.open_table(ROWS)?);
-                Ok((work(&mut state, &mut rows)?, Applied::of(&state, &rows)?))
+                Ok((work(&mut state, &mut rows)?, Applied::of(&state, &rows)?, state, slot))
             })?;
             this.applied.send_modify(|applied| *applied = Applied { log_bytes: applied.log_bytes, ..now });
             *slot = Some(state);

@@ -24,7 +24,7 @@ const SMALL_PROPOSALS_BYTES: usize = 4 << 20;
 /// So much of each does not count, and so the commands that keep the cluster going always pass.
 const UNCOUNTED_BYTES: usize = 2 << 10;
 
-/// Answers that are being made at once: one for each thread that reads the disk.
+/// Answers that are being made at once. Each takes a thread that reads the disk.
 const READS: usize = 2;
 
 /// Reports on all segments take long, so they have a permit of their own and hold up no node's feed.

@@ -24,6 +24,9 @@ use crate::{
     relay, socket, ticks,
 };
 
+/// For the catalog. Two may be waiting for a sync, while two read the state and one writes the node's own copy.
+const DISK_THREADS: usize = 5;
+
 /// Data that may wait for all of the node's sockets together. It comes out of the budget's fixed part.
 const NODE_UNSENT_BYTES: usize = 4 << 20;
 
@@ -84,7 +87,7 @@ impl Transport {
         let cannot_listen = |error| Error::new(SqlState::IO_ERROR, format!("cannot listen on {listen}: {error}"));
         let listener = socket::listen(listen).map_err(cannot_listen)?;
         let address = listener.local_addr()?;
-        let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
+        let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(DISK_THREADS).build()?;
         let (running, stopped) = oneshot::channel();
         let ours = secret.clone();
         let dial = move |io: &Handle, address, hello, connection| {

@@ -33,6 +33,10 @@ const FLUSH_POOL_ONE_IN: usize = 128;
 /// Or until its oldest inlined commit is this old. Nodes keep what the feed brings for longer than that.
 const FLUSH_AFTER: Duration = Duration::from_secs(20);
 
+/// Tables that are written together would be due together, and their hundreds of syncs would hold up those of the commits.
+const STAGGER: Duration = Duration::from_millis(500);
+const STAGGERED_TABLES: u32 = 7;
+
 /// The replicas of a table's home shard flush it. Each waits this long for each one before it that is not known to be down.
 const NEXT_REPLICA_AFTER: Duration = Duration::from_secs(10);
 
@@ -85,7 +89,7 @@ impl Shards {
         waiting: &mut Waiting,
     ) -> Result<()> {
         let is_due = unflushed.tally.bytes >= self.flush_bytes()
-            || waiting.since.elapsed() >= FLUSH_AFTER
+            || waiting.since.elapsed() >= FLUSH_AFTER - STAGGER * (table.0 % STAGGERED_TABLES)
             || unflushed.vectors > unflushed.after;
         if !is_due || waiting.failed_at.is_some_and(|at| at.elapsed() < RETRY_AFTER) {
             return Ok(());
