@@ -51,6 +51,7 @@ pub struct Snapshot {
     users: Arc<Users>,
     /// All locations, if its transaction has changed any.
     changed_locations: Option<Vec<Arc<DeclaredLocation>>>,
+    changed_groups: Option<Arc<catalog_state::ResourceGroups>>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
 }
 
@@ -75,6 +76,7 @@ struct Cluster {
     builds: BTreeMap<NodeId, ClusterVersion>,
     voters: Vec<NodeId>,
     locations: Vec<Arc<DeclaredLocation>>,
+    groups: Arc<catalog_state::ResourceGroups>,
     lineage: model::Lineage,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<Replica>>,
@@ -106,9 +108,9 @@ impl Snapshot {
         };
         let user =
             |(_, entry): (_, &Entry)| if let Record::User(user) = &entry.record { Some(user.clone()) } else { None };
-        let users = Users(records.at(version, ended, Key::USERS).filter_map(user).collect());
+        let users = Users::new(records.at(version, ended, Key::USERS).filter_map(user).collect());
         // Users seldom change, and a node keeps many snapshots.
-        let same = others.iter().map(|other| &other.users).find(|other| ***other == users);
+        let same = others.iter().map(|other| &other.users).find(|other| other.all() == users.all());
         Self { version, cluster, users: same.cloned().unwrap_or_else(|| Arc::new(users)), ..Self::default() }
     }
 
@@ -250,6 +252,10 @@ impl Snapshot {
         self.users.get(name)
     }
 
+    pub fn resource_groups(&self) -> &catalog_state::ResourceGroups {
+        self.changed_groups.as_ref().unwrap_or(&self.cluster.groups)
+    }
+
     pub fn locations(&self) -> &[Arc<DeclaredLocation>] {
         self.changed_locations.as_ref().unwrap_or(&self.cluster.locations)
     }
@@ -259,7 +265,16 @@ impl Snapshot {
     }
 
     pub fn users(&self) -> impl Iterator<Item = &Arc<User>> {
-        self.users.0.iter()
+        self.users.all().iter()
+    }
+
+    pub fn roles(&self) -> &Arc<model::role::Roles> {
+        self.users.roles()
+    }
+
+    /// That of a schema, or else of the database.
+    pub fn acl(&self, schema: Option<&str>) -> Arc<model::acl::Acl> {
+        self.read(|objects| objects.acl(schema))
     }
 
     /// Exact, like `bytes`: both are sums over the table's segments and its inlined commits.
@@ -443,6 +458,7 @@ impl Cluster {
                     cluster.builds.insert(*node, *build);
                 }
                 Record::ClusterVersion(version) => cluster.version = *version,
+                Record::ResourceGroups(groups) => cluster.groups = groups.clone(),
                 Record::Location(location) => cluster.locations.push(location.clone()),
                 Record::Layout(layout) => cluster.layout = *layout,
                 Record::Lineage(lineage) => cluster.lineage = lineage.clone(),

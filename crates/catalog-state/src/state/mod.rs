@@ -27,6 +27,7 @@ mod quota;
 pub mod removals;
 mod replicas;
 pub mod replication;
+mod rights;
 pub mod rows;
 pub mod small_commits;
 pub mod stages;

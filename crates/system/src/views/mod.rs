@@ -6,12 +6,15 @@ mod definitions;
 mod derived;
 mod facts;
 mod locations;
+mod resource_groups;
+mod roles;
 
 pub use activity::Reads;
 pub use definitions::objects;
 pub use derived::Savings;
 pub use facts::{Facts, Heard};
 pub use locations::locations;
+pub use resource_groups::resource_groups;
 use sql::SystemTable;
 
 impl Facts<'_> {
@@ -22,6 +25,7 @@ impl Facts<'_> {
             "bookmarks" => Some(self.bookmarks()),
             "definitions" => Some(definitions::definitions(&self.view.snapshot)),
             "users" => Some(self.users()),
+            "roles" => Some(self.roles()),
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),
             "moves" => Some(self.moves()),
