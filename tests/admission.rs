@@ -159,3 +159,18 @@ async fn a_full_queue_refuses_heavy_statements_and_lets_short_ones_run() {
     eventually("the queue has room", async || client.simple_query(HEAVY).await.is_ok()).await;
     gauge.assert_within(128);
 }
+
+#[tokio::test]
+async fn the_lookups_of_a_transaction_do_not_queue() {
+    let cluster = Cluster::start_with(2, REFERENCE).await;
+    let client = numbers(&cluster, 100_000).await;
+    let _slow = start(&cluster, 2, 16, "SELECT count(*) FROM t WHERE length(md5(repeat(s, 30000))) = 1").await;
+    client.run("BEGIN").await;
+    for _ in 0..3 {
+        client.run("UPDATE t SET k = k + 1 WHERE i = 7").await;
+    }
+    client.run("COMMIT").await;
+    assert_eq!(client.row("SELECT k FROM t WHERE i = 7").await, "10");
+    let waits = "SELECT count(*), sum(queued_seconds) FROM shardline.queries WHERE query LIKE 'UPDATE%'";
+    assert_eq!(client.row(waits).await, "3|0");
+}

@@ -35,6 +35,9 @@ const STREAM_REST: Duration = Duration::from_millis(50);
 const STREAM_PATIENCE: Duration = Duration::from_millis(15);
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(1);
 
+/// A flush or a compaction in between does not end a stream.
+const STREAM_ENDS_AFTER: Duration = Duration::from_secs(1);
+
 /// Brings the node's mirror of the catalog up to the latest version that the node has heard of, from whomever.
 pub struct Follower {
     pub mirror: Mutex<Mirror>,
@@ -69,7 +72,7 @@ impl Follower {
 
     /// The only task that pulls, so every update answers the mirror's present position.
     pub async fn run(&self, client: &Client, directory: &Directory) -> Infallible {
-        let (mut wanted, mut patience) = (self.wanted.subscribe(), STREAM_PATIENCE);
+        let (mut wanted, mut patience, mut last_small) = (self.wanted.subscribe(), STREAM_PATIENCE, None);
         loop {
             let Wanted { needed, heard_of } = *wanted.borrow_and_update();
             if heard_of <= self.version() {
@@ -77,7 +80,8 @@ impl Follower {
                 continue;
             }
             let through = needed.max(Version(self.version().0 + 1));
-            match self.pull(client, through, patience).await {
+            let is_in_stream = last_small.is_some_and(|at: Instant| at.elapsed() < STREAM_ENDS_AFTER);
+            match self.pull(client, through, is_in_stream.then_some(patience)).await {
                 Ok(()) => {
                     let latest = self.latest();
                     // No await may come between showing a version and fencing the processes that it has replaced. This
@@ -87,6 +91,7 @@ impl Follower {
                     patience = STREAM_PATIENCE.max(PATIENCE_PER_NODE * latest.members().len() as u32);
                     drop(latest);
                     if let Some(rest) = self.rest() {
+                        last_small = Some(Instant::now());
                         let _ = timeout(rest, wanted.wait_for(|wanted| wanted.needed > self.version())).await;
                     }
                 }
@@ -100,7 +105,7 @@ impl Follower {
     }
 
     /// Gets one update, in as many pieces as it takes. After an error, the next call goes on where this one stopped.
-    async fn pull(&self, client: &Client, through: Version, patience: Duration) -> Result<()> {
+    async fn pull(&self, client: &Client, through: Version, mut patience: Option<Duration>) -> Result<()> {
         let mut renewed = Instant::now();
         loop {
             let position = self.mirror.lock().position();
@@ -113,9 +118,9 @@ impl Follower {
                 renewed = Instant::now();
             }
             let request = Request::Pull { position, through };
-            let (mut update, mark): (Update, HistoryMark) = match self.was_only_inlined.load(Relaxed) {
-                true => client.ask_in_haste(request, patience).await?,
-                false => client.ask(request).await?,
+            let (mut update, mark): (Update, HistoryMark) = match patience.take() {
+                Some(patience) => client.ask_in_haste(request, patience).await?,
+                None => client.ask(request).await?,
             };
             for (.., record) in &update.entries {
                 // The version may have risen while this node was cut off and taken for lost.

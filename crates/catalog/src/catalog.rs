@@ -38,7 +38,7 @@ use crate::{
     config::Config,
     host::Host,
     spare_intents::SpareIntents,
-    ticket::{Loan, TICKETS_ON_CREDIT, Ticket},
+    ticket::{CREDIT_FOR_WRITERS, Loan, TICKETS_ON_CREDIT, Ticket},
 };
 
 /// A node's handle on the catalog. A call that needs the voters fails when the caller's `Deadline` passes.
@@ -155,7 +155,10 @@ impl Catalog {
     }
 
     /// A short ticket that the leader hears of only if it is kept for long. None while this node has its share of those.
-    pub fn ticket_on_credit(&self, user: &str) -> Option<Ticket> {
+    pub fn ticket_on_credit(&self, user: &str, is_writer: bool) -> Option<Ticket> {
+        if !is_writer && self.credits.available_permits() <= CREDIT_FOR_WRITERS {
+            return None;
+        }
         Some(Ticket::borrowed(self.node.clone(), user, self.credits.clone().try_acquire_owned().ok()?))
     }
 

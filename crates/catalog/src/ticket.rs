@@ -23,7 +23,10 @@ use transport::{Channel, Service};
 const LOAN_LASTS: Duration = Duration::from_secs(1);
 
 /// The tickets that one node may have taken without asking. They are for lookups, which need next to no memory.
-pub(crate) const TICKETS_ON_CREDIT: usize = 8;
+pub(crate) const TICKETS_ON_CREDIT: usize = 10;
+
+/// Readers leave so many of them to transactions that write.
+pub(crate) const CREDIT_FOR_WRITERS: usize = 7;
 
 /// After a leader has dropped a claim, the voters need a moment to agree on the next.
 const RECLAIM_PAUSE: Duration = Duration::from_millis(50);

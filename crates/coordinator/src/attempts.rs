@@ -152,8 +152,8 @@ impl Run {
 
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
-        if self.view.intent.is_some() && planned.is_light() {
-            self.ticket.take_on_credit();
+        if planned.is_light() {
+            self.ticket.take_on_credit(self.view.intent.is_some());
         }
         let rows_per_node = planned.planner.rows_per_node();
         if self.ticket.class_for(rows_per_node) == Class::Heavy {

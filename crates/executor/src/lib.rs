@@ -68,6 +68,7 @@ struct ExecutorState {
     whole_frames: Account,
     /// How many tasks run one operator side by side.
     workers_per_operator: usize,
+    late: fetch::LateNodes,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
 }
 
@@ -93,6 +94,7 @@ impl Executor {
             control: Handle::current(),
             last_assignment: Mutex::default(),
             workers_per_operator,
+            late: Default::default(),
             participants: Mutex::default(),
         });
         let (served, io) = (node.clone(), node.transport.io_runtime());

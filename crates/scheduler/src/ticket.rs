@@ -118,11 +118,11 @@ impl AdmissionTicket {
         Ok(self.granted.insert(ticket))
     }
 
-    /// Passes the queue, if the node has credit left. That is for the lookups of a transaction that writes: it would
-    /// wait once for each of its statements, and conflict with more writers the longer it lasts.
-    pub fn take_on_credit(&mut self) {
+    /// Lets a lookup pass the queue, if the node has credit left. Most of that is for transactions that write: they would
+    /// wait once for each of their statements, and conflict with more writers the longer they last.
+    pub fn take_on_credit(&mut self, is_writer: bool) {
         if self.granted.is_none() && !self.overstayed {
-            self.granted = self.catalog.ticket_on_credit(&self.user);
+            self.granted = self.catalog.ticket_on_credit(&self.user, is_writer);
         }
     }
 

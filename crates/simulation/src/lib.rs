@@ -42,6 +42,7 @@ mod runner;
 mod scenarios;
 mod single_files;
 mod sluggish;
+mod streams;
 mod system;
 mod unfit;
 mod views;

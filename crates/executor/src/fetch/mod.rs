@@ -4,6 +4,7 @@
 //! the shards, and which the scans there look up. No other node hears of the query.
 
 pub mod guards;
+mod late;
 mod route;
 mod serve;
 
@@ -16,6 +17,7 @@ use arrow::{
 use bytes::Bytes;
 use catalog::Change;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
+pub use late::LateNodes;
 use memory::Reservation;
 use model::{
     AttemptId, Batches, Column, Error, NodeId, Result, RunId, SplitId, Type,
@@ -64,6 +66,9 @@ struct Part {
     keys: Vec<Keys>,
 }
 
+/// The rows that one node has read, and what that took.
+type Fetched = (NodeId, (Vec<RecordBatch>, Reservation), Usage);
+
 struct Fetching {
     run: Arc<LocalRun>,
     fetch: Fetch,
@@ -104,20 +109,58 @@ impl Fetching {
         let parts = route::parts(participant, &self.fetch, filters.iter().map(ProbeFilter::keys).collect())?;
         let all_splits: usize = parts.iter().map(|part| part.splits.len()).sum();
         let is_remote = |part: &Part| part.node != participant.me();
-        let orders = if parts.iter().any(is_remote) { model::encode(&self.orders) } else { Bytes::new() };
-        let read = async |part: Part| {
+        let orders = &if parts.iter().any(is_remote) { model::encode(&self.orders) } else { Bytes::new() };
+        let read = |part: Part| async move {
             let (most_bytes, splits) = (self.fetch.most_bytes as usize, UNEVENNESS * part.splits.len());
             let limits =
                 Limits { most_bytes: most_bytes * splits.min(all_splits) / all_splits, is_light: self.fetch.is_light };
-            let node = part.node;
-            let (rows, usage) = match is_remote(&part) {
-                true => self.call(part, orders.clone(), limits).await?,
-                false => read(participant, &self.orders, part.splits, part.keys, limits).await?,
+            let (node, splits, may_hedge) = (part.node, part.splits.clone(), limits.is_light && is_remote(&part));
+            let elsewhere = async {
+                tokio::time::sleep(late::LATE_AFTER).await;
+                Box::pin(self.read_without(node, splits, filters, orders, limits)).await
             };
-            self.run.add_fetched(node, usage.after(self.first_operator));
-            Ok(rows)
+            tokio::select! {
+                biased;
+                fetched = self.read(part, orders, limits) => fetched.map(|fetched| vec![fetched]),
+                Some(fetched) = elsewhere, if may_hedge => Ok(fetched),
+            }
         };
-        try_join_all(parts.into_iter().map(|part| read(part))).await
+        let count = |(node, rows, usage): Fetched| {
+            self.run.add_fetched(node, usage.after(self.first_operator));
+            rows
+        };
+        Ok(try_join_all(parts.into_iter().map(read)).await?.into_iter().flatten().map(count).collect())
+    }
+
+    /// All rows of the splits that are `late` to come from one node, if other replicas give them. They count only in
+    /// place of that node's whole answer, so no row comes twice.
+    async fn read_without(
+        &self,
+        late: NodeId,
+        mut splits: Vec<SplitId>,
+        filters: &[ProbeFilter],
+        orders: &Bytes,
+        limits: Limits,
+    ) -> Option<Vec<Fetched>> {
+        let participant = &self.run.participant;
+        participant.node.late.add(late);
+        splits.sort_unstable();
+        let fetch = Fetch { splits: Some(splits), ..self.fetch.clone() };
+        let parts = route::parts(participant, &fetch, filters.iter().map(ProbeFilter::keys).collect()).ok()?;
+        let late = participant.node.late.all();
+        if parts.iter().any(|part| late.contains(&part.node)) {
+            return None;
+        }
+        try_join_all(parts.into_iter().map(|part| self.read(part, orders, limits))).await.ok()
+    }
+
+    async fn read(&self, part: Part, orders: &Bytes, limits: Limits) -> Result<Fetched> {
+        let (node, participant) = (part.node, &self.run.participant);
+        let (rows, usage) = match node == participant.me() {
+            true => read(participant, &self.orders, part.splits, part.keys, limits).await?,
+            false => self.call(part, orders.clone(), limits).await?,
+        };
+        Ok((node, rows, usage))
     }
 
     async fn call(

@@ -28,11 +28,14 @@ pub(super) fn parts(participant: &Participant, fetch: &Fetch, mut keys: Vec<Vec<
     let is_read = |&position: &usize| {
         is_wanted[position] && fetch.splits.as_ref().is_none_or(|only| only.binary_search(&split(position)).is_ok())
     };
+    let late = participant.node.late.all();
     let readers = |position: usize| {
         let (shard, owner) = assignment.shards()[position];
         let replicas = snapshot.shard(shard).filter(|_| fetch.is_light).into_iter().flat_map(|shard| &shard.replicas);
         let others = replicas.map(|replica| replica.node).filter(move |it| *it != owner && !terms.avoided.contains(it));
-        others.chain([owner]).map(move |node| (node, position))
+        let (all, late) = (others.chain([owner]), &late);
+        let are_all_late = !late.is_empty() && all.clone().all(|node| late.contains(&node));
+        all.filter(move |node| are_all_late || !late.contains(node)).map(move |node| (node, position))
     };
     let readers = (0..is_wanted.len()).filter(is_read).flat_map(readers);
 
