@@ -26,6 +26,10 @@ const ASK_ALL_AFTER: Duration = Duration::from_millis(5);
 /// After this long it is left to Raft, which also finds out who leads instead.
 const ASK_RAFT_AFTER: Duration = Duration::from_millis(200);
 
+/// A write that gets no snapshot knows that it cannot commit, and so fails in time. Voters whose disks
+/// hang would go on answering from memory, so Raft's own heartbeats must have reached a majority this recently.
+const HEARD_WITHIN: Duration = timeouts::RAFT_HEARTBEAT.saturating_mul(2);
+
 #[derive(Clone)]
 pub struct Confirmer {
     raft: Raft,
@@ -76,7 +80,9 @@ impl Confirmer {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let (vote, voters) = (metrics.vote, &metrics.membership_config);
+        let is_heard = metrics.last_quorum_acked.is_some_and(|at| openraft::Instant::elapsed(&*at) < HEARD_WITHIN);
         let is_settled = metrics.state == ServerState::Leader
+            && (is_heard || voters.voter_ids().count() == 1)
             && metrics.running_state.is_ok()
             && self.disk.follows(vote)
             && metrics.last_applied.is_some_and(|applied| applied.leader_id == vote.leader_id)
