@@ -41,6 +41,7 @@ def test_a_project_is_built_twice_and_then_from_scratch(cluster, tmp_path):
         build()
         assert rows("TABLE marts.best_customer") == [("south",)]
         assert rows("SELECT id, total FROM marts.latest_orders") == [(1, 30), (2, 25), (3, 5)]
+        assert rows("SELECT id, total FROM marts.merged_orders") == [(1, 30), (2, 25), (3, 5)]
         assert rows("TABLE marts.order_log") == [(1,), (2,), (2,), (3,)]
         assert rows("SELECT id, total FROM marts.merged_orders") == [(1, 30), (2, 25), (3, 5)]
         assert rows("TABLE marts.order_total") == [(30,)]

@@ -10,6 +10,7 @@ mod cluster_version;
 pub mod derived;
 pub mod dictionary;
 mod element;
+pub mod enums;
 mod error;
 mod expr;
 pub mod files;
@@ -24,6 +25,7 @@ pub mod long_numeric;
 pub mod padded_text;
 mod physical;
 pub mod plan;
+pub mod policy;
 mod properties;
 mod right;
 pub mod role;
@@ -48,7 +50,7 @@ pub use lineage::Lineage;
 pub use physical::Physical;
 pub use properties::{
     CheckConstraint, CounterId, Formula, Generated, IndexHint, IndexOrder, KeyKind, Materialized, Properties, Sequence,
-    UniqueKey,
+    SequenceId, UniqueKey,
 };
 pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};

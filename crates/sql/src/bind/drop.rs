@@ -33,7 +33,11 @@ impl Binder<'_> {
                 },
             }
         }
-        let tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
+        let mut tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
+        self.add_owned_sequences(&mut tables);
+        if !cascade {
+            self.check_no_default_draws(kind, &tables, |_| true)?;
+        }
         let mut views = views.into_iter().unique().collect_vec();
         let named = views.len();
         self.add_dependents(&tables, &mut views);
@@ -62,6 +66,7 @@ impl Binder<'_> {
         }
         let within = views.len();
         self.add_dependents(&tables, &mut views);
+        self.check_types_unused(&tables, &views, cascade)?;
         Ok(Statement::Drop { tag: "DROP SCHEMA", dependents: views.split_off(within), views, tables, schemas })
     }
 
@@ -74,7 +79,9 @@ impl Binder<'_> {
                 Some(origin) => tables.iter().any(|table| table.origin == origin) || materialized.contains(&origin),
                 None => views.contains(&source.name),
             };
-            let depends = |view: &Arc<View>| !views.contains(&view.name) && view.sources.iter().any(goes);
+            // A materialized view may be among the tables already.
+            let is_listed = |name: &FullName| views.contains(name) || tables.iter().any(|table| table.is_called(name));
+            let depends = |view: &Arc<View>| view.sources.iter().any(goes) && !is_listed(&view.name);
             let more = self.schema.views().filter(depends).map(|view| view.name.clone()).collect_vec();
             if more.is_empty() {
                 return;

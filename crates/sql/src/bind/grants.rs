@@ -26,7 +26,7 @@ use crate::{
 impl Binder<'_> {
     pub fn acl_command(&mut self, tag: &'static str, command: &AclCommand, targets: &Targets) -> Result<Statement> {
         let mut dropped = None;
-        let objects = match targets {
+        let mut objects: Vec<_> = match targets {
             Targets::Relations(names) => names.iter().map(|name| self.secured(name)).try_collect()?,
             Targets::Altered { name, if_exists: true } if self.look_up(name).is_none() => {
                 self.check_database(name).map(|()| Vec::new())?
@@ -38,6 +38,9 @@ impl Binder<'_> {
                     .iter()
                     .try_for_each(|(kind, (_, named))| named.check_kind(name, **kind))?;
                 vec![self.secured(name)?]
+            }
+            Targets::Sequences(names) => {
+                names.iter().map(|name| self.sequence(name).and_then(|_| self.secured(name))).try_collect()?
             }
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
             Targets::Schemas(names) => {
@@ -66,13 +69,20 @@ impl Binder<'_> {
                 naming.map(|(object, ..)| object).collect()
             }
         };
+        // The sequences that belong to a table's columns follow it to its new owner.
+        if let (AclCommand::SetOwner(_), &[Secured::Table(origin)]) = (command, &objects[..]) {
+            let mut tables = Vec::from_iter(self.schema.table_by_origin(origin));
+            self.add_owned_sequences(&mut tables);
+            objects = tables.iter().map(|table| Secured::of(table)).collect();
+        }
         Ok(Statement::Acl { tag, command: Box::new(command.clone()), objects, dropped })
     }
 
     fn secured(&mut self, name: &Name) -> Result<Secured> {
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
+        self.refuse_sequence_of_column(name, "an owner or a privilege for")?;
         match self.source(name)? {
-            (_, Named::Table(table)) => Ok(Secured::Table(table.origin)),
+            (_, Named::Table(table)) => Ok(Secured::of(&table)),
             (source, Named::View(_)) => Ok(Secured::View(source.name)),
             (source, Named::System(_) | Named::Catalog(_)) => permission_denied(&source.name.schema),
         }
@@ -89,7 +99,7 @@ impl Binder<'_> {
     }
 
     fn all_relations(&self) -> impl Iterator<Item = (Secured, FullName, Arc<Acl>)> {
-        let tables = self.schema.tables().map(|it| (Secured::Table(it.origin), it.full_name(), it.properties.acl()));
+        let tables = self.schema.tables().map(|it| (Secured::of(&it), it.full_name(), it.properties.acl()));
         let views = self
             .schema
             .views()
@@ -121,7 +131,9 @@ impl Binder<'_> {
                 (true, _) => {}
             }
             match object {
-                Secured::Table(origin) => tables.extend(self.schema.table_by_origin(origin)),
+                Secured::Table(origin) | Secured::Sequence(origin) => {
+                    tables.extend(self.schema.table_by_origin(origin))
+                }
                 _ => views.push(name),
             }
         }
@@ -130,6 +142,11 @@ impl Binder<'_> {
         if let (Some(name), false) = (foreign.as_ref().or(views.get(own)), cascade) {
             return Err(depended_on("what", "the role owns", name));
         }
-        Ok(Statement::Drop { tag: "DROP OWNED", dependents: views.split_off(own), views, tables, schemas })
+        self.check_types_unused(&tables, &views, cascade)?;
+        let (tag, policies) = ("DROP OWNED", self.policies_without(roles, &tables));
+        Ok(Statement::Steps {
+            tag,
+            steps: vec![policies, Statement::Drop { tag, dependents: views.split_off(own), views, tables, schemas }],
+        })
     }
 }

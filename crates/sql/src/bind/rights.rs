@@ -54,7 +54,7 @@ impl Binder<'_> {
     }
 
     pub fn need(&self, table: &Table, privileges: impl Into<Option<Privileges>>) {
-        self.need_on(Secured::Table(table.origin), &table.name, table.properties.acl(), privileges.into());
+        self.need_on(Secured::of(table), &table.name, table.properties.acl(), privileges.into());
     }
 
     fn need_on_view(&self, view: &View, privileges: Option<Privileges>) {
@@ -125,6 +125,7 @@ impl Binder<'_> {
 
     /// Adds the needs of what the statement changes to those of what it reads, and gives what it creates an owner.
     pub fn needs_of(&self, statement: &mut Statement) -> Result<()> {
+        self.check_policies(statement)?;
         match statement {
             // One who may read every table learns nothing from a plan, and has always been able to ask for any.
             Statement::Explain { analyze: false, .. }
@@ -139,13 +140,14 @@ impl Binder<'_> {
                 Privileges::named(write.tag).into_iter().for_each(|it| self.need(&write.table, it))
             }
             Statement::Truncate { tables, restarts } => {
-                tables.iter().for_each(|table| self.need(table, Privileges::TRUNCATE));
+                let emptied = tables.iter().filter(|table| !table.properties.is_sequence);
+                emptied.for_each(|table| self.need(table, Privileges::TRUNCATE));
                 let restarted = tables.iter().filter(|table| *restarts && !table.properties.sequences.is_empty());
                 restarted.for_each(|table| self.need(table, None));
             }
             Statement::CreateTable { table, .. } => {
                 self.need_to_create_in(&table.schema);
-                table.properties.acl = self.acl_of_new(Kind::Table, Some(&table.schema), None);
+                table.properties.acl = self.acl_of_new(Secured::of(table).kind(), Some(&table.schema), None);
             }
             Statement::CreateView { view, or_replace } => {
                 self.need_to_create_in(&view.name.schema);
@@ -182,6 +184,7 @@ impl Binder<'_> {
             }
             // These only read, or take `Parsed::right`, or check for themselves.
             Statement::Query { .. }
+            | Statement::Drawing { .. }
             | Statement::Export { .. }
             | Statement::AlterTable(None)
             | Statement::DrainNode { .. }
@@ -196,6 +199,18 @@ impl Binder<'_> {
             | Statement::Acl { .. } => {}
         }
         Ok(())
+    }
+
+    fn check_policies(&self, statement: &Statement) -> Result<()> {
+        match statement {
+            Statement::Explain { statement, .. } => self.check_policies(statement),
+            Statement::Write(write) => self.check_unrestricted(&write.table, "changing"),
+            Statement::Copy { table, .. } => self.check_unrestricted(table, "changing"),
+            Statement::AlterTable(Some(alteration)) => {
+                super::policies::check_columns_kept(&alteration.old, &alteration.new)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// An ANALYZE that names no table means those that its role owns.

@@ -42,7 +42,11 @@ pub fn read(text: &StatementText) -> Result<Syntax> {
     } else if let Some(insert) = insert::read_in_pieces(&text.pieces)? {
         return Ok(Syntax::Insert(insert));
     }
-    read_all(text.whole, |reader| reader.statement())
+    let mut syntax = read_all(text.whole, |reader| reader.statement())?;
+    if let Syntax::Derived(super::DerivedSyntax::Create { text: kept, .. }) = &mut syntax {
+        *kept = text.whole.into();
+    }
+    Ok(syntax)
 }
 
 impl Reader<'_> {
@@ -63,7 +67,13 @@ impl Reader<'_> {
             Ok(Syntax::Derived(command))
         } else if let Some(syntax) = self.materialized_command()? {
             Ok(syntax)
+        } else if let Some((table, command)) = self.attempt(Self::policy_command)? {
+            Ok(Syntax::Policy(table, command))
         } else if let Some(syntax) = self.acl_command()? {
+            Ok(syntax)
+        } else if let Some(syntax) = self.sequence_command()? {
+            Ok(syntax)
+        } else if let Some(syntax) = self.type_command()? {
             Ok(syntax)
         } else if let Some(names) = self.attempt(Self::read_lock)? {
             Ok(Syntax::ReadLock(names))
@@ -154,6 +164,8 @@ impl Reader<'_> {
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
             | Syntax::ResourceGroup(_)
+            | Syntax::Sequence(_)
+            | Syntax::Type(_)
             | Syntax::Location(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
@@ -167,7 +179,8 @@ impl Reader<'_> {
         if self.eat_any(&["view", "materialized view"]).is_some() {
             // One that is well formed has been read in its parts.
             self.view_name().and_then(|_| Err(self.unexpected()))
-        } else if !or_replace && self.eat("table") {
+        } else if !or_replace && self.eat_any(&["table", "unlogged table"]).is_some() {
+            // UNLOGGED allows a crash to lose the rows, and does not promise that it will.
             self.create_table(false)
         } else if self.eat_any(TEMPORARY).is_some() {
             match !or_replace && self.eat("table") {
