@@ -8,6 +8,7 @@ use catalog_state::{
         Command, Intents, Outcome, State,
         inventory::Inventory,
         rows::{FrozenRows, ROWS, ReadRows, Rows, Space},
+        small_commits::SmallFeed,
     },
 };
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -60,6 +61,7 @@ pub struct Applied {
     pub gc_watermark: Version,
     pub cluster_version: ClusterVersion,
     pub intents: Intents,
+    pub small_feed: Option<Arc<SmallFeed>>,
     /// The last id that has been given.
     pub last_node: NodeId,
     /// That of the last log entry.
@@ -102,7 +104,7 @@ impl Machine {
         blocking(move || work(this.state.read().as_ref().ok_or_else(broken)?, &this.disk.rows()?)).await
     }
 
-    /// As `read`, for work that goes through all listings. Commits go on meanwhile. They need one of the two threads
+    /// As `read`, for work that goes through all listings. Commits go on meanwhile. They need one of the few threads
     /// that may wait for the disk, so scans take turns, and a scan keeps its turn even if its caller gives up.
     pub async fn scan<T: Send + 'static>(
         &self,
@@ -125,11 +127,12 @@ impl Machine {
     ) -> io::Result<T> {
         let this = self.clone();
         blocking(move || {
-            let mut slot = this.state.write();
-            let mut state = slot.take().ok_or_else(broken)?;
-            let (result, now) = this.disk.write(durability, |transaction| {
+            let (result, now, state, mut slot) = this.disk.write(durability, |transaction| {
+                // Only now, since the transaction may have waited for a sync of the log, and no reader should.
+                let mut slot = this.state.write();
+                let mut state = slot.take().ok_or_else(broken)?;
                 let mut rows = Rows(transaction.open_table(ROWS)?);
-                Ok((work(&mut state, &mut rows)?, Applied::of(&state, &rows)?))
+                Ok((work(&mut state, &mut rows)?, Applied::of(&state, &rows)?, state, slot))
             })?;
             this.applied.send_modify(|applied| *applied = Applied { log_bytes: applied.log_bytes, ..now });
             *slot = Some(state);
@@ -257,6 +260,7 @@ impl Applied {
             gc_watermark: state.records.gc_watermark,
             cluster_version: state.cluster_version(),
             intents: state.intents().clone(),
+            small_feed: state.small_feed().map(Arc::new),
             last_node: state.last_node(),
             log_index: progress(rows)?.last_log_id.map_or(0, |entry| entry.index),
             log_bytes: 0,

@@ -118,6 +118,14 @@ impl AdmissionTicket {
         Ok(self.granted.insert(ticket))
     }
 
+    /// Lets a lookup pass the queue, if the node has credit left. Most of that is for transactions that write: they would
+    /// wait once for each of their statements, and conflict with more writers the longer they last.
+    pub fn take_on_credit(&mut self, is_writer: bool) {
+        if self.granted.is_none() && !self.overstayed {
+            self.granted = self.catalog.ticket_on_credit(&self.user, is_writer);
+        }
+    }
+
     /// For a statement that may wait long before it has any work.
     pub fn release(&mut self) {
         self.granted = None;

@@ -18,6 +18,7 @@ mod keys;
 pub mod log;
 pub mod manifests;
 mod members;
+pub mod newest;
 pub mod objects;
 pub mod parts;
 mod premises;
@@ -28,6 +29,7 @@ mod replicas;
 pub mod replication;
 mod rights;
 pub mod rows;
+pub mod small_commits;
 pub mod stages;
 mod temporary;
 mod users;
@@ -54,6 +56,7 @@ use crate::{
 pub struct State {
     pub records: Records,
     ledger: Ledger,
+    small_commits: small_commits::SmallCommits,
     pub limits: &'static Limits,
 }
 
@@ -161,7 +164,8 @@ impl State {
     pub fn load(rows: &impl ReadRows, limits: &'static Limits) -> io::Result<Self> {
         let (ledger, version, gc_watermark) = rows.read(&Space::Ledger.key([]))?.unwrap_or_default();
         let entries = rows.scan(Space::Record.key([]), &Space::Record.key([]))?.map(|row| Ok(row?.1));
-        Ok(Self { records: Records::new(entries.collect::<io::Result<_>>()?, version, gc_watermark), ledger, limits })
+        let records = Records::new(entries.collect::<io::Result<_>>()?, version, gc_watermark);
+        Ok(Self { records, ledger, small_commits: Default::default(), limits })
     }
 
     pub fn intents(&self) -> &Intents {
@@ -235,6 +239,7 @@ impl State {
         }
         self.raise_cluster_version(&mut draft);
         let version = self.next_version();
+        self.small_commits.note(version, &draft, self.limits);
         removals::record(rows, version, &draft.removals)?;
         log::record(rows, version, &draft.logged)?;
         self.counting_inlined(rows, |rows| inlined::record(rows, version, &draft.inlined))?;
