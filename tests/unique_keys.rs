@@ -47,6 +47,40 @@ async fn of_two_transactions_that_add_one_key_the_second_fails_and_otherwise_nei
 }
 
 #[tokio::test]
+async fn a_commit_does_not_compare_its_keys_with_rows_of_a_wider_table() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
+    for (key, outcome) in [(1, Err("40001".to_owned())), (2, Ok(()))] {
+        first.run(CREATE).await;
+        second.run(&format!("BEGIN; INSERT INTO t VALUES ({key})")).await;
+        first.run("ALTER TABLE t ADD w int").await;
+        first.run("INSERT INTO t VALUES (1)").await;
+        assert_eq!(second.batch_execute("COMMIT").await.map_err(|error| error.code().unwrap().code().into()), outcome);
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_is_added_while_a_load_checks_again_is_not_missed() {
+    let cluster = Cluster::start(2).await;
+    let (small, bulk) = (cluster.connect(1).await, cluster.connect(2).await);
+    for round in 0..12 {
+        small.run(CREATE).await;
+        bulk.run(&format!("BEGIN; INSERT INTO t SELECT generate_series(1, {BULK_ROWS})")).await;
+        small.run("INSERT INTO t VALUES (0)").await;
+        small.run("BEGIN; INSERT INTO t VALUES (1)").await;
+        let later = async {
+            for _ in 0..round {
+                small.run("SELECT 1").await;
+            }
+            small.batch_execute("COMMIT").await
+        };
+        let (one, other) = tokio::join!(bulk.batch_execute("COMMIT"), later);
+        assert!(one.is_ok() || other.is_ok());
+        assert_eq!(refusal(one.and(other)).code().code(), "23505");
+    }
+}
+
+#[tokio::test]
 async fn only_keys_that_are_live_at_the_commit_conflict() {
     let cluster = Cluster::start(2).await;
     let (first, second) = (cluster.connect(1).await, cluster.connect(2).await);

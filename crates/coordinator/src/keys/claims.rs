@@ -172,6 +172,9 @@ impl Checker {
                 continue;
             } else if size.truncated > self.checked {
                 return Err(concurrent_update().with_detail(format!("Table \"{}\" was truncated.", table.name)));
+            } else if latest.table_by_id(table.id).is_some_and(|now| now.columns.len() > table.columns.len()) {
+                // The transaction's definition cannot read the others' rows.
+                return Err(concurrent_update().with_detail(format!("Table \"{}\" has gained a column.", table.name)));
             }
             let (new, versions) = (NewRows::new(table, written, first)?, (self.checked, latest.version()));
             let added_rows = size.stored_rows.abs_diff(before.size(table.id).stored_rows).max(1);
