@@ -48,6 +48,14 @@ With 32 clients inserting single rows while two `COPY`s loaded the same table, t
 without a key. None failed. The loads' commits took 0.2 to 0.3 s, and the slowest small commit 0.3 to 1.1 s, against 0.2 to 0.7.
 The larger load took 0.95, 1.1 and 1.8 times as long by the clock, which this machine cannot tell from noise.
 
+## Planted bugs
+
+| Bug | Of the ten tests in `tests/unique_keys.rs` |
+|---|---|
+| The catalog compares no digests | Five failed, among them the race under kills, splits and moves. |
+| Nobody takes a turn | One failed: a bulk load starved, and ended in 40001. |
+| After a second check, the writer claims the newest version instead of the one that it read | None failed. A test that races a small commit against that check was added, and finds it. |
+
 ## A wrong guess
 
 The design allowed only keys that contain the distribution key, so that a check stays within a shard. But a query does not care, and neither do digests.

@@ -24,6 +24,18 @@ async fn no_value_is_drawn_twice_through_any_node_or_after_a_rollback() {
 }
 
 #[tokio::test]
+async fn a_default_fails_if_its_sequence_was_dropped_while_it_was_defined() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
+    first.run("CREATE SEQUENCE s").await;
+    second.run("BEGIN; CREATE TABLE t (n bigint DEFAULT nextval('s'))").await;
+    first.run("DROP SEQUENCE s").await;
+    second.run("COMMIT").await;
+    assert_eq!(first.state("INSERT INTO t DEFAULT VALUES").await, "42P01");
+    first.run("ALTER TABLE t ALTER n DROP DEFAULT; INSERT INTO t DEFAULT VALUES").await;
+}
+
+#[tokio::test]
 async fn sequences_and_enum_types_come_back_from_a_backup() {
     let (old, new) = tokio::join!(Cluster::start(2), Cluster::start(1));
     let client = old.connect(1).await;

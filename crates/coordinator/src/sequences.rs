@@ -210,3 +210,22 @@ fn count_needed(sources: &[Source], batch: &RecordBatch, counts: &mut BTreeMap<C
         }
     }
 }
+
+/// Takes from the other tables each default that draws from a sequence of the `dropped` ones.
+pub fn drop_defaults_that_draw(snapshot: &catalog::Snapshot, dropped: &[Arc<Table>]) -> Vec<Change> {
+    let gone = Vec::from_iter(dropped.iter().filter(|it| !it.properties.sequences.is_empty()).map(|it| it.origin));
+    if gone.is_empty() {
+        return Vec::new();
+    }
+    let draws = |table: &Arc<Table>| {
+        table.properties.drawn_from.values().any(|it| gone.contains(&it.origin)) && !dropped.contains(table)
+    };
+    let changes = |old: Arc<Table>| {
+        let mut new = Table::clone(&old);
+        for (at, _) in new.properties.drawn_from.extract_if(.., |_, it| gone.contains(&it.origin)) {
+            new.properties.defaults.remove(&at);
+        }
+        [Change::Expect(old), Change::AlterTable(Arc::new(new))]
+    };
+    snapshot.tables().filter(draws).flat_map(changes).collect()
+}

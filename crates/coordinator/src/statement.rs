@@ -137,6 +137,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         }
         // A table that has been renamed meanwhile is no longer the one that the client means to drop.
         Statement::Drop { tag, views, tables, dependents, schemas } => {
+            let defaults = crate::sequences::drop_defaults_that_draw(&run.view.snapshot, &tables);
             let tables = tables.into_iter().flat_map(|it| [Change::ExpectToDrop(it.clone()), Change::DropTable(it.id)]);
             let views = views.into_iter().map(Change::DropView);
             let may_pass_over = run.view.snapshot.cluster_version() >= ClusterVersion::V2;
@@ -146,6 +147,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             });
             change_all(
                 views
+                    .chain(defaults)
                     .chain(tables)
                     .chain(dependents)
                     .flat_map(|drop| materialized::with_other_half(&run.view.snapshot, drop))

@@ -71,7 +71,14 @@ impl Binder<'_> {
         let drawn_from = table.properties.drawn_from.get(&position).map(|&id| Found::by_id(self.schema, id));
         let random = (table.random_key() == Some(position)).then(|| Formula { sql: RANDOM_KEY.into(), written: None });
         match random.as_ref().or(table.properties.defaults.get(&position)) {
-            Some(formula) if !matches!(drawn_from, Some(None)) => {
+            Some(_) if matches!(drawn_from, Some(None)) => {
+                let message = format!(
+                    "the default of column \"{}\" draws from a sequence that was dropped",
+                    table.columns[position].name
+                );
+                Err(Error::new(SqlState::UNDEFINED_TABLE, message).with_hint("Set another default, or drop it."))
+            }
+            Some(formula) => {
                 self.draws.meant = drawn_from.flatten();
                 let bound = self.default(formula, &table.columns[position]);
                 self.draws.meant = None;
