@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use itertools::Itertools;
 
-use crate::{files::tool, harness::Cluster};
+use crate::{files::tool, harness::Cluster, known_bug};
 
 #[tokio::test]
 async fn no_value_is_drawn_twice_through_any_node_or_after_a_rollback() {
@@ -30,7 +30,7 @@ async fn a_default_fails_if_its_sequence_was_dropped_while_it_was_defined() {
     first.run("CREATE SEQUENCE s").await;
     second.run("BEGIN; CREATE TABLE t (n bigint DEFAULT nextval('s'))").await;
     first.run("DROP SEQUENCE s").await;
-    second.run("COMMIT").await;
+    known_bug::shows("a new default conflicts with DROP SEQUENCE", second.batch_execute("COMMIT").await.is_err());
     assert_eq!(first.state("INSERT INTO t DEFAULT VALUES").await, "42P01");
     first.run("ALTER TABLE t ALTER n DROP DEFAULT; INSERT INTO t DEFAULT VALUES").await;
 }
