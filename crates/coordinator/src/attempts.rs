@@ -164,6 +164,9 @@ impl Run {
 
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
+        if planned.is_light() {
+            self.ticket.take_on_credit(self.view.intent.is_some());
+        }
         // A query within a replica group takes no more of the cluster than it would have on all nodes.
         let rows_per_node = planned.planner.rows_per_node() * planned.share_of_nodes;
         if self.ticket.class_for(rows_per_node) == Class::Heavy {

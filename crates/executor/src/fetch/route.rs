@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use arrow::array::UInt32Array;
+use catalog::{Change, Snapshot};
 use model::{
     NodeId, Result, SplitId,
     hash::{key_hashes, remix},
-    plan::Fetch,
+    plan::{Fetch, Operator, Plan, Source},
 };
 use operators::Keys;
 
@@ -27,11 +28,14 @@ pub(super) fn parts(participant: &Participant, fetch: &Fetch, mut keys: Vec<Vec<
     let is_read = |&position: &usize| {
         is_wanted[position] && fetch.splits.as_ref().is_none_or(|only| only.binary_search(&split(position)).is_ok())
     };
+    let late = participant.node.late.all();
     let readers = |position: usize| {
         let (shard, owner) = assignment.shards()[position];
         let replicas = snapshot.shard(shard).filter(|_| fetch.is_light).into_iter().flat_map(|shard| &shard.replicas);
         let others = replicas.map(|replica| replica.node).filter(move |it| *it != owner && !terms.avoided.contains(it));
-        others.chain([owner]).map(move |node| (node, position))
+        let (all, late) = (others.chain([owner]), &late);
+        let are_all_late = !late.is_empty() && all.clone().all(|node| late.contains(&node));
+        all.filter(move |node| are_all_late || !late.contains(node)).map(move |node| (node, position))
     };
     let readers = (0..is_wanted.len()).filter(is_read).flat_map(readers);
 
@@ -47,6 +51,22 @@ pub(super) fn parts(participant: &Participant, fetch: &Fetch, mut keys: Vec<Vec<
         Ok(Part { node, splits: positions.into_iter().map(split).collect(), keys })
     };
     cover(readers, is_wanted.len(), participant.me(), terms.id.query.0).into_iter().rev().map(part).collect()
+}
+
+/// The transaction's changes, without the inlined rows that `plan` cannot meet in these splits.
+pub(super) fn uncommitted(participant: &Participant, plan: &Plan, splits: &[SplitId]) -> Vec<Change> {
+    let Participant { assignment, terms, .. } = participant;
+    let bearing = |change: &Change| {
+        let Change::Inline { inlined, checked } = change else { return Some(change.clone()) };
+        let (table, mut is_read) = (Source::Table(inlined.table), false);
+        plan.walk(&mut |plan| is_read |= matches!(&plan.operator, Operator::Scan(scan) if scan.source == table));
+        let is_met = |hash: u64| {
+            let (shard, _) = assignment.shards()[assignment.position_of(hash)];
+            is_read && (hash == Snapshot::home_hash(inlined.table) || splits.contains(&shard.into()))
+        };
+        Some(Change::Inline { inlined: inlined.part(|hash| is_met(hash.get()))?.into(), checked: *checked })
+    };
+    terms.uncommitted.iter().filter_map(bearing).collect()
 }
 
 /// The hash of each key by which rows are distributed, if `keys` have all of its parts.
