@@ -46,6 +46,7 @@ impl Run {
             retries.time_for_catalog = is_retried_write.then(|| clocks.time_for_catalog(&work, &retries));
             let cost_before = self.totals.cost_seconds;
             self.derived.used = None;
+            let had_tried_a_group = self.has_tried_a_group;
             let outcome = tokio::select! {
                 biased;
                 outcome = Box::pin(self.try_once(&work, &retries)) => outcome,
@@ -83,6 +84,14 @@ impl Run {
                 Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
                     has_left_point_plan = true;
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
+                }
+                // All nodes together have three times the room of a replica group.
+                Err(Setback::Failed(error))
+                    if self.has_tried_a_group != had_tried_a_group
+                        && matches!(error.state, SqlState::OUT_OF_MEMORY | SqlState::DISK_FULL)
+                        && memory::check().is_ok() =>
+                {
+                    clocks.attempt.restart();
                 }
                 Err(Setback::Failed(error)) if let (SqlState::STRAGGLER, Some(slow)) = (error.state, error.culprit) => {
                     tracing::warn!(query = %self.id, node = %slow, "a statement starts again without a slow node");
@@ -144,7 +153,7 @@ impl Run {
                 }
             }
             Work::Analyze(stage, table) => {
-                let mut attempt = self.start_attempt(Class::Heavy, avoided, None, &[*table])?;
+                let mut attempt = self.start_attempt(Class::Heavy, avoided, None, None, &[*table])?;
                 tokio::select! {
                     finished = attempt.run(stage) => Ok(finished?),
                     setback = retries.bad_news(work) => Err(setback),
@@ -155,7 +164,8 @@ impl Run {
 
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
-        let rows_per_node = planned.planner.rows_per_node();
+        // A query within a replica group takes no more of the cluster than it would have on all nodes.
+        let rows_per_node = planned.planner.rows_per_node() * planned.share_of_nodes;
         if self.ticket.class_for(rows_per_node) == Class::Heavy {
             let needs = planned.planner.needs();
             self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor);

@@ -6,7 +6,7 @@ use catalog::{Class, Ticket};
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::Account;
 use model::{
-    Assignment, Batches, Distribution, Error, Expr, QueryId, Result, SqlState, Table, TableId,
+    Batches, Distribution, Error, Expr, QueryId, Result, SqlState, Table, TableId,
     files::{DeclaredLocation, FileOptions},
     logical::{self, Logical, Names, Query},
     plan::{Job, Nodes, Operator, Plan, Scan, Sink, Source, Stage},
@@ -34,6 +34,7 @@ pub struct Run {
     pub(crate) account: Account,
     /// This node has failed an attempt, because it could not get a file that it lacks.
     pub(crate) lacks_files: bool,
+    pub(crate) has_tried_a_group: bool,
     pub(crate) derived: crate::reuse::Offered,
     /// How many attempts it has dropped to go around a slow node.
     pub(crate) stragglers_avoided: usize,
@@ -61,6 +62,7 @@ impl Run {
             id,
             account,
             lacks_files: false,
+            has_tried_a_group: false,
             derived: Default::default(),
             stragglers_avoided: 0,
         }
@@ -133,9 +135,14 @@ impl Run {
 
     pub(crate) async fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
         self.fetch_statistics(&query).await;
-        let assignment = Arc::new(Assignment::new(self.view.snapshot.shard_map(), self.view.down())?);
+        let all = self.scope.node.executor.assignments(self.view.snapshot.shard_map(), self.view.down())?;
         let explain = |run: &Self| {
-            run.scope.watched(|| Ok(run.explained(&run.planner(query.clone(), goal.clone(), assignment.clone())?)))
+            let group = run.plan_for_few_nodes(&query, &goal, &all)?.and_then(|planned| planned.group);
+            run.scope.watched(|| {
+                let mut planner = run.planner(query.clone(), goal.clone(), all.within(group.as_deref().copied())?)?;
+                group.inspect(|_| planner.note(planner::Technique::ReplicaGroups));
+                Ok(run.explained(&planner))
+            })
         };
         self.explanation =
             explain(self).or_else(|error| if self.gives_up_derived(&error) { explain(self) } else { Err(error) })?;
