@@ -228,6 +228,7 @@ async fn users_cannot_name_list_or_manage_a_derived_table() {
     client.run("CREATE USER ann PASSWORD 'secret' RIGHTS write; CREATE TEMP TABLE own (k int)").await;
     assert_eq!(client.state("CREATE DERIVED TABLE d AS SELECT k FROM own").await, "0A000");
     let ann = as_ann(&cluster).await;
+    assert_eq!(ann.row("SELECT name, definition, reason FROM shardline.derived").await, "totals|NULL|NULL");
     for sql in ["DROP DERIVED TABLE totals", "RESUME DERIVED TABLES", &format!("CREATE DERIVED TABLE d AS {LARGE}")] {
         assert_eq!(ann.state(sql).await, "42501", "{sql}");
     }

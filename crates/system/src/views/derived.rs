@@ -21,7 +21,8 @@ pub struct Savings {
 }
 
 impl Facts<'_> {
-    pub fn derived(&self, reuse: &Reuse) -> SystemTable {
+    /// A definition has literals from the statements of other users, so only an admin sees it.
+    pub fn derived(&self, reuse: &Reuse, is_admin: bool) -> SystemTable {
         let columns = [
             ("name", Type::Text),
             ("definition", Type::Text),
@@ -36,6 +37,7 @@ impl Facts<'_> {
             ("upkeep_seconds", Type::Double),
         ];
         let (snapshot, int) = (&self.view.snapshot, |number: u64| Value::Int(number as i64));
+        let private = |shown: String| if is_admin { text(shown) } else { Value::Null };
         let rows = snapshot.derived_tables().into_iter().filter_map(|(id, freshness)| {
             let (it, (derivation, _)) = (reuse.available(snapshot, id, &freshness)?, reuse.derivation(snapshot, id)?);
             let bases =
@@ -45,8 +47,8 @@ impl Facts<'_> {
             let seconds = |seconds: f64| Value::Float(Float((seconds * 1e3).round() / 1e3));
             Some([
                 text(&it.table.name),
-                text(planner::derived::describe(&it.definition, &bases)),
-                text(derivation.reason.map_or("an admin asked for it".into(), explained)),
+                private(planner::derived::describe(&it.definition, &bases)),
+                private(derivation.reason.map_or("an admin asked for it".into(), explained)),
                 int(snapshot.rows(id)),
                 int(snapshot.bytes(id)),
                 int(freshness.through.0),
