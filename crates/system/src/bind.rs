@@ -234,9 +234,7 @@ impl Schema for Visible<'_> {
             return Some(crate::views::locations(&self.facts.view.snapshot, &self.identity.actor));
         }
         let table = match name.name.as_str() {
-            "derived" => {
-                Some(self.facts.derived(&self.caller.scope.node.reuse, self.viewer.is_some_and(|it| it.is_admin)))
-            }
+            "derived" => Some(self.facts.derived(&self.caller.scope.node.reuse)),
             other => self.facts.view_named(other),
         };
         self.named.lock().extend(table.is_some().then(|| name.name.clone()));

@@ -22,7 +22,7 @@ pub struct Savings {
 
 impl Facts<'_> {
     /// A definition has literals from the statements of other users, so only an admin sees it.
-    pub fn derived(&self, reuse: &Reuse, is_admin: bool) -> SystemTable {
+    pub fn derived(&self, reuse: &Reuse) -> SystemTable {
         let columns = [
             ("name", Type::Text),
             ("definition", Type::Text),
@@ -37,7 +37,7 @@ impl Facts<'_> {
             ("upkeep_seconds", Type::Double),
         ];
         let (snapshot, int) = (&self.view.snapshot, |number: u64| Value::Int(number as i64));
-        let private = |shown: String| if is_admin { text(shown) } else { Value::Null };
+        let private = |shown: String| if self.actor.is_admin() { text(shown) } else { Value::Null };
         let rows = snapshot.derived_tables().into_iter().filter_map(|(id, freshness)| {
             let (it, (derivation, _)) = (reuse.available(snapshot, id, &freshness)?, reuse.derivation(snapshot, id)?);
             let bases =
