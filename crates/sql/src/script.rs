@@ -85,6 +85,11 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
     }
     let indexes = properties.indexes.iter();
     later.extend(indexes.map(|(own, index)| index_definition(own, index, &table.full_name(), &table.columns, quote)));
+    // The policies come with the grants. Without them, the table shows no rows.
+    if let Some(security) = &properties.row_security {
+        let said = [security.is_enabled.then_some("ENABLE"), security.is_forced.then_some("FORCE")];
+        later.extend(said.iter().flatten().map(|word| format!("ALTER TABLE {name} {word} ROW LEVEL SECURITY")));
+    }
     later.extend(comments("TABLE", &name, &table.columns, properties));
     let mut create = create_table_of(&name, elements);
     // Keys that lack the distribution key are accepted only where that is not declared.
@@ -108,7 +113,7 @@ fn sequence_options(Sequence { start, increment, min, max, .. }: &Sequence) -> S
     format!("START WITH {start} INCREMENT BY {increment}{}{}", limit("MINVALUE", min), limit("MAXVALUE", max))
 }
 
-fn clock_text(formula: &Formula) -> String {
+pub(crate) fn clock_text(formula: &Formula) -> String {
     formula.written.as_ref().map(written_at).unwrap_or_default()
 }
 
