@@ -11,12 +11,14 @@
 mod absence;
 mod backoff;
 mod bookmarks;
+mod confirm;
 mod disk;
 mod epochs;
 mod file;
 mod leader;
 mod leases;
 mod log;
+mod log_tail;
 mod machine;
 mod membership;
 mod network;
@@ -27,6 +29,7 @@ mod register;
 #[cfg(test)]
 mod replay_tests;
 mod slowness;
+mod succession;
 mod transfers;
 mod trimming;
 mod verdicts;

@@ -30,6 +30,7 @@ use transport::{Channel, Transport, UNIDENTIFIED};
 
 use crate::{
     absence::AbsenceDetector,
+    confirm::Confirmer,
     disk::{Disk, blocking, only_copy_lost},
     file::Unreadable,
     log::Log,
@@ -255,13 +256,15 @@ impl Membership {
             .map_err(Error::internal)?;
         let (office, compared, vote_fence) = (Mutex::default(), Mutex::default(), network.vote_fence.clone());
         let (tickets, transfers, draw) = (self.tickets, self.transfers.clone(), rand::random());
-        let confirmations = Default::default();
+        let (confirmations, succession) = Default::default();
         let voter = Arc::new(Voter {
+            confirmer: Confirmer::new(raft.clone(), network.clone(), machine.disk.clone()),
             raft,
             machine,
             vote_fence,
             office,
             confirmations,
+            succession,
             limits,
             tickets,
             transfers,
@@ -276,6 +279,7 @@ impl Membership {
             result = self.watch_over(node, &voter, &network) => result,
             result = voter.lead_when_elected(node) => result,
             result = voter.trim_log() => result,
+            never = voter.succeed_dead_leaders(node) => match never {},
             _ = self.absence.until_absent() => Ok(()),
             result = voter.machine.disk.scrub(node.limits.scrub_every) => result,
             () = pass_on_versions(node, &voter) => Ok(()),
@@ -341,14 +345,15 @@ impl Membership {
     /// Answers another voter's messages, one after the other.
     pub async fn serve(&self, node: &CatalogNode, from: NodeId, mut channel: Channel) -> Result<()> {
         loop {
-            let (reading, message): (Option<_>, _) = receive(&mut channel).await?;
+            let hung_up = |_: &Error| self.voter().iter().for_each(|voter| voter.note_hang_up(from));
+            let (reading, message): (Option<_>, _) = receive(&mut channel).await.inspect_err(hung_up)?;
             let answer = async {
                 self.check_caller(node, from).await?;
                 self.absence.hear(reading.filter(|_| self.voter().is_none_or(|voter| voter.heeds(from, &message))))?;
                 self.answer(node, from, message, &mut channel).await
             };
             let answer = answer.await.unwrap_or_else(|error| model::encode(&Err::<(), _>(error)));
-            channel.send(model::encode(&(self.absence.reading(), answer))).await?;
+            channel.send(model::encode(&(self.absence.reading(), answer))).await.inspect_err(hung_up)?;
         }
     }
 
@@ -367,6 +372,7 @@ impl Membership {
                 sent(Ok::<_, Error>(Testified { testimony, fresh, known, incarnations }))
             }
             Message::Vouch(mark) => sent(Ok::<_, Error>(self.voter().ok_or_else(not_ready)?.vouch_for(mark).await)),
+            Message::Follows(vote) => sent(self.voter().ok_or_else(not_ready).map(|it| it.machine.disk.follows(vote))),
             Message::Fence(vote) => match self.voter() {
                 Some(voter) => {
                     let request = VoteRequest::new(vote, voter.raft.data_metrics().borrow_watched().last_log);
@@ -398,7 +404,8 @@ impl Membership {
             // A pre-vote decides nothing, and teaches the candidate what it must know for the vote.
             Message::PreVote(request, incarnations) => {
                 self.register.learn(&incarnations);
-                let response = self.willing(from, &request)?.raft.pre_vote(request).await;
+                let voter = Some(self.willing(from, &request)?).filter(|it| !it.succession.has_living_leader());
+                let response = voter.ok_or_else(not_ready)?.raft.pre_vote(request).await;
                 sent(response.map(|response| Ballot { response: Some(response), incarnations: self.register.all() }))
             }
             Message::Vote(request, incarnations) => {
@@ -425,6 +432,7 @@ impl Membership {
             let _ = timeout(PAUSE, voter.changed()).await;
         }
         let voter = self.voter().ok_or_else(not_ready)?;
+        voter.succession.note_call(vote);
         // Raft turns a deposed leader away. If that one has another history, it is the one that must stop.
         if vote.leader_id < voter.raft.metrics().borrow_watched().vote.leader_id {
             return Ok(voter);
