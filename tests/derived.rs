@@ -155,6 +155,24 @@ async fn a_queued_query_reads_what_was_built_meanwhile_only_if_its_tables_have_n
 }
 
 #[tokio::test]
+async fn a_copy_loses_deleted_rows_when_its_own_ids_are_handed_to_their_scan() {
+    let cluster = Cluster::start(3).await;
+    let client = connect(&cluster, 1).await;
+    client
+        .run("CREATE TABLE t AS SELECT n AS id, n % 100 AS k FROM generate_series(1, 20000) n DISTRIBUTED BY (id)")
+        .await;
+    client
+        .run("PAUSE DERIVED TABLES; CREATE DERIVED TABLE d AS SELECT id, k FROM t WHERE k < 10 DISTRIBUTED BY (id)")
+        .await;
+    for change in ["DELETE FROM t WHERE id <= 5000", "REFRESH DERIVED TABLE d"] {
+        client.run(change).await;
+        for condition in ["k = 7", "k = 7 AND id BETWEEN 4800 AND 5200"] {
+            assert!(is_derived(&client, &format!("SELECT count(id) FROM t WHERE k < 10 AND {condition}")).await);
+        }
+    }
+}
+
+#[tokio::test]
 async fn two_refreshes_cannot_both_commit_and_neither_holds_up_a_writer() {
     let cluster = Cluster::start(1).await;
     let (first, second) = (paused(&cluster).await, connect(&cluster, 1).await);

@@ -147,7 +147,7 @@ impl Shards {
         if table.distribution == Distribution::Replicated {
             shards = vec![snapshot.home_shard(table.id).id];
         }
-        let request = request.looking_up(table.key());
+        let request = request.testing_each_id(table.columns.len()).looking_up(table.key());
         if let Some(hashes) = request.distribution_hashes() {
             let mut homes: Vec<_> = hashes.iter().map(|&hash| snapshot.shard_at(hash).id).collect();
             homes.dedup();

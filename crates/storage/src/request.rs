@@ -79,7 +79,7 @@ pub(crate) struct Backoff {
 
 impl ScanRequest {
     /// `read` has the stored position of each column that is delivered or that the filter reads.
-    /// The filter must not read the rows' ids. Each runtime filter comes with its key's columns.
+    /// If the filter may read the rows' ids, call `testing_each_id`. Each runtime filter comes with its key's columns.
     pub fn new(
         read: &[(usize, Column)],
         filter: &Expr,
@@ -170,6 +170,16 @@ impl ScanRequest {
             self.conditions.insert(after, condition);
         }
         self.keys.push(keys);
+    }
+
+    /// Has conditions on the rows' ids run on every row. A loaded segment stores no ids, so its bounds would take them for NULLs.
+    pub fn testing_each_id(mut self, table_columns: usize) -> Self {
+        let is_id = |&column: &usize| self.columns[column].0 >= table_columns;
+        for condition in self.conditions.iter_mut().filter(|condition| condition.inputs.iter().any(is_id)) {
+            condition.test = Test::Constant(Holds::Perhaps);
+        }
+        self.keys.retain(|keys| !is_id(&keys.column));
+        self
     }
 
     /// Makes it a statement's scan of a table with this distribution key.
