@@ -120,8 +120,11 @@ class Dice(random.Random):
         if self.chance(0.3):
             return f"INSERT INTO {table} ({NAMES}) {self.source(count)}"
         doubling = f"INSERT INTO {table} ({NAMES}) SELECT {NAMES} FROM {self.choice(TABLES)} WHERE {ranged}"
+        doubling += " AND w IS NOT NULL"
+        partner = f"{self.choice(TABLES)} o WHERE o.id = {first} AND {table}.{self.choice(['k', 'id'])} = o.j"
+        joined = self.choice([f"UPDATE {table} SET v = 4 FROM {partner}", f"DELETE FROM {table} USING {partner}"])
         update, delete = f"UPDATE {table} SET {change} WHERE {some}", f"DELETE FROM {table} WHERE {some}"
-        return self.choice([update, update, update, delete, delete, merge, doubling])
+        return self.choice([update, update, update, delete, delete, merge, doubling, joined])
 
     def alteration(self) -> str:
         table, other = self.sample(TABLES, 2)
@@ -211,6 +214,8 @@ class Dice(random.Random):
         return self.choice(calls) + only
 
     def query(self, shape: Shape) -> str:
+        if self.chance(0.01):
+            return f"SELECT {NAMES} FROM {self.choice(TABLES)} WHERE id % {self.rows // 2000 + 1} = 0"
         shape = self.near_miss(shape) if self.chance(0.2) else shape
         keys, joins, more = list(shape.keys), "", []
         numbers = [it for it, kind in keys if kind == "int"]
