@@ -18,7 +18,6 @@ from pathlib import Path
 from typing import Any
 
 import psycopg
-
 from launched import Launched, Row, Session
 
 SETUP = """DROP SCHEMA IF EXISTS hot CASCADE; CREATE SCHEMA hot;
@@ -64,7 +63,9 @@ class Request:
 
 
 def scan(first: int, last: int) -> Request:
-    return Request("read", "SELECT k, tokens FROM lists WHERE k BETWEEN %s AND %s", [first, last], [*range(first, last + 1)])
+    return Request(
+        "read", "SELECT k, tokens FROM lists WHERE k BETWEEN %s AND %s", [first, last], [*range(first, last + 1)]
+    )
 
 
 def all_claims() -> Request:
@@ -75,11 +76,15 @@ def draw(rng: random.Random, first: int, token: str) -> Request:
     key, other = rng.sample(range(first, first + 4), 2)
     claim, second, upsert = rng.randrange(CLAIMS), rng.randrange(CLAIMS), UPSERT.format("VALUES (%s, %s)")
     if rng.random() < 0.004:
-        rows = f"SELECT %s::integer, %s::text UNION ALL SELECT -x, '' FROM generate_series(1, {rng.choice(BULK_ROWS)}) x"
+        rows = (
+            f"SELECT %s::integer, %s::text UNION ALL SELECT -x, '' FROM generate_series(1, {rng.choice(BULK_ROWS)}) x"
+        )
         sql = rng.choice([UPSERT, "INSERT INTO lists {}"]).format(rows)
         return Request("append", f"{sql}; DELETE FROM lists WHERE k < 0", [first + 4, token], [first + 4], token)
     conflict = rng.choice(["", "ON CONFLICT DO NOTHING"])
-    append = rng.choice([upsert, f"{upsert} RETURNING k, tokens", MERGE, f"INSERT INTO lists VALUES (%s, %s) {conflict}"])
+    append = rng.choice(
+        [upsert, f"{upsert} RETURNING k, tokens", MERGE, f"INSERT INTO lists VALUES (%s, %s) {conflict}"]
+    )
     update = "UPDATE lists SET tokens = tokens || %s, n = n + 1 WHERE k = %s"
     insert = f"INSERT INTO claims VALUES (%s, %s, %s) {conflict} RETURNING drawn"
     return rng.choice(

@@ -12,13 +12,13 @@ from contextlib import suppress
 from pathlib import Path
 
 import psycopg
-
-from launched import Launched, Session
+from launched import Launched, Row, Session
 from reuse_shapes import COLUMNS, NAMES, TABLES, Dice
 
 STEPS, SHAPES, QUERIES_A_STEP, MOST_TRIES = 25, 5, 12, 200
 FAILURES = ("wrong answers", "unexpected errors")
 Pair = tuple[Session, Session]  # Ours, and PostgreSQL's in the same state.
+Question = tuple[str, str, Counter[Row]]  # The time zone's setting, the query, and PostgreSQL's answer.
 
 
 def is_transient(error: psycopg.Error) -> bool:
@@ -46,14 +46,16 @@ class Trial:
         self.args, self.schema, self.dice = args, f"reuse_{seed}", Dice(seed)
         self.dice.rows = args.rows or self.dice.choice([4, 20, 60, 200, 200, 1500])
         self.shapes = [self.dice.shape() for _ in range(SHAPES)]
+        self.favorites = [self.dice.query(it) for it in self.shapes * 2 if args.adviser]  # It learns from repetition.
         self.counts: Counter[str] = Counter()
         self.script: list[str] = []
         self.main, self.other, self.old = self.pair(), self.pair(), self.pair()
 
     def pair(self) -> Pair:
-        setup = f"SET search_path = {self.schema}; SET timezone = 'UTC'; SET statement_timeout = "
+        setup = f"SET search_path = {self.schema}; SET timezone = 'UTC'"
+        theirs = f"{setup}; SET enable_nestloop = off; SET work_mem = '64MB'; SET jit = off"  # Or some take minutes.
         dsns = Launched(self.args.binary, self.args.dir).dsns()
-        return Session(dsns, f"{setup} '120s'"), Session([self.args.postgres], f"{setup} '20s'")
+        return Session(dsns, f"{setup}; SET statement_timeout = '120s'"), Session([self.args.postgres], theirs)
 
     def fail(self, kind: str, what: str) -> None:
         self.counts[kind] += 1
@@ -86,14 +88,16 @@ class Trial:
         if not self.args.adviser:
             self.attempt(f"CREATE DERIVED TABLE {self.schema}_{at} AS {self.dice.definition(self.shapes[at])}")
 
-    def compare(self, pair: Pair, place: str) -> None:
-        (ours, theirs), dice = pair, self.dice
-        sql = dice.query(dice.choice(self.shapes))
-        zone = f"SET timezone = '{dice.choice(['UTC'] * 9 + ['Asia/Tokyo'])}'"
-        scale = 1 if self.args.adviser else dice.choice([1, 1, 1000, 100_000])
-        modes = ["always"] + ["on", "off"] * (dice.chance(self.args.all_modes) or self.args.adviser)
+    def question(self, theirs: Session) -> Question:
+        sql = self.dice.choice(self.favorites or [self.dice.query(self.dice.choice(self.shapes))])
+        zone = f"SET timezone = '{self.dice.choice(['UTC'] * 9 + ['Asia/Tokyo'])}'"
         theirs.rows(zone)
-        expected = Counter(theirs.rows(sql))
+        return zone, sql, Counter(theirs.rows(sql))
+
+    def compare(self, ours: Session, question: Question, place: str) -> None:
+        (zone, sql, expected), dice = question, self.dice
+        scale = 1 if self.args.adviser else dice.choice([1, 1, 1000, 100_000])
+        modes = ["always"] + ["on", "off"] * dice.chance(self.args.all_modes) + ["on"] * 8 * self.args.adviser
         for mode in modes:
             settings = f"{zone}; SET shardline.size_scale = {scale}; SET shardline.reuse = {mode}"
             try:
@@ -110,7 +114,9 @@ class Trial:
                 self.counts[f"derived {place}"] += 1
             if found != expected:
                 extra, missing = list((found - expected).items())[:5], list((expected - found).items())[:5]
-                self.fail("wrong answers", f"{settings};\n{sql};\n/* {place}: extra {extra}, missing {missing}\n{plan} */")
+                self.fail(
+                    "wrong answers", f"{settings};\n{sql};\n/* {place}: extra {extra}, missing {missing}\n{plan} */"
+                )
 
     def excuse(self, error: psycopg.Error, pair: Pair) -> None:
         self.counts[f"error {error.sqlstate}"] += 1
@@ -127,9 +133,32 @@ class Trial:
                 for session in pair:
                     session.rows(first)
             for _ in range(count):
-                self.compare(pair, place)
+                self.compare(pair[0], self.question(pair[1]), place)
         except psycopg.Error as error:
             self.excuse(error, pair)
+
+    def has_old_snapshot(self) -> bool:
+        return self.old[1].connected().info.transaction_status == psycopg.pq.TransactionStatus.INTRANS
+
+    def alter(self, table: str) -> None:
+        # PostgreSQL's ALTER would wait for the old snapshot's locks, so that answers first, and ends.
+        dice, earlier = self.dice, [self.question(self.old[1]) for _ in range(6 * self.has_old_snapshot())]
+        self.old[1].close()
+        if dice.chance(0.8):
+            self.commit(dice.alteration())
+        else:
+            layout = dice.choice([f"SET {dice.distribution()}", "CLUSTER BY (k)", "CLUSTER BY NONE"])
+            self.attempt(f"ALTER TABLE {table} {layout}")
+        self.ask(self.other, "after DDL", QUERIES_A_STEP)
+        for at in range(SHAPES):
+            self.attempt(f"DROP DERIVED TABLE IF EXISTS {self.schema}_{at}")
+            self.derive(at)
+        try:
+            for question in earlier:
+                self.compare(self.old[0], question, "in a snapshot from before DDL")
+        except psycopg.Error as error:
+            self.excuse(error, self.old)
+        self.old[0].close()
 
     def step(self) -> None:
         dice, table = self.dice, self.dice.choice(TABLES)
@@ -137,25 +166,18 @@ class Trial:
             begin = "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t0"
             self.ask(self.old, "in an old snapshot", 0, begin)
         if dice.chance(0.02 if self.args.adviser else 0.12):
-            self.ask(self.old, "in an old snapshot", 0, "ROLLBACK")  # PostgreSQL would wait for its locks.
-            if dice.chance(0.8):
-                self.commit(dice.alteration())
-            else:
-                layout = dice.choice([f"SET {dice.distribution()}", "CLUSTER BY (k)", "CLUSTER BY NONE"])
-                self.attempt(f"ALTER TABLE {table} {layout}")
-            self.ask(self.other, "after DDL", QUERIES_A_STEP)
-            for at in range(SHAPES):
-                self.attempt(f"DROP DERIVED TABLE IF EXISTS {self.schema}_{at}")
-                self.derive(at)
+            self.alter(table)
+        if dice.chance(0.08):
+            self.attempt(f"ALTER TABLE {table} ADD spare_{len(self.script)} text")
         for _ in range(dice.choice([0, 1, 1, 2, 5])):
             self.commit("; ".join(dice.write() for _ in range(dice.choice([1, 1, 1, 3]))))
         for at in range(SHAPES):
-            if dice.chance(0.25) and not self.args.adviser:
+            if dice.chance(0.15) and not self.args.adviser:
                 self.attempt(f"REFRESH DERIVED TABLE {self.schema}_{at}")
         if dice.chance(0.1):
             self.attempt(f"ANALYZE {table}")
         self.ask(dice.choice([self.main, self.other]), "at the newest snapshot", QUERIES_A_STEP)
-        if self.old[1].connected().info.transaction_status == psycopg.pq.TransactionStatus.INTRANS:
+        if self.has_old_snapshot():
             self.ask(self.old, "in an old snapshot", 3)
         if dice.chance(0.15):
             self.ask(self.main, "in a writing transaction", 4, f"BEGIN; {dice.write()}")
@@ -168,7 +190,9 @@ class Trial:
             for session in self.main:
                 insist(session, f"{drop}; CREATE SCHEMA {self.schema}; CREATE TABLE done (step integer PRIMARY KEY)")
             for table in TABLES:
-                self.commit(f"CREATE TABLE {table} ({COLUMNS}) {dice.distribution()}", f"CREATE TABLE {table} ({COLUMNS})")
+                self.commit(
+                    f"CREATE TABLE {table} ({COLUMNS}) {dice.distribution()}", f"CREATE TABLE {table} ({COLUMNS})"
+                )
                 self.commit(f"INSERT INTO {table} ({NAMES}) {dice.source(dice.rows // dice.choice([1, 1, 2, 5]), 0)}")
                 theirs.rows(f"ANALYZE {table}")
             dice.last_id = dice.rows
@@ -203,7 +227,7 @@ def main(args: argparse.Namespace) -> bool:
         admin, faults = Session(cluster.dsns()), itertools.cycle(args.faults.split(","))
         while wait(clients, rng.uniform(4, 12)).not_done:
             with suppress(psycopg.OperationalError):
-                admin.rows(f"{'PAUSE' if rng.random() < (0.2 if args.adviser else 0.6) else 'RESUME'} DERIVED TABLES")
+                admin.rows(f"{'PAUSE' if rng.random() < (0.2 if args.adviser else 0.75) else 'RESUME'} DERIVED TABLES")
             if args.faults and time.time() < deadline:
                 counts[f"fault: {cluster.inflict(next(faults), rng)}"] += 1
         insist(admin, "RESUME DERIVED TABLES")

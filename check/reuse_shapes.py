@@ -131,10 +131,11 @@ class Dice(random.Random):
         forms = ["DROP COLUMN IF EXISTS spare", "ADD COLUMN IF NOT EXISTS spare integer", "ALTER s TYPE text"]
         forms += ["ALTER v TYPE bigint", "ALTER n TYPE numeric(12, 1)", "ALTER v TYPE integer USING v + 1"]
         forms += [f"ALTER w DROP NOT NULL; UPDATE {table} SET w = NULL WHERE id % 9 = 0", "DROP v, ADD v integer"]
+        forms += forms[-2:-1] * 2
         swap = f"ALTER TABLE {table} RENAME"
         return self.choice(
             [f"ALTER TABLE {table} {it}" for it in forms]
-            + [f"DELETE FROM {table} WHERE w IS NULL; ALTER TABLE {table} ALTER w SET NOT NULL"] * 2
+            + [f"UPDATE {table} SET w = 1 WHERE w IS NULL; ALTER TABLE {table} ALTER w SET NOT NULL"] * 3
             + [f"TRUNCATE {table}; INSERT INTO {table} ({NAMES}) {self.source(self.rows, 0)}"]
             + [f"{swap} k TO z; {swap} j TO k; {swap} z TO j"]
             + [f"{swap} TO z; ALTER TABLE {other} RENAME TO {table}; ALTER TABLE z RENAME TO {other}"]
