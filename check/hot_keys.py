@@ -197,6 +197,8 @@ def main(args: argparse.Namespace) -> bool:
     args.record.write_text("".join(json.dumps(asdict(it)) + "\n" for it in record))
     breaches = [*judge_lists(record), *judge_claims(record)]
     breaches += [("an internal error", it) for it in record if it.state.startswith("XX")]
+    lone = [it for it in record if "ON CONFLICT" in it.sql and ";" not in it.sql]
+    breaches += [("an upsert lost a race", it) for it in lone if it.state in ("23505", "40001")]
     breaches += [("a last read failed", it) for it in last if it.state != "ok"]
     counts.update([f"{it.kind} {it.state}" for it in record] + [f"BREACH: {it[0]}" for it in breaches])
     for name, count in sorted(counts.items()):

@@ -44,7 +44,7 @@ class Trial:
 
     def __init__(self, args: argparse.Namespace, seed: int) -> None:
         self.args, self.schema, self.dice = args, f"reuse_{seed}", Dice(seed)
-        self.dice.rows = args.rows or self.dice.choice([4, 20, 60, 200, 200, 1500])
+        self.dice.rows = args.rows or self.dice.choice([4, 20, 60, 200, 1500, 1500, 8000])
         self.shapes = [self.dice.shape() for _ in range(SHAPES)]
         self.favorites = [self.dice.query(it) for it in self.shapes * 2 if args.adviser]  # It learns from repetition.
         self.counts: Counter[str] = Counter()
@@ -246,7 +246,7 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--steps", type=int, default=STEPS, help="rounds of writes and queries for each seed")
-    parser.add_argument("--rows", type=int, help="of a table; by default from 4 to 1,500")
+    parser.add_argument("--rows", type=int, help="of a table; by default from 4 to 8,000")
     parser.add_argument("--all-modes", type=float, default=0.2, help="the share of queries also run with on and off")
     parser.add_argument("--adviser", action="store_true", help="make none by hand; needs some 100,000 --rows")
     parser.add_argument("--faults", default="", help="such as kill,kill-leader,pause,pause-leader,stop,kill-all,add")
