@@ -290,3 +290,52 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [1460](1460-a-node-that-is-behind.md) A node that returns is read only once it has caught up
 - [1461](1461-compaction-without-a-replica.md) Compaction while a replica is down or full
 - [1462](1462-a-slow-leader.md) A leader that is slow hands over
+
+**Matching derived tables**
+- [1500](1500-what-a-derived-table-means.md) What a derived table means, and how a query finds it
+- [1501](1501-choosing-a-derived-table.md) Choosing between a derived table and its base tables
+- [1502](1502-proposing-derived-tables.md) Proposing derived tables
+
+**Keeping derived tables, and the adviser**
+- [1520](1520-a-derived-table-is-checked-by-its-reader.md) A derived table is checked by its reader, and no commit looks at it
+- [1521](1521-the-adviser-rents-before-it-buys.md) The adviser rents before it buys
+- [1522](1522-upkeep-must-not-yield-to-the-overload-that-it-ends.md) Upkeep must not yield to the overload that it ends
+- [1523](1523-no-rollups-for-dashboards-under-a-stream-of-commits.md) No rollups for dashboards under a stream of commits
+
+**Hundreds of nodes**
+- [1540](1540-replica-groups.md) A query on a third of the nodes
+- [1541](1541-a-cheaper-shuffle.md) A cheaper shuffle and broadcast
+- [1542](1542-one-shard-at-a-time.md) A colocated join, one shard at a time
+
+**Every core**
+- [1560](1560-sorts-and-windows-on-every-core.md) Sorts and windows on every core
+- [1561](1561-workers-that-queue-on-one-thread.md) Workers that queue on one thread
+- [1562](1562-cheaper-sums-groups-and-scans.md) Cheaper sums, groups and scans
+- [1563](1563-a-calendar-joined-with-itself.md) A calendar that is joined with itself
+- [1564](1564-link-time-optimisation.md) Link-time optimisation gains too little
+
+**Dashboards and small transactions**
+- [1580](1580-why-commits-waited-beside-joins.md) Why commits waited for seconds beside the joins
+- [1581](1581-a-flat-profile.md) The live workload's profile is flat
+- [1582](1582-snapshots-and-the-feed-from-memory.md) Snapshots and the feed without the voters' disks
+- [1583](1583-faults-within-a-second.md) Faults within a second
+
+**Keys, MERGE and dumps**
+- [1600](1600-keys-without-an-index-or-a-lock.md) Keys without an index or a lock
+- [1601](1601-one-mechanism-for-all-writes.md) One mechanism for UPDATE, MERGE and ON CONFLICT
+
+**Rights, materialized views and tools**
+- [1620](1620-roles-and-grants.md) Roles, owners and grants
+- [1621](1621-materialized-views.md) Materialized views
+- [1622](1622-pg-dump-and-the-real-tools.md) pg_dump, and the real tools
+- [1623](1623-new-functions-against-duckdb.md) The new functions against DuckDB
+- [1624](1624-row-policies.md) Row policies
+
+**Crowds and stragglers**
+- [1640](1640-one-fair-semaphore.md) One fair semaphore
+- [1641](1641-sharing-by-tenant.md) Sharing CPU, memory and spill by tenant
+- [1642](1642-leaving-a-straggler.md) Leaving a straggler
+
+**History and rolling upgrades**
+- [1662](1662-a-history-on-disk-and-a-console-that-holds-still.md) A history on disk, and a console that holds still
+- [1664](1664-rolling-upgrades.md) Rolling upgrades

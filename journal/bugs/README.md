@@ -441,3 +441,9 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [1465](1465-a-removed-node-was-called-a-clone.md) A removed node was told that it had a clone
 - [1466](1466-a-test-that-waited-for-ever-on-a-refusal.md) A test of Flight waited for ever on a right refusal
 - [1480](1480-small-commits-and-lookups-checked.md) Small commits, lookups and stopped stages, checked against the promises
+- [1503](1503-a-constraint-younger-than-its-rows.md) A constraint that is younger than the rows
+- [1524](1524-conditions-on-row-ids-pruned-loaded-segments.md) Conditions on row ids pruned loaded segments
+- [1602](1602-definitions-that-changed-beside-a-key-or-a-default.md) Definitions that changed beside a key or a default
+- [1660](1660-images-that-no-crash-leaves.md) Images that no crash leaves
+- [1661](1661-a-full-node-refused-small-writes.md) A full node refused its clients' small writes
+- [1663](1663-a-large-message-near-the-ceiling.md) A large message near the ceiling
