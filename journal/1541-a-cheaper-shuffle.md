@@ -24,7 +24,7 @@ Figures are operators' own CPU times on the busy machine of [1540](1540-replica-
 The second column has half the receivers and twice the rows on each sender, so part of its gain on the shuffle is from larger frames. The first four changes were not timed apart.
 We end at about five times the roofline. The bytes held: 249 MB for that shuffle, against 257.
 
-**What failed.** Joining each column and picking from it by vectors (in 4e4a585f) gained nothing that we could see. The time was in the misses of the cache, and not in the instructions.
+**What failed.** Joining each column and picking from it by vectors (in e24a4696) gained nothing that we could see. The time was in the misses of the cache, and not in the instructions.
 
 **What is left.** A pair of over 5 KB still takes three messages, since all senders together may send a receiver only 1 MiB unasked. Skewed codes go through `pco`, which is probably most of query 03's decoding.
 
