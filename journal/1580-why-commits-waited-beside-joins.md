@@ -32,3 +32,15 @@ So commits now get through a standing overload, and **the joins of that build we
 (journal 1523 mended that afterwards). Twice as many commits take their share too. Each run began with cold caches, on the directory that the last one left. [1581](1581-a-flat-profile.md) has runs without the rollups.
 
 Transactions alone were measured once on that build, for 15 s from cold and with those rollups in place: 726 a second, at 30 ms and 91 KB, with 0.46 retries. That is worse than the 800 to 860 before, and the aim of 1,000 is missed.
+
+**With the mended adviser**, there was time for one run of each, at 5 GB and from cold. Other work shared the 32 cores and the disk, at a load of 30 to 70.
+
+| | before | after |
+|---|---|---|
+| 1,000 joins and 200 commits for 40 s: reached | all | all |
+| slowest 1% of joins and of commits, s | 0.074, 0.14 | **1.57, 0.55** |
+| for each join | 18.7 ms, 38 KB | 16.7 ms, 35 KB |
+| 1,000 transactions alone for 12 s: reached | 346, on 8.4 cores | 424, on 8.7 cores |
+| for each transaction | 24.2 ms, 86 KB | 20.6 ms, 78 KB |
+
+So the CPU fell by 11 and 15%. **The longer tail is not explained.** It may be a stall of the shared machine, or the adviser, or one of these changes. It needs quiet runs, with `shardline.reuse` on and off.
