@@ -98,8 +98,10 @@ class Trial:
         (zone, sql, expected), dice = question, self.dice
         scale = 1 if self.args.adviser else dice.choice([1, 1, 1000, 100_000])
         modes = ["always"] + ["on", "off"] * dice.chance(self.args.all_modes) + ["on"] * 8 * self.args.adviser
+        strategy = "auto" if self.args.adviser else dice.choice(["auto"] * 6 + ["broadcast", "shuffle"])
         for mode in modes:
             settings = f"{zone}; SET shardline.size_scale = {scale}; SET shardline.reuse = {mode}"
+            settings += f"; SET shardline.join_strategy = {strategy}"
             try:
                 ours.rows(settings)
                 plan = "" if mode == "off" else "\n".join(str(it[0]) for it in ours.rows(f"EXPLAIN {sql}"))

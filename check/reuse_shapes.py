@@ -119,6 +119,9 @@ class Dice(random.Random):
             WHEN NOT MATCHED THEN INSERT ({NAMES}) VALUES (z.{NAMES.replace(", ", ", z.")})"""
         if self.chance(0.3):
             return f"INSERT INTO {table} ({NAMES}) {self.source(count)}"
+        if self.chance(0.05):  # A write that can read a derived table.
+            counted = f"SELECT {first}, k, count(*) % 9, 0 FROM {self.choice(TABLES)} WHERE k < 5 GROUP BY k"
+            return f"INSERT INTO {table} (id, k, v, w) {counted}"
         doubling = f"INSERT INTO {table} ({NAMES}) SELECT {NAMES} FROM {self.choice(TABLES)} WHERE {ranged}"
         doubling += " AND w IS NOT NULL"
         partner = f"{self.choice(TABLES)} o WHERE o.id = {first} AND {table}.{self.choice(['k', 'id'])} = o.j"
@@ -142,7 +145,7 @@ class Dice(random.Random):
         )
 
     def shape(self) -> Shape:
-        sides, seen, is_copy = [Side("a", self.choice(TABLES), "JOIN", [], "")], ["a"], self.chance(0.2)
+        sides, seen, is_copy = [Side("a", self.choice(TABLES), "JOIN", [], "")], ["a"], self.chance(0.3)
         for alias in "" if is_copy else "efh"[: self.choice([0, 1, 1, 1, 2, 2, 3])]:
             parent, kind = self.choice(seen), self.choice(KINDS)
             on = [self.choice(LINKS).replace("@", alias).replace("#", parent)]
@@ -214,6 +217,10 @@ class Dice(random.Random):
         only = f" FILTER (WHERE {self.test(self.choice(keys))})" if keys and self.chance(0.15) else ""
         return self.choice(calls) + only
 
+    def limit(self, outputs: list[str]) -> str:
+        order = ", ".join(f"{at + 1}{self.choice(['', ' DESC'])}" for at in range(len(outputs)))
+        return f" ORDER BY {order} LIMIT {self.choice([1, 5, 50])}" if self.chance(0.15) else ""
+
     def query(self, shape: Shape) -> str:
         if self.chance(0.01):
             return f"SELECT {NAMES} FROM {self.choice(TABLES)} WHERE id % {self.rows // 2000 + 1} = 0"
@@ -238,13 +245,14 @@ class Dice(random.Random):
         groups = list(dict.fromkeys(self.choice(COARSER[kind]).replace("@", it) for it, kind in chosen))
         listed, body = ", ".join(groups), shape.body(joins, tuple(more))
         if groups and self.chance(0.5 if shape.is_copy and self.rows < 10_000 else 0.06):
-            return f"SELECT {'' if shape.is_copy else 'DISTINCT '}{listed} {body}"
+            return f"SELECT {'' if shape.is_copy else 'DISTINCT '}{listed} {body}{self.limit(groups)}"
         outputs = groups + [self.aggregate(shape, keys) for _ in range(self.randint(1, 3))]
         sql = f"SELECT {', '.join(f'{it} AS c{at}' for at, it in enumerate(outputs))} {body}"
         if groups:
             sql += " GROUP BY " + self.choice([listed] * 8 + [f"ROLLUP ({listed})", f"CUBE ({listed})"])
         if self.chance(0.1):
             sql += f" HAVING count(*) {self.choice(['> 1', '< 3', '= 0'])}"
+        sql += self.limit(outputs)
         wrappers = ["WITH q AS (@) SELECT * FROM q UNION ALL SELECT * FROM q", "SELECT count(*), count(c0) FROM (@) q"]
         wrappers += ["SELECT *, count(*) OVER () FROM (@) q WHERE c0 IS NOT NULL"]
         return self.choice(wrappers).replace("@", sql) if self.chance(0.12) else sql
