@@ -27,7 +27,7 @@ None of them needed a fault. Killing and pausing nodes found nothing.
 ## A wrong guess: small tables are enough
 
 Small tables give more queries a second, and more empty groups. The first 14,500 queries, on up to 1,500 rows, all agreed, and the bug of the copies was there all along.
-It shows only where the copy is the side that a join builds on, which takes many deleted rows. Once refreshes were made rarer:
+It shows only where a plan hands the ids of the copy to the scan of deleted rows, which it does if those seem many. Once refreshes were made rarer:
 
 | rows in a table | seeds | of them failed |
 |---|---|---|
