@@ -17,6 +17,7 @@ from reuse_shapes import COLUMNS, NAMES, TABLES, Dice
 
 STEPS, SHAPES, QUERIES_A_STEP, MOST_TRIES = 25, 5, 12, 200
 FAILURES = ("wrong answers", "unexpected errors")
+REFUSALS = ("0A000", "42P16", "42P07", "42P01", "42704", "42710")  # Of a definition, its layout or its name.
 Pair = tuple[Session, Session]  # Ours, and PostgreSQL's in the same state.
 Question = tuple[str, str, Counter[Row]]  # The time zone's setting, the query, and PostgreSQL's answer.
 
@@ -81,7 +82,7 @@ class Trial:
             self.counts[sql.split()[0]] += 1
         except psycopg.Error as error:
             self.counts[f"{sql.split()[0]} gave {error.sqlstate}"] += 1
-            if not is_transient(error) and error.sqlstate not in ("0A000", "42P07", "42P01", "42704", "42710"):
+            if not is_transient(error) and error.sqlstate not in REFUSALS:
                 self.fail("unexpected errors", f"{sql}\n-- {error.sqlstate} {error}")
 
     def derive(self, at: int) -> None:

@@ -252,7 +252,9 @@ class Dice(random.Random):
             sql += " GROUP BY " + self.choice([listed] * 8 + [f"ROLLUP ({listed})", f"CUBE ({listed})"])
         if self.chance(0.1):
             sql += f" HAVING count(*) {self.choice(['> 1', '< 3', '= 0'])}"
-        sql += self.limit(outputs)
+        # PostgreSQL 15 does not sort by a key that WHERE makes constant, although a grouping set makes it NULL.
+        if "ROLLUP" not in sql and "CUBE" not in sql:
+            sql += self.limit(outputs)
         wrappers = ["WITH q AS (@) SELECT * FROM q UNION ALL SELECT * FROM q", "SELECT count(*), count(c0) FROM (@) q"]
         wrappers += ["SELECT *, count(*) OVER () FROM (@) q WHERE c0 IS NOT NULL"]
         return self.choice(wrappers).replace("@", sql) if self.chance(0.12) else sql

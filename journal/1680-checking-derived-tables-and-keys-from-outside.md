@@ -39,6 +39,8 @@ So the number of queries says little. What counts is the number of different pla
 
 The first run with the adviser built nothing in 200 seconds, since hardly any shape came twice. That mode now repeats ten queries.
 
+One difference was PostgreSQL's mistake: version 15 does not put the total first in `WHERE g = 2 GROUP BY ROLLUP (g) ORDER BY g DESC`. Queries with grouping sets now get no `LIMIT`.
+
 ## Not covered
 
 Derived tables with floats, intervals, arrays or enums; small memory budgets; cut links and failing disks, which only `check/run.py` makes, and that has no keys or derived tables of its own. Failed seeds are not shrunk.
