@@ -69,10 +69,10 @@ impl Archive {
                 let ((entries, _), latest) = (std::mem::take(&mut *this.waiting.lock()), catalog.latest());
                 // The reserve of a full disk is for the catalog.
                 let Some(me) = latest.member(catalog.me()).filter(|me| !me.is_full) else { continue };
-                let (dir, node) = (dir.clone(), me.name.clone());
+                // Not on the thread that writes, which would keep the small blocks that it frees in its cache.
+                let (dir, texts) = (dir.clone(), lines(entries.into_iter().map(|entry| Ended::new(entry, &me.name))));
                 drop(latest);
-                let write = move || append(&dir, entries.into_iter().map(|entry| Ended::new(entry, &node)));
-                if let Ok(Err(error)) = memory::spawn_blocking(TheNode, write).await {
+                if let Ok(Err(error)) = memory::spawn_blocking(TheNode, move || append(&dir, texts)).await {
                     tracing::debug!(%error, "statements are missing from the history");
                 }
             }
@@ -102,14 +102,19 @@ impl Archive {
     }
 }
 
-fn append(dir: &Path, statements: impl Iterator<Item = Ended>) -> io::Result<()> {
-    let mut texts = [Vec::new(), Vec::new()];
+/// Those of the quick statements, and those of the notable ones.
+fn lines(statements: impl Iterator<Item = Ended>) -> [Vec<u8>; 2] {
+    let mut texts = [(); 2].map(|()| Vec::with_capacity(BATCH_BYTES));
     for statement in statements {
         let text = &mut texts[usize::from(statement.is_notable)];
         // The break comes first, so that a line which a crash has cut short spoils no other.
         text.push(b'\n');
-        serde_json::to_writer(text, &statement)?;
+        serde_json::to_writer(text, &statement).expect("it has only numbers and texts");
     }
+    texts
+}
+
+fn append(dir: &Path, texts: [Vec<u8>; 2]) -> io::Result<()> {
     for (folder, is_notable) in FOLDERS {
         let (folder, text) = (dir.join(folder), &texts[usize::from(is_notable)]);
         if text.is_empty() {
@@ -219,7 +224,7 @@ mod tests {
     #[test]
     fn a_flood_of_quick_statements_stays_within_the_bound_and_displaces_no_slow_one() {
         let dir = tempfile::tempdir().unwrap();
-        (0..200).for_each(|round| append(dir.path(), (100 * round..100 * (round + 1)).map(statement)).unwrap());
+        (0..200).for_each(|round| append(dir.path(), lines((100 * round..100 * (round + 1)).map(statement))).unwrap());
         assert_eq!(newest_first(&dir.path().join("quick")).len(), FILES);
         assert_eq!(ids(dir.path(), 1000, 1 << 20), [0]);
         assert_eq!(ids(dir.path(), 15_000, 3 * statement(1).bytes()), [14_999, 14_998, 14_997]);
@@ -228,10 +233,10 @@ mod tests {
     #[test]
     fn a_line_that_was_cut_short_spoils_no_other() {
         let dir = tempfile::tempdir().unwrap();
-        append(dir.path(), (1..3).map(statement)).unwrap();
+        append(dir.path(), lines((1..3).map(statement))).unwrap();
         let written = File::options().write(true).open(file(&dir.path().join("quick"), 1)).unwrap();
         written.set_len(written.metadata().unwrap().len() - 9).unwrap();
-        append(dir.path(), (3..4).map(statement)).unwrap();
+        append(dir.path(), lines((3..4).map(statement))).unwrap();
         assert_eq!(ids(dir.path(), 9, 1 << 20), [3, 1]);
     }
 }
