@@ -6,6 +6,7 @@ use std::{
     cell::Cell,
     ffi::CStr,
     ptr::null_mut,
+    time::{Duration, Instant},
 };
 
 use memory::Backstop;
@@ -70,17 +71,24 @@ fn release_free_pages() {
     unsafe { tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }
 
+/// After a burst, a thread may not reach its limit for minutes. So it gives back even this little after this long.
+const TRICKLE_BYTES: u64 = 32 << 10;
+const KEPT_FOR: Duration = Duration::from_secs(5);
+
 /// For a thread that is about to sleep. The blocks in its cache and the used part of its stack stay resident for as long as it
 /// does, and no other thread can give them back. So it does, if it has allocated and freed more than this since the last time.
 #[expect(unsafe_code, reason = "the safe wrapper has no call for this; it reads and writes none of our memory")]
 pub fn release_thread_memory(after_bytes: usize) {
     thread_local!(static RELEASED_AT_BYTES: Cell<u64> = const { Cell::new(0) });
+    thread_local!(static RELEASED_AT: Cell<Instant> = Cell::new(Instant::now()));
     // Asking jemalloc by name at every sleep took longer than a small message does.
     thread_local!(static COUNTERS: [*const u64; 2] = [c"thread.allocatedp", c"thread.deallocatedp"].map(counter));
     // SAFETY: the counters are this thread's own, and live as long as it does.
     let read = |&counter: &*const u64| if counter.is_null() { 0 } else { unsafe { counter.read_volatile() } };
     let moved_bytes: u64 = COUNTERS.with(|counters| counters.iter().map(read).sum());
-    if moved_bytes - RELEASED_AT_BYTES.get() > after_bytes as u64 {
+    let since_bytes = moved_bytes - RELEASED_AT_BYTES.get();
+    if since_bytes > after_bytes as u64 || since_bytes > TRICKLE_BYTES && RELEASED_AT.get().elapsed() > KEPT_FOR {
+        RELEASED_AT.set(Instant::now());
         RELEASED_AT_BYTES.set(moved_bytes);
         unsafe { tikv_jemalloc_sys::mallctl(c"thread.tcache.flush".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
         release_stack();
