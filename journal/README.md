@@ -340,3 +340,6 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [1662](1662-a-history-on-disk-and-a-console-that-holds-still.md) A history on disk, and a console that holds still
 - [1664](1664-rolling-upgrades.md) Rolling upgrades
 - [1665](1665-what-inlining-lookups-and-small-values-gained-together.md) What inlining, lookups and small values gained together
+
+**Checks of reuse, keys and rights**
+- [1680](1680-checking-derived-tables-and-keys-from-outside.md) Checking derived tables and keys from outside

@@ -447,3 +447,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [1660](1660-images-that-no-crash-leaves.md) Images that no crash leaves
 - [1661](1661-a-full-node-refused-small-writes.md) A full node refused its clients' small writes
 - [1663](1663-a-large-message-near-the-ceiling.md) A large message near the ceiling
+- [1666](1666-caches-of-sleeping-threads.md) The caches of sleeping threads
