@@ -1,6 +1,7 @@
 //! `shardline node`.
 
 use std::{
+    io::Write,
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
     num::NonZeroUsize,
     path::PathBuf,
@@ -92,6 +93,11 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let _flush = arguments.logging.start()?;
+    // A client's damaged data can make a library panic, and the first backtrace keeps some 25 MB of symbols for good.
+    // `RUST_BACKTRACE=1` is often set unawares, so only `full` asks for that. Set it to hunt a bug (journal 1663).
+    if !std::env::var("RUST_BACKTRACE").is_ok_and(|style| style == "full") {
+        std::panic::set_hook(Box::new(|panic| drop(writeln!(std::io::stderr(), "a thread {panic}"))));
+    }
     // Whatever the node writes is for its owner alone.
     umask(Mode::S_IRWXG | Mode::S_IRWXO);
 
