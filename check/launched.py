@@ -16,6 +16,7 @@ Row = tuple[str | None, ...]
 Node = dict[str, Any]
 RECONNECT_S = 120
 MOST_ADDED_NODES = 3
+SLOW_S = 12
 
 
 class Session:
@@ -51,9 +52,18 @@ class Session:
             self.connection.close()
 
 
+def slow_down(pid: int) -> None:
+    """The process runs a tenth of the time, in slices so short that it answers every ping."""
+    for _ in range(10 * SLOW_S):
+        for which, seconds in (signal.SIGSTOP, 0.09), (signal.SIGCONT, 0.01):
+            os.kill(pid, which)
+            time.sleep(seconds)
+
+
 class Launched:
     def __init__(self, binary: Path, directory: Path) -> None:
         self.binary, self.directory, self.added = binary, directory, 0
+        self.victims: list[Node] = []  # Of the latest fault.
 
     def nodes(self) -> list[Node]:
         return list(json.loads((self.directory / "cluster.json").read_text())["nodes"])
@@ -77,7 +87,8 @@ class Launched:
         return None
 
     def inflict(self, kind: str, rng: random.Random) -> str:
-        """Makes one fault and undoes it: kill, pause or stop, each also with -leader; kill-all; or add."""
+        """Makes one fault and undoes it: kill, pause, slow or stop, each also with -leader; kill-all; or add."""
+        self.victims = []
         if kind == "add":
             if self.added == MOST_ADDED_NODES:
                 return "no fault"
@@ -86,7 +97,10 @@ class Launched:
             return kind
         verb, _, whom = kind.partition("-")
         leader = self.leader() if whom == "leader" else None
-        victims = self.nodes() if whom == "all" else [leader or rng.choice(self.nodes())]
+        victims = self.victims = self.nodes() if whom == "all" else [leader or rng.choice(self.nodes())]
+        if verb == "slow":
+            slow_down(victims[0]["pid"])
+            return verb
         for victim in victims:
             os.kill(victim["pid"], {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "stop": signal.SIGTERM}[verb])
         time.sleep(rng.choice([0.2, 1, 3, 8]))
