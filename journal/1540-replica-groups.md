@@ -34,6 +34,20 @@ Each time is a query's first run, and the bytes are the kernel's. The second bui
 With that and [1542](1542-one-shard-at-a-time.md), the weighted mix there sends 29 MB a query instead of 48, and takes about half the CPU: 4.9 core-seconds against 10.3. The first is the better of two runs, and the second a cold run
 on a busier machine, so the true gain is smaller. **The aim of about 2 is not shown.** Query 16 is over the limits below, and stays on all nodes.
 
+### On a quiet machine
+
+400 nodes of 128 MiB with 17 GB, on 32 EPYC cores, with reuse off. Each figure is the median of three alternating runs, with their range. The later build also has all other changes of its release.
+
+| | 5263efc3 | after, on all nodes | after, in groups |
+|---|---|---|---|
+| each query alone, geometric mean: core-seconds | 2.80 (2.72 to 2.85) | 2.49 (2.45 to 2.95) | 1.66 (1.59 to 1.66) |
+| its wait, ms | 136 (133 to 137) | 123 (120 to 149) | 91 (88 to 94) |
+| its MB between nodes | 6.13 | 5.83 | 3.26 |
+| the harder mix at 24,000 an hour for a minute: core-seconds a query | 3.14 (3.08 to 3.24) | | 2.14 (2.09 to 2.32) |
+| its slowest 1% of short queries, s | 2.2 (1.6 to 2.5) | | 0.64 (0.48 to 0.69) |
+
+So the groups by themselves save a third of the CPU and 44% of the bytes. We end at 2.2 times DuckDB's CPU, from 3.9. The next limits are the large shuffles, the operators' work on each row, and the fixed cost that is left on 137 nodes.
+
 ## Finding the groups
 
 They are a greedy set cover of the shard map, so they need no record in the catalog and no message. The old layout put a node's four shards 1, 2, 3 and 4 nodes further on, and our cover of that needs every second node.
