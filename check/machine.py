@@ -104,6 +104,7 @@ class Machine:
     def kill(self):
         process, self.process = self.process, None
         if process:
+            self.record.add("kill", node=self.name, at=now())
             process.kill()
             process.wait()
 

@@ -118,6 +118,16 @@ class Verdicts(unittest.TestCase):
         self.expect("late error", {**lost, "sqlstate": "58000"}, fault("power_loss", "n1"))
         self.expect("late error", lost, {**fault("power_loss", "n1"), "broken": 30})
 
+    def test_a_wide_join_may_still_be_at_work_when_its_own_node_is_killed(self):
+        lost = {**operation("wide", 0, [{"sql": ""}], "unknown", seconds=40), "sqlstate": None}
+        restarts, kill = fault("old_disks_under_open_write", "n1", "n2"), {"event": "kill", "node": "n1", "at": 39}
+        self.expect(None, lost, restarts, kill)
+        self.expect("late error", lost, restarts, {**kill, "node": "n2"})
+        self.expect("late error", lost, restarts, {**kill, "at": 41})
+        self.expect("late error", lost, restarts, {**kill, "at": -1})
+        self.expect("late error", {**lost, "sqlstate": "58000"}, restarts, kill)
+        self.expect("late error", lost, fault("cut", "n1"), kill)
+
     def test_nobody_waits_for_another_nodes_hung_disk(self):
         hung, served = fault("hung_disk", "n2"), [read(20), load(22)]
         self.expect(None, hung, *served, read(1, seconds=12))

@@ -63,7 +63,7 @@ def overlap_s(a, b):
     return min(a["end"], b["end"]) - max(a["start"], b["start"])
 
 
-def check_waits(operations, faults, broken):
+def check_waits(operations, faults, kills, broken):
     for operation in operations:
         for statement in operation["statements"]:
             wait_s = statement["end"] - statement["start"]
@@ -79,6 +79,11 @@ def check_waits(operations, faults, broken):
             deaths = [f for f in own if f["kind"].startswith("power_loss") and statement["start"] < f["broken"] < statement["end"]]
             if deaths and operation.get("sqlstate") is None and "count" not in statement:
                 wait_s = min(wait_s, min(f["broken"] for f in deaths) - statement["start"])
+            # A wide join that is still at work when its own node is killed has had no error to give.
+            if operation["kind"] == "wide" and operation.get("sqlstate") is None and not statement.get("gave_up"):
+                ends = [kill["at"] for kill in kills if kill["node"] == operation["node"] and statement["start"] < kill["at"]]
+                if any(end < statement["end"] for end in ends):
+                    wait_s = 0
             cuts = [{"start": f["broken"], "end": f["undone"]} for f in own if f["kind"] == "cut"]
             if wait_s > ERROR_WITHIN_S and "count" not in statement:
                 broken("late error", operation, f"after {wait_s:.1f} s: {operation['error']}")
@@ -190,7 +195,7 @@ def verify(events):
     verify_features.gather_cursors(operations)
     snapshots.check(operations, broken)
     check_counters(operations, broken)
-    check_waits(operations, faults, broken)
+    check_waits(operations, faults, of("kill"), broken)
     wide = [operation for operation in operations if operation["kind"] == "wide" and operation["outcome"] == "ok"]
     expected = workload.wide_answer() if wide else None
     for operation in wide:

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use catalog_copy::protocol::Request;
+use catalog_copy::protocol::{Answer, Request};
 use health::{Evidence, Monitor, Resource};
 use memory::TheNode;
 use model::{Error, NodeId};
@@ -52,6 +52,18 @@ impl Catalog {
     /// Those of `suspected` that have not answered.
     pub fn silent(&self) -> Vec<NodeId> {
         self.health().read(Monitor::silent)
+    }
+
+    /// Whether the node has been started again within this time.
+    pub fn has_restarted(&self, node: NodeId, within: Duration) -> bool {
+        self.node.transport.since_restart_of(node).is_some_and(|since| since <= within)
+    }
+
+    /// Whether the node answers a call now, and nothing is held against it.
+    pub async fn answers(&self, node: NodeId) -> bool {
+        let call = self.node.transport.call(node, Request::Vitals.service(), &Request::Vitals);
+        let answer = tokio::time::timeout(timeouts::RETURN_PROBE, call).await;
+        matches!(answer, Ok(Ok(Answer::Done(_)))) && !self.health().is_suspected(node)
     }
 
     /// Asks the leader to check on nodes that may not answer, so that later pins list those that do not as down.

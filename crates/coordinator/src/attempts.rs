@@ -211,13 +211,17 @@ impl Run {
         self.lacks_files |= error.is_bad_replica && culprit == catalog.me();
         let neighbours = neighbours_of(&self.view.snapshot, culprit);
         let accused = [&neighbours[..], &[culprit]].concat();
+        let has_hung_for_long = catalog.health().read(|monitor| monitor.has_hung_for_long(culprit));
+        if !has_hung_for_long {
+            Box::pin(retries.recall_replicas(&error, clocks.statement.elapsed())).await;
+        }
         let failure = Failure {
             error,
             ran_for: clocks.attempt.outside_queue(),
             since_last: clocks.failure.elapsed(),
             neighbours,
             suspected: retries.suspected(),
-            has_hung_for_long: catalog.health().read(|monitor| monitor.has_hung_for_long(culprit)),
+            has_hung_for_long,
             time_left: deadline.left(),
         };
         clocks.attempt.restart();

@@ -27,6 +27,9 @@ const COSTLY_MOVES: usize = 2;
 /// goes around this many nodes, each once.
 const SICK_NODES: usize = 5;
 
+/// A statement takes a node back only this often, so that it ends even if it is what makes the node crash.
+const RETURNS_PER_NODE: usize = 2;
+
 /// Of the nodes that are not well. One that is out of reach has stopped.
 pub type Conditions = BTreeMap<NodeId, Condition>;
 
@@ -46,8 +49,10 @@ pub struct Failover<'a> {
     considered: BTreeSet<NodeId>,
     /// Those that have failed an attempt, or were suspected when one failed, since the statement last made progress.
     failed: BTreeSet<NodeId>,
-    /// All that have ever failed an attempt. Each can extend the deadline only once, so every statement ends.
+    /// Those that have failed an attempt. Each can extend the deadline only once for each return, so every statement ends.
     culprits: BTreeSet<NodeId>,
+    /// How often each has been taken back. One that failed for its files or its room has no return left.
+    returns: BTreeMap<NodeId, usize>,
     exhausted_nodes: usize,
     /// Some attempt has failed for a disk that had hung for long.
     has_met_a_hang: bool,
@@ -99,6 +104,7 @@ impl<'a> Failover<'a> {
             considered,
             failed,
             culprits,
+            returns: BTreeMap::new(),
             exhausted_nodes,
             has_met_a_hang,
             lacked_a_replica: false,
@@ -200,10 +206,37 @@ impl<'a> Failover<'a> {
         left.max(least_time(waited_for_a_disk || self.has_met_a_hang))
     }
 
+    /// The nodes that were given up earlier, and without which this failure would leave a shard with no replica. If they
+    /// are back, there is no outage: the replicas have only failed in turn, as in a rolling restart.
+    pub fn wanted_back(&self, error: &Error) -> BTreeSet<NodeId> {
+        let may_help = error.state == SqlState::NODE_UNAVAILABLE && self.outage.is_none() && !self.has_met_a_hang;
+        let Some(culprit) = error.culprit.filter(|_| may_help && !error.is_overdue) else { return BTreeSet::new() };
+        let is_out = |node| node == culprit || self.avoided.contains(&node) || self.failed.contains(&node);
+        let cut_off = self.map.shards.iter().filter(|shard| shard.replicas.iter().all(|it| is_out(it.node)));
+        let may_return = |node: &NodeId| *node != culprit && self.returns.get(node) < Some(&RETURNS_PER_NODE);
+        cut_off.flat_map(|shard| &shard.replicas).map(|it| it.node).filter(may_return).collect()
+    }
+
+    pub fn was_failed_by(&self, node: NodeId) -> bool {
+        self.culprits.contains(&node)
+    }
+
+    /// Treats the node as one that has not been tried yet.
+    pub fn take_back(&mut self, node: NodeId) {
+        *self.returns.entry(node).or_default() += 1;
+        self.avoided.retain(|&other| other != node);
+        for nodes in [&mut self.culprits, &mut self.failed, &mut self.considered, &mut self.unwell] {
+            nodes.remove(&node);
+        }
+    }
+
     /// Gives the error for the client, unless another attempt may do better.
     pub fn after(&mut self, failure: Failure) -> Result<Retry> {
         let Failure { error, ran_for, since_last, neighbours, suspected, has_hung_for_long, time_left } = failure;
         let Some(culprit) = error.culprit.filter(|_| !error.is_overdue) else { return Err(error) };
+        if error.state != SqlState::NODE_UNAVAILABLE || error.is_bad_replica {
+            self.returns.insert(culprit, RETURNS_PER_NODE);
+        }
         // A disk that has no room for a segment that it lacks would fail any statement, however small.
         if matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES) && !error.is_bad_replica {
             let retry = Retry { pause: Duration::ZERO, time_left, is_news: false };

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use catalog::{Catalog, MemberState, Snapshot};
+use futures::future::join_all;
 use health::{Ailment, Condition, Monitor, Resource, Verdict};
 use model::{Assignment, Error, NodeId, Result, TableId, logical::Query, plan::Stage};
 use planner::Goal;
-use timeouts::{Deadline, RETRY_PAUSE, STALL_LIMIT};
+use timeouts::{Deadline, NOTICE_LASTS, RETRY_PAUSE, STALL_LIMIT};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -97,6 +98,21 @@ impl<'a> Retries<'a> {
         let (conditions, mut suspected) = (self.conditions(), self.catalog.suspected());
         suspected.retain(|node| conditions.get(node).is_none_or(|&condition| condition == Condition::Stopped));
         suspected
+    }
+
+    /// Takes back the replicas that have returned, if this failure makes them necessary. `age` is the statement's.
+    ///
+    /// A node whose disk or link is bad answers a small call too. So one that has failed an attempt must also have restarted.
+    pub async fn recall_replicas(&mut self, error: &Error, age: Duration) {
+        let (catalog, failover) = (&self.catalog, &self.failover);
+        let is_back = async |node| {
+            let is_fresh = !failover.was_failed_by(node) || catalog.has_restarted(node, age + NOTICE_LASTS);
+            (is_fresh && catalog.answers(node).await).then_some(node)
+        };
+        for node in join_all(failover.wanted_back(error).into_iter().map(is_back)).await.into_iter().flatten() {
+            self.down.retain(|&other| other != node);
+            self.failover.take_back(node);
+        }
     }
 
     pub fn avoided(&self) -> &[NodeId] {

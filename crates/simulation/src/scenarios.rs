@@ -209,6 +209,29 @@ fn a_shard_without_a_reachable_replica_is_named() {
     });
 }
 
+/// The client's node has a slow link, so each attempt outlasts the time between two restarts.
+#[test]
+fn a_long_query_outlives_the_restart_of_each_replica_in_turn() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Scene::new(seed, root, 9).cluster;
+        let holders = holders_of_a_shard(&mut cluster);
+        let client = *cluster.machines_but(&holders).last().unwrap();
+        let join = |input, _| format!("(SELECT max(t.w) AS w FROM {input} s JOIN a t ON t.w = s.w GROUP BY t.k)");
+        let joins = (0..6).fold("a".to_owned(), join);
+        let query = format!("SET shardline.without = 'all'; SET shardline.join_strategy = 'shuffle'; SELECT count(*) FROM {joins} s");
+        let expected = cluster.execute(client, &query).unwrap();
+        cluster.network().late = Some((client, Duration::from_millis(900)));
+        let reply = cluster.submit(client, &query);
+        for holder in holders {
+            cluster.run_for(Duration::from_secs(8));
+            assert!(reply.get().is_none(), "it ended too soon: {:?}", reply.get());
+            cluster.kill(holder);
+            cluster.start(holder);
+        }
+        assert_eq!(cluster.await_reply(&reply).unwrap(), expected);
+    });
+}
+
 #[test]
 fn a_copy_and_an_analyze_name_a_shard_without_a_reachable_replica_as_soon() {
     Runner::new(0..8).expect_no_failure(|seed, root| {

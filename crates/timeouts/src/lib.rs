@@ -326,6 +326,9 @@ pub const ERROR_DUE: Duration = seconds(24);
 /// When every replica of some shard has failed a statement, it waits this long before one of them gets another chance.
 pub const RETRY_PAUSE: Duration = millis(500);
 
+/// For the answer of a replica that a statement has avoided and now needs. The wait counts as time that it has lost.
+pub const RETURN_PROBE: Duration = seconds(1);
+
 /// A statement in the queue makes sure this often that every shard has a replica. Few statements wait as long.
 pub const QUEUE_CHECK_EVERY: Duration = seconds(8);
 
@@ -403,7 +406,7 @@ const _: () = {
     // A stage outlasts one voter that does not answer, and its wait is not taken for work.
     assert!(fits(&[VOTER_ANSWER, VOTER_CATCH_UP], STAGE_CATCH_UP));
     assert!(fits(&[STAGE_CATCH_UP, DEADLINE_TICK], LONG_ATTEMPT));
-    assert!(fits(&[STALL_LIMIT, FAILURE_NOTICED_WITHIN, FAILURE_NOTICED_WITHIN], PROMISED_ERROR));
+    assert!(fits(&[STALL_LIMIT, FAILURE_NOTICED_WITHIN, FAILURE_NOTICED_WITHIN, RETURN_PROBE], PROMISED_ERROR));
 
     assert!(fits(&[SILENCE_LIMIT, CONNECTION_TICK], FAILURE_NOTICED_WITHIN));
     // Waiting for three silent replicas, one after the other, is not taken for work.

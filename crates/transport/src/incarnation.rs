@@ -3,11 +3,11 @@
 //! Each end of a connection names its incarnation before its first frame. A process that is still starting has none,
 //! and names it once it has. Who must know of an incarnation before it may act is the catalog's business.
 
-use std::{collections::BTreeMap, time::SystemTime};
+use std::{collections::BTreeMap, time::{Duration, SystemTime}};
 
 use model::{Incarnation, NodeId};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Transport, UNIDENTIFIED,
@@ -27,6 +27,8 @@ const REPLACED: &str = "a later process has taken its place";
 pub struct Incarnations {
     own: watch::Sender<Option<Incarnation>>,
     latest: Mutex<BTreeMap<NodeId, Incarnation>>,
+    /// When each node was last found to have a new process.
+    restarted: Mutex<BTreeMap<NodeId, Instant>>,
     is_fenced: watch::Sender<bool>,
     pub descent: Mutex<Descent>,
     pub claimant: watch::Sender<Option<NodeId>>,
@@ -69,6 +71,11 @@ impl Transport {
     /// The default if none is known.
     pub fn latest_incarnation(&self, node: NodeId) -> Incarnation {
         self.0.incarnations.latest(node)
+    }
+
+    /// How long ago this node learnt that another process has taken the place of one that it knew.
+    pub fn since_restart_of(&self, node: NodeId) -> Option<Duration> {
+        self.0.incarnations.restarted.lock().get(&node).map(Instant::elapsed)
     }
 
     /// Once this returns, nothing passes to or from an earlier incarnation of the node. If this process is one, it has
@@ -117,7 +124,9 @@ impl TransportNode {
             if incarnation <= *latest {
                 return;
             }
-            *latest = incarnation;
+            if std::mem::replace(latest, incarnation) != Incarnation::default() {
+                self.incarnations.restarted.lock().insert(node, Instant::now());
+            }
         }
         let is_earlier = |other: Option<Incarnation>| other.is_some_and(|other| other < incarnation);
         if node == self.me() && is_earlier(*self.incarnations.own.borrow()) {
