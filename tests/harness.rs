@@ -214,7 +214,7 @@ fn has_unpaused_thread(pid: i32) -> bool {
 
 /// This build, unless `TEST_BINARY` names another: that shows whether a new test fails without its fix.
 fn binary() -> PathBuf {
-    std::env::var_os("TEST_BINARY").unwrap_or(env!("CARGO_BIN_EXE_shardline").into()).into()
+    std::env::var_os("TEST_BINARY").unwrap_or(env!("CARGO_BIN_EXE_shardline-test").into()).into()
 }
 
 pub fn shardline() -> Command {

@@ -54,6 +54,7 @@ mod planning;
 mod protocol;
 mod raw_client;
 mod regret;
+mod released;
 mod repair;
 mod replica_groups;
 mod restores;

@@ -31,7 +31,8 @@ pub struct Backup {
     through_client: bool,
     #[command(flatten)]
     without: Without,
-    #[arg(long, hide = true, default_value_t = FILE_BYTES)]
+    /// The size at which this command ends a file in a folder, and begins the next
+    #[arg(long, value_name = "BYTES", default_value_t = FILE_BYTES)]
     file_bytes: u64,
     #[command(flatten)]
     address: Address,

@@ -25,7 +25,8 @@ pub struct Export {
     /// Write the files here, even if the nodes could write them themselves
     #[arg(long)]
     through_client: bool,
-    #[arg(long, hide = true, default_value_t = FILE_BYTES)]
+    /// The size at which this command ends a file in a folder, and begins the next
+    #[arg(long, value_name = "BYTES", default_value_t = FILE_BYTES)]
     file_bytes: u64,
     #[command(flatten)]
     options: WriteOptions,

@@ -17,7 +17,7 @@ pub use model::Error;
 pub use node::{ClientThreads, Config, Server, assemble};
 pub use probes::{Pool, ProbedThreads};
 pub use session::{LONG_SESSION_TURNS_PER_THREAD, SPARE_SESSION_THREADS, give_up_session_thread};
-pub use shards::Policy;
+pub use shards::{Policy, hold_steps};
 pub use tls::Tls;
 pub use transport::never_write_on_this_thread;
 pub use transport::{Secret, WIRE};

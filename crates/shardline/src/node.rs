@@ -65,12 +65,6 @@ pub struct Arguments {
     /// The most memory that the process may use [default: three quarters of the machine's, or the container's]
     #[arg(long, value_name = "SIZE", value_parser = budget)]
     memory: Option<Size>,
-    // Finds the steps that can break the budget (journal 590). Off because its backtraces are the likely cause of two
-    // breaches, at 67 and 68 of 64 MiB (journal 606). Its cost in time was not measured. Turn it on only to hunt a
-    // breach.
-    /// For tests: report whatever allocates more than this between two checks of a statement
-    #[arg(long, hide = true, env = "SHARDLINE_TRACE_STEPS", value_name = "SIZE")]
-    trace_steps: Option<Size>,
     /// Threads that run queries [default: the machine's cores]. At most one is run for each 8 MiB of --memory
     #[arg(long, value_name = "T")]
     threads: Option<NonZeroUsize>,
@@ -108,7 +102,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.threads.is_some_and(|asked| asked.get() > threads) {
         tracing::warn!("this node's memory allows only {threads} threads, so it runs no more");
     }
-    arguments.trace_steps.inspect(|size| memory::trace_steps_over(size.0));
     let runtimes = Runtimes::start(threads, memory_bytes)?;
     let config = Config {
         name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),

@@ -1,20 +1,21 @@
-//! Lets a test hold a write, a move or a split at a named step. It does nothing unless `SHARDLINE_GATES` names a directory.
+//! The named steps at which a test can hold a write, a move or a split, to force a race (journal 102).
 
-use std::{env, fs, path::PathBuf, process, sync::LazyLock, time::Duration};
+use std::sync::OnceLock;
 
-/// Tests can then force a race in the binary that users get; the gain was not measured. Off because a file in that
-/// directory stalls the node's work. Set it only in tests (journal 102).
-static GATES: LazyLock<Option<PathBuf>> = LazyLock::new(|| env::var_os("SHARDLINE_GATES").map(PathBuf::from));
+use futures::future::BoxFuture;
 
-const POLL: Duration = Duration::from_millis(20);
+/// Gives what a step must wait for, if anything.
+type Keeper = dyn Fn(&str) -> Option<BoxFuture<'static, ()>> + Send + Sync;
 
-/// While the directory has a file of this name, waits, and says so in a file named `NAME.PID`.
-pub(crate) async fn pass(name: &str) {
-    let Some(gate) = GATES.as_ref().map(|dir| dir.join(name)).filter(|gate| gate.exists()) else { return };
-    let waiting = gate.with_extension(process::id().to_string());
-    let _ = fs::write(&waiting, "");
-    while gate.exists() {
-        tokio::time::sleep(POLL).await;
+static KEEPER: OnceLock<Box<Keeper>> = OnceLock::new();
+
+/// Only `shardline-test` calls this. Nothing that is given to the released program can hold a step.
+pub fn hold_steps(keeper: impl Fn(&str) -> Option<BoxFuture<'static, ()>> + Send + Sync + 'static) {
+    KEEPER.get_or_init(|| Box::new(keeper));
+}
+
+pub(crate) async fn pass(step: &str) {
+    if let Some(opened) = KEEPER.get().and_then(|keeper| keeper(step)) {
+        opened.await;
     }
-    let _ = fs::remove_file(waiting);
 }

@@ -54,6 +54,7 @@ mod writers;
 
 pub use changes::only_own_rows;
 pub use commit::KeyChecker;
+pub use gate::hold_steps;
 pub use inlined::{Kept, gather, keep};
 pub use node::Shards;
 pub use storage::{Groups, ScanRequest, without_bounds};

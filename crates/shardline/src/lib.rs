@@ -8,10 +8,8 @@ mod allocator;
 mod arenas;
 mod bench;
 mod cgroup;
-mod cluster;
+pub mod cluster;
 mod demo;
-mod fuzz;
-mod hostile;
 mod logging;
 mod long_turns;
 mod machine;
@@ -27,6 +25,9 @@ use std::{any::Any, env, ffi::OsString, panic, path::PathBuf, process::ExitCode}
 
 use clap::{Args, Parser, Subcommand};
 use model::format::{CATALOG, SEGMENT};
+pub use node::budget;
+pub use security::FIRST_ADMIN;
+pub use size::Size;
 
 /// A distributed SQL engine that joins sharded tables while moving as few bytes as it can.
 #[derive(Parser)]
@@ -67,8 +68,6 @@ enum Command {
         #[command(flatten)]
         arguments: Box<bench::Arguments>,
     },
-    /// Ask random queries of random tables, under every strategy, and check the answers against PostgreSQL
-    Fuzz(fuzz::Arguments),
     /// Print the versions of the formats that this build reads and writes, to plan an upgrade
     Formats,
 }
@@ -76,32 +75,39 @@ enum Command {
 /// What a shell reports of a command that SIGPIPE has ended.
 const READER_GONE: u8 = 141;
 
+/// Runs a command, and prints its error.
+///
 /// `println!` panics once nobody reads, as after `| head -1`. That ends a command quietly, and unlike SIGPIPE it lets the
 /// command stop the cluster that it has started.
-fn main() -> ExitCode {
+pub fn exit_code(command: fn() -> anyhow::Result<()>) -> ExitCode {
+    machine::raise_open_files_limit();
     let usual = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         if !is_reader_gone(panic.payload()) {
             usual(panic);
         }
     }));
-    panic::catch_unwind(run).unwrap_or_else(|panic| match is_reader_gone(&*panic) {
-        true => READER_GONE.into(),
-        false => panic::resume_unwind(panic),
-    })
+    match panic::catch_unwind(command) {
+        Ok(Ok(())) => ExitCode::SUCCESS,
+        Ok(Err(error)) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+        Err(panic) if is_reader_gone(&*panic) => READER_GONE.into(),
+        Err(panic) => panic::resume_unwind(panic),
+    }
 }
 
 fn is_reader_gone(panic: &dyn Any) -> bool {
     panic.downcast_ref::<String>().is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))
 }
 
-fn run() -> ExitCode {
-    machine::raise_open_files_limit();
-    let outcome = parse().and_then(|command| match command {
+/// Does what the command line says.
+pub fn run() -> anyhow::Result<()> {
+    match parse()? {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench { other: None, arguments } => bench::run(*arguments),
         Command::Bench { other: Some(regret::Command::Regret(arguments)), .. } => regret::run(arguments),
-        Command::Fuzz(arguments) => fuzz::run(arguments),
         Command::Node(arguments) => node::run(*arguments),
         Command::Load(arguments) => arguments.run(),
         Command::Export(arguments) => arguments.run(),
@@ -117,13 +123,6 @@ fn run() -> ExitCode {
             println!("cluster {}", model::ClusterVersion::NEWEST);
             println!("oldest_wire {}", server::WIRE.oldest);
             Ok(())
-        }
-    });
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
         }
     }
 }

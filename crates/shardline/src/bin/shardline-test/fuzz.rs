@@ -3,16 +3,15 @@
 use std::{fs, num::NonZeroUsize, path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand};
+use clap::{Parser, Subcommand};
 use futures::future::{join_all, try_join_all};
 use fuzzer::{Campaign, PrivatePostgres, QUERIES_PER_SEED};
-
-use crate::{
+use shardline::{
+    Size, budget,
     cluster::{self, Layout, Up},
-    hostile,
-    node::budget,
-    size::Size,
 };
+
+use crate::hostile;
 
 /// Refusing is honest, but a fuzzer that is mostly refused proves little.
 const MAX_REFUSED_SHARE: f64 = 0.02;
@@ -20,8 +19,9 @@ const MAX_REFUSED_SHARE: f64 = 0.02;
 /// Probes go beyond Shardline's ranges and its list of functions on purpose.
 const MAX_UNANSWERED_PROBE_SHARE: f64 = 0.1;
 
-#[derive(Args)]
-#[command(args_conflicts_with_subcommands = true)]
+/// Ask random queries of random tables, under every strategy, and check the answers against PostgreSQL
+#[derive(Parser)]
+#[command(bin_name = "shardline-test fuzz", args_conflicts_with_subcommands = true)]
 pub struct Arguments {
     #[command(subcommand)]
     mode: Option<Mode>,

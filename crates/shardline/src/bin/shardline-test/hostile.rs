@@ -12,12 +12,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::future::join_all;
 use fuzzer::hostile::{Family, KNOWN_ATTACKS, Registry, Siege, Summary, Target, TargetNode};
-
-use crate::{
+use shardline::{
+    FIRST_ADMIN, Size, budget,
     cluster::{self, Layout, Up},
-    node::budget,
-    security::FIRST_ADMIN,
-    size::Size,
 };
 
 /// A node may spill this many times its budget, so that no attack fills the disk.

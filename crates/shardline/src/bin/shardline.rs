@@ -1,0 +1,5 @@
+//! The program that is released.
+
+fn main() -> std::process::ExitCode {
+    shardline::exit_code(shardline::run)
+}
