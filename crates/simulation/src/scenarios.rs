@@ -218,7 +218,9 @@ fn a_long_query_outlives_the_restart_of_each_replica_in_turn() {
         let client = *cluster.machines_but(&holders).last().unwrap();
         let join = |input, _| format!("(SELECT max(t.w) AS w FROM {input} s JOIN a t ON t.w = s.w GROUP BY t.k)");
         let joins = (0..6).fold("a".to_owned(), join);
-        let query = format!("SET shardline.without = 'all'; SET shardline.join_strategy = 'shuffle'; SELECT count(*) FROM {joins} s");
+        let query = format!(
+            "SET shardline.without = 'all'; SET shardline.join_strategy = 'shuffle'; SELECT count(*) FROM {joins} s"
+        );
         let expected = cluster.execute(client, &query).unwrap();
         cluster.network().late = Some((client, Duration::from_millis(900)));
         let reply = cluster.submit(client, &query);

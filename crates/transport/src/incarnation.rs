@@ -3,7 +3,10 @@
 //! Each end of a connection names its incarnation before its first frame. A process that is still starting has none,
 //! and names it once it has. Who must know of an incarnation before it may act is the catalog's business.
 
-use std::{collections::BTreeMap, time::{Duration, SystemTime}};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 use model::{Incarnation, NodeId};
 use parking_lot::Mutex;
