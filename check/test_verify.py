@@ -127,6 +127,7 @@ class Verdicts(unittest.TestCase):
         self.expect("late error", lost, restarts, {**kill, "at": -1})
         self.expect("late error", {**lost, "sqlstate": "58000"}, restarts, kill)
         self.expect("late error", lost, fault("cut", "n1"), kill)
+        self.expect("late error", lost, fault("all_copies_down", "n2", "n3", "n4"), kill)
 
     def test_nobody_waits_for_another_nodes_hung_disk(self):
         hung, served = fault("hung_disk", "n2"), [read(20), load(22)]

@@ -79,11 +79,12 @@ def check_waits(operations, faults, kills, broken):
             deaths = [f for f in own if f["kind"].startswith("power_loss") and statement["start"] < f["broken"] < statement["end"]]
             if deaths and operation.get("sqlstate") is None and "count" not in statement:
                 wait_s = min(wait_s, min(f["broken"] for f in deaths) - statement["start"])
-            # A wide join that is still at work when its own node is killed has had no error to give.
+            # A wide join that is still at work when its own node is killed has had no error to give, unless a shard was out.
             if operation["kind"] == "wide" and operation.get("sqlstate") is None and not statement.get("gave_up"):
                 ends = [kill["at"] for kill in kills if kill["node"] == operation["node"] and statement["start"] < kill["at"]]
                 if any(end < statement["end"] for end in ends):
-                    wait_s = 0
+                    outages = [in_force(fault) for fault in faults if fault["kind"] == "all_copies_down"]
+                    wait_s = min(wait_s, max((overlap_s(statement, outage) for outage in outages), default=0))
             cuts = [{"start": f["broken"], "end": f["undone"]} for f in own if f["kind"] == "cut"]
             if wait_s > ERROR_WITHIN_S and "count" not in statement:
                 broken("late error", operation, f"after {wait_s:.1f} s: {operation['error']}")

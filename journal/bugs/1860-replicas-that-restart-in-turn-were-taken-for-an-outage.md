@@ -24,6 +24,6 @@ A node that was paused or cut off, failed an attempt and came back without a res
 **Tests.** `a_long_query_outlives_the_restart_of_each_replica_in_turn` in the simulation fails without the change, and two unit tests hold its bounds.
 
 **The check had a flaw too.** In three of six loaded runs it called it a late error when it had itself killed the node of a wide join that was still at work (such a join spilled 930 MB and took 62 s in one attempt).
-The record now has each kill, and a wide join whose connection ends with its own node's kill is not counted. Every error that a node sends, and every join that is given up after 120 s, counts as before.
+The record now has each kill, and a wide join whose connection ends with its own node's kill is not counted, unless it was silent through 30 s of a real outage. An independent review found that exception. Every error that a node sends, and every join that is given up after 120 s, counts as before.
 
 **Wrong guess.** The 30 s looked like `WAIT_TO_RUN_ALONE`. The logs showed no such wait.
