@@ -6,7 +6,6 @@ use tokio::process::Command;
 use crate::{
     files::EVERY_TYPE,
     harness::{Client, Cluster},
-    known_bug,
 };
 
 /// The views' names sort against the order that they need.
@@ -17,9 +16,9 @@ const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE 
     INSERT INTO sales.orders VALUES (1, '', 5, '{a,"b c",NULL}', '{"n": [1, 2.50]}'), (2, '', DEFAULT, NULL, NULL);
     ALTER TABLE sales.orders DROP gone; COMMENT ON COLUMN sales.orders.tags IS 'it''s a list';
     CREATE TABLE regions AS SELECT E'tab\there' AS name DISTRIBUTED REPLICATED;
-    CREATE SEQUENCE tickets START 7;
+    CREATE SEQUENCE tickets START 7; CREATE TYPE mood AS ENUM ('sad', 'glad'); ALTER TYPE mood ADD VALUE 'calm' BEFORE 'glad';
     CREATE TABLE visits (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n serial UNIQUE,
-        ticket bigint DEFAULT nextval('tickets'), mood text DEFAULT 'glad');
+        ticket bigint DEFAULT nextval('tickets'), mood mood DEFAULT 'glad');
     INSERT INTO visits (mood) VALUES ('sad'), (DEFAULT);
     CREATE VIEW z AS SELECT name, "Total" FROM regions, sales.orders -- all of them
     ;
@@ -52,6 +51,7 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
     let tables =
         ["every", "visits", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
     let descriptions = [
+        "SELECT enum_range(NULL::mood)",
         "SELECT tablename, policyname, roles, cmd FROM pg_policies",
         "SELECT relname, relkind, pg_get_userbyid(relowner), relchecks, has_table_privilege('analysts', oid, 'SELECT')
             FROM pg_class WHERE relnamespace IN ('public'::regnamespace, 'sales'::regnamespace)",
@@ -64,8 +64,4 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
         dumped.sort();
         assert_eq!(loaded, dumped, "{sql}");
     }
-
-    ours.run("CREATE TYPE mood AS ENUM ('sad', 'glad')").await;
-    let dumped = Command::new("pg_dump").arg(cluster.node(1).dsn).output().await.unwrap();
-    known_bug::shows("pg_dump reads a cluster that has an enum type", dumped.status.success());
 }

@@ -50,6 +50,7 @@ mod oracles;
 mod overruns;
 mod pairs;
 mod partition_wise;
+mod partitions;
 mod planning;
 mod protocol;
 mod raw_client;

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use itertools::Itertools;
 
-use crate::{files::tool, harness::Cluster, known_bug};
+use crate::{files::tool, harness::Cluster};
 
 #[tokio::test]
 async fn no_value_is_drawn_twice_through_any_node_or_after_a_rollback() {
@@ -24,15 +24,23 @@ async fn no_value_is_drawn_twice_through_any_node_or_after_a_rollback() {
 }
 
 #[tokio::test]
-async fn a_default_fails_if_its_sequence_was_dropped_while_it_was_defined() {
-    let cluster = Cluster::start(1).await;
-    let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
-    first.run("CREATE SEQUENCE s").await;
-    second.run("BEGIN; CREATE TABLE t (n bigint DEFAULT nextval('s'))").await;
-    first.run("DROP SEQUENCE s").await;
-    known_bug::shows("a new default conflicts with DROP SEQUENCE", second.batch_execute("COMMIT").await.is_err());
-    assert_eq!(first.state("INSERT INTO t DEFAULT VALUES").await, "42P01");
-    first.run("ALTER TABLE t ALTER n DROP DEFAULT; INSERT INTO t DEFAULT VALUES").await;
+async fn a_drop_conflicts_with_a_new_use_whichever_commits_first() {
+    let cluster = Cluster::start(2).await;
+    let (first, second) = (cluster.connect(1).await, cluster.connect(2).await);
+    let rivals = [
+        ["CREATE TABLE t (n bigint DEFAULT nextval('s'))", "DROP SEQUENCE s"],
+        ["ALTER TABLE old ALTER n SET DEFAULT nextval('s')", "DROP SEQUENCE s CASCADE"],
+        ["CREATE TABLE t (n integer, moods mood[])", "DROP TYPE mood"],
+        ["ALTER TABLE old ADD mood mood", "DROP TYPE mood"],
+        ["CREATE VIEW v AS SELECT 'sad'::mood AS mood FROM old", "DROP TYPE mood"],
+    ];
+    for [open, quick] in rivals.into_iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
+        first.run("CREATE SEQUENCE s; CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE old (n bigint)").await;
+        second.run(&format!("BEGIN; {open}")).await;
+        first.run(quick).await;
+        assert_eq!(second.state("COMMIT").await, "40001", "{open} after {quick}");
+        first.run("DROP TABLE IF EXISTS t, old CASCADE; DROP SEQUENCE IF EXISTS s; DROP TYPE IF EXISTS mood").await;
+    }
 }
 
 #[tokio::test]

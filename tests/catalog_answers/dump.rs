@@ -6,10 +6,7 @@ use super::{Pair, answer};
 
 const TABLES: &str =
     "countries customers products sales.orders sales.lines sales.refunds staging events_2023 events_2024
-    events_other sales.revenue sales.regulars";
-
-/// Of the parent of the partitions. They load as ordinary tables.
-const MISSING: [&str; 4] = ["PARTITION BY", "\"public.events\"", "ATTACH", "ALTER INDEX"];
+    events_other events sales.targets sales.targets_north sales.revenue sales.regulars";
 
 /// Returns what it wrote to stderr.
 async fn run(program: &str, arguments: &[&str]) -> String {
@@ -28,9 +25,8 @@ async fn a_dump_loads_with_its_rows_keys_and_sequences() {
     pair.postgres.run(include_str!("warehouse.sql")).await;
     pair.ours.run("CREATE ROLE postgres").await;
     run("pg_dump", &["-f", file, &theirs]).await;
-    for error in run("psql", &["-Xqf", file, &ours]).await.lines().filter(|line| line.contains("ERROR")) {
-        assert!(error.contains("foreign key") || MISSING.iter().any(|word| error.contains(word)), "{error}");
-    }
+    let complaints = run("psql", &["-v", "ON_ERROR_STOP=1", "-Xqf", file, &ours]).await;
+    assert_eq!(complaints.matches("WARNING:  foreign keys are not enforced").count(), 5, "{complaints}");
 
     let changes = [
         "INSERT INTO customers (email) VALUES ('new@example.com') RETURNING *",
@@ -38,6 +34,9 @@ async fn a_dump_loads_with_its_rows_keys_and_sequences() {
         "INSERT INTO products (sku) VALUES ('sku-1'), ('new') ON CONFLICT (sku) DO UPDATE SET price = 9 RETURNING *",
         "INSERT INTO sales.orders (customer, placed) VALUES (1, NULL) RETURNING *",
         "INSERT INTO sales.refunds (order_id) VALUES (502) RETURNING *",
+        "INSERT INTO events (day) VALUES ('2023-03-03'), ('2030-01-01') RETURNING *",
+        "INSERT INTO events_2024 (day) VALUES ('2024-03-03') RETURNING *",
+        "UPDATE events SET day = day + 40 WHERE id % 7 = 0 RETURNING id",
         "INSERT INTO sales.lines VALUES (500, 1)",
         "INSERT INTO countries VALUES ('Norge', 'NO')",
         "SELECT nextval('unused'), nextval('events_id_seq')",

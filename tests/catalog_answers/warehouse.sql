@@ -29,7 +29,7 @@ CREATE TABLE sales.orders (
     placed timestamptz DEFAULT now()
 );
 CREATE TABLE sales.lines (
-    order_id bigint REFERENCES sales.orders,
+    order_id bigint REFERENCES sales.orders ON DELETE CASCADE,
     line smallint,
     product integer REFERENCES products,
     quantity integer,
@@ -41,6 +41,16 @@ CREATE TABLE events (id bigserial, day date NOT NULL, body text, PRIMARY KEY (id
 CREATE TABLE events_2023 PARTITION OF events FOR VALUES FROM ('2023-01-01') TO ('2024-01-01');
 CREATE TABLE events_2024 PARTITION OF events FOR VALUES FROM ('2024-01-01') TO ('2025-01-01');
 CREATE TABLE events_other PARTITION OF events DEFAULT;
+CREATE TABLE sales.targets (
+    id integer GENERATED ALWAYS AS IDENTITY,
+    country char(2) REFERENCES countries,
+    amount numeric(12,2) DEFAULT 0 CHECK (amount >= 0),
+    note text DEFAULT 'none'
+) PARTITION BY LIST (country);
+CREATE TABLE sales.targets_north PARTITION OF sales.targets FOR VALUES IN ('NO', 'SE');
+CREATE TABLE sales.targets_south PARTITION OF sales.targets FOR VALUES IN ('PE', NULL);
+CREATE UNIQUE INDEX ON sales.targets (id, country);
+COMMENT ON TABLE sales.targets_north IS 'Scandinavia';
 
 CREATE INDEX ON sales.orders (customer, placed DESC);
 CREATE INDEX ON sales.orders (placed) WHERE customer > 10;
@@ -69,3 +79,4 @@ INSERT INTO sales.orders (customer, status, placed)
 INSERT INTO sales.lines SELECT id, n, 1 + id * n % 50, n FROM sales.orders, generate_series(1, 4) n;
 INSERT INTO sales.refunds (order_id) VALUES (500), (501);
 INSERT INTO events (day, body) SELECT date '2022-12-01' + g, md5(g::text) FROM generate_series(1, 900) g;
+INSERT INTO sales.targets (country, amount) VALUES ('NO', 5), ('PE', 7), (NULL, 9);

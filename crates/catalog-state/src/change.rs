@@ -176,6 +176,10 @@ pub enum Premise {
     SameColumns(TableId),
     /// No view that reads the table with this origin has been made or replaced.
     SameReaders(TableId),
+    /// The type, the sequence or the table with this origin still exists.
+    NotDropped(TableId),
+    /// No column has come to have one of these types, or to draw from one of these sequences.
+    SameUsers(Vec<TableId>),
 }
 
 /// One step in moving or repairing replicas.

@@ -117,6 +117,7 @@ impl Premise {
             | Self::SameView(_)
             | Self::SameSchema(_) => V1,
             Self::SameColumns(_) | Self::SameReaders(_) => V2,
+            Self::NotDropped(_) | Self::SameUsers(_) => V3,
         }
     }
 }

@@ -52,6 +52,7 @@ pub fn of(
             _ => {}
         }
     }
+    premises.extend(of_types_and_sequences(snapshot, changes));
     // Also the views that are read through others: two replacements far apart can close a cycle.
     let mut reached = BTreeSet::new();
     while let Some(view) = views.pop() {
@@ -69,4 +70,21 @@ pub fn of(
         }
     }
     premises.into_iter().map(|premise| Change::Require { premise, since: snapshot.version() }).collect()
+}
+
+/// One transaction must not drop a type or a named sequence while another starts to use it.
+fn of_types_and_sequences(snapshot: &Snapshot, changes: &[Change]) -> Vec<Premise> {
+    let (mut used, mut dropped) = (BTreeSet::new(), BTreeSet::new());
+    for change in changes {
+        match change {
+            Change::CreateTable(new) | Change::AlterTable(new) | Change::ReplaceTable { new, .. } => {
+                used.extend(new.uses().map(|(_, origin)| origin).filter(|origin| *origin != new.origin))
+            }
+            Change::CreateView { view, .. } => used.extend(view.columns.iter().filter_map(|it| it.enum_origin())),
+            Change::ExpectToDrop(table) if !table.properties.is_of_table() => drop(dropped.insert(table.origin)),
+            _ => {}
+        }
+    }
+    let kept = used.into_iter().filter(|&origin| snapshot.table_by_origin(origin).is_some()).map(Premise::NotDropped);
+    kept.chain((!dropped.is_empty()).then(|| Premise::SameUsers(Vec::from_iter(dropped)))).collect()
 }

@@ -105,7 +105,9 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             let mut outcome = Outcome::done(tag);
             for step in steps {
                 run.view = transaction.peek(&run.scope.node).await?;
-                if let made @ Outcome::Done { tag: "SELECT", .. } = Box::pin(perform(run, transaction, step)).await? {
+                if let made @ Outcome::Done { tag: "SELECT", .. } = Box::pin(perform(run, transaction, step)).await?
+                    && tag.starts_with("CREATE")
+                {
                     outcome = made;
                 }
             }

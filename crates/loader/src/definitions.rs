@@ -131,14 +131,20 @@ impl Made {
                 self.check_free(&view.name)?;
                 self.views.insert(view.name.clone(), view);
             }
-            // Other definitions read only the table of a materialized view.
-            Ok(Statement::Steps { .. }) if made_by(statement).is_some() => {}
+            // Other definitions read only the table of a materialized view, and only the view of a partition.
+            Ok(Statement::Steps { mut steps, .. }) if made_by(statement).is_some() => {
+                if let Some(Statement::CreateView { view, .. }) = steps.pop()
+                    && view.is_plain()
+                {
+                    self.views.insert(view.name.clone(), view);
+                }
+            }
             Ok(_) => bail!("it makes no schema, table or view"),
             Err(_) if self.needs_a_node.get() => self.unbound.extend(made_by(statement).map(String::from)),
             Err(error) => return Err(explained(error)),
         }
         // No other definition depends on what these add.
-        for parsed in additions.iter().filter(|_| !self.needs_a_node.get()) {
+        for parsed in additions.iter().filter(|it| !self.needs_a_node.get() && it.referenced_table().is_none()) {
             use Statement::{AlterTable, Annotate, CommentOnSchema, CommentOnView};
             let addition = sql::bind(parsed, self, environment, Parameters::NONE).map_err(explained)?.statement;
             ensure!(

@@ -152,11 +152,16 @@ async fn begin_and_create<'a>(
     manifest: &'a Manifest,
 ) -> Result<Option<(&'a str, tokio_postgres::Error)>> {
     connection.run("BEGIN STAGED").await?;
-    for statement in manifest.statements() {
-        for part in sql::statements_in(statement) {
-            if let Err(error) = connection.client.execute(part, &[]).await {
-                return Ok(Some((statement, error)));
-            }
+    let parts = manifest.statements().flat_map(|whole| sql::statements_in(whole).map(move |part| (whole, part)));
+    let referenced =
+        |part: &str| part.starts_with("ALTER").then(|| sql::parse(part).ok()?.pop()?.referenced_table())?;
+    let (foreign_keys, others): (Vec<_>, Vec<_>) = parts.partition(|(_, part)| referenced(part).is_some());
+    // Foreign keys wait for all tables. Those that reference one that is left out go with it.
+    let tables = std::collections::BTreeSet::from_iter(manifest.tables.iter().map(|table| Some(table.full_name())));
+    let foreign_keys = foreign_keys.into_iter().filter(|(_, part)| tables.contains(&referenced(part)));
+    for (statement, part) in others.into_iter().chain(foreign_keys) {
+        if let Err(error) = connection.client.execute(part, &[]).await {
+            return Ok(Some((statement, error)));
         }
     }
     Ok(None)

@@ -9,10 +9,15 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterVersion, FullName, TableId, Type, Version, ViewClock, acl::Acl, enums::Labels, policy::RowSecurity,
+    ClusterVersion, FullName, TableId, Type, Version, ViewClock,
+    acl::Acl,
+    enums::Labels,
+    foreign_keys::ForeignKey,
+    partitions::{PartitionBound, PartitionScheme},
+    policy::RowSecurity,
 };
 
-/// Columns go by their positions, which never change. A view has only comments, `written_names` and `acl`.
+/// Columns go by their positions, which never change. A view has only comments, `written_names`, `acl` and `partition_bound`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Property>", into = "Vec<Property>")]
 pub struct Properties {
@@ -48,6 +53,12 @@ pub struct Properties {
     pub acl: Option<Arc<Acl>>,
     pub materialized: Option<Materialized>,
     pub row_security: Option<Arc<RowSecurity>>,
+    pub partitioned: Option<Arc<PartitionScheme>>,
+    /// If a view has this, it is a partition of the table that it reads.
+    pub partition_bound: Option<Arc<PartitionBound>>,
+    pub foreign_keys: BTreeMap<String, ForeignKey>,
+    /// At most so many foreign keys of other tables reference this one and have an action. With none, no write looks for them.
+    pub acting_references: u32,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -71,6 +82,10 @@ enum Property {
     Labels(Labels),
     Acl(Arc<Acl>),
     RowSecurity(Arc<RowSecurity>),
+    Partitioned(Arc<PartitionScheme>),
+    PartitionBound(Arc<PartitionBound>),
+    ForeignKey(String, ForeignKey),
+    ActingReferences(u32),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -193,6 +208,10 @@ impl Properties {
             labels,
             materialized,
             row_security,
+            partitioned,
+            partition_bound,
+            foreign_keys,
+            acting_references,
         } = self;
         let names_sequences = *is_sequence || sequence_names.len() + drawn_from.len() + owned_sequences.len() > 0;
         if names_sequences
@@ -203,6 +222,10 @@ impl Properties {
             || acl.is_some()
             || materialized.is_some()
             || row_security.is_some()
+            || partitioned.is_some()
+            || partition_bound.is_some()
+            || !foreign_keys.is_empty()
+            || *acting_references > 0
         {
             return ClusterVersion::V3;
         }
@@ -221,6 +244,10 @@ impl Properties {
     /// Whether the definition is not that of a named sequence or of a type.
     pub fn is_of_table(&self) -> bool {
         !self.is_sequence && self.labels.is_none()
+    }
+
+    pub fn has_constraint(&self, name: &str) -> bool {
+        self.checks.contains_key(name) || self.keys.contains_key(name) || self.foreign_keys.contains_key(name)
     }
 
     /// With their names. The primary key comes first.
@@ -288,6 +315,10 @@ impl From<Vec<Property>> for Properties {
                 Property::Acl(acl) => all.acl = Some(acl),
                 Property::Materialized(part) => all.materialized = Some(part),
                 Property::RowSecurity(security) => all.row_security = Some(security),
+                Property::Partitioned(scheme) => all.partitioned = Some(scheme),
+                Property::PartitionBound(bound) => all.partition_bound = Some(bound),
+                Property::ForeignKey(name, key) => drop(all.foreign_keys.insert(name, key)),
+                Property::ActingReferences(count) => all.acting_references = count,
             }
         }
         all
@@ -315,6 +346,10 @@ impl From<Properties> for Vec<Property> {
             labels,
             materialized,
             row_security,
+            partitioned,
+            partition_bound,
+            foreign_keys,
+            acting_references,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -335,6 +370,10 @@ impl From<Properties> for Vec<Property> {
         stored.extend(acl.map(Property::Acl));
         stored.extend(materialized.map(Property::Materialized));
         stored.extend(row_security.map(Property::RowSecurity));
+        stored.extend(partitioned.map(Property::Partitioned));
+        stored.extend(partition_bound.map(Property::PartitionBound));
+        stored.extend(foreign_keys.into_iter().map(|(name, key)| Property::ForeignKey(name, key)));
+        stored.extend((acting_references > 0).then_some(Property::ActingReferences(acting_references)));
         stored
     }
 }

@@ -204,7 +204,15 @@ impl Table {
             && added.is_some_and(|added| added.iter().all(|column| !column.not_null))
             && now.checks.iter().all(|(name, check)| then.checks.get(name) == Some(check))
             && now.sequences == then.sequences
+            && now.partitioned.iter().zip(&then.partitioned).all(|(now, then)| now.covers(then))
             && now.enforced_keys().all(|(_, key)| then.keys.values().any(|old| old == key))
+    }
+
+    /// The origins of its columns' enum types, and of the tables whose sequences their defaults draw from. Each comes after
+    /// the column's position.
+    pub fn uses(&self) -> impl Iterator<Item = (usize, TableId)> {
+        let types = self.visible().filter_map(|(at, column)| Some((at, column.enum_origin()?)));
+        types.chain(self.properties.drawn_from.iter().map(|(&at, sequence)| (at, sequence.origin)))
     }
 
     /// Whether each column of `earlier` is still there with its type, whatever it is called.
@@ -212,6 +220,12 @@ impl Table {
         earlier.visible().all(|(at, old)| {
             !self.properties.hidden.contains(&at) && self.columns.get(at).is_some_and(|new| new.ty == old.ty)
         })
+    }
+}
+
+impl TableColumn {
+    pub fn enum_origin(&self) -> Option<TableId> {
+        if let Type::Enum(id) = self.ty.scalar() { Some(id.origin()) } else { None }
     }
 }
 

@@ -28,8 +28,8 @@ pub use parse::{
 pub use rights_script::{role_additions, role_definition};
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};
 pub use script::{
-    check_restorable, create_table, create_view, declaration, distribution_text, index_definition, quote,
-    quote_full_name, schema_definition, table_definition, view_definition,
+    check_restorable, create_table, create_view, declaration, distribution_text, foreign_key_statements,
+    index_definition, quote, quote_full_name, schema_definition, table_definition, view_definition,
 };
 pub use statement::{
     Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, KeyUse, LocationCommand,

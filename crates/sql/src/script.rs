@@ -5,10 +5,12 @@ use itertools::Itertools;
 use model::{
     CounterId, Distribution, Error, Formula, FullName, Generated, IndexHint, IndexOrder, KeyKind, PUBLIC, Properties,
     Result, Sequence, SqlState, Table, TableColumn, Type, UniqueKey, Value, View, ViewClock, ViewSource,
+    foreign_keys::ForeignKey, partitions::PartitionStrategy,
 };
 
 use crate::{
     Schema, Statement,
+    bind::{action_text, bound_text, referenced_by},
     limits::{MAX_PIECE_BYTES, MAX_TEXT_BYTES},
     parse::MAX_NAME_BYTES,
 };
@@ -92,15 +94,39 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
     }
     later.extend(comments("TABLE", &name, &table.columns, properties));
     let mut create = create_table_of(&name, elements);
+    if let Some(scheme) = &properties.partitioned {
+        let strategy = if scheme.strategy == PartitionStrategy::Range { "RANGE" } else { "LIST" };
+        create += &format!(" PARTITION BY {strategy} ({})", column_list(table, &scheme.columns));
+    }
     // Keys that lack the distribution key are accepted only where that is not declared.
     if properties.enforced_keys().all(|(_, key)| table.keeps_together(&key.columns)) {
         create += &format!(" DISTRIBUTED {}", distribution_text(table));
     }
     if !properties.cluster_by.is_empty() {
-        let mut keys = properties.cluster_by.iter().map(|&at| quote(&table.columns[at].name));
-        create += &format!(" CLUSTER BY ({})", keys.join(", "));
+        create += &format!(" CLUSTER BY ({})", column_list(table, &properties.cluster_by));
     }
     [create].into_iter().chain(later).collect()
+}
+
+/// They are apart from `table_definition`, since they must wait until all tables exist.
+pub fn foreign_key_statements(table: &Table, schema: &dyn Schema) -> Vec<String> {
+    let statement = |(name, key): (&String, &ForeignKey)| {
+        let other = referenced_by(table, key, schema)?;
+        let [own, theirs] = [table, &other].map(|it| quote_full_name(&it.full_name()));
+        let (name, columns, referenced) =
+            (quote(name), column_list(table, &key.columns), column_list(&other, &key.referenced));
+        let actions = [("DELETE", key.on_delete), ("UPDATE", key.on_update)];
+        let actions = actions.into_iter().filter_map(|(event, action)| Some(action_text(event, action?))).join(" ");
+        let end = if key.acts() { &actions } else { "NOT ENFORCED" };
+        Some(format!(
+            "ALTER TABLE {own} ADD CONSTRAINT {name} FOREIGN KEY ({columns}) REFERENCES {theirs} ({referenced}) {end}"
+        ))
+    };
+    table.properties.foreign_keys.iter().filter_map(statement).collect()
+}
+
+fn column_list(table: &Table, positions: &[usize]) -> String {
+    positions.iter().map(|&at| quote(&table.columns[at].name)).join(", ")
 }
 
 fn identity_text(sequence: &Sequence) -> String {
@@ -184,6 +210,13 @@ fn comment(kind: &str, name: &str, text: &str) -> String {
 
 pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
     let table_of = |source: &ViewSource| schema.table_by_origin(source.table?);
+    if let Some(bound) = &view.properties.partition_bound
+        && let Some(parent) = table_of(&view.sources[0])
+    {
+        let [name, parent] = [&view.name, &parent.full_name()].map(quote_full_name);
+        let create = format!("CREATE TABLE {name} PARTITION OF {parent} {}", bound_text(bound));
+        return [create].into_iter().chain(comments("TABLE", &name, &view.columns, &view.properties)).join(";\n");
+    }
     // The tables' own statements leave their hidden columns out.
     let mut view = view.clone();
     for source in &mut view.sources {
@@ -276,7 +309,7 @@ pub fn distribution_text(table: &Table) -> String {
     match &table.distribution {
         _ if table.random_key().is_some() => "RANDOMLY".into(),
         Distribution::Hashed(key) => {
-            format!("BY ({})", key.iter().map(|&at| quote(&table.columns[at].name)).join(", "))
+            format!("BY ({})", column_list(table, key))
         }
         Distribution::Replicated => "REPLICATED".into(),
     }

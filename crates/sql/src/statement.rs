@@ -250,6 +250,17 @@ pub enum SessionCommand {
     Savepoint(String),
     Release(String),
     RollbackTo(String),
+    /// This and `Execute` are for the frontend, which keeps the prepared statements.
+    Prepare {
+        name: String,
+        types: Vec<Type>,
+        text: String,
+    },
+    /// The arguments are SQL.
+    Execute {
+        name: String,
+        arguments: Vec<String>,
+    },
     /// No name means all prepared statements.
     Deallocate {
         name: Option<String>,

@@ -26,6 +26,11 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         Premise::SameSchema(name) => ObjectKey::Schema(name.clone()),
         Premise::SameColumns(origin) => return check_columns(rows, *origin, since),
         Premise::SameReaders(origin) => return check_readers(rows, *origin, since),
+        Premise::NotDropped(origin) if Overlay::default().over(rows, NEWEST).table_by_origin(*origin)?.is_none() => {
+            return Err(conflict("a type or a sequence that is used here was dropped by another statement").into());
+        }
+        Premise::NotDropped(_) => return Ok(()),
+        Premise::SameUsers(origins) => return check_users(rows, origins, since),
     };
     let Some((.., now)) = objects::entry(rows, &key, NEWEST)?.filter(|(_, made, _)| *made > since) else {
         return Ok(());
@@ -45,7 +50,9 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         }
         (Premise::SameView(name), _) => format!("view \"{name}\" was made, replaced or dropped"),
         (Premise::SameSchema(name), _) => format!("schema \"{name}\" was dropped or made anew"),
-        (Premise::SameColumns(_) | Premise::SameReaders(_), _) => unreachable!("these have no one key"),
+        (Premise::SameColumns(_) | Premise::SameReaders(_) | Premise::NotDropped(_) | Premise::SameUsers(_), _) => {
+            unreachable!("these have no one key")
+        }
     };
     Err(conflict(&format!("{broken} by another statement")).into())
 }
@@ -69,6 +76,27 @@ fn check_columns(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fau
 fn check_readers(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fault> {
     for found in Overlay::default().over(rows, NEWEST).all(Kind::View) {
         if let Some(view) = found?.1.into_view().filter(|view| view.sources.iter().any(|it| it.table == Some(origin))) {
+            check(rows, &Premise::SameView(view.name.clone()), since)?;
+        }
+    }
+    Ok(())
+}
+
+/// `origins` is sorted.
+fn check_users(rows: &Rows, origins: &[TableId], since: Version) -> Result<(), Fault> {
+    let is_meant = |origin: &TableId| origins.binary_search(origin).is_ok();
+    for found in Overlay::default().over(rows, NEWEST).all(Kind::Table) {
+        let Some(now) = found?.1.into_table().filter(|it| it.uses().any(|(_, used)| is_meant(&used))) else { continue };
+        let then = Overlay::default().over(rows, since).table_by_origin(now.origin)?;
+        let known = Vec::from_iter(then.iter().flat_map(|then| then.uses()));
+        if now.uses().any(|used| is_meant(&used.1) && !known.contains(&used)) {
+            return Err(conflict(&format!("table \"{}\" has come to use what is dropped", now.full_name())).into());
+        }
+    }
+    for found in Overlay::default().over(rows, NEWEST).all(Kind::View) {
+        if let Some(view) = found?.1.into_view()
+            && view.columns.iter().filter_map(|column| column.enum_origin()).any(|used| is_meant(&used))
+        {
             check(rows, &Premise::SameView(view.name.clone()), since)?;
         }
     }

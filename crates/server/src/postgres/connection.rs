@@ -52,7 +52,7 @@ pub struct Connection {
     idle: bool,
     /// The last statement's CommandComplete. Clients take it to mean "saved", so it waits for the next message to
     /// show whether the statement's transaction commits here.
-    completed: Option<String>,
+    pub(super) completed: Option<String>,
 }
 
 /// A statement's rows, with their columns' names and types.
@@ -307,12 +307,23 @@ impl Connection {
         if !ends_batch {
             self.session.start_batch();
         }
+        match statement.session_command() {
+            Some(SessionCommand::Prepare { name, types, text }) => {
+                return Box::pin(self.prepare_by_statement(name, types, text)).await.map(|()| None);
+            }
+            Some(SessionCommand::Execute { name, arguments }) => {
+                return self.execute_by_name(name, arguments, formats, ends_batch).await;
+            }
+            _ => {}
+        }
         let deadline = self.session.times_out_at();
         let outcome = self.wire.while_connected(self.session.execute_in_batch(statement, parameters)).await?;
-        if let Some(notice) = statement.notice()
-            && !["warning", "error"].contains(&self.session.show("client_min_messages")?.to_lowercase().as_str())
+        if let Some((severity, notice)) = statement.notice()
+            && let least = self.session.show("client_min_messages")?.to_lowercase()
+            && !matches!((least.as_str(), severity), ("error", _) | ("warning", "NOTICE"))
         {
-            let fields = [(b'S', "NOTICE"), (b'V', "NOTICE"), (b'C', "00000"), (b'M', notice)];
+            let state = if severity == "NOTICE" { "00000" } else { "01000" };
+            let fields = [(b'S', severity), (b'V', severity), (b'C', state), (b'M', notice)];
             self.wire.send(NoticeResponse::new(fields.map(|(code, text)| (code, text.into())).into()))?;
         }
         let time_zone = self.session.environment().time_zone;

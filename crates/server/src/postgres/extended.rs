@@ -1,5 +1,7 @@
 //! The extended protocol: prepared statements, and portals that are bound to them and fetched in parts.
 
+mod by_name;
+
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
@@ -126,7 +128,11 @@ impl Connection {
 
     async fn parse(&mut self, parse: Parse) -> Result<()> {
         let Parse { name, query: text, type_oids, .. } = parse;
-        let name = name.unwrap_or_default();
+        self.prepare(name.unwrap_or_default(), text, type_oids).await?;
+        self.wire.send(ParseComplete::new())
+    }
+
+    async fn prepare(&mut self, name: String, text: String, type_oids: Vec<u32>) -> Result<()> {
         if name.is_empty() {
             self.prepared.statements.remove("");
         } else if self.prepared.statements.contains_key(&name) {
@@ -141,6 +147,9 @@ impl Connection {
         let (statements, _memory) = self.read(&text).await?;
         let (types, columns) = match &statements[..] {
             [] => (declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), None),
+            [statement] if let Some(SessionCommand::Execute { name, .. }) = statement.session_command() => {
+                (Vec::new(), self.prepared.statements.get(name).and_then(|named| named.columns.clone()))
+            }
             [statement] => {
                 let described = self.wire.while_connected(self.session.describe(statement, &declared)).await?;
                 (described.parameters, described.columns.filter(|_| statement.copy_to().is_none()))
@@ -171,7 +180,7 @@ impl Connection {
         let statement =
             Statement { text, parameters, is_declared, columns, is_query, changes_answers, is_begin, _memory };
         self.prepared.statements.insert(name, Arc::new(statement));
-        self.wire.send(ParseComplete::new())
+        Ok(())
     }
 
     /// A driver that is refused its own ROLLBACK TO tells nobody, and the COMMIT then undoes all.
@@ -353,7 +362,7 @@ pub(super) fn changes_answers(statement: &Parsed) -> bool {
             | SessionCommand::SetConfig { name, .. }
             | SessionCommand::Reset { name: Some(name) },
         ) => name.eq_ignore_ascii_case("search_path"),
-        Some(SessionCommand::Reset { name: None }) => true,
+        Some(SessionCommand::Reset { name: None } | SessionCommand::Execute { .. }) => true,
         _ => statement.writes(),
     }
 }

@@ -75,6 +75,9 @@ impl Session {
                 })?;
                 "DISCARD ALL"
             }
+            SessionCommand::Prepare { .. } | SessionCommand::Execute { .. } => {
+                return Err(Error::unsupported("PREPARE or EXECUTE in this place"));
+            }
             SessionCommand::Unlisten => "UNLISTEN",
             SessionCommand::Deallocate { name: Some(_) } => "DEALLOCATE",
             SessionCommand::Deallocate { name: None } => "DEALLOCATE ALL",

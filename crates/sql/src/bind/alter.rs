@@ -15,7 +15,7 @@ use super::{
     fail,
     formulas::{duplicate_constraint, rename_in_checks},
     keys::{check_keys, distribute_by_key, take_constraint},
-    relations::Named,
+    relations::{Named, only_of_parent},
     writes::{Given, Values, position},
 };
 use crate::{
@@ -52,6 +52,9 @@ impl Binder<'_> {
             return Ok(Statement::AlterTable(None));
         }
         if let Some((_, Named::View(view))) = self.look_up(name) {
+            if self.as_partition(view.clone()).is_some_and(|it| actions.iter().all(|action| it.has_already(action))) {
+                return Ok(Statement::AlterTable(None));
+            }
             return self.rename_view(view, actions);
         }
         let old = self.stored_relation(name)?;
@@ -101,6 +104,7 @@ impl Binder<'_> {
             [Action::SetSchema(schema)] => {
                 self.check_permanent_schema(schema, "a view in").map(|()| FullName::new(schema, &old.name.name))?
             }
+            _ if old.properties.partition_bound.is_some() => return Err(only_of_parent(&old.name.name)),
             _ => return Err(Error::unsupported(format!("changing more than the name of the view \"{}\"", old.name))),
         };
         // Views find a table again by its id, but another view only by its name.
@@ -137,13 +141,14 @@ impl Binder<'_> {
                     rename_in_checks(table, old, new)?;
                 }
             },
-            Action::RenameConstraint { new, .. }
-                if table.properties.checks.contains_key(new) || table.properties.keys.contains_key(new) =>
-            {
+            Action::RenameConstraint { new, .. } if table.properties.has_constraint(new) => {
                 return duplicate_constraint(new, table);
             }
             Action::RenameConstraint { old, new } => match table.properties.checks.remove(old) {
                 Some(check) => drop(table.properties.checks.insert(new.clone(), check)),
+                None if let Some(key) = table.properties.foreign_keys.remove(old) => {
+                    table.properties.foreign_keys.insert(new.clone(), key);
+                }
                 None => {
                     let Some(key) = take_constraint(table, old) else { return no_constraint(old, table) };
                     let name = self.index_name(table, Some(new.clone()), &[], "")?;
@@ -175,6 +180,7 @@ impl Binder<'_> {
             Action::DropConstraint { name, if_exists } => {
                 if table.properties.checks.remove(name).is_none()
                     && take_constraint(table, name).is_none()
+                    && table.properties.foreign_keys.remove(name).is_none()
                     && !if_exists
                 {
                     return no_constraint(name, table);

@@ -39,6 +39,7 @@ impl Binder<'_> {
         properties.cluster_by.retain(|&key| key != at);
         properties.checks.retain(|_, check| !check.columns.contains(&at));
         properties.keys.retain(|_, key| !key.columns.contains(&at));
+        properties.foreign_keys.retain(|_, key| !key.columns.contains(&at));
         properties.indexes.retain(|_, index| index.keys.iter().all(|(key, _)| *key != at));
         if matches!(&table.distribution, Distribution::Hashed(key) if key.contains(&at)) {
             // As in Greenplum, it ends up distributed randomly, unless the statement gives it another key.

@@ -51,9 +51,13 @@ impl Binder<'_> {
     }
 
     pub fn create_index(&mut self, definition: &IndexDefinition) -> Result<Statement> {
+        let key = definition.unique.clone().map(|key| Action::AddConstraint(Constraint::Key(key)));
+        if self.partition_named(&definition.table).is_some_and(|it| key.iter().all(|key| it.has_already(key))) {
+            return Ok(Statement::Annotate { tag: "CREATE INDEX", tables: Vec::new() });
+        }
         let (tag, old) = ("CREATE INDEX", self.stored_relation(&definition.table)?);
-        let created = match &definition.unique {
-            Some(key) => self.alteration(tag, old, &[Action::AddConstraint(Constraint::Key(key.clone()))]),
+        let created = match key {
+            Some(key) => self.alteration(tag, old, &[key]),
             None => self.with_hint(&old, definition).map(|new| Statement::Annotate { tag, tables: vec![(old, new)] }),
         };
         match created {

@@ -19,7 +19,8 @@ impl Binder<'_> {
     pub fn views_using(&self, table: &Table, position: usize) -> Result<Vec<FullName>> {
         let reads_table = |view: &Arc<View>| view.sources.iter().any(|source| source.table == Some(table.origin));
         let mut names = Vec::new();
-        for view in self.schema.views().filter(reads_table) {
+        self.check_partitions_can_follow(table, position)?;
+        for view in self.schema.views().filter(reads_table).filter(|it| it.properties.partition_bound.is_none()) {
             let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
             binder.is_outlining = true;
             binder.column_uses = Some(ColumnUses { origin: table.origin, position, scanned: vec![], is_used: false });

@@ -51,7 +51,10 @@ impl Binder<'_> {
                 self.definition_of_kind(self.name_given("shardline.definition_of", std::slice::from_ref(name))?, kind)?
             }
             _ => match self.described("shardline.definition_of", args)? {
-                Some((_, Named::Table(table))) => Some(crate::table_definition(&table, self.schema)),
+                Some((_, Named::Table(table))) => {
+                    let create = [crate::table_definition(&table, self.schema)];
+                    Some([&create[..], &crate::foreign_key_statements(&table, self.schema)].concat().join(";\n"))
+                }
                 Some((_, Named::View(view))) => Some(crate::view_definition(&view, self.schema)),
                 _ => None,
             },

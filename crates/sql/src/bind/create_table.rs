@@ -37,6 +37,7 @@ impl Binder<'_> {
             matches!(contents, Contents::Columns(all) if all.iter().any(|it| matches!(it, Element::Like(..))));
         distribute_by_key(&mut table, is_like);
         distribute(&mut table, &layout.distributed)?;
+        layout.partition_by.iter().try_for_each(|key| self.partition_by(&mut table, key, contents))?;
         check_keys(&table)?;
         cluster(&mut table, &layout.cluster_by)?;
         check_columns(&table)?;
@@ -44,7 +45,7 @@ impl Binder<'_> {
         Ok(Statement::CreateTable { table, if_not_exists, query, on_commit })
     }
 
-    fn finish_new_rows(&mut self, table: &Table, rows: super::Rows) -> Result<Query> {
+    pub fn finish_new_rows(&mut self, table: &Table, rows: super::Rows) -> Result<Query> {
         self.whole_rows(table, rows.plan, rows.outputs.into_iter().map(|(_, value)| value).enumerate().collect())
     }
 
@@ -206,7 +207,7 @@ pub fn cluster(table: &mut Table, names: &[String]) -> Result<()> {
     Ok(())
 }
 
-fn positions(table: &Table, names: &[String], clause: &str) -> Result<Vec<usize>> {
+pub fn positions(table: &Table, names: &[String], clause: &str) -> Result<Vec<usize>> {
     let position = |name: &String| match table.position(name) {
         Some(at) => Ok(at),
         None => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" named in {clause} does not exist")),

@@ -38,6 +38,7 @@ impl Binder<'_> {
         if !cascade {
             self.check_no_default_draws(kind, &tables, |_| true)?;
         }
+        views.extend(tables.iter().flat_map(|table| self.partitions_of(table)).map(|view| view.name.clone()));
         let mut views = views.into_iter().unique().collect_vec();
         let named = views.len();
         self.add_dependents(&tables, &mut views);

@@ -104,15 +104,14 @@ impl Binder<'_> {
         // Without the table's name, the text survives a change of that.
         let qualified = named.iter().filter(|named| named.is_qualified);
         condition.sql = respelled(&condition.sql, qualified.map(|named| (named.span, spelling(&named.column))));
-        let (checks, keys) = (&mut table.properties.checks, &table.properties.keys);
         let name = definition.name.clone().unwrap_or_else(|| {
             let column = if let [only] = columns[..] { &table.columns[only].name } else { "" };
-            free_name(&table.name, column, "check", |name| checks.contains_key(name))
+            free_name(&table.name, column, "check", |name| table.properties.checks.contains_key(name))
         });
-        if checks.contains_key(&name) || keys.contains_key(&name) {
+        if table.properties.has_constraint(&name) {
             return duplicate_constraint(&name, table);
         }
-        checks.insert(name, CheckConstraint { condition, columns });
+        table.properties.checks.insert(name, CheckConstraint { condition, columns });
         Ok(())
     }
 
@@ -123,7 +122,7 @@ impl Binder<'_> {
             Ok((self.check(&check.condition, table, row)?.0, message))
         };
         let conditions = table.properties.checks.iter().map(condition).collect::<Result<_>>()?;
-        Ok(expression::checked(value, Constraint::Check, conditions))
+        self.checked_for_partition(expression::checked(value, Constraint::Check, conditions), table, row)
     }
 
     pub fn check(&mut self, condition: &Formula, table: &Table, row: &[Column]) -> Result<(Expr, Formula)> {

@@ -143,10 +143,9 @@ impl Binder<'_> {
             return Err(depended_on("what", "the role owns", name));
         }
         self.check_types_unused(&tables, &views, cascade)?;
-        let (tag, policies) = ("DROP OWNED", self.policies_without(roles, &tables));
-        Ok(Statement::Steps {
-            tag,
-            steps: vec![policies, Statement::Drop { tag, dependents: views.split_off(own), views, tables, schemas }],
-        })
+        let (tag, mut steps) = ("DROP OWNED", self.before_dropping(&views, &tables)?);
+        steps.push(self.policies_without(roles, &tables));
+        steps.push(Statement::Drop { tag, dependents: views.split_off(own), views, tables, schemas });
+        Ok(Statement::Steps { tag, steps })
     }
 }

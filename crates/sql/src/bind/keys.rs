@@ -11,12 +11,12 @@ const MAX_KEY_COLUMNS: usize = 32;
 
 impl Binder<'_> {
     pub fn add_constraints(&mut self, table: &mut Table, constraints: &[&Constraint]) -> Result<()> {
-        let mut keys = Vec::new();
+        let (mut keys, mut foreign) = (Vec::new(), Vec::new());
         for constraint in constraints {
             match constraint {
                 Constraint::Check(check) => self.add_check(table, check)?,
                 Constraint::Key(key) => keys.push(key),
-                Constraint::Unenforced => {}
+                Constraint::Foreign(key) => foreign.push(key),
             }
         }
         keys.sort_by_key(|key| (key.kind, key.name.is_none()));
@@ -27,7 +27,7 @@ impl Binder<'_> {
                 self.add_key(table, key)?;
             }
         }
-        Ok(())
+        foreign.into_iter().try_for_each(|key| self.add_foreign_key(table, key))
     }
 
     pub fn add_key(&self, table: &mut Table, definition: &KeyDefinition) -> Result<()> {
@@ -53,7 +53,7 @@ impl Binder<'_> {
             KeyKind::Unique => self.index_name(table, name.clone(), &columns, "key"),
             KeyKind::Index => self.index_name(table, name.clone(), &columns, "idx"),
         }?;
-        if table.properties.checks.contains_key(&name) {
+        if table.properties.has_constraint(&name) {
             return duplicate_constraint(&name, table);
         }
         columns.iter().for_each(|&at| table.columns[at].not_null |= kind == KeyKind::Primary);
@@ -93,7 +93,7 @@ pub fn check_keys(table: &Table) -> Result<()> {
                 )));
         }
     }
-    Ok(())
+    super::partitions::check_partition_key(table)
 }
 
 /// Removes a primary key or a unique constraint, but no index.

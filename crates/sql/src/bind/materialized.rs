@@ -27,6 +27,7 @@ impl Named {
             Self::Table(table) if table.properties.is_sequence => RelationKind::Sequence,
             Self::Table(table) if table.properties.labels.is_some() => RelationKind::Type,
             Self::Table(_) => RelationKind::Table,
+            Self::View(view) if view.properties.partition_bound.is_some() => RelationKind::Table,
             Self::View(_) | Self::System(_) | Self::Catalog(_) => RelationKind::View,
         };
         if own == kind {

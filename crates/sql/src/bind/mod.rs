@@ -21,6 +21,7 @@ mod effects;
 mod enums;
 mod expr;
 mod files;
+mod foreign_keys;
 mod formulas;
 mod from;
 mod function;
@@ -38,6 +39,9 @@ mod naming;
 mod ordered_set;
 mod origins;
 mod parameters;
+mod partition_bounds;
+mod partition_writes;
+mod partitions;
 mod pg_catalog;
 mod policies;
 mod query;
@@ -69,9 +73,11 @@ pub use definition::definition;
 pub use derived::follow_recipe;
 pub use expr::signed_number;
 use expression::Environment;
+pub use foreign_keys::{action_text, referenced_by};
 pub use formulas::default_as_written_now;
 use model::{Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, logical::Logical};
 pub use naming::column_name;
+pub use partition_bounds::bound_text;
 use row_order::RowOrder;
 pub use sequences::Found as FoundSequence;
 pub use window::NAMES as WINDOW_FUNCTIONS;
@@ -96,6 +102,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         let mut statement = binder.unless_draws_are_left(statement)?;
         binder.check_populated()?;
         binder.needs_of(&mut statement)?;
+        let statement = binder.with_consequences(statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
     })
 }
@@ -131,6 +138,8 @@ struct Binder<'a> {
     catalog: pg_catalog::State<'a>,
     materialized: materialized::State,
     rights: rights::State,
+    /// If the statement writes to a table through one of its partitions.
+    written_partition: Option<partitions::Partition>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
@@ -167,6 +176,7 @@ impl<'a> Binder<'a> {
             catalog: Default::default(),
             materialized: Default::default(),
             rights: Default::default(),
+            written_partition: None,
             deferred: HashMap::new(),
             written_out_bytes: 0,
         }

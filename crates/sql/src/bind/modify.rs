@@ -12,7 +12,7 @@ use crate::{Statement, parse::Modify};
 impl Binder<'_> {
     pub fn modify(&mut self, modify: &Modify) -> Result<Statement> {
         modify.with.iter().try_for_each(|with| self.with(with))?;
-        let (target, scan) = self.target(self.table(&modify.table)?, &modify.alias);
+        let (target, scan) = self.named_target(&modify.table, &modify.alias)?;
         let (mut scope, others) = (target.scope(), self.tables(&modify.others)?);
         scope.append(others.scope.clone())?;
         let mut plan = self.builder.lateral(JoinKind::Inner, scan, others.plan, Expr::TRUE)?;

@@ -152,6 +152,9 @@ impl Binder<'_> {
                 fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))
             }
             Some((_, Named::Table(table))) => Ok(table),
+            Some((_, Named::View(view))) if view.properties.partition_bound.is_some() => {
+                Err(only_of_parent(&name.name))
+            }
             Some((_, Named::View(_))) => Err(Error::unsupported(format!("changing the view \"{name}\""))),
             Some((full, Named::System(_) | Named::Catalog(_))) => permission_denied(&full.schema),
             None => Err(no_such_relation(name)),
@@ -177,6 +180,11 @@ impl Binder<'_> {
             false => fail(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist")),
         }
     }
+}
+
+pub fn only_of_parent(partition: &str) -> Error {
+    Error::unsupported(format!("this statement on the partition \"{partition}\""))
+        .with_hint("A partition has only what its parent has. Name the parent.")
 }
 
 pub fn permission_denied<T>(schema: &str) -> Result<T> {

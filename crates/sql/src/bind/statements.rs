@@ -47,10 +47,12 @@ impl Binder<'_> {
             Syntax::Merge(merge) => self.merge(merge),
             Syntax::Modify(modify) => self.modify(modify),
             Syntax::Copy { table, columns, options } => {
-                self.copy(self.table(table)?, columns.as_deref(), options.clone())
+                let table = self.written_table(table)?;
+                self.copy(table, columns.as_deref(), options.clone())
             }
             Syntax::CopyFromFiles { table, columns, paths, options } => {
-                self.copy_from_files(self.table(table)?, columns.as_deref(), paths, options)
+                let table = self.written_table(table)?;
+                self.copy_from_files(table, columns.as_deref(), paths, options)
             }
             Syntax::CopyToFiles { query, path, options } => self.copy_to_files(query, path, options),
             Syntax::ResourceGroup(command) => Ok(Statement::ResourceGroup(command.clone())),
@@ -77,13 +79,8 @@ impl Binder<'_> {
             Syntax::CreateIndex(definition) => self.create_index(definition),
             Syntax::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists),
             Syntax::Comment { on, text } => self.comment(on, text),
-            Syntax::Truncate { names, restarts } => {
-                let mut tables = self.named_tables(names, Self::table)?;
-                if *restarts {
-                    self.add_owned_sequences(&mut tables);
-                }
-                Ok(Statement::Truncate { tables, restarts: *restarts })
-            }
+            Syntax::Truncate { names, restarts, cascade } => self.truncate(names, *restarts, *cascade),
+            Syntax::Partition(command) => self.partition_command(command),
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
             Syntax::Derived(command) => self.derived_command(command).map(Statement::Derived),
@@ -94,7 +91,10 @@ impl Binder<'_> {
             }
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::Analyze(names) => {
-                Ok(Statement::Analyze { tables: self.named_tables(names, Self::stored_relation)? })
+                let find = |binder: &Self, name: &Name| {
+                    binder.partition_named(name).map_or_else(|| binder.stored_relation(name), |it| Ok(it.parent))
+                };
+                Ok(Statement::Analyze { tables: self.named_tables(names, find)? })
             }
             Syntax::Explain { analyze, statement } => {
                 Ok(Statement::Explain { analyze: *analyze, statement: Box::new(self.statement(statement)?) })
@@ -120,7 +120,11 @@ impl Binder<'_> {
         }
     }
 
-    fn named_tables(&self, names: &[Name], find: fn(&Self, &Name) -> Result<Arc<Table>>) -> Result<Vec<Arc<Table>>> {
+    pub fn named_tables(
+        &self,
+        names: &[Name],
+        find: fn(&Self, &Name) -> Result<Arc<Table>>,
+    ) -> Result<Vec<Arc<Table>>> {
         names.iter().map(|name| find(self, name)).process_results(|tables| tables.unique_by(|it| it.id).collect())
     }
 }

@@ -33,6 +33,9 @@ impl Binder<'_> {
         let ViewDefinition { columns: listed, query, text, .. } = definition;
         let (name, or_replace) = (self.new_name(&definition.name)?, definition.or_replace);
         self.check_permanent_schema(&name.schema, "a view in")?;
+        if or_replace && self.schema.view(&name).is_some_and(|old| old.properties.partition_bound.is_some()) {
+            return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a view", name.name));
+        }
         let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
         binder.defined_view = Some((name.clone(), Vec::new()));
         binder.is_outlining = is_outlining;

@@ -57,7 +57,8 @@ pub struct Proposed {
 impl Binder<'_> {
     pub fn insert(&mut self, insert: &Insert) -> Result<Statement> {
         insert.with.iter().try_for_each(|with| self.with(with))?;
-        self.insert_into(self.table(&insert.table)?, insert)
+        let table = self.written_table(&insert.table)?;
+        self.insert_into(table, insert)
     }
 
     pub fn insert_into(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Statement> {

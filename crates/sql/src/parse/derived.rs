@@ -28,7 +28,7 @@ impl Reader<'_> {
             return Ok(Some(DerivedSyntax::Create {
                 name,
                 query,
-                layout: Layout { distributed, cluster_by },
+                layout: Layout { distributed, cluster_by, partition_by: None },
                 text: String::new(),
             }));
         }

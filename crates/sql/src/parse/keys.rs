@@ -1,8 +1,8 @@
 //! The grammar of PRIMARY KEY, UNIQUE and FOREIGN KEY.
 
-use model::{Error, KeyKind, Result};
+use model::{KeyKind, Result, foreign_keys::KeyAction};
 
-use super::reader::Reader;
+use super::{Name, reader::Reader};
 
 #[derive(Clone, Debug)]
 pub struct KeyDefinition {
@@ -11,6 +11,18 @@ pub struct KeyDefinition {
     pub columns: Vec<String>,
     pub nulls_distinct: bool,
     pub is_enforced: bool,
+}
+
+#[derive(Debug)]
+pub struct ForeignKeyDefinition {
+    pub name: Option<String>,
+    pub columns: Vec<String>,
+    pub table: Name,
+    pub referenced: Option<Vec<String>>,
+    pub on_delete: Option<KeyAction>,
+    pub on_update: Option<KeyAction>,
+    /// Whether it lacks NOT ENFORCED, so that its author may expect checks.
+    pub expects_checks: bool,
 }
 
 impl Reader<'_> {
@@ -30,27 +42,33 @@ impl Reader<'_> {
         Ok(Some(KeyDefinition { name, kind, columns, nulls_distinct, is_enforced: self.is_enforced() }))
     }
 
-    /// Reads one, if it comes next. It must be NOT ENFORCED, and is then only a remark.
-    pub fn foreign_key(&mut self, is_of_column: bool) -> Result<bool> {
-        if !self.eat(if is_of_column { "references" } else { "foreign key" }) {
-            return Ok(false);
-        } else if !is_of_column {
-            self.in_parentheses(Self::word)?;
-            self.expect("references")?;
+    /// As `key`. One that is NOT ENFORCED has no actions either.
+    pub fn foreign_key(&mut self, name: Option<String>, column: Option<&str>) -> Result<Option<ForeignKeyDefinition>> {
+        let columns = match column {
+            Some(column) if self.eat("references") => vec![column.into()],
+            None if self.eat("foreign key") => {
+                let columns = self.in_parentheses(Self::word)?;
+                self.expect("references").map(|()| columns)?
+            }
+            _ => return Ok(None),
+        };
+        let (table, referenced, mut actions) = (self.name()?, self.column_names()?, [None; 2]);
+        self.eat_any(&["match full", "match simple"]);
+        while let Some(event) = self.eat_any(&["on delete", "on update"]) {
+            let action = KeyAction::ALL.into_iter().find(|action| self.eat(action.name()));
+            if action.is_none() && self.eat_any(&["no action", "restrict"]).is_none() {
+                return Err(self.unexpected());
+            }
+            actions[usize::from(event == "on update")] = action;
+            self.column_names()?;
         }
-        self.name()?;
-        #[rustfmt::skip]
-        const CLAUSES: &[&str] = &[
-            "match full", "match simple", "on delete", "on update", "no action", "restrict", "cascade", "set null",
-            "set default", "deferrable", "not deferrable", "initially deferred", "initially immediate", "not valid",
-        ];
-        while self.column_names()?.is_some() || self.eat_any(CLAUSES).is_some() {}
-        if self.is_enforced() {
-            return Err(
-                Error::unsupported("enforcing a foreign key").with_hint("Leave it out, or mark it NOT ENFORCED.")
-            );
-        }
-        Ok(true)
+        // These say when rows are checked.
+        const TIMES: &[&str] =
+            &["deferrable", "not deferrable", "initially deferred", "initially immediate", "not valid"];
+        while self.eat_any(TIMES).is_some() {}
+        let expects_checks = self.is_enforced();
+        let [on_delete, on_update] = actions.map(|action| action.filter(|_| expects_checks));
+        Ok(Some(ForeignKeyDefinition { name, columns, table, referenced, on_delete, on_update, expects_checks }))
     }
 
     pub fn nulls_distinct(&mut self) -> bool {

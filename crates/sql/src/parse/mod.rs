@@ -19,7 +19,9 @@ mod merge;
 mod modify;
 mod names;
 mod offsets;
+mod partitions;
 mod policies;
+mod prepared;
 mod reader;
 mod resource_groups;
 mod sequences;
@@ -42,13 +44,14 @@ pub use enums::TypeCommand;
 pub use grants::Targets;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
-pub use keys::KeyDefinition;
+pub use keys::{ForeignKeyDefinition, KeyDefinition};
 pub use materialized::MaterializedDefinition;
 pub use merge::{Merge, MergeAction};
-use model::{Error, NodeId, Result, Right, files::FileOptions};
+use model::{Error, FullName, NodeId, Result, Right, files::FileOptions, partitions::PartitionStrategy};
 pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
+pub use partitions::PartitionCommand;
 pub use policies::{PolicyCommand, PolicyDefinition};
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use resource_groups::GroupCommand;
@@ -151,15 +154,41 @@ impl Parsed {
         }
     }
 
-    /// What its client is to be told if it succeeds.
-    pub fn notice(&self) -> Option<&'static str> {
+    /// What its client is to be told if it succeeds, after the severity.
+    pub fn notice(&self) -> Option<(&'static str, &'static str)> {
+        let unchecked = |constraints: &[Constraint]| {
+            let expects_checks =
+                constraints.iter().any(|it| matches!(it, Constraint::Foreign(key) if key.expects_checks));
+            expects_checks.then_some(("WARNING", "foreign keys are not enforced: no row is checked against this one"))
+        };
         match self.syntax() {
-            Syntax::CreateIndex(index) if index.unique.is_none() => Some("no index is built: it is recorded as a hint"),
-            Syntax::User(UserCommand::Create { options, .. }) if options.is_right_implied => {
-                Some("the user may read every table: for one with only what is granted, say RIGHTS none")
+            Syntax::CreateIndex(index) if index.unique.is_none() => {
+                Some(("NOTICE", "no index is built: it is recorded as a hint"))
             }
+            Syntax::User(UserCommand::Create { options, .. }) if options.is_right_implied => {
+                Some(("NOTICE", "the user may read every table: for one with only what is granted, say RIGHTS none"))
+            }
+            Syntax::CreateTable { contents: Contents::Columns(elements), .. } => {
+                elements.iter().find_map(|it| match it {
+                    Element::Column(column) => unchecked(&column.constraints),
+                    Element::Constraint(constraint) => unchecked(std::slice::from_ref(constraint)),
+                    Element::Like(..) => None,
+                })
+            }
+            Syntax::AlterTable { actions, .. } => actions.iter().find_map(|action| match action {
+                Action::AddColumn { definition, .. } => unchecked(&definition.constraints),
+                Action::AddConstraint(constraint) => unchecked(std::slice::from_ref(constraint)),
+                _ => None,
+            }),
             _ => None,
         }
+    }
+
+    /// The referenced table, if the statement only adds a foreign key, and names that table with its schema.
+    pub fn referenced_table(&self) -> Option<FullName> {
+        let Syntax::AlterTable { actions, .. } = self.syntax() else { return None };
+        let [Action::AddConstraint(Constraint::Foreign(key))] = &actions[..] else { return None };
+        Some(FullName::new(key.table.schema.as_ref()?, &key.table.name))
     }
 
     /// Whether it is an INSERT with ON CONFLICT.
@@ -257,7 +286,8 @@ pub enum Syntax {
     CreateIndex(IndexDefinition),
     DropIndex { names: Vec<Name>, if_exists: bool },
     Comment { on: Commented, text: Option<String> },
-    Truncate { names: Vec<Name>, restarts: bool },
+    Truncate { names: Vec<Name>, restarts: bool, cascade: bool },
+    Partition(Box<PartitionCommand>),
     DrainNode(String, Option<NodeId>),
     CancelQuery(Box<ast::Expr>),
     Bookmark { name: String, is_dropped: bool, is_lenient: bool },
@@ -330,6 +360,7 @@ pub enum Contents {
 pub struct Layout {
     pub distributed: Distributed,
     pub cluster_by: Vec<String>,
+    pub partition_by: Option<(PartitionStrategy, Vec<String>)>,
 }
 
 #[derive(Debug)]

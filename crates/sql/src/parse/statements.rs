@@ -15,8 +15,8 @@ use crate::rights::RoleName;
 /// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
-    "call", "checkpoint", "cluster", "do", "execute", "import", "listen", "load", "lock",
-    "notify", "prepare", "reindex", "security", "vacuum",
+    "call", "checkpoint", "cluster", "do", "import", "listen", "load", "lock",
+    "notify", "reindex", "security", "vacuum",
 ];
 
 /// In PostgreSQL these all mean the same.
@@ -50,7 +50,7 @@ pub fn read(text: &StatementText) -> Result<Syntax> {
 }
 
 impl Reader<'_> {
-    fn statement(&mut self) -> Result<Syntax> {
+    pub(super) fn statement(&mut self) -> Result<Syntax> {
         if let Some(command) = self.attempt(Self::set_config)? {
             Ok(Syntax::Session(command))
         } else if self.at_query() {
@@ -69,6 +69,8 @@ impl Reader<'_> {
             Ok(syntax)
         } else if let Some((table, command)) = self.attempt(Self::policy_command)? {
             Ok(Syntax::Policy(table, command))
+        } else if let Some(command) = self.attempt(Self::partition_command)? {
+            Ok(Syntax::Partition(Box::new(command)))
         } else if let Some(syntax) = self.acl_command()? {
             Ok(syntax)
         } else if let Some(syntax) = self.sequence_command()? {
@@ -100,9 +102,8 @@ impl Reader<'_> {
                 reader.name()
             })?;
             let restarts = self.eat_any(&["restart identity", "continue identity"]) == Some("restart identity");
-            // With no foreign keys, these have nothing to act on.
-            self.eat_any(&["cascade", "restrict"]);
-            Ok(Syntax::Truncate { names, restarts })
+            let cascade = self.eat_any(&["cascade", "restrict"]) == Some("cascade");
+            Ok(Syntax::Truncate { names, restarts, cascade })
         } else if self.eat_any(&["analyze", "analyse"]).is_some() {
             self.refuse(&["verbose"], "ANALYZE")?;
             let names = if matches!(self.peek(0), Token::Word(_)) { self.list(Self::name)? } else { Vec::new() };
@@ -123,6 +124,8 @@ impl Reader<'_> {
         } else if self.eat("declare") {
             self.declare()
         } else if let Some(command) = self.cursor_command()? {
+            Ok(Syntax::Session(command))
+        } else if let Some(command) = self.prepared_command()? {
             Ok(Syntax::Session(command))
         } else if let Some(command) = self.session_command()? {
             Ok(Syntax::Session(command))
@@ -156,7 +159,8 @@ impl Reader<'_> {
                 }
             }
         }
-        if !self.at_query() && !self.at_any(&["insert", "create", "update", "delete", "merge", "execute"]) {
+        self.refuse(&["execute"], "EXPLAIN")?;
+        if !self.at_query() && !self.at_any(&["insert", "create", "update", "delete", "merge"]) {
             return Err(self.unexpected());
         }
         match self.statement()? {
@@ -165,6 +169,7 @@ impl Reader<'_> {
             | Syntax::CreateIndex(_)
             | Syntax::ResourceGroup(_)
             | Syntax::Sequence(_)
+            | Syntax::Partition(_)
             | Syntax::Type(_)
             | Syntax::Location(_)
             | Syntax::User(_) => {

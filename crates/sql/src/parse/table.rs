@@ -4,7 +4,7 @@ use model::{Error, Formula, Generated, Result, Sequence, SqlState, TableColumn, 
 use sqlparser::{ast::DataType, tokenizer::Token};
 
 use super::{
-    Contents, Distributed, KeyDefinition, Layout, Name, SequenceDefinition, Syntax,
+    Contents, Distributed, ForeignKeyDefinition, KeyDefinition, Layout, Name, SequenceDefinition, Syntax,
     reader::{Reader, switch},
     sql_type,
 };
@@ -32,8 +32,7 @@ pub struct ColumnDefinition {
 pub enum Constraint {
     Check(CheckDefinition),
     Key(KeyDefinition),
-    /// A foreign key that is NOT ENFORCED.
-    Unenforced,
+    Foreign(ForeignKeyDefinition),
 }
 
 #[derive(Debug)]
@@ -94,16 +93,17 @@ impl Reader<'_> {
                 Contents::Query { names, query, with_data }
             }
         };
+        let partition_by = self.partition_key()?;
         self.table_clauses(&mut lifetime)?;
-        let layout = self.layout()?;
-        self.refuse(&["partition by"], "CREATE TABLE")?;
+        let mut layout = self.layout()?;
+        layout.partition_by = if partition_by.is_some() { partition_by } else { self.partition_key()? };
         Ok(Syntax::CreateTable { name, if_not_exists, contents, layout, lifetime })
     }
 
     pub fn layout(&mut self) -> Result<Layout> {
         let (cluster_by, distributed) = (self.cluster_by()?, self.distributed()?);
         let cluster_by = if cluster_by.is_some() { cluster_by } else { self.cluster_by()? }.unwrap_or_default();
-        Ok(Layout { distributed, cluster_by })
+        Ok(Layout { distributed, cluster_by, partition_by: None })
     }
 
     fn table_clauses(&mut self, lifetime: &mut Lifetime) -> Result<()> {
@@ -213,8 +213,8 @@ impl Reader<'_> {
     fn constraint(&mut self, column: Option<&str>, place: &str) -> Result<Option<Constraint>> {
         let name = self.eat("constraint").then(|| self.word()).transpose()?;
         self.refuse(&["exclude using"], place)?;
-        if self.foreign_key(column.is_some())? {
-            return Ok(Some(Constraint::Unenforced));
+        if let Some(key) = self.foreign_key(name.clone(), column)? {
+            return Ok(Some(Constraint::Foreign(key)));
         } else if let Some(key) = self.key(name.clone(), column, place)? {
             return Ok(Some(Constraint::Key(key)));
         } else if !self.eat("check") {

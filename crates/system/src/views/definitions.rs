@@ -33,7 +33,14 @@ pub fn definitions(snapshot: &Snapshot) -> SystemTable {
         ("name", Type::Text),
         ("statement", Type::Text),
     ];
-    table(columns, in_order(snapshot).filter_map(row))
+    let mut all = table(columns, in_order(snapshot).filter_map(row));
+    for table in snapshot.tables().inspect(|_| interrupt::poll()).filter(|table| !is_temporary(&table.schema)) {
+        for statement in sql::foreign_key_statements(&table, &UserTables(snapshot)) {
+            let position = Value::Int(all.rows.len() as i64 + 1);
+            all.rows.push(vec![position, text("foreign key"), text(&table.schema), text(&table.name), text(statement)]);
+        }
+    }
+    all
 }
 
 /// Positions count from one.

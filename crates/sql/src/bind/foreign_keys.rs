@@ -1,0 +1,130 @@
+//! Foreign keys. No row is checked against one. They are recorded for what else they mean: a statement that PostgreSQL would
+//! carry over to the referencing rows must not pass as if they did not exist (journal 1822).
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use itertools::Itertools;
+use model::{
+    Error, KeyKind, Result, SqlState, Table,
+    acl::Privileges,
+    foreign_keys::{ForeignKey, KeyAction},
+    interrupt,
+    temporary::is_temporary,
+};
+
+use super::{
+    Binder,
+    create_table::positions,
+    fail,
+    formulas::{duplicate_constraint, free_name},
+};
+use crate::{Schema, Statement, parse::ForeignKeyDefinition};
+
+impl Binder<'_> {
+    pub fn add_foreign_key(&self, table: &mut Table, definition: &ForeignKeyDefinition) -> Result<()> {
+        let &ForeignKeyDefinition { table: ref written, on_delete, on_update, .. } = definition;
+        let is_itself = match self.look_up(written) {
+            Some((found, _)) => table.is_called(&found),
+            None => {
+                written.name == table.name && written.schema.iter().all(|it| self.resolve_schema(it) == table.schema)
+            }
+        };
+        let other = (!is_itself).then(|| self.table(written)).transpose()?;
+        other.iter().for_each(|other| self.need(other, Privileges::REFERENCES));
+        let target = other.as_deref().unwrap_or(table);
+        if is_temporary(&target.schema) != is_temporary(&table.schema) {
+            let message = "a foreign key cannot join a temporary table and a permanent one";
+            return fail(SqlState::INVALID_TABLE_DEFINITION, message);
+        }
+        let primary = target.properties.keys.values().find(|key| key.kind == KeyKind::Primary);
+        let referenced = match (&definition.referenced, primary) {
+            (Some(names), _) => positions(target, names, "a foreign key")?,
+            (None, Some(key)) => key.columns.clone(),
+            (None, None) => {
+                let message = format!("there is no primary key for referenced table \"{}\"", target.name);
+                return fail(SqlState::UNDEFINED_OBJECT, message);
+            }
+        };
+        let columns = positions(table, &definition.columns, "a foreign key")?;
+        if columns.len() != referenced.len() {
+            return fail(SqlState::INVALID_FOREIGN_KEY, "a foreign key must have as many columns as it references");
+        }
+        let is_taken = |name: &str| table.properties.has_constraint(name);
+        let name = definition.name.clone();
+        let name = name.unwrap_or_else(|| free_name(&table.name, &definition.columns.join("_"), "fkey", is_taken));
+        let is_gone = |key| referenced_by(table, key, self.schema).is_none();
+        if is_taken(&name) && !table.properties.foreign_keys.get(&name).is_some_and(is_gone) {
+            return duplicate_constraint(&name, table);
+        }
+        let key = ForeignKey { columns, table: other.map(|other| other.origin), referenced, on_delete, on_update };
+        table.properties.foreign_keys.insert(name, key);
+        Ok(())
+    }
+
+    /// What keeps `Properties::acting_references` true when a table's foreign keys change.
+    pub fn recounted(&self, old: Option<&Table>, new: &Table) -> Vec<Statement> {
+        let mut changes = BTreeMap::<_, i32>::new();
+        for (table, sign) in old.map(|old| (old, -1)).into_iter().chain([(new, 1)]) {
+            let acting = table.properties.foreign_keys.values().filter(|key| key.acts());
+            acting.filter_map(|key| key.table).for_each(|origin| *changes.entry(origin).or_default() += sign);
+        }
+        let recount = |(origin, change)| {
+            let old = self.schema.table_by_origin(origin).filter(|_| change != 0)?;
+            let mut new = Table::clone(&old);
+            new.properties.acting_references = old.properties.acting_references.saturating_add_signed(change);
+            Some(Statement::Annotate { tag: "", tables: vec![(old, new)] })
+        };
+        changes.into_iter().filter_map(recount).collect()
+    }
+
+    /// Fails if a foreign key's action would follow from the statement. `updates` says whether it sets one of some columns.
+    pub fn check_no_action_follows(
+        &self,
+        table: &Arc<Table>,
+        deletes: bool,
+        updates: impl Fn(&[usize]) -> bool,
+    ) -> Result<()> {
+        let others = (table.properties.acting_references > 0).then(|| self.schema.tables()).into_iter().flatten();
+        for other in [table.clone()].into_iter().chain(others.inspect(|_| interrupt::poll())) {
+            for (name, key) in other.properties.foreign_keys.iter().filter(|(_, key)| self.refers(&other, key, table)) {
+                let on_delete = key.on_delete.filter(|_| deletes).map(|action| action_text("DELETE", action));
+                let on_update = key.on_update.filter(|_| updates(&key.referenced)).map(|it| action_text("UPDATE", it));
+                if let Some(action) = on_delete.or(on_update) {
+                    return Err(Error::unsupported(action)
+                        .with_detail(format!("Foreign key \"{name}\" of table {} asks for it.", other.full_name()))
+                        .with_hint("Drop that constraint, and change the referencing rows yourself."));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// For TRUNCATE .. CASCADE.
+    pub fn add_referencing(&self, tables: &mut Vec<Arc<Table>>) {
+        loop {
+            let refers = |other: &Arc<Table>| {
+                let mut pairs = other.properties.foreign_keys.values().cartesian_product(tables.iter());
+                pairs.any(|(key, table)| self.refers(other, key, table)) && !tables.contains(other)
+            };
+            let more = self.schema.tables().inspect(|_| interrupt::poll()).filter(refers).collect_vec();
+            if more.is_empty() {
+                return;
+            }
+            tables.extend(more);
+        }
+    }
+
+    fn refers(&self, owner: &Table, key: &ForeignKey, table: &Table) -> bool {
+        key.table.unwrap_or(owner.origin) == table.origin && referenced_by(owner, key, self.schema).is_some()
+    }
+}
+
+/// None if the key is gone.
+pub fn referenced_by(owner: &Table, key: &ForeignKey, schema: &dyn Schema) -> Option<Arc<Table>> {
+    let table = key.table.map_or_else(|| Some(Arc::new(owner.clone())), |origin| schema.table_by_origin(origin))?;
+    key.referenced.iter().all(|at| !table.properties.hidden.contains(at)).then_some(table)
+}
+
+pub fn action_text(event: &str, action: KeyAction) -> String {
+    format!("ON {event} {}", action.name().to_uppercase())
+}

@@ -1,0 +1,101 @@
+//! A write to a partition is one to its parent, which sees and adds only rows within the bound.
+
+use std::sync::Arc;
+
+use expression::Constraint;
+use itertools::Itertools;
+use model::{Column, Expr, Result, SqlState, Table, acl::Privileges, logical::Logical};
+
+use super::{Binder, effects::Target, fail, partitions::Partition, refuse};
+use crate::{Statement, lower::tree, parse::Name};
+
+impl Binder<'_> {
+    pub fn written_table(&mut self, name: &Name) -> Result<Arc<Table>> {
+        self.table(name).or_else(|error| {
+            let partition = self.partition_named(name).ok_or(error)?;
+            Ok(self.written_partition.insert(partition).parent.clone())
+        })
+    }
+
+    /// As `target`, for the table or the partition that a statement names.
+    pub fn named_target(&mut self, name: &Name, alias: &Option<String>) -> Result<(Target, Logical)> {
+        let table = self.written_table(name)?;
+        let Some(bound) = self.written_partition.as_ref().map(|partition| partition.bound.clone()) else {
+            return Ok(self.target(table, alias));
+        };
+        let (target, scan) = self.target(table, &Some(alias.as_ref().unwrap_or(&name.name).clone()));
+        let is_within = self.is_within(&target.table, Some(&bound), &target.row)?;
+        Ok((target, tree::filter(scan, [is_within])))
+    }
+
+    /// `value`, with the side effect that `row` is refused unless it has a partition.
+    pub fn checked_for_partition(&mut self, value: Expr, table: &Table, row: &[Column]) -> Result<Expr> {
+        let (bound, message) = match (&table.properties.partitioned, &self.written_partition) {
+            (Some(_), Some(Partition { view, bound, .. })) => (
+                Some(bound.clone()),
+                format!("new row for relation \"{}\" violates partition constraint", view.name.name),
+            ),
+            // A backup that was told to leave out a partition still has its rows.
+            (Some(scheme), None) if !scheme.has_default() && !self.schema.is_being_restored() => {
+                (None, format!("no partition of relation \"{}\" found for row", table.name))
+            }
+            _ => return Ok(value),
+        };
+        Ok(expression::checked(value, Constraint::Check, vec![(self.is_within(table, bound.as_ref(), row)?, message)]))
+    }
+
+    pub fn truncate(&self, names: &[Name], restarts: bool, cascade: bool) -> Result<Statement> {
+        let (partitions, names): (Vec<_>, Vec<_>) =
+            names.iter().map(|name| self.partition_named(name).ok_or_else(|| name.clone())).partition_result();
+        let mut tables = self.named_tables(&names, Self::table)?;
+        if cascade {
+            refuse(&[(!partitions.is_empty(), "TRUNCATE .. CASCADE of a partition")])?;
+            self.add_referencing(&mut tables);
+        }
+        if restarts {
+            self.add_owned_sequences(&mut tables);
+        }
+        let mut truncate = Statement::Truncate { tables, restarts };
+        if partitions.is_empty() {
+            return Ok(truncate);
+        }
+        self.needs_of(&mut truncate)?;
+        partitions.iter().for_each(|partition| self.need(&partition.parent, Privileges::TRUNCATE));
+        let steps = partitions.iter().map(|partition| self.emptying(partition)).chain([Ok(truncate)]).try_collect()?;
+        Ok(Statement::Steps { tag: "TRUNCATE TABLE", steps })
+    }
+
+    /// For a column that is to be dropped or retyped. Views find the columns of a partition by their places.
+    pub fn check_partitions_can_follow(&self, table: &Table, position: usize) -> Result<()> {
+        let Some(scheme) = &table.properties.partitioned else { return Ok(()) };
+        if scheme.columns.contains(&position) {
+            let message = format!("column \"{}\" is part of the partition key", table.columns[position].name);
+            return fail(SqlState::INVALID_TABLE_DEFINITION, message);
+        }
+        let partitions = self.partitions_of(table);
+        let is_read = self.schema.views().any(|view| partitions.iter().any(|it| view.reads_view(&it.name)));
+        let has_comments = partitions.iter().any(|it| it.properties.comments.keys().any(Option::is_some));
+        refuse(&[
+            (is_read, "dropping or retyping a column while a view reads one of the partitions"),
+            (has_comments, "dropping or retyping a column while a partition's column has a comment"),
+        ])
+    }
+
+    /// The statement, with what it takes to keep partitions and the counts of foreign keys in step with it.
+    pub fn with_consequences(&self, statement: Statement) -> Result<Statement> {
+        let (tag, before, after) = match &statement {
+            Statement::Drop { tag, views, tables, .. } => (*tag, self.before_dropping(views, tables)?, Vec::new()),
+            Statement::CreateTable { table, .. } => ("CREATE TABLE", Vec::new(), self.recounted(None, table)),
+            Statement::AlterTable(Some(it)) => (
+                it.tag,
+                Vec::new(),
+                [self.partitions_following(&it.new)?, self.recounted(Some(&it.old), &it.new)].concat(),
+            ),
+            _ => return Ok(statement),
+        };
+        Ok(match before.len() + after.len() {
+            0 => statement,
+            _ => Statement::Steps { tag, steps: before.into_iter().chain([statement]).chain(after).collect() },
+        })
+    }
+}

@@ -1,0 +1,314 @@
+//! The statements that make and remove declared partitions.
+//!
+//! A partitioned table is an ordinary table with all of the rows, so its plans and writes are those of any other. A partition
+//! is a view of the rows within its bound (journal 1821). Each change of the partitions alters the table, so two conflict.
+
+use std::sync::Arc;
+
+use expression::Constraint;
+use itertools::Itertools;
+use model::{
+    Error, Expr, FullName, Properties, Result, SqlState, Table, UniqueKey, View, ViewSource,
+    acl::Kind,
+    interrupt,
+    logical::{Logical, Source},
+    partitions::{PartitionBound, PartitionScheme, PartitionStrategy},
+};
+
+use super::{
+    Binder,
+    create_table::positions,
+    fail,
+    partition_bounds::{condition, scheme_of},
+    refuse,
+    relations::Named,
+};
+use crate::{
+    Alteration, OldRows, Parameters, Statement,
+    lower::tree,
+    parse::{self, Action, Contents, Name, PartitionCommand, RelationKind, Syntax, parse},
+    quote, quote_full_name,
+};
+
+pub struct Partition {
+    pub view: Arc<View>,
+    pub parent: Arc<Table>,
+    pub bound: PartitionBound,
+}
+
+impl Binder<'_> {
+    pub fn partition_command(&mut self, command: &PartitionCommand) -> Result<Statement> {
+        let (tag, steps) = match command {
+            PartitionCommand::Create { name, if_not_exists, parent, bound } => {
+                let name = self.new_name(name)?;
+                self.check_permanent_schema(&name.schema, "a partition in")?;
+                self.need_to_create_in(&name.schema);
+                let steps = match self.find(&name) {
+                    None => self.create_partition(name, self.table(parent)?, bound)?,
+                    Some(_) if *if_not_exists => Vec::new(),
+                    Some(_) => return fail(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")),
+                };
+                ("CREATE TABLE", steps)
+            }
+            PartitionCommand::Attach { name, parent, bound } => {
+                ("ALTER TABLE", self.attach_partition(name, self.table(parent)?, bound)?)
+            }
+            PartitionCommand::Detach { name, parent } => {
+                ("ALTER TABLE", self.detach_partition(name, &*self.table(parent)?)?)
+            }
+            PartitionCommand::AttachIndex => ("ALTER INDEX", Vec::new()),
+        };
+        Ok(Statement::Steps { tag, steps })
+    }
+
+    pub fn partition_named(&self, name: &Name) -> Option<Partition> {
+        let (_, Named::View(view)) = self.look_up(name)? else { return None };
+        self.as_partition(view)
+    }
+
+    pub fn as_partition(&self, view: Arc<View>) -> Option<Partition> {
+        let bound = view.properties.partition_bound.as_deref()?.clone();
+        let Named::Table(parent) = self.bound_to(view.sources.first()?)? else { return None };
+        Some(Partition { view, parent, bound })
+    }
+
+    pub fn partitions_of(&self, table: &Table) -> Vec<Arc<View>> {
+        let views = table.properties.partitioned.iter().flat_map(|_| self.schema.views());
+        let belongs =
+            |it: &Arc<View>| it.properties.partition_bound.is_some() && it.sources[0].table == Some(table.origin);
+        views.inspect(|_| interrupt::poll()).filter(belongs).collect()
+    }
+
+    fn create_partition(&mut self, name: FullName, old: Arc<Table>, bound: &PartitionBound) -> Result<Vec<Statement>> {
+        let acl = self.acl_of_new(Kind::Table, Some(&name.schema), None);
+        let validates = scheme_of(&old)?.has_default() && !self.schema.is_being_restored();
+        let (mut steps, partition) =
+            self.add_bound(old, name, bound, Properties { acl, ..Default::default() }, validates)?;
+        steps.push(Statement::CreateView { view: partition.view, or_replace: false });
+        Ok(steps)
+    }
+
+    /// The table's rows are copied into its new parent.
+    fn attach_partition(&mut self, name: &Name, old: Arc<Table>, bound: &PartitionBound) -> Result<Vec<Statement>> {
+        let table = self.table(name)?;
+        scheme_of(&old)?;
+        check_attachable(&table, &old)?;
+        self.need(&table, None);
+        let place = |column: usize| table.visible().position(|(at, _)| at == column);
+        let comments = table.properties.comments.iter().map(|(on, text)| (on.and_then(place), text.clone())).collect();
+        let kept = Properties { acl: table.properties.acl.clone(), comments, ..Default::default() };
+        let (mut steps, partition) = self.add_bound(old, table.full_name(), bound, kept, true)?;
+        let (view, parent) = (partition.view.clone(), partition.parent.clone());
+        let [into, from] = [&parent, &table].map(|it| quote_full_name(&it.full_name()));
+        let sql = format!("INSERT INTO {into} OVERRIDING SYSTEM VALUE SELECT * FROM {from}");
+        steps.push(self.step(&sql, |binder, syntax| {
+            let Syntax::Insert(insert) = syntax else { unreachable!("the text is an INSERT") };
+            binder.written_partition = Some(partition);
+            binder.insert_into(parent, insert)
+        })?);
+        steps.push(self.drop(RelationKind::Table, std::slice::from_ref(name), false, false).map_err(has_dependents)?);
+        steps.push(Statement::CreateView { view, or_replace: false });
+        Ok(steps)
+    }
+
+    /// All but the making of the partition's view. With `validates`, it fails if rows lie within the bound already.
+    fn add_bound(
+        &mut self,
+        old: Arc<Table>,
+        name: FullName,
+        written: &PartitionBound,
+        properties: Properties,
+        validates: bool,
+    ) -> Result<(Vec<Statement>, Partition)> {
+        let (bound, mut new) = (self.new_bound(&old, &name.name, written)?, Table::clone(&old));
+        new.properties.partitioned.iter_mut().for_each(|scheme| Arc::make_mut(scheme).bounds.push(bound.clone()));
+        let rows = if validates { self.none_within(&old, &bound)? } else { OldRows::Keep };
+        let view = view_of(&new, name, Properties { partition_bound: Some(bound.clone().into()), ..properties })?;
+        let steps = self.repartition(old, new.clone(), rows)?;
+        Ok((steps, Partition { view, parent: new.into(), bound }))
+    }
+
+    fn none_within(&self, table: &Arc<Table>, bound: &PartitionBound) -> Result<OldRows> {
+        let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
+        binder.note_enums(&table.columns);
+        let row = binder.row_of(table, &table.name);
+        let (columns, is_within) =
+            (table.visible().map(|(at, _)| (at, row[at])), binder.is_within(table, Some(bound), &row)?);
+        let scan = Logical::Scan {
+            source: Source::Table(table.clone()),
+            alias: table.name.clone(),
+            columns: columns.collect(),
+        };
+        let message = format!("relation \"{}\" has rows within the new partition's bound already", table.name);
+        let never = expression::checked(Expr::FALSE, Constraint::Check, vec![(tree::not(is_within.clone()), message)]);
+        let mut plan = tree::filter(scan, [is_within]);
+        let never = binder.compute(&mut plan, vec![never])?;
+        binder.builder.finish(tree::filter(plan, [never[0].into()]), never, Vec::new()).map(OldRows::Validate)
+    }
+
+    fn repartition(&self, old: Arc<Table>, new: Table, rows: OldRows) -> Result<Vec<Statement>> {
+        self.need(&old, None);
+        let mut steps = self.partitions_following(&new)?;
+        let alteration = Alteration { tag: "", old, new, rows, dropped_views: Vec::new() };
+        steps.insert(0, Statement::AlterTable(Some(Box::new(alteration))));
+        Ok(steps)
+    }
+
+    /// What gives the table's partitions its new columns, and its default partition the rows that no other has.
+    pub fn partitions_following(&self, new: &Table) -> Result<Vec<Statement>> {
+        let mut steps = Vec::new();
+        for old in self.partitions_of(new) {
+            if scheme_of(new)?.bounds.iter().any(|bound| Some(bound) == old.properties.partition_bound.as_deref()) {
+                let view = view_of(new, old.name.clone(), old.properties.clone())?;
+                steps.extend((view != old).then_some(Statement::CreateView { view, or_replace: true }));
+            }
+        }
+        Ok(steps)
+    }
+
+    fn detach_partition(&mut self, name: &Name, parent: &Table) -> Result<Vec<Statement>> {
+        let Some(partition) = self.partition_named(name).filter(|it| it.parent.origin == parent.origin) else {
+            let message = format!("relation \"{name}\" is not a partition of relation \"{}\"", parent.name);
+            return fail(SqlState::UNDEFINED_TABLE, message);
+        };
+        let [own, theirs] = [&partition.view.name, &parent.full_name()].map(quote_full_name);
+        let like =
+            format!("CREATE TABLE {own} (LIKE {theirs} INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING INDEXES)");
+        let Statement::CreateTable { mut table, .. } = self.step(&like, |binder, syntax| binder.statement(syntax))?
+        else {
+            unreachable!("the text makes a table")
+        };
+        table.properties.acl.clone_from(&partition.view.properties.acl);
+        table.properties.comments.clone_from(&partition.view.properties.comments);
+        let query = self.step(&partition.view.sql, |binder, syntax| {
+            let Syntax::Query(query) = syntax else { unreachable!("the text is a query") };
+            let rows = binder.query(query)?;
+            binder.finish_new_rows(&table, rows)
+        })?;
+        let drop = self.drop(RelationKind::Table, std::slice::from_ref(name), false, false).map_err(has_dependents)?;
+        let create = Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None };
+        Ok([vec![drop, create], self.remove_partitions(vec![partition])?].concat())
+    }
+
+    /// What must precede a DROP of these views and tables, since a partition takes its rows with it.
+    pub fn before_dropping(&self, views: &[FullName], tables: &[Arc<Table>]) -> Result<Vec<Statement>> {
+        let partitions = views.iter().filter_map(|name| self.as_partition(self.schema.view(name)?));
+        let alone = partitions.filter(|it| tables.iter().all(|table| table.origin != it.parent.origin));
+        let by_parent = alone.into_group_map_by(|partition| partition.parent.origin).into_values();
+        by_parent
+            .sorted_by_key(|all| all[0].parent.origin)
+            .map(|all| self.remove_partitions(all))
+            .flatten_ok()
+            .collect()
+    }
+
+    /// Their rows and their bounds, from the one table that they belong to.
+    fn remove_partitions(&self, partitions: Vec<Partition>) -> Result<Vec<Statement>> {
+        let (old, mut new) = (partitions[0].parent.clone(), Table::clone(&partitions[0].parent));
+        let stays = |bound: &PartitionBound| partitions.iter().all(|partition| partition.bound != *bound);
+        new.properties.partitioned.iter_mut().for_each(|scheme| Arc::make_mut(scheme).bounds.retain(stays));
+        let mut steps: Vec<_> = partitions.iter().map(|partition| self.emptying(partition)).try_collect()?;
+        // The commit of a validation fails if others have written meanwhile. Their rows might be in no partition.
+        let rows = self.none_within(&old, &partitions[0].bound)?;
+        steps.extend(self.repartition(old, new, rows)?);
+        Ok(steps)
+    }
+
+    pub fn emptying(&self, Partition { view, parent, .. }: &Partition) -> Result<Statement> {
+        self.check_unrestricted(parent, "emptying a partition of")?;
+        self.step(&format!("DELETE FROM {}", quote_full_name(&view.name)), |binder, syntax| binder.statement(syntax))
+    }
+
+    /// Binds a part of the statement from text of our own. The caller asks for the privileges.
+    fn step<T>(&self, sql: &str, bind: impl FnOnce(&mut Binder, &Syntax) -> Result<T>) -> Result<T> {
+        bind(&mut Binder::new(self.schema, &self.environment, Parameters::NONE), parse(sql)?[0].syntax())
+    }
+
+    pub fn partition_by(
+        &self,
+        table: &mut Table,
+        (strategy, names): &(PartitionStrategy, Vec<String>),
+        contents: &Contents,
+    ) -> Result<()> {
+        let is_temporary = model::temporary::is_temporary(&table.schema);
+        refuse(&[(is_temporary || matches!(contents, Contents::Query { .. }), "PARTITION BY for such a table")])?;
+        let columns = positions(table, names, "PARTITION BY")?;
+        columns.iter().try_for_each(|&at| expression::require_order(table.columns[at].ty))?;
+        if *strategy == PartitionStrategy::List && columns.len() > 1 {
+            return fail(SqlState::INVALID_OBJECT_DEFINITION, "a list partition key has only one column");
+        }
+        table.properties.partitioned =
+            Some(PartitionScheme { strategy: *strategy, columns, bounds: Vec::new() }.into());
+        Ok(())
+    }
+}
+
+impl Partition {
+    /// Whether the action adds a key that the parent has, as a dump does for each partition.
+    pub fn has_already(&self, action: &Action) -> bool {
+        let Action::AddConstraint(parse::Constraint::Key(wanted)) = action else { return false };
+        self.parent.properties.enforced_keys().any(|(_, key)| {
+            let columns = key.columns.iter().map(|&at| &self.parent.columns[at].name);
+            (key.kind, key.nulls_distinct) == (wanted.kind, wanted.nulls_distinct) && columns.eq(&wanted.columns)
+        })
+    }
+}
+
+fn view_of(parent: &Table, name: FullName, properties: Properties) -> Result<Arc<View>> {
+    let mut columns = parent.visible_columns();
+    columns.iter_mut().for_each(|column| column.not_null = false);
+    let (listed, from) = (columns.iter().map(|it| quote(&it.name)).join(", "), quote_full_name(&parent.full_name()));
+    let sql =
+        format!("SELECT {listed} FROM {from} WHERE {}", condition(parent, properties.partition_bound.as_deref())?);
+    let known = parent.columns.iter().map(|column| column.name.clone()).collect();
+    let source =
+        ViewSource { name: parent.full_name(), is_qualified: true, table: Some(parent.origin), columns: known };
+    Ok(Arc::new(View { name, sql, columns, sources: vec![source], written: None, properties }))
+}
+
+/// A partition has only what its parent has, so whatever else the table has would be lost.
+fn check_attachable(table: &Table, parent: &Table) -> Result<()> {
+    let pairs = table.visible().zip(parent.visible()).collect_vec();
+    if table.visible_columns() != parent.visible_columns() {
+        let message = format!("table \"{}\" does not have the columns of \"{}\"", table.name, parent.name);
+        return Err(Error::new(SqlState::DATATYPE_MISMATCH, message)
+            .with_detail("Their names, order, types and NOT NULL must be the same."));
+    }
+    let (own, theirs) = (&table.properties, &parent.properties);
+    // A dump gives the parent the default of a serial column only later.
+    let has_own_default = |at, there| match own.drawn_from.get(&at) {
+        Some(sequence) if theirs.owned_sequences.get(&sequence.origin) == Some(&there) => false,
+        Some(sequence) if (sequence.origin, sequence.position) == (parent.origin, there) => false,
+        _ => own.defaults.get(&at).is_some_and(|own| theirs.defaults.get(&there).is_none_or(|it| it.sql != own.sql)),
+    };
+    let names = |table: &Table, key: &UniqueKey| {
+        (key.columns.iter().map(|&at| table.columns[at].name.clone()).collect_vec(), key.nulls_distinct)
+    };
+    let is_own_key = |key| theirs.enforced_keys().all(|(_, other)| names(parent, other) != names(table, key));
+    let is_own_check = |sql: &String| theirs.checks.values().all(|other| other.condition.sql != *sql);
+    let extras = [
+        (own.partitioned.is_some(), "partitions"),
+        (own.row_security.is_some(), "row policies"),
+        (own.sequences.len() + own.owned_sequences.len() > 0, "a sequence"),
+        (own.acting_references > 0 || own.foreign_keys.values().any(|key| key.acts()), "a foreign key's action"),
+        (pairs.iter().any(|&((at, _), (there, _))| has_own_default(at, there)), "a default"),
+        (own.checks.values().any(|check| is_own_check(&check.condition.sql)), "a CHECK"),
+        (own.enforced_keys().any(|(_, key)| is_own_key(key)), "a key"),
+    ];
+    match extras.iter().find(|(is_present, _)| *is_present) {
+        Some((_, extra)) => Err(Error::unsupported(format!("a partition with {extra} of its own"))),
+        None => Ok(()),
+    }
+}
+
+fn has_dependents(error: Error) -> Error {
+    Error::unsupported("attaching or detaching a table that a view reads")
+        .with_detail(error.detail.clone().unwrap_or_default())
+}
+
+/// Keys contain the partition key, as in PostgreSQL, so that the rows of a conflict are in one partition.
+pub fn check_partition_key(table: &Table) -> Result<()> {
+    let Some(scheme) = &table.properties.partitioned else { return Ok(()) };
+    let lacks_one = |(_, key): (_, &UniqueKey)| scheme.columns.iter().any(|at| !key.columns.contains(at));
+    refuse(&[(table.properties.enforced_keys().any(lacks_one), "a key that lacks a column of the partition key")])
+}

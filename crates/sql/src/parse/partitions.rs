@@ -1,0 +1,108 @@
+//! The grammar of declared partitions.
+
+use model::{
+    Error, Result,
+    partitions::{PartitionBound, PartitionEnd, PartitionStrategy},
+};
+use sqlparser::{ast, tokenizer::Token};
+
+use super::{Name, identifier, reader::Reader};
+
+#[derive(Debug)]
+pub enum PartitionCommand {
+    Create {
+        name: Name,
+        if_not_exists: bool,
+        parent: Name,
+        bound: PartitionBound,
+    },
+    Attach {
+        name: Name,
+        parent: Name,
+        bound: PartitionBound,
+    },
+    Detach {
+        name: Name,
+        parent: Name,
+    },
+    /// A partitioned table's keys and hints cover its partitions already, so this does nothing.
+    AttachIndex,
+}
+
+impl Reader<'_> {
+    pub fn partition_command(&mut self) -> Result<Option<PartitionCommand>> {
+        let Some(phrase) = self.eat_any(&["create table if not exists", "create table", "alter table", "alter index"])
+        else {
+            return Ok(None);
+        };
+        if phrase == "alter table" {
+            self.eat("only");
+        }
+        if !matches!(self.peek(0), Token::Word(_)) {
+            return Ok(None);
+        }
+        let first = self.name()?;
+        Ok(Some(match phrase {
+            "alter index" if self.eat("attach partition") => self.name().map(|_| PartitionCommand::AttachIndex)?,
+            "alter table" if self.eat("attach partition") => {
+                PartitionCommand::Attach { parent: first, name: self.name()?, bound: self.partition_bound()? }
+            }
+            "alter table" if self.eat("detach partition") => {
+                let name = self.name()?;
+                self.eat("concurrently");
+                PartitionCommand::Detach { parent: first, name }
+            }
+            _ if phrase.starts_with("create") && self.eat("partition of") => {
+                let (parent, if_not_exists) = (self.name()?, phrase.ends_with("exists"));
+                if *self.peek(0) == Token::LParen {
+                    return Err(Error::unsupported("a partition with constraints or defaults of its own"));
+                }
+                let bound = self.partition_bound()?;
+                self.refuse(&["partition by", "tablespace"], "a partition")?;
+                self.eat("with").then(|| self.storage_parameters()).transpose()?;
+                PartitionCommand::Create { name: first, if_not_exists, parent, bound }
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    /// `PARTITION BY ..`, if that comes next.
+    pub fn partition_key(&mut self) -> Result<Option<(PartitionStrategy, Vec<String>)>> {
+        if !self.eat("partition by") {
+            return Ok(None);
+        }
+        let strategy = match self.eat_any(&["range", "list", "hash"]).ok_or_else(|| self.unexpected())? {
+            "range" => PartitionStrategy::Range,
+            "list" => PartitionStrategy::List,
+            _ => return Err(Error::unsupported("PARTITION BY HASH").with_hint("Use DISTRIBUTED BY.")),
+        };
+        let column = |reader: &mut Self| match reader.expr()? {
+            ast::Expr::Identifier(name) => Ok(identifier(&name)),
+            _ => Err(Error::unsupported("an expression in a partition key")),
+        };
+        let columns = self.in_parentheses(column)?;
+        if *self.peek(0) == Token::LParen || self.at_any(&["subpartition"]) {
+            return Err(Error::unsupported("a list of partitions in CREATE TABLE"));
+        }
+        Ok(Some((strategy, columns)))
+    }
+
+    fn partition_bound(&mut self) -> Result<PartitionBound> {
+        if self.eat("default") {
+            return Ok(PartitionBound::Default);
+        }
+        self.expect("for values")?;
+        if self.eat("in") {
+            return self.in_parentheses(Self::expr_text).map(PartitionBound::List);
+        } else if self.eat("with") {
+            return Err(Error::unsupported("a hash partition"));
+        }
+        let end = |reader: &mut Self| match reader.eat_any(&["minvalue", "maxvalue"]) {
+            Some("minvalue") => Ok(PartitionEnd::Min),
+            Some(_) => Ok(PartitionEnd::Max),
+            None => reader.expr_text().map(PartitionEnd::Value),
+        };
+        let mut ends = |word| self.expect(word).and_then(|()| self.in_parentheses(end));
+        Ok(PartitionBound::Range { from: ends("from")?, to: ends("to")? })
+    }
+}

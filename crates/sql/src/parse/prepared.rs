@@ -1,0 +1,28 @@
+//! The grammar of PREPARE and EXECUTE.
+
+use model::{Error, Result};
+use sqlparser::tokenizer::Token;
+
+use super::{modify::WRITES, reader::Reader, sql_type};
+use crate::SessionCommand;
+
+impl Reader<'_> {
+    pub fn prepared_command(&mut self) -> Result<Option<SessionCommand>> {
+        let Some(verb) = self.eat_any(&["prepare", "execute"]) else { return Ok(None) };
+        let (name, has_list) = (self.word()?, *self.peek(0) == Token::LParen);
+        if verb == "execute" {
+            let arguments = if has_list { self.in_parentheses(Self::expr_text)? } else { Vec::new() };
+            return Ok(Some(SessionCommand::Execute { name, arguments }));
+        } else if name == "transaction" && !has_list && !self.at_any(&["as"]) {
+            return Err(Error::unsupported("PREPARE TRANSACTION"));
+        }
+        let types = if has_list { self.in_parentheses(|reader| sql_type(&reader.data_type()?))? } else { Vec::new() };
+        self.expect("as")?;
+        if !self.at_query() && !self.at_any(WRITES) {
+            return Err(self.unexpected());
+        }
+        let text = self.rest();
+        self.statement()?;
+        Ok(Some(SessionCommand::Prepare { name, types, text }))
+    }
+}
