@@ -66,6 +66,16 @@ impl Encoder {
         Self { values, nulls: column.nulls().cloned(), scratch: Vec::new() }
     }
 
+    /// An array of one element for each row, if the column is of a kind that allows a short cut.
+    pub fn arrays_of_one(&self) -> Option<ArrayRef> {
+        Some(Arc::new(match &self.values {
+            _ if self.nulls.as_ref().is_some_and(|nulls| nulls.null_count() > 0) => return None,
+            Values::Int32(column) => super::arrays_of_one(column),
+            Values::Int64(column) => super::arrays_of_one(column),
+            _ => return None,
+        }))
+    }
+
     #[inline]
     pub fn push(&mut self, row: usize, out: &mut Draft) {
         if self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {

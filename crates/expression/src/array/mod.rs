@@ -87,6 +87,12 @@ pub fn items(array: &[u8]) -> Items<'_> {
     Items { keys: keys.get(1..).unwrap_or_default(), trailer }
 }
 
+/// As `items`, without their spellings. They serve to count and to compare, and not to make values.
+#[inline(always)]
+pub fn keys(array: &[u8]) -> Items<'_> {
+    Items { keys: array.get(1..).unwrap_or_default(), trailer: &[] }
+}
+
 impl<'a> Iterator for Items<'a> {
     type Item = Item<'a>;
 
@@ -157,14 +163,27 @@ pub fn number_length(bytes: &[u8]) -> usize {
     2 + length_through(if bytes[0] < 0x80 { u8::MAX } else { 0 }, &bytes[2..])
 }
 
-/// The arrays that stand one after another in `bytes`.
-pub fn arrays_in(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let mut items = Items { keys: bytes.get(1..)?, trailer: &[] };
-        items.by_ref().for_each(drop);
-        let trailer = items.keys.iter().skip(1).take_while(|&&byte| byte != 0).count();
-        bytes.split_off(..=bytes.len() - items.keys.len() + trailer)
-    })
+#[inline(always)]
+fn write_integer(number: i64, out: &mut Vec<u8>) {
+    let length = (64 - (number ^ (number >> 63)).leading_zeros()).div_ceil(8);
+    let mut item = [if number < 0 { ZERO - 1 - length as u8 } else { ZERO + length as u8 }; 9];
+    item[1..].copy_from_slice(&number.wrapping_shl(64 - 8 * length).to_be_bytes());
+    // A copy of a fixed size needs no call.
+    out.extend_from_slice(&item);
+    out.truncate(out.len() - 8 + length as usize);
+}
+
+/// An array of one element for each integer, as `array_agg` and `= ANY` take their arguments.
+fn arrays_of_one(integers: &[impl Copy + Into<i64>]) -> LargeBinaryArray {
+    let mut bytes = Vec::with_capacity(size_of_val(integers) + 3 * integers.len() + size_of::<i64>());
+    let ends = integers.iter().map(|&integer| {
+        bytes.push(0);
+        write_integer(integer.into(), &mut bytes);
+        bytes.push(END);
+        bytes.len() as i64
+    });
+    let offsets = arrow::buffer::OffsetBuffer::new([0].into_iter().chain(ends).collect());
+    LargeBinaryArray::new(offsets, bytes.into(), None)
 }
 
 /// An array in the making. It can be used again after `finish`.
@@ -194,6 +213,30 @@ impl Draft {
         })
     }
 
+    /// Adds the elements of the arrays that stand one after another in `bytes`.
+    pub fn extend_from_arrays(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let (mut rest, mut count) = (keys(bytes), 0);
+            while rest.next().is_some() {
+                count += 1;
+            }
+            let end = bytes.len() - rest.keys.len();
+            let trailer = rest.keys.iter().skip(1).take_while(|&&byte| byte != 0).count();
+            match bytes[1..].first_chunk::<16>() {
+                // A copy of a fixed size needs no call.
+                Some(chunk) if trailer == 0 && end <= 1 + chunk.len() => {
+                    self.bytes.extend_from_slice(chunk);
+                    self.bytes.truncate(self.bytes.len() - chunk.len() + end - 1);
+                    (0..count).for_each(|_| self.trailer.push(&[]));
+                    self.check()?;
+                }
+                _ => self.extend(items(&bytes[..=end + trailer]))?,
+            }
+            bytes = &bytes[end + trailer + 1..];
+        }
+        Ok(())
+    }
+
     #[inline]
     pub fn push_text(&mut self, text: Option<&str>) {
         match text {
@@ -204,12 +247,7 @@ impl Draft {
 
     #[inline]
     pub fn push_integer(&mut self, number: i64) {
-        let length = (64 - (number ^ (number >> 63)).leading_zeros()).div_ceil(8);
-        let mut item = [if number < 0 { ZERO - 1 - length as u8 } else { ZERO + length as u8 }; 9];
-        item[1..].copy_from_slice(&number.wrapping_shl(64 - 8 * length).to_be_bytes());
-        // A copy of a fixed size needs no call.
-        self.bytes.extend_from_slice(&item);
-        self.bytes.truncate(self.bytes.len() - 8 + length as usize);
+        write_integer(number, &mut self.bytes);
         self.trailer.push(&[]);
     }
 

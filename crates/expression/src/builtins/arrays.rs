@@ -1,15 +1,18 @@
 //! Functions of arrays of any type. An element that is an argument comes as an array of one, so most never decode any.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, sync::Arc};
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::{
+    array::{ArrayRef, AsArray, BooleanArray, Int32Array, RecordBatch},
+    buffer::{BooleanBuffer, NullBuffer},
+};
 use hashbrown::HashSet;
 use model::{Column, ColumnId, Error, Result, SqlState, schema_of};
 
 use super::{Builtin, CAST_ELEMENTS, fallible, kinds::*, seeing_nulls, total};
 use crate::{
     Coercion, Compiled, Environment,
-    array::{ArrayWriter, Decoder, Encoder, Integers, Item, arrays_in, from_elements, items},
+    array::{ArrayWriter, Decoder, Encoder, Integers, Item, from_elements, items, keys},
     run::Call,
 };
 
@@ -22,8 +25,8 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("subscript", &[], subscript),
     Builtin::new(CAST_ELEMENTS, &[], cast_elements).failing(|_| true),
     Builtin::new("array_to_string", &[], join).seeing_nulls(),
-    total!("cardinality", (array: List) -> Int, items(array).count() as i32),
-    total!("array_length array_upper", (array: List, dimension: Int) -> Int, length(array).filter(|_| dimension == 1)),
+    total!("cardinality", (array: List) -> Int, count(array)),
+    Builtin::new("array_length array_upper", &[List::TYPE, Int::TYPE], lengths).returning(|_| Int::TYPE),
     total!("array_lower", (array: List, dimension: Int) -> Int, items(array).next().filter(|_| dimension == 1).map(|_| 1)),
     total!("array_ndims", (array: List) -> Int, items(array).next().map(|_| 1)),
     total!("array_dims", (array: List) -> Text, length(array).map(|length| format!("[1:{length}]"))),
@@ -33,7 +36,7 @@ pub const ALL: &[Builtin] = &[
         filled(|out| out.extend(items(array).take(trimmed_length(array, count)?)))),
     seeing_nulls!("array_cat", (first: List, second: List) -> List,
         first.or(second).and(filled(|out| [first, second].into_iter().flatten().try_for_each(|it| out.extend(items(it)))))),
-    total!("array_position", (array: List, one: One) -> Int, positions(array, one).next()),
+    Builtin::new("array_position", &[List::TYPE, One::TYPE], first_positions).returning(|_| Int::TYPE),
     seeing_nulls!("array_position_from", (array: List, one: One, from: Int) -> Int, position_from(array, one, from)?)
         .failing(|_| true),
     total!("array_positions", (array: List, one: One) -> List, filled(|out| {
@@ -48,16 +51,61 @@ pub const ALL: &[Builtin] = &[
         .failing(|_| true),
     total!("@>", (outer: List, inner: List) -> Bool, !has_any(outer, inner, false)),
     total!("&&", (ours: List, theirs: List) -> Bool, has_any(ours, theirs, true)),
-    total!("any_element", (one: One, array: List, orders: Int) -> Bool, any_element(one, array, orders)),
+    Builtin::new("any_element", &[One::TYPE, List::TYPE, Int::TYPE], any_elements).returning(|_| Bool::TYPE),
     total!("bit_and_of", (array: List) -> Big, items(array).filter_map(Item::integer).reduce(|a, b| a & b)),
     total!("bit_or_of", (array: List) -> Big, items(array).filter_map(Item::integer).reduce(|a, b| a | b)),
     total!("bit_xor_of", (array: List) -> Big, items(array).filter_map(Item::integer).reduce(|a, b| a ^ b)),
-    total!("array_of_parts", (parts: Bytea) -> List, filled(|out| out.extend(arrays_in(parts).flat_map(items)))),
+    total!("array_of_parts", (parts: Bytea) -> List, filled(|out| out.extend_from_arrays(parts))),
 ];
 
 /// An empty array has no dimension, and so no length.
 fn length(array: &[u8]) -> Option<i32> {
-    Some(items(array).count() as i32).filter(|&length| length > 0)
+    Some(count(array)).filter(|&length| length > 0)
+}
+
+/// Unlike `Iterator::count`, it is inlined.
+#[inline(always)]
+fn count(array: &[u8]) -> i32 {
+    let (mut keys, mut count) = (keys(array), 0);
+    while keys.next().is_some() {
+        count += 1;
+    }
+    count
+}
+
+/// A number for each row, and a NULL for each zero. For these short functions, a builder would cost as much as they do.
+#[inline(always)]
+fn numbers(call: &Call, number: impl Fn(usize) -> Option<i32>) -> Result<(Vec<i32>, Option<NullBuffer>)> {
+    let (mut numbers, is_long) = (vec![0; call.rows], call.has_long_values());
+    for (row, place) in numbers.iter_mut().enumerate() {
+        if is_long {
+            memory::check()?;
+        }
+        *place = number(row).unwrap_or(0);
+    }
+    let nulls = numbers.contains(&0).then(|| BooleanBuffer::collect_bool(call.rows, |row| numbers[row] != 0).into());
+    Ok((numbers, nulls))
+}
+
+fn lengths(call: &Call) -> Result<ArrayRef> {
+    let (arrays, dimensions) = (Input::<List>::new(&call.args[0]), Input::<Int>::new(&call.args[1]));
+    let (lengths, nulls) =
+        numbers(call, |row| arrays.optional(row).filter(|_| dimensions.optional(row) == Some(1)).map(count))?;
+    Ok(Arc::new(Int32Array::new(lengths.into(), nulls)))
+}
+
+fn first_positions(call: &Call) -> Result<ArrayRef> {
+    let (arrays, wanted) = (Input::<List>::new(&call.args[0]), Input::<One>::new(&call.args[1]));
+    let (positions, nulls) = numbers(call, |row| positions(arrays.optional(row)?, wanted.optional(row)?).next())?;
+    Ok(Arc::new(Int32Array::new(positions.into(), nulls)))
+}
+
+fn any_elements(call: &Call) -> Result<ArrayRef> {
+    let (values, arrays) = (Input::<One>::new(&call.args[0]), Input::<List>::new(&call.args[1]));
+    let orders = Input::<Int>::new(&call.args[2]);
+    let answer = |row| any_element(values.optional(row)?, arrays.optional(row)?, orders.get(row));
+    let (answers, nulls) = numbers(call, |row| answer(row).map(|holds| if holds { 1 } else { -1 }))?;
+    Ok(Arc::new(BooleanArray::new(BooleanBuffer::collect_bool(call.rows, |row| answers[row] > 0), nulls)))
 }
 
 fn trimmed_length(array: &[u8], count: i32) -> Result<usize> {
@@ -79,7 +127,7 @@ fn filled_length(lengths: Option<&[u8]>) -> Result<usize> {
 
 #[inline]
 fn positions<'a>(array: &'a [u8], wanted: Item<'a>) -> impl Iterator<Item = i32> {
-    items(array).zip(1..).filter(move |(item, _)| item.equals(wanted)).map(|(_, position)| position)
+    keys(array).zip(1..).filter(move |(item, _)| item.equals(wanted)).map(|(_, position)| position)
 }
 
 fn position_from(array: Option<&[u8]>, one: Option<Item>, from: Option<i32>) -> Result<Option<i32>> {
@@ -102,10 +150,10 @@ fn has_any(array: &[u8], wanted: &[u8], is_present: bool) -> bool {
 }
 
 /// `value op ANY (array)`. The bits of `orders` say whether the operator holds for less, for equal and for greater.
-#[inline]
+#[inline(always)]
 fn any_element(value: Item, array: &[u8], orders: i32) -> Option<bool> {
     let mut answer = Some(false);
-    for item in items(array) {
+    for item in keys(array) {
         let order = match orders {
             0b010 | 0b101 if value.equals(item) => Ordering::Equal,
             0b010 | 0b101 => Ordering::Less,
@@ -123,6 +171,12 @@ fn any_element(value: Item, array: &[u8], orders: i32) -> Option<bool> {
 fn construct(call: &Call) -> Result<ArrayRef> {
     let encoder = |(arg, &ty): (&ArrayRef, _)| (Encoder::new(arg, ty), arg.len() - 1);
     let mut encoders: Vec<_> = call.args.iter().zip(call.types).map(encoder).collect();
+    if let [(encoder, last)] = &encoders[..]
+        && last + 1 == call.rows
+        && let Some(arrays) = encoder.arrays_of_one()
+    {
+        return Ok(arrays);
+    }
     let mut out = Output::<List>::new(call);
     for row in 0..call.rows {
         out.push(filled(|draft| {

@@ -3,14 +3,14 @@
 //! The last argument of a builder is the time zone.
 
 use arrow::array::ArrayRef;
-use model::{Error, Result, SqlState};
+use model::{Error, Result, SqlState, Type, long_numeric};
 
 use super::{Builtin, fallible, json::expect, kinds::*};
 use crate::{
     array::{Item, items},
     json::{
-        Node, Shape,
-        binary::{Binary, TRUE, open},
+        Node, Parser, Shape,
+        binary::{Binary, NULL, NUMBER, OBJECT, STRING, TRUE, begin, open, set_count},
         text::Written,
         write::{JsonWriter, write_string},
     },
@@ -25,6 +25,7 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("json_of_rows", &[], |call| converted(call, |writer, row, out| writer.write_with(row, [b", \n ", b", "], out))),
     Builtin::new("json_build_array", &[], |call| built(call, ["[", ", ", ", ", "]"])).seeing_nulls(),
     Builtin::new("json_build_object", &[], |call| built(call, ["{", " : ", ", ", "}"])).seeing_nulls().failing(|_| true),
+    Builtin::new("jsonb_build_object", &[], sorted_object).seeing_nulls().failing(|_| true),
     Builtin::new("row_to_json", &[], |call| built(call, ["{", ":", ",", "}"])).seeing_nulls(),
     fallible!("json_of_pairs", (pairs: List) -> Text, of_pairs(pairs)?),
     fallible!("json_object", (pairs: List) -> Text, of_texts(items(pairs).step_by(2), items(pairs).skip(1).step_by(2))?),
@@ -67,6 +68,65 @@ fn built(call: &Call, [opener, odd, even, closer]: [&str; 4]) -> Result<ArrayRef
         out.extend_from_slice(closer.as_bytes());
         Ok(true)
     })
+}
+
+/// An argument of `sorted_object`. The commonest types are written as they are, and the others by way of their text.
+enum Child<'a> {
+    Text(Input<'a, Text>),
+    Int(Input<'a, Int>),
+    Big(Input<'a, Big>),
+    Other,
+}
+
+/// A `jsonb` of keys and values in turn. The keys are distinct texts, in the order that a `jsonb` keeps.
+fn sorted_object(call: &Call) -> Result<ArrayRef> {
+    within_limit(call.args.iter().map(|arg| crate::values_bytes(arg)).sum())?;
+    let child = |(arg, ty): (_, &Type)| match ty {
+        Type::Text | Type::Varchar(_) => Child::Text(Input::new(arg)),
+        Type::Integer => Child::Int(Input::new(arg)),
+        Type::BigInt => Child::Big(Input::new(arg)),
+        _ => Child::Other,
+    };
+    let children = Vec::from_iter(writers(call).into_iter().zip(call.args.iter().zip(call.types).map(child)));
+    let (mut out, mut parser, is_long) = (Output::<Jsonb>::new(call), Parser::default(), call.has_long_values());
+    let (document, text) = (&mut Vec::new(), &mut Vec::new());
+    let write_integer = |integer: i64, document: &mut Vec<u8>| {
+        document.push(NUMBER);
+        long_numeric::write_fixed(integer.into(), 0, document);
+    };
+    for row in 0..call.rows {
+        document.clear();
+        begin(OBJECT, document);
+        set_count(0, children.len() / 2, document);
+        for (writer, child) in &children {
+            match child {
+                _ if writer.is_null(row) => document.push(NULL),
+                Child::Text(texts) => {
+                    document.push(STRING);
+                    document.extend_from_slice(texts.get(row).as_bytes());
+                    document.push(0);
+                }
+                Child::Int(integers) => write_integer(integers.get(row).into(), document),
+                Child::Big(integers) => write_integer(integers.get(row), document),
+                Child::Other => {
+                    // The brackets make the parser count the object's own level towards the limit of depth.
+                    text.clear();
+                    text.push(b'[');
+                    writer.write(row, text);
+                    text.push(b']');
+                    within_limit(text.len())?;
+                    document
+                        .extend_from_slice(&open(parser.parse(str::from_utf8(text).map_err(Error::internal)?)?)[2..]);
+                }
+            }
+            if is_long {
+                memory::check()?;
+            }
+            within_limit(document.len())?;
+        }
+        out.push(Binary(document))?;
+    }
+    Ok(out.finish())
 }
 
 /// Finishes `json_object_agg`, from its keys and values in turn, which are JSON already.

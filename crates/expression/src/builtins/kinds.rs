@@ -132,12 +132,12 @@ impl<'a, K: Kind> Input<'a, K> {
     }
 
     /// For a function that sees NULLs, whose constants may be NULL too.
-    #[inline]
+    #[inline(always)]
     pub fn optional(&self, row: usize) -> Option<K::Item<'a>> {
         (!self.is_null(if self.constant.is_some() { 0 } else { row })).then(|| self.get(row))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: usize) -> K::Item<'a> {
         self.constant.unwrap_or_else(|| K::read(self.array, row))
     }

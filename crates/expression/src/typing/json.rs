@@ -1,11 +1,13 @@
 //! The functions that build JSON from values of any type, and the aggregates that gather values.
 //!
-//! Each `jsonb_` builder is its `json_` twin and a cast.
+//! Each `jsonb_` builder is its `json_` twin and a cast, except for an object with constant keys.
+
+use std::collections::BTreeMap;
 
 use model::{Error, Expr, Result, SqlState, Type, Value};
 
 use super::{Coercion, array_of, arrays::unknown_type, implicit, retyped, text, undefined, zone_for};
-use crate::{Environment, builtins::special};
+use crate::{Environment, builtins::special, json::binary::key_order};
 
 /// None if this is no call that `overload` needs help with.
 pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Result<Expr>> {
@@ -43,6 +45,12 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
         ("json_build_object", _) if args.len() % 2 == 1 => {
             Err(invalid("argument list must have even number of elements"))
         }
+        ("json_build_object", _)
+            if ty == Type::Jsonb
+                && let Some(sorted) = sorted_pairs(args) =>
+        {
+            return Some(builder_of(ty, name, sorted, environment));
+        }
         ("json_build_object", _) => {
             args.iter().step_by(2).try_for_each(check_key).and_then(|()| builder(&twin, args.to_vec(), environment))
         }
@@ -55,10 +63,24 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
     Some(json.and_then(|json| super::cast(json, ty, Coercion::Explicit, environment)))
 }
 
+/// Keys and values in the order of a `jsonb`, if the keys are distinct constants.
+fn sorted_pairs(args: &[Expr]) -> Option<Vec<Expr>> {
+    let mut pairs = BTreeMap::new();
+    for pair in args.chunks(2) {
+        let Expr::Literal(Value::Text(key), Type::Unknown | Type::Text) = &pair[0] else { return None };
+        pairs.insert(key_order(key.as_bytes()), pair);
+    }
+    (2 * pairs.len() == args.len()).then(|| pairs.into_values().flatten().cloned().collect())
+}
+
 fn builder(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+    builder_of(Type::Json, name, args, environment)
+}
+
+fn builder_of(ty: Type, name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let zone = zone_for(args.iter().map(Expr::ty), environment);
     let typed = |arg: Expr| if arg.ty() == Type::Unknown { implicit(arg, Type::Text, environment) } else { Ok(arg) };
-    Ok(special(name, args.into_iter().chain([zone]).map(typed).collect::<Result<_>>()?, Type::Json))
+    Ok(special(name, args.into_iter().chain([zone]).map(typed).collect::<Result<_>>()?, ty))
 }
 
 fn check_key(key: &Expr) -> Result<()> {

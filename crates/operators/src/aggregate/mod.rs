@@ -63,7 +63,7 @@ pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limi
                 ty: Type::Bytea,
             });
             entries.push(Entries::new(call, columns)?);
-            strings.push((keys.len() + at, call.output.ty));
+            strings.push((keys.len() + at, call.output.ty, entries[strings.len()].are_bare));
         }
     }
     if !entries.is_empty() {
@@ -81,8 +81,9 @@ pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limi
     let states = Task::new(spec, *partial, limits, Level::FIRST, input.len()).start(input);
     let finished = each_batch(states, move |states| {
         let mut arrays = states.columns().to_vec();
-        for &(at, ty) in &strings {
-            arrays[at] = string_agg::finish(&arrays[at], ty)?;
+        for &(at, ty, are_bare) in &strings {
+            arrays[at] =
+                if are_bare { string_agg::finish_bare(&arrays[at]) } else { string_agg::finish(&arrays[at], ty)? };
         }
         projection.pick(&arrays, states.num_rows())
     });

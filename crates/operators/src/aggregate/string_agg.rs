@@ -3,8 +3,8 @@
 use std::{cell::Cell, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch, StringArray},
-    buffer::OffsetBuffer,
+    array::{Array, ArrayRef, AsArray, BinaryArray, LargeBinaryArray, RecordBatch, StringArray},
+    buffer::{NullBuffer, OffsetBuffer},
 };
 use model::{AggregateCall, Column, Result, Type, interrupt};
 
@@ -21,16 +21,28 @@ pub struct Entries {
     text: usize,
     separator: usize,
     order: Option<Order>,
+    /// The arrays that `array_agg` gathers have no separator and are never empty. Without an order, each is its own entry,
+    /// and a state is the result.
+    pub are_bare: bool,
 }
 
 impl Entries {
     pub fn new(call: &AggregateCall, columns: &[Column]) -> Result<Self> {
         let order = (!call.order.is_empty()).then(|| Order::new(&call.order, columns)).transpose()?;
-        Ok(Self { text: position(columns, call.args[0])?, separator: position(columns, call.args[1])?, order })
+        let are_bare = order.is_none() && call.args[0].ty.is_array();
+        Ok(Self {
+            text: position(columns, call.args[0])?,
+            separator: position(columns, call.args[1])?,
+            order,
+            are_bare,
+        })
     }
 
     pub fn encode(&self, batch: &RecordBatch) -> Result<ArrayRef> {
         memory::check_room_for(batch)?;
+        if self.are_bare {
+            return bare_entries(batch.column(self.text).as_binary());
+        }
         let keys = self.order.as_ref().map(|order| order.keys(batch)).transpose()?;
         let (texts, separators) = (batch.column(self.text), batch.column(self.separator));
         let (text_cells, separator_cells) = (Cells::new(texts), Cells::new(separators));
@@ -52,6 +64,24 @@ impl Entries {
         }
         Ok(Arc::new(BinaryArray::try_new(OffsetBuffer::from_lengths(lengths), entries.into(), texts.nulls().cloned())?))
     }
+}
+
+fn bare_entries(arrays: &LargeBinaryArray) -> Result<ArrayRef> {
+    // The place of a NULL may have bytes.
+    Ok(match arrays.null_count() {
+        0 => arrow::compute::cast(arrays, &Type::Bytea.arrow())?,
+        _ => Arc::new(BinaryArray::from_iter(arrays)),
+    })
+}
+
+/// As `finish`, for bare entries.
+pub fn finish_bare(states: &ArrayRef) -> ArrayRef {
+    let states = states.as_binary::<i32>();
+    Arc::new(BinaryArray::new(states.offsets().clone(), states.values().clone(), Some(nulls_if_empty(states))))
+}
+
+fn nulls_if_empty(states: &BinaryArray) -> NullBuffer {
+    states.iter().map(|state| state.is_some_and(|state| !state.is_empty())).collect()
 }
 
 /// Keys and separators are often empty, and a call that copies nothing costs as much as a short one.
@@ -108,7 +138,7 @@ fn texts_of(states: &ArrayRef) -> Result<BinaryArray> {
         }
         lengths.push(bytes.len() - before);
     }
-    let nulls = states.iter().map(|state| state.is_some_and(|state| !state.is_empty())).collect();
+    let nulls = nulls_if_empty(states);
     Ok(BinaryArray::try_new(OffsetBuffer::from_lengths(lengths), bytes.into(), Some(nulls))?)
 }
 
