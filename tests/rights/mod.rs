@@ -1,6 +1,7 @@
 //! Roles, owners and grants.
 
 mod policies;
+mod policy_writes;
 mod random;
 
 use random::{GRANTS, sorted};

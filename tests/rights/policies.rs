@@ -33,10 +33,18 @@ async fn hidden_rows_show_in_no_answer_error_or_estimate() {
     assert_eq!(plan("secret").await, plan("absent").await);
     assert_eq!(ann.row("SELECT (SELECT count(*) FROM shardline.tables), count(*) FROM shardline.derived").await, "0|0");
 
+    ann.run("BEGIN").await;
+    for write in [
+        "UPDATE pay SET amount = note::integer WHERE note::integer > 0",
+        "UPDATE pay SET id = -pay.id FROM pay b WHERE pay.note::integer = b.id",
+        "DELETE FROM pay WHERE 1 / (length(note) - 6) <= 0 RETURNING note::integer",
+    ] {
+        assert_eq!(ann.execute(write, &[]).await.unwrap(), 4000, "{write}");
+    }
+    ann.run("ROLLBACK").await;
+
     for sql in [
-        "DELETE FROM pay RETURNING *",
-        "EXPLAIN UPDATE pay SET id = 1 WHERE note = 'secret'",
-        "INSERT INTO pay VALUES (1)",
+        "INSERT INTO pay VALUES (1, 'ann') ON CONFLICT DO NOTHING",
         "COPY pay FROM STDIN",
         "MERGE INTO pay USING (SELECT 1) one ON true WHEN MATCHED THEN DELETE",
         "SELECT * FROM shardline.added_rows('pay', 'b')",
@@ -47,6 +55,9 @@ async fn hidden_rows_show_in_no_answer_error_or_estimate() {
     for sql in [
         "DROP POLICY low ON pay",
         "DROP OWNED BY ann",
+        "INSERT INTO pay VALUES (1)",
+        "UPDATE pay SET boss = 'bob'",
+        "SET row_security = off; DELETE FROM pay",
         "ALTER TABLE pay DISABLE ROW LEVEL SECURITY",
         "SET row_security = off; TABLE pay",
     ] {

@@ -31,8 +31,8 @@ pub struct Policy {
 }
 
 impl Policy {
-    pub fn governs_reads_of(&self, actor: &Actor) -> bool {
-        self.command.is_none_or(|command| command == Privileges::SELECT)
+    pub fn governs(&self, actor: &Actor, command: Privileges) -> bool {
+        self.command.is_none_or(|own| own == command)
             && self.roles.iter().any(|role| *role == EVERYBODY || actor.inherited.contains(role))
     }
 

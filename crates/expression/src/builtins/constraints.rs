@@ -11,6 +11,7 @@ pub const CHECKED: Builtin = guard("checked", |call| pass(call, SqlState::CHECK_
 pub const CHECKED_NOT_NULL: Builtin = guard("checked_not_null", |call| pass(call, SqlState::NOT_NULL_VIOLATION));
 pub const CHECKED_ONCE: Builtin = guard("checked_once", |call| pass(call, SqlState::CARDINALITY_VIOLATION));
 pub const CHECKED_SUPPORTED: Builtin = guard("checked_supported", |call| pass(call, SqlState::FEATURE_NOT_SUPPORTED));
+pub const CHECKED_POLICY: Builtin = guard("checked_policy", |call| pass(call, SqlState::INSUFFICIENT_PRIVILEGE));
 
 #[derive(Clone, Copy)]
 pub enum Constraint {
@@ -20,6 +21,7 @@ pub enum Constraint {
     Once,
     /// The plan gives the right rows only while the condition holds.
     Supported,
+    Policy,
 }
 
 /// `value`, unless one of the conditions is false for some row. That is an error with the condition's message.
@@ -32,6 +34,7 @@ pub fn checked(value: Expr, kind: Constraint, conditions: Vec<(Expr, String)>) -
         Constraint::NotNull => CHECKED_NOT_NULL.id(),
         Constraint::Once => CHECKED_ONCE.id(),
         Constraint::Supported => CHECKED_SUPPORTED.id(),
+        Constraint::Policy => CHECKED_POLICY.id(),
     };
     let pairs = conditions.into_iter().flat_map(|(holds, text)| [holds, Expr::Literal(Value::Text(text), Type::Text)]);
     let ty = value.ty();

@@ -79,6 +79,7 @@ impl Effect {
 impl Binder<'_> {
     /// Also gives the scan.
     pub fn target(&mut self, table: Arc<Table>, alias: &Option<String>) -> (Target, Logical) {
+        let alias = self.written_alias(alias);
         let label = alias.clone().unwrap_or_else(|| table.name.clone());
         let row = self.row_of(&table, &label);
         self.need_select_to_name(&table, &row);
@@ -86,7 +87,7 @@ impl Binder<'_> {
             ["row_write", "row_number"].map(|name| self.builder.names.column(format!("{label}.{name}"), Type::BigInt));
         let columns = row.iter().copied().chain(id).enumerate().collect();
         let scan = Logical::Scan { source: Source::Table(table.clone()), alias: label, columns };
-        (Target { table, alias: alias.clone(), row, id }, scan)
+        (Target { table, alias, row, id }, scan)
     }
 
     /// A condition for above an outer join, which holds where that has found no row of `scan`. It does not look at the row's

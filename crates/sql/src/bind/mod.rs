@@ -44,6 +44,7 @@ mod partition_writes;
 mod partitions;
 mod pg_catalog;
 mod policies;
+mod policy_writes;
 mod query;
 mod recursion;
 mod relations;
@@ -75,7 +76,10 @@ pub use expr::signed_number;
 use expression::Environment;
 pub use foreign_keys::{action_text, referenced_by};
 pub use formulas::default_as_written_now;
-use model::{Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, logical::Logical};
+use model::{
+    Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, acl::Privileges,
+    logical::Logical, role::Actor,
+};
 pub use naming::column_name;
 pub use partition_bounds::bound_text;
 use row_order::RowOrder;
@@ -98,7 +102,13 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         .retain(|name| schema.has_schema(name) && rights::may_use(schema, name) || is_built_in(name));
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
-        let statement = binder.statement(parsed.syntax());
+        let mut statement = binder.statement(parsed.syntax());
+        // A write that names a column must pass the policies for SELECT too. Only binding it shows whether it does.
+        if statement.is_ok() && binder.policed.is_some() && binder.rights.names_written_column {
+            binder = Binder::new(schema, environment, parameters);
+            binder.rights.names_written_column = true;
+            statement = binder.statement(parsed.syntax());
+        }
         let mut statement = binder.unless_draws_are_left(statement)?;
         binder.check_populated()?;
         binder.needs_of(&mut statement)?;
@@ -140,6 +150,8 @@ struct Binder<'a> {
     rights: rights::State,
     /// If the statement writes to a table through one of its partitions.
     written_partition: Option<partitions::Partition>,
+    /// The role and the kind of a write whose plan applies its table's row policies.
+    policed: Option<(Actor, Privileges)>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
@@ -177,6 +189,7 @@ impl<'a> Binder<'a> {
             materialized: Default::default(),
             rights: Default::default(),
             written_partition: None,
+            policed: None,
             deferred: HashMap::new(),
             written_out_bytes: 0,
         }

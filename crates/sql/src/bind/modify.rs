@@ -1,6 +1,6 @@
 //! DELETE and UPDATE.
 
-use model::{Expr, Result, logical::JoinKind};
+use model::{Expr, Result, acl::Privileges, logical::JoinKind};
 
 use super::{
     Binder,
@@ -12,7 +12,12 @@ use crate::{Statement, parse::Modify};
 impl Binder<'_> {
     pub fn modify(&mut self, modify: &Modify) -> Result<Statement> {
         modify.with.iter().try_for_each(|with| self.with(with))?;
-        let (target, scan) = self.named_target(&modify.table, &modify.alias)?;
+        let (mut target, scan) = self.named_target(&modify.table, &modify.alias)?;
+        self.heed_policies(
+            &target.table,
+            if modify.assignments.is_some() { Privileges::UPDATE } else { Privileges::DELETE },
+        );
+        let scan = self.changeable_rows(&mut target, scan)?;
         let (mut scope, others) = (target.scope(), self.tables(&modify.others)?);
         scope.append(others.scope.clone())?;
         let mut plan = self.builder.lateral(JoinKind::Inner, scan, others.plan, Expr::TRUE)?;

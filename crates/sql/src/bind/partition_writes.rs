@@ -17,13 +17,17 @@ impl Binder<'_> {
         })
     }
 
+    pub fn written_alias(&self, alias: &Option<String>) -> Option<String> {
+        alias.clone().or_else(|| Some(self.written_partition.as_ref()?.view.name.name.clone()))
+    }
+
     /// As `target`, for the table or the partition that a statement names.
     pub fn named_target(&mut self, name: &Name, alias: &Option<String>) -> Result<(Target, Logical)> {
         let table = self.written_table(name)?;
+        let (target, scan) = self.target(table, alias);
         let Some(bound) = self.written_partition.as_ref().map(|partition| partition.bound.clone()) else {
-            return Ok(self.target(table, alias));
+            return Ok((target, scan));
         };
-        let (target, scan) = self.target(table, &Some(alias.as_ref().unwrap_or(&name.name).clone()));
         let is_within = self.is_within(&target.table, Some(&bound), &target.row)?;
         Ok((target, tree::filter(scan, [is_within])))
     }

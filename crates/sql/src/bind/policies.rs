@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use model::{
     CheckConstraint, Column, Error, Expr, Formula, Result, SqlState, Table,
+    acl::Privileges,
     logical::{Logical, Source},
     policy::{Policy, RowSecurity},
     role::{Actor, RoleId, denied},
@@ -103,29 +104,44 @@ impl Binder<'_> {
         let Some(actor) = self.restricted_role(&table).filter(|_| is_run) else {
             return Ok(Logical::Scan { source: Source::Table(table), alias, columns });
         };
+        let row = self.row_of(&table, &alias);
+        let is_visible = self.policies_allow(&table, &row, (&actor, Privileges::SELECT), false)?;
+        let scanned = table.visible().map(|(at, _)| (at, row[at])).collect();
+        let scan = Logical::Scan { source: Source::Table(table), alias, columns: scanned };
+        self.masked(scan, is_visible, columns.into_iter().map(|(at, own)| (own, row[at])).collect())
+    }
+
+    /// Whether the policies for a kind of statement let the role have `row`. For a new row, WITH CHECK counts.
+    pub fn policies_allow(
+        &mut self,
+        table: &Table,
+        row: &[Column],
+        (actor, command): (&Actor, Privileges),
+        is_new: bool,
+    ) -> Result<Expr> {
         if self.environment.refuses_policies {
             return Err(denied(format!(
                 "query would be affected by row-level security policy for table \"{}\"",
                 table.name
             )));
         }
-        let (row, mut permissive, mut restrictive) = (self.row_of(&table, &alias), vec![Expr::FALSE], Vec::new());
-        for (_, policy) in table.policies().filter(|(_, policy)| policy.governs_reads_of(&actor)) {
-            let Some(using) = &policy.using else { continue };
+        let (mut permissive, mut restrictive) = (vec![Expr::FALSE], Vec::new());
+        for (_, policy) in table.policies().filter(|(_, policy)| policy.governs(actor, command)) {
+            let Some(rule) = policy.with_check.as_ref().filter(|_| is_new).or(policy.using.as_ref()) else { continue };
             let conditions = if policy.is_permissive { &mut permissive } else { &mut restrictive };
-            conditions.push(self.check(&using.condition, &table, &row)?.0);
+            conditions.push(self.check(&rule.condition, table, row)?.0);
         }
-        let scanned = table.visible().map(|(at, _)| (at, row[at])).collect();
-        let mut plan = Logical::Scan { source: Source::Table(table), alias, columns: scanned };
-        let is_visible = Expr::all(restrictive.into_iter().chain([tree::any(permissive)]));
+        Ok(Expr::all(restrictive.into_iter().chain([tree::any(permissive)])))
+    }
+
+    /// The visible rows of `plan`. The first column of each pair gets the value of the second.
+    pub fn masked(&mut self, mut plan: Logical, is_visible: Expr, columns: Vec<(Column, Column)>) -> Result<Logical> {
         let is_visible = Expr::from(self.compute(&mut plan, vec![is_visible])?[0]);
         // The planner may test the query's own conditions first, or on samples. An error or an estimate would then tell of
         // hidden values. So the query gets columns that are NULL in a hidden row, whatever the order.
-        let masks = columns.iter().map(|&(at, _)| tree::when(is_visible.clone(), row[at].into())).collect_vec();
-        Ok(tree::map(
-            tree::filter(plan, [is_visible]),
-            izip!(columns, masks).map(|((_, own), mask)| (own, mask)).collect(),
-        ))
+        let masks =
+            columns.into_iter().map(|(own, stored)| (own, tree::when(is_visible.clone(), stored.into()))).collect();
+        Ok(tree::map(tree::filter(plan, [is_visible]), masks))
     }
 
     /// For what would reach the table's rows past its policies.

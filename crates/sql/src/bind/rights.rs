@@ -24,6 +24,7 @@ pub struct State {
     pub needs: RefCell<Vec<Need>>,
     /// Tables that are being changed, with the columns that it takes SELECT to name.
     pub unread: Vec<(Arc<Table>, Vec<Column>)>,
+    pub names_written_column: bool,
 }
 
 /// Whether the statement's role may look names up in the schema.
@@ -85,6 +86,7 @@ impl Binder<'_> {
     pub fn note_named(&mut self, column: Column) {
         if let Some(at) = self.rights.unread.iter().position(|(_, columns)| columns.contains(&column)) {
             let (table, _) = self.rights.unread.swap_remove(at);
+            self.rights.names_written_column = true;
             self.need(&table, Privileges::SELECT);
         }
     }
@@ -204,8 +206,10 @@ impl Binder<'_> {
     fn check_policies(&self, statement: &Statement) -> Result<()> {
         match statement {
             Statement::Explain { statement, .. } => self.check_policies(statement),
-            Statement::Write(write) => self.check_unrestricted(&write.table, "changing"),
-            Statement::Copy { table, .. } => self.check_unrestricted(table, "changing"),
+            Statement::Write(write) if self.policed.is_none() => {
+                self.check_unrestricted(&write.table, "this way of changing")
+            }
+            Statement::Copy { table, .. } => self.check_unrestricted(table, "COPY into"),
             Statement::AlterTable(Some(alteration)) => {
                 super::policies::check_columns_kept(&alteration.old, &alteration.new)
             }

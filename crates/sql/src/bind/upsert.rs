@@ -41,7 +41,7 @@ impl Binder<'_> {
             Arbiter::Columns(names, predicate) => {
                 // Every key covers all rows, and so those that meet any condition.
                 self.within(
-                    scope_of(table, insert.alias.as_ref(), row),
+                    scope_of(table, self.written_alias(&insert.alias).as_ref(), row),
                     Clause::Plain("index predicates"),
                     |binder| predicate.iter().try_for_each(|predicate| binder.condition(predicate, "WHERE").map(drop)),
                 )?;

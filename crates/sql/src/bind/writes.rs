@@ -9,6 +9,7 @@ use expression::{Coercion, Constraint};
 use itertools::{Itertools, izip};
 use model::{
     Column, Error, Expr, Generated, Result, SortKey, SqlState, Table, TableColumn, Type, Value,
+    acl::Privileges,
     logical::{Logical, Query},
 };
 
@@ -58,6 +59,9 @@ impl Binder<'_> {
     pub fn insert(&mut self, insert: &Insert) -> Result<Statement> {
         insert.with.iter().try_for_each(|with| self.with(with))?;
         let table = self.written_table(&insert.table)?;
+        if insert.on_conflict.is_none() {
+            self.heed_policies(&table, Privileges::INSERT);
+        }
         self.insert_into(table, insert)
     }
 
@@ -72,7 +76,7 @@ impl Binder<'_> {
         };
         let (Proposed { table, mut plan, row, order, are_few, .. }, mut returning) = (rows, Vec::new());
         if !insert.returning.is_empty() {
-            let scope = scope_of(&table, insert.alias.as_ref(), &row);
+            let scope = scope_of(&table, self.written_alias(&insert.alias).as_ref(), &row);
             self.need_select_to_name(&table, &row);
             returning = self.returning(&insert.returning, scope, &mut plan, (&row, &order))?;
         } else if are_few && insert.on_conflict.is_some() {

@@ -210,7 +210,9 @@ fn attributes(Described { oid, columns, properties, table, .. }: Described, rows
             Some(Generated::ByDefault) => "d",
             Some(Generated::Serial) | None => "",
         };
-        let ty = &built_in::TYPES[&ty];
+        // PostgreSQL stores an enum's value as it does an integer.
+        let is_enum = column.is_some_and(|column| matches!(column.ty, Type::Enum(_)));
+        let ty = &built_in::TYPES[&if is_enum { oids::oid(Type::Integer) } else { ty }];
         rows.add(&[
             &oid,
             &name,

@@ -1,0 +1,69 @@
+//! Writes under row policies. A real PostgreSQL must change the same rows, and refuse the same statements.
+
+use fuzzer::PrivatePostgres;
+
+use super::random::sorted;
+use crate::harness::{Client, Cluster, patiently};
+
+const SETUP: &str = "CREATE ROLE ann; CREATE TABLE t (k integer PRIMARY KEY, n integer CHECK (n < 50), note text);
+    INSERT INTO t SELECT k, nullif(k % 4, 0), k FROM generate_series(1, 24) k;
+    CREATE TABLE u AS SELECT k FROM generate_series(1, 24, 2) k;
+    GRANT ALL ON t, u TO ann; ALTER TABLE t ENABLE ROW LEVEL SECURITY";
+
+/// Each is added to those before it.
+const POLICIES: &[&str] = &[
+    "AS RESTRICTIVE FOR UPDATE USING (k <> 5)",
+    "FOR UPDATE USING (n = 1) WITH CHECK (n < 4)",
+    "FOR DELETE USING (n > 1)",
+    "FOR INSERT WITH CHECK (n = 2)",
+    "FOR SELECT USING (k < 12)",
+    "TO ann USING (k % 3 = 0)",
+    "AS RESTRICTIVE WITH CHECK (k <> 102)",
+    "FOR UPDATE WITH CHECK (true)",
+    "AS RESTRICTIVE FOR SELECT USING (n <> 3)",
+];
+
+const WRITES: &[&str] = &[
+    "INSERT INTO t VALUES (100, 2)",
+    "INSERT INTO t VALUES (100, 2) RETURNING 1",
+    "INSERT INTO t VALUES (100, 2) RETURNING k",
+    "INSERT INTO t VALUES (-1, 2), (102, 2) RETURNING *",
+    "INSERT INTO t VALUES (100, NULL)",
+    "INSERT INTO t VALUES (99, 99)",
+    "INSERT INTO t SELECT -k, 2 FROM t",
+    "UPDATE t SET n = 3",
+    "UPDATE t SET n = NULL",
+    "UPDATE t SET n = n + 1",
+    "UPDATE t SET n = 2 RETURNING *",
+    "UPDATE t SET k = k + 300 WHERE k > 1",
+    "UPDATE t SET note = 'x' FROM u WHERE u.k = t.k",
+    "UPDATE t SET note = (SELECT count(*) FROM t own)",
+    "DELETE FROM t",
+    "DELETE FROM t RETURNING note",
+    "DELETE FROM t USING u WHERE u.k = t.k",
+];
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn they_agree_with_postgres() {
+    let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(3).await);
+    let (postgres, ours) = (Client::connect(&server.dsn()).await.unwrap(), cluster.connect(1).await);
+    tokio::join!(postgres.run(SETUP), ours.run(SETUP));
+    for (number, policy) in POLICIES.iter().enumerate() {
+        let create = format!("CREATE POLICY p{number} ON t {policy}");
+        tokio::join!(postgres.run(&create), ours.run(&create));
+        for &write in WRITES {
+            let effect = async |client: &Client| {
+                client.run("BEGIN; SET LOCAL ROLE ann").await;
+                let effect = match patiently(client.execute(write, &[])).await {
+                    Ok(count) => Ok((count, sorted(client, "RESET ROLE; TABLE t").await)),
+                    Err(error) => Err(error.code().cloned()),
+                };
+                client.run("ROLLBACK").await;
+                effect
+            };
+            let (expected, found) = tokio::join!(effect(&postgres), effect(&ours));
+            assert_eq!(found, expected, "{write}, after {create}");
+        }
+    }
+}
