@@ -53,6 +53,7 @@ pub const ALL: &[Builtin] = &[
     super::constraints::CHECKED_ONCE,
     super::enums::ENUM_IN,
     super::constraints::CHECKED_SUPPORTED,
+    super::constraints::CHECKED_POLICY,
     total!("pair", (y: Double, x: Double) -> Bytea, CoMoments::pair(y, x).as_flattened()),
     total!("statistic_from_comoments", (state: Bytea, which: Int) -> Double,
         STATISTICS[which as usize].1(&CoMoments::from_bytes(state))),

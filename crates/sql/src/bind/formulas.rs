@@ -122,6 +122,7 @@ impl Binder<'_> {
             Ok((self.check(&check.condition, table, row)?.0, message))
         };
         let conditions = table.properties.checks.iter().map(condition).collect::<Result<_>>()?;
+        let value = self.checked_for_policies(value, table, row)?;
         self.checked_for_partition(expression::checked(value, Constraint::Check, conditions), table, row)
     }
 
