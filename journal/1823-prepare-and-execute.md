@@ -14,4 +14,5 @@ We expected that to mend `pg_dump`. It then wrote a script that PostgreSQL refus
 
 ## The analysts' thirty queries
 
-Of a list of thirty that analysts write, 26 give PostgreSQL 15's rows. The other four are `approx_count_distinct`, `QUALIFY`, `ASOF JOIN` and `PIVOT`. PostgreSQL 15 refuses those, and so do we, with the same SQLSTATE.
+Of a list of thirty that analysts write, 26 give PostgreSQL 15's rows. The other four are `approx_count_distinct`, `QUALIFY`, `ASOF JOIN` and `PIVOT`. PostgreSQL 15 and 18 refuse those, and so do we, with the same SQLSTATE.
+We added none of them, since PostgreSQL could not check our answers, and `qualify` is a legal alias there.

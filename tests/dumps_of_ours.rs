@@ -51,7 +51,7 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
     let tables =
         ["every", "visits", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
     let descriptions = [
-        "SELECT enum_range(NULL::mood)",
+        "SELECT enumlabel, rank() OVER (ORDER BY enumsortorder) FROM pg_enum",
         "SELECT tablename, policyname, roles, cmd FROM pg_policies",
         "SELECT relname, relkind, pg_get_userbyid(relowner), relchecks, has_table_privilege('analysts', oid, 'SELECT')
             FROM pg_class WHERE relnamespace IN ('public'::regnamespace, 'sales'::regnamespace)",
