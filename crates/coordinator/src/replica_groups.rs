@@ -9,7 +9,7 @@ use executor::{Assignments, REPLICA_GROUPS};
 use model::{
     Result,
     logical::Query,
-    plan::{Fetch, Operator, Stage},
+    plan::{Operator, Stage},
 };
 use planner::{Goal, Technique};
 
@@ -50,10 +50,7 @@ impl Run {
         let assignment = all.within(Some(*group))?;
         let spared_nodes = nodes.saturating_sub(assignment.owners().len()) as f64;
         let mut planned = self.plan_on(query, goal, assignment)?;
-        // A point plan is right under any assignment, and its light fetches choose few replicas by themselves.
-        let fetches = planned.first_stage.as_ref().map(fetches_in).unwrap_or_default();
-        let is_point_plan = !fetches.is_empty();
-        if is_point_plan && fetches.iter().all(|fetch| fetch.is_light) {
+        if planned.first_stage.as_ref().is_some_and(is_point_plan) {
             return Ok(Some(planned));
         }
         let most_rows =
@@ -64,7 +61,7 @@ impl Run {
             || planned.planner.shuffled_bytes_per_node() > MOST_SHUFFLED_BYTES
             || planned.first_stage.as_ref().is_some_and(uses_files)
         {
-            return Ok(is_point_plan.then_some(planned));
+            return Ok(None);
         }
         planned.planner.note(Technique::ReplicaGroups);
         (planned.group, planned.share_of_nodes) = (Some(group), 1.0 - spared_nodes / nodes as f64);
@@ -81,7 +78,7 @@ impl Run {
     }
 }
 
-fn fetches_in(stage: &Stage) -> Vec<&Fetch> {
-    let operators = stage.operators().into_iter();
-    operators.filter_map(|plan| if let Operator::Fetch(fetch) = &plan.operator { Some(fetch) } else { None }).collect()
+/// Such a plan is right under any assignment, and calls only a few nodes anyway.
+fn is_point_plan(stage: &Stage) -> bool {
+    stage.operators().iter().any(|plan| matches!(plan.operator, Operator::Fetch(_)))
 }
