@@ -5,5 +5,7 @@ fn main() {
     println!("cargo::rerun-if-changed=build.rs");
     if std::env::var("TARGET").is_ok_and(|target| target.ends_with("linux-gnu")) {
         println!("cargo::rustc-link-arg-bins=-no-pie");
+        // The kernel can map the code in huge pages only if its addresses and its offsets in the file agree in these.
+        println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
     }
 }

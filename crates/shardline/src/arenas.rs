@@ -8,7 +8,7 @@ use std::{
 
 use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_TCACHE_NONE, dallocx, mallctl, mallocx};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Each arena keeps free pages of its own. A smaller node cannot spare those, and all its threads share two arenas.
 const LEAST_BUDGET_BYTES: usize = 1 << 30;

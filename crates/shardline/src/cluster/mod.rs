@@ -1,6 +1,8 @@
 //! The launcher: a cluster of node processes on this machine, all kept in one directory.
 
 mod drain;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod huge_pages;
 mod layout;
 mod ports;
 mod process;
@@ -192,6 +194,8 @@ pub async fn add(dir: &Path, nodes: usize) -> Result<Layout> {
 
 /// Starts the nodes at these positions and waits for them. If that fails, none of them is left running.
 async fn launch(directory: &Directory, layout: &mut Layout, positions: Vec<usize>) -> Result<()> {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    huge_pages::prepare_for(positions.len());
     let names: Vec<_> = positions.iter().map(|&at| layout.nodes[at].name.clone()).collect();
     let outcome = async {
         let mut rest = &positions[..];
