@@ -103,6 +103,10 @@ impl Task {
                 while let Some(batch) = input.next().await {
                     let batch = batch?;
                     in_flight.resize(Probe::working_bytes(&batch));
+                    if let Some(output) = probe::semi_join(&table, shape, &batch, &mut selective)? {
+                        yield output;
+                        continue;
+                    }
                     let mut probe = Probe::new(&table, shape, limits, batch, &mut selective).with_last_table();
                     while let Some(output) = probe.next()? {
                         // A dictionary would keep the table's memory from the partitions that come after it.

@@ -10,7 +10,7 @@ use arrow::{
 };
 use expression::take;
 use memory::Reservation;
-use model::{Result, form};
+use model::{Error, Result, form};
 
 use super::{
     index::Pairs,
@@ -294,6 +294,27 @@ impl<'a> Probe<'a> {
         };
         new_batch(&layout.schema, layout.sources.iter().map(array).collect::<Result<_>>()?, rows)
     }
+}
+
+/// The rows of the batch that have a match, if that is all that the join delivers and their keys decide it.
+pub fn semi_join(
+    table: &Table,
+    shape: &Shape,
+    batch: &RecordBatch,
+    selective: &mut bool,
+) -> Result<Option<RecordBatch>> {
+    if shape.probe.role != Role::Matched || shape.residual.is_some() {
+        return Ok(None);
+    }
+    let found = table.find(&canonical_columns(batch, &shape.probe.keys), batch.num_rows(), selective);
+    let rows = UInt32Array::from(found.probe);
+    let array = |source: &Source| match *source {
+        Source::Probe(at) if rows.len() == batch.num_rows() => Ok(batch.column(at).clone()),
+        Source::Probe(at) => take(batch.column(at), &rows),
+        _ => Err(Error::internal("a semi join delivers only its probe side")),
+    };
+    let Layout { sources, schema } = &shape.output;
+    new_batch(schema, sources.iter().map(array).collect::<Result<_>>()?, rows.len()).map(Some)
 }
 
 /// How many rows of this side `alone` may be given at once. A NULL is as wide as any other value of its type.
