@@ -44,6 +44,10 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + 'static> HotCache<
         self.values.get_or_make(key, || Err(())).ok()
     }
 
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     /// Notes that doing without a value of about `bytes` costs `cost` once more. True, for one caller, when that has
     /// added up to `price` and there is room. That caller should make the value and `put` it.
     pub fn is_due(&self, key: K, cost: u64, price: u64, bytes: usize) -> bool {

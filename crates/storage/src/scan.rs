@@ -99,6 +99,8 @@ struct Work {
     scanner: Scanner,
     request: Arc<ScanRequest>,
     sources: Vec<Source>,
+    /// Of all sources, live or not.
+    rows: u64,
     /// The live rows of each file, if the caller has read the vectors itself.
     live: Option<Vec<BooleanBuffer>>,
     /// Whether it reads the deleted rows instead of the live ones.
@@ -177,9 +179,8 @@ impl Scanner {
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
         let work = Arc::new(Work { live, ..self.work(listings, request, repair)? });
-        let rows: u64 = work.sources.iter().map(|source| source.file.rows).sum();
         let streams =
-            (0..workers.min(rows as usize / BATCH_ROWS).max(1)).map(|_| worker(work.clone(), account.clone()));
+            (0..workers.min(work.rows as usize / BATCH_ROWS).max(1)).map(|_| worker(work.clone(), account.clone()));
         Ok((streams.collect(), work.groups.clone()))
     }
 
@@ -237,6 +238,7 @@ impl Scanner {
         Ok(Work {
             scanner: self.clone(),
             request,
+            rows: sources.iter().map(|source| source.file.rows).sum(),
             sources,
             live: None,
             deleted: false,
@@ -434,7 +436,8 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
             unyielded_rows += group.rows.max(LEAST_GROUP_COST_ROWS);
             if unyielded_rows >= BATCH_ROWS {
                 unyielded_rows = 0;
-                tokio::task::yield_now().await;
+                tokio::task::consume_budget().await;
+                memory::yield_if_due().await;
             }
         }
         drop((current, descriptor));

@@ -25,6 +25,10 @@ const FOUND_COST_ROWS: usize = 16;
 /// An index is built once scans for keys have passed over this many times the segment's rows.
 const INDEX_COST_SCANS: u64 = 4;
 
+/// Indexes that crowd the cache are soon pushed out, and must be built again. So each 128th of it that a scan's indexes
+/// would take adds one more scan.
+const CACHE_COST_SCANS: usize = 128;
+
 /// Reading a row group at all costs about as much as this many of its rows.
 const GROUP_COST_ROWS: u64 = 8192;
 
@@ -46,6 +50,12 @@ pub(super) fn may_have_keys(request: &ScanRequest, listed: &Listed) -> bool {
     }
     let index = listed.shortcuts.lock().key_index(position);
     index.is_none_or(|index| index.may_have_any(hashes))
+}
+
+/// For a scan whose segments have so many rows in all. None if its last indexes would push out its first.
+fn scans_before_index(rows: u64, cache_bytes: usize) -> Option<u64> {
+    let bytes = KeyIndex::bytes_for(rows as usize);
+    (bytes <= cache_bytes / 2).then(|| INDEX_COST_SCANS + (CACHE_COST_SCANS * bytes / cache_bytes) as u64)
 }
 
 impl Work {
@@ -127,7 +137,8 @@ impl Work {
             return Ok(Some(index));
         }
         let (bytes, mut reservation) = (KeyIndex::bytes_for(file.rows as usize), account.reservation());
-        let price = INDEX_COST_SCANS * (file.rows + GROUP_COST_ROWS);
+        let Some(scans) = scans_before_index(self.rows, cache.limit_bytes()) else { return Ok(None) };
+        let price = scans * (file.rows + GROUP_COST_ROWS);
         if !cache.is_due(name, scanned(), price, bytes) || !reservation.try_grow(2 * bytes) {
             return Ok(None);
         }
@@ -145,5 +156,17 @@ impl Work {
         let index = Arc::new(KeyIndex::new(&hashes));
         cache.put(name, index.clone(), bytes);
         Ok(Some(index))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn indexes_that_crowd_the_cache_come_late_and_those_that_overflow_it_never() {
+        let scans = [5_000, 500_000, 1_000_000].map(|rows| scans_before_index(rows, 8 << 20));
+        assert_eq!(scans, [Some(INDEX_COST_SCANS), Some(49), None]);
+        assert_eq!(scans_before_index(0, 0), None);
     }
 }
