@@ -263,7 +263,9 @@ impl Connection {
             _ if state.failure.is_some() => return Err("the connection is closed"),
             _ if state.control.len() > MAX_CONTROL_FRAMES => return Err("it does not read its answers"),
             Kind::Ping => {
-                node.was_probed.fetch_or(self.peer == UNIDENTIFIED, std::sync::atomic::Ordering::Relaxed);
+                // Padding does not count. A node in doubt sends it to two others, so the doubt would spread without end.
+                let is_probe = self.peer == UNIDENTIFIED && frame.payload.is_empty();
+                node.was_probed.fetch_or(is_probe, std::sync::atomic::Ordering::Relaxed);
                 self.send_control(&mut state, Frame::empty(Kind::Pong, 0))
             }
             Kind::Pong => {

@@ -296,6 +296,16 @@ async fn a_link_that_loses_only_large_packets_in_either_direction_is_gone_around
     }
 }
 
+#[tokio::test]
+async fn a_witness_of_another_nodes_link_does_not_doubt_its_own() {
+    let (a, b) = pair();
+    // Each tick clears the flag, so one look could miss it.
+    for _ in 0..5 {
+        assert!(crate::relay::probe(&Arc::downgrade(&a.0), b.local_address(), B, crate::relay::Reach::Direct).await);
+        assert!(!b.0.was_probed.load(SeqCst));
+    }
+}
+
 /// Nothing ever comes back on it.
 struct Mute(Delivery);
 
