@@ -60,3 +60,19 @@ async fn a_group_gives_the_answer_of_all_nodes_and_goes_on_without_two_of_them()
         assert_eq!(answer(&cluster.connect(node).await).await, all);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_point_plan_that_scans_much_calls_only_the_nodes_of_a_group() {
+    const RARE: &str = "SELECT sum(id) FROM sales WHERE customer < 0";
+    let cluster = Cluster::start_with(NODES, "--memory 128MiB --threads 1").await;
+    let client = cluster.connect(1).await;
+    client
+        .run("CREATE TABLE sales AS SELECT i AS id, i % 500 AS customer FROM generate_series(1, 60000) i DISTRIBUTED BY (id)")
+        .await;
+    client.run("ANALYZE sales").await;
+    client.run("SET shardline.reuse = off; SET shardline.size_scale = 300").await;
+    let plan = client.rows(&format!("EXPLAIN {RARE}")).await.join("\n");
+    assert!(plan.contains("point_lookups, replica_groups"), "{plan}");
+    client.run("INSERT INTO sales SELECT i, -1 FROM generate_series(1, 20) i").await;
+    assert_eq!(client.row(RARE).await, "210");
+}

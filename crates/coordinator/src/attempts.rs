@@ -82,7 +82,8 @@ impl Run {
                     clocks.attempt.restart();
                 }
                 Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
-                    has_left_point_plan = true;
+                    // No node has failed, so the ordinary plan may still use a replica group.
+                    (has_left_point_plan, self.has_tried_a_group) = (true, had_tried_a_group);
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
                 // All nodes together have three times the room of a replica group.

@@ -9,7 +9,7 @@ use executor::{Assignments, REPLICA_GROUPS};
 use model::{
     Result,
     logical::Query,
-    plan::{Operator, Stage},
+    plan::{Fetch, Operator, Stage},
 };
 use planner::{Goal, Technique};
 
@@ -50,7 +50,10 @@ impl Run {
         let assignment = all.within(Some(*group))?;
         let spared_nodes = nodes.saturating_sub(assignment.owners().len()) as f64;
         let mut planned = self.plan_on(query, goal, assignment)?;
-        if planned.first_stage.as_ref().is_some_and(is_point_plan) {
+        // A point plan is right under any assignment, and its light fetches choose few replicas by themselves.
+        let fetches = planned.first_stage.as_ref().map(fetches_in).unwrap_or_default();
+        let is_point_plan = !fetches.is_empty();
+        if is_point_plan && fetches.iter().all(|fetch| fetch.is_light) {
             return Ok(Some(planned));
         }
         let most_rows =
@@ -61,7 +64,7 @@ impl Run {
             || planned.planner.shuffled_bytes_per_node() > MOST_SHUFFLED_BYTES
             || planned.first_stage.as_ref().is_some_and(uses_files)
         {
-            return Ok(None);
+            return Ok(is_point_plan.then_some(planned));
         }
         planned.planner.note(Technique::ReplicaGroups);
         (planned.group, planned.share_of_nodes) = (Some(group), 1.0 - spared_nodes / nodes as f64);
@@ -78,7 +81,7 @@ impl Run {
     }
 }
 
-/// Such a plan is right under any assignment, and calls only a few nodes anyway.
-fn is_point_plan(stage: &Stage) -> bool {
-    stage.operators().iter().any(|plan| matches!(plan.operator, Operator::Fetch(_)))
+fn fetches_in(stage: &Stage) -> Vec<&Fetch> {
+    let operators = stage.operators().into_iter();
+    operators.filter_map(|plan| if let Operator::Fetch(fetch) = &plan.operator { Some(fetch) } else { None }).collect()
 }
