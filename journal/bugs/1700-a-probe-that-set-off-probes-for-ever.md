@@ -3,8 +3,7 @@
 **How it showed.** Of two equal clusters of 100 idle nodes, one sent 400 KB a second and the other 13. The first opened 120 connections a second, and had done so since its restart.
 Two restarts in about a dozen ended that way, on a busy machine. No log line, view or answer showed it.
 
-It was probably seen before. [1360](../1360-a-stage-in-two-messages.md) met 4 and 14 MB a second and over two cores on 400 idle nodes, and blamed compaction. Each new connection carries the
-cluster's lineage in both directions, so the traffic may grow faster than the nodes.
+It was probably seen before. [1360](../1360-a-stage-in-two-messages.md) met 4 and 14 MB a second and over two cores on 400 idle nodes, and blamed compaction.
 
 **Cause.** Since [731](731-several-nodes-behind-a-narrow-link.md), a ping on an anonymous connection makes a node doubt its own link. A node in doubt sends a large probe to two witnesses.
 The padding of that probe travels as a ping, on an anonymous connection. So each doubt caused two more, and one stalled packet anywhere started a wave that never ended.
