@@ -21,7 +21,7 @@ pub enum Room {
     Percent(u8),
     /// It has run out of one of them beside other statements. Only other tenants' small ones may start beside it.
     Alone,
-    /// Even those left it too little, so they wait too, for a while.
+    /// Even those left it too little, so they wait too, for a while. It also waits for earlier short statements.
     Exclusive,
 }
 

@@ -51,6 +51,8 @@ struct Line {
     still_ticks: usize,
     /// For how many ticks some have waited, and none of them has got a ticket.
     stuck_ticks: usize,
+    /// Among heavy statements: the most ticks for which any short one may have been running. Those can hold room too.
+    oldest_short_ticks: Option<usize>,
 }
 
 /// A statement that holds a ticket or waits for one. It ends when the receiver of `word` is dropped.
@@ -67,7 +69,8 @@ type Entry = fairness::Claim<TenantId, Claimant>;
 
 impl Default for Line {
     fn default() -> Self {
-        Self { tickets: FairSemaphore::new(Limits::default()), giving_tickets: 0, still_ticks: 0, stuck_ticks: 0 }
+        let tickets = FairSemaphore::new(Limits::default());
+        Self { tickets, giving_tickets: 0, still_ticks: 0, stuck_ticks: 0, oldest_short_ticks: None }
     }
 }
 
@@ -111,6 +114,8 @@ impl Queue {
 
     pub fn advance(&mut self) {
         self.short.advance(self.loans.len());
+        let ages = self.short.tickets.claims(Holding).map(|it| it.value.ticks + LOAN_TICKS);
+        self.heavy.oldest_short_ticks = ages.chain(self.loans.iter().map(|loan| loan.1)).max();
         self.heavy.advance(0);
     }
 
@@ -197,7 +202,8 @@ impl Line {
         let large = || holders.iter().filter(|it| self.percent(it) > 0);
         let fits = is_next && large().map(|it| self.percent(it)).sum::<usize>() + self.percent(waiter) <= 100;
         if waiter.value.room.is_alone() {
-            let is_clear = holders.iter().all(|it| it.id > waiter.id && it.key != waiter.key);
+            let awaits_short = waiter.value.room == Room::Exclusive && Some(waiter.value.ticks) <= self.oldest_short_ticks;
+            let is_clear = !awaits_short && holders.iter().all(|it| it.id > waiter.id && it.key != waiter.key);
             let follows_own = large().any(|it| it.key == waiter.key && it.value.room.is_alone());
             return fits && is_clear || waiter.value.ticks >= ALONE_PATIENCE_TICKS && !follows_own;
         }
@@ -404,6 +410,19 @@ mod tests {
         assert_eq!(words(&second), [Wait]);
         queue.tick();
         assert_eq!(words(&second), [Granted]);
+    }
+
+    #[test]
+    fn one_that_lacked_room_twice_waits_for_earlier_short_statements_but_not_for_later_ones() {
+        let mut queue = queue();
+        let earlier = claim(&mut queue, Class::Short, 1);
+        let waiter = [queue.claim(Claim { room: Room::Exclusive, ..Claim::new("ann", Class::Heavy, false) })];
+        (0..=LOAN_TICKS).for_each(|_| queue.tick());
+        let _later = claim(&mut queue, Class::Short, 1);
+        assert_eq!(words(&waiter), [Wait]);
+        drop(earlier);
+        queue.advance();
+        assert_eq!(words(&waiter), [Granted]);
     }
 
     #[test]

@@ -103,6 +103,10 @@ impl AdmissionTicket {
         let ticket = match held {
             Some(ticket) => ticket,
             None => {
+                // A statement that has just failed gives its ticket back a moment before its room.
+                if self.room == Room::Exclusive {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
                 let asked = Instant::now();
                 let ticket = tokio::select! {
                     biased;
