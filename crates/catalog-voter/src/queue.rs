@@ -202,7 +202,8 @@ impl Line {
         let large = || holders.iter().filter(|it| self.percent(it) > 0);
         let fits = is_next && large().map(|it| self.percent(it)).sum::<usize>() + self.percent(waiter) <= 100;
         if waiter.value.room.is_alone() {
-            let awaits_short = waiter.value.room == Room::Exclusive && Some(waiter.value.ticks) <= self.oldest_short_ticks;
+            let awaits_short =
+                waiter.value.room == Room::Exclusive && Some(waiter.value.ticks) <= self.oldest_short_ticks;
             let is_clear = !awaits_short && holders.iter().all(|it| it.id > waiter.id && it.key != waiter.key);
             let follows_own = large().any(|it| it.key == waiter.key && it.value.room.is_alone());
             return fits && is_clear || waiter.value.ticks >= ALONE_PATIENCE_TICKS && !follows_own;
