@@ -168,7 +168,8 @@ impl Run {
             self.ticket.take_on_credit(self.view.intent.is_some());
         }
         // A query within a replica group takes no more of the cluster than it would have on all nodes.
-        let rows_per_node = planned.planner.rows_per_node() * planned.share_of_nodes;
+        let rows_per_node =
+            (planned.planner.rows_per_node() - planned.planner.dropped_rows_per_node()) * planned.share_of_nodes;
         if self.ticket.class_for(rows_per_node) == Class::Heavy {
             let needs = planned.planner.needs();
             self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor);

@@ -1,5 +1,6 @@
 //! The planner's loop: plan, hold what must be measured, learn, and plan the rest again.
 
+mod dropped;
 pub mod held;
 pub mod learned;
 mod needs;

@@ -331,6 +331,20 @@ fn a_chain_of_forty_reductions_is_planned() {
 }
 
 #[test]
+fn rows_that_a_runtime_filter_drops_are_known_to_be_cheap() {
+    let dropped_share = |join: &str, until: &str| {
+        let orders = format!("(SELECT * FROM orders WHERE order_date BETWEEN '2025-01-01' AND '{until}') o");
+        let text = format!("SELECT max(l.quantity + o.store_id) FROM line_items l {join} {orders} USING (order_id)");
+        let mut planner = Warehouse::new(16, 4.0, 1.0, 1 << 30).planner(&text);
+        planner.next_stage().unwrap();
+        planner.dropped_rows_per_node() / planner.rows_per_node()
+    };
+    let of_three_weeks = dropped_share("JOIN", "2025-01-21");
+    assert!((0.6..0.9).contains(&of_three_weeks), "{of_three_weeks}");
+    assert_eq!([dropped_share("JOIN", "2026-12-31"), dropped_share("LEFT JOIN", "2025-01-21")], [0.0; 2]);
+}
+
+#[test]
 fn a_large_shuffle_uses_most_nodes() {
     let (_, stage) = Warehouse::new(400, 25.0, 1.0, 32 << 20).static_stage(&query(8));
     let shuffles =
