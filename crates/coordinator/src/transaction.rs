@@ -341,7 +341,7 @@ impl Transaction {
         let (read_only, started_micros) = (self.read_only, self.started_micros);
         let changes = self.with_unstaged_changes(Change::Stage(stage.id()));
         let next = Self { read_only, started_micros, changes, temporary: self.temporary.clone(), ..Self::default() };
-        std::mem::replace(self, next).commit_changes(scope).await?;
+        Box::pin(std::mem::replace(self, next).commit_changes(scope)).await?;
         self.stage = Some(stage);
         Ok(())
     }

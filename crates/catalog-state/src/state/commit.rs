@@ -194,6 +194,7 @@ impl<'base> Commit<'base> {
                 definitions::create_schema(rows, &mut self.draft.objects, owner.temporary_schema())?
             }
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
+            Change::Require { .. } if self.has_passed => {}
             Change::Require { premise, since } => premises::check(rows, &premise, since)?,
             Change::ResourceGroup(change) => self.draft.change_groups(self.base, &change)?,
             Change::Location(change) => self.draft.change_location(self.base, &change)?,
@@ -276,7 +277,10 @@ impl<'base> Commit<'base> {
     }
 
     fn inline(&mut self, rows: &Rows, inlined: Arc<Inlined>, checked: Version) -> Result<(), Fault> {
-        let (table, version) = (self.table(rows, inlined.table)?.id, self.version());
+        let (table, version) = (inlined.table, self.version());
+        if !self.has_passed {
+            self.table(rows, table)?;
+        }
         if inlined.write != self.intent.0 || inlined.is_empty() {
             return Err(Error::internal(format!("write {} may not inline these rows", self.intent)).into());
         }

@@ -211,6 +211,9 @@ impl Binder<'_> {
         let value = match cell {
             Cell::Default => return self.default_of(table, position),
             Cell::Null => return Ok(tree::null(target.ty)),
+            Cell::Number(digits) if let Some(value) = exact_number(digits, target.ty) => {
+                Expr::Literal(value, target.ty)
+            }
             Cell::Number(digits) => number_for(digits, target.ty)?,
             Cell::Text(text) => quoted(text),
             Cell::Expr(expr) => self.expr_for(expr, target.ty)?,
@@ -342,4 +345,19 @@ pub fn fit(targets: &mut Vec<usize>, width: usize, listed: bool) -> Result<()> {
     }
     targets.truncate(width);
     Ok(())
+}
+
+/// The value of plain digits that the type holds as they are. Folding a cast gives the same, and takes ten times as long.
+fn exact_number(digits: &str, ty: Type) -> Option<Value> {
+    match ty {
+        Type::SmallInt => digits.parse::<i16>().ok().map(|number| Value::Int(number.into())),
+        Type::BigInt => digits.parse().ok().map(Value::Int),
+        Type::Numeric(numeric) => {
+            let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+            let zeros = u32::from(numeric.scale).checked_sub(fraction.len().try_into().ok()?)?;
+            let scaled = [whole, fraction].concat().parse::<i128>().ok()?.checked_mul(10_i128.checked_pow(zeros)?)?;
+            (scaled.unsigned_abs() < 10_u128.checked_pow(numeric.precision.into())?).then_some(Value::Numeric(scaled))
+        }
+        _ => None,
+    }
 }
