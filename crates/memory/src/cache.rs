@@ -66,6 +66,19 @@ impl<K: Eq + Hash, V: Clone> Cache<K, V> {
         Ok(value)
     }
 
+    /// Drops the values that nobody will ask for again. They would otherwise stay until the cache is full.
+    pub fn forget(&self, mut is_needless: impl FnMut(&K, &V) -> bool) {
+        let mut guard = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let (State { young, old, young_bytes, old_bytes, reservation }, mut needless) = (&mut *guard, Vec::new());
+        for (values, all_bytes) in [(young, &mut *young_bytes), (old, &mut *old_bytes)] {
+            let taken = values.extract_if(|key, (value, _)| is_needless(key, value));
+            needless.extend(taken.inspect(|(_, (_, bytes))| *all_bytes -= bytes));
+        }
+        reservation.resize(*young_bytes + *old_bytes);
+        // Freeing them takes longer than finding them, and nobody need wait for that.
+        drop(guard);
+    }
+
     /// Says whether it had anything.
     pub(crate) fn clear(&self) -> bool {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
@@ -92,5 +105,8 @@ mod tests {
             assert!((100..=1000).contains(&governor.used_bytes()));
         }
         assert_eq!(cache.get_or_make(1, || Err(())), Err(()));
+
+        cache.forget(|&key, _| key > 0);
+        assert_eq!((cache.get(0), cache.get(99), governor.used_bytes()), (Some(0), None, 100));
     }
 }

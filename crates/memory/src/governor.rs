@@ -50,6 +50,8 @@ pub struct Governor {
     withheld_bytes: AtomicUsize,
     admits: AtomicBool,
     demands: Mutex<Vec<Arc<Demand>>>,
+    /// The latest of their refusals.
+    refused_at: Mutex<Option<Instant>>,
     tenants: Arc<Tenants>,
     disk: Arc<Disk>,
 }
@@ -82,6 +84,7 @@ impl Governor {
             withheld_bytes: AtomicUsize::new(0),
             admits: AtomicBool::new(true),
             demands: Mutex::default(),
+            refused_at: Mutex::default(),
             tenants: Arc::default(),
             disk: Arc::new(Disk::new(spill_dir)),
         }))
@@ -283,6 +286,12 @@ impl Account {
             _ => demand.used_bytes.load(Relaxed),
         };
         let governor = &self.0.governor;
+        // Every operator asks, so going through all accounts would slow each statement down the more of them there are.
+        let (used_bytes, open_bytes) = (governor.used_bytes.load(Relaxed), governor.open_bytes());
+        let is_claimed = governor.refused_at.lock().is_some_and(|at| at.elapsed() < CLAIM_LASTS);
+        if !is_claimed && used_bytes <= open_bytes / 2 && self.tenancy().is_none() {
+            return self.limit_bytes().min(open_bytes - used_bytes.saturating_sub(self.used_bytes()));
+        }
         let demands = governor.demands.lock();
         let others = demands.iter().filter(|other| !Arc::ptr_eq(other, &self.0.demand));
         let others = others.map(|other| (wanted(other), other)).filter(|(bytes, _)| *bytes > 0);
@@ -324,8 +333,14 @@ impl Account {
 
     /// Says that it could use more than it has, so that accounts above their share stop growing and spill.
     pub fn claim_share(&self) {
-        *self.0.demand.refused_at.lock() = Some(Instant::now());
+        self.note_refusal(Instant::now());
         self.note_rivals();
+    }
+
+    fn note_refusal(&self, at: Instant) {
+        *self.0.demand.refused_at.lock() = Some(at);
+        let mut latest = self.0.governor.refused_at.lock();
+        *latest = Some(at).max(*latest);
     }
 
     fn note_rivals(&self) {

@@ -60,6 +60,11 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + 'static> HotCache<
             let _ = self.values.get_or_make(key, || Ok::<_, ()>((value, bytes + size_of::<K>() + ENTRY_BYTES)));
         }
     }
+
+    pub fn forget(&self, is_needless: impl Fn(&K) -> bool) {
+        self.values.forget(|key, _| is_needless(key));
+        self.spent.forget(|key, _| is_needless(key));
+    }
 }
 
 impl<K: Eq + Hash + Send, V: Clone + Send> Spare for HotCache<K, V> {

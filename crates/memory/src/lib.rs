@@ -50,7 +50,8 @@ pub use tenants::Tenancy;
 pub use watch::{StopOnDrop, Watch, check, check_every, check_room, check_room_for, interruptible, observe_turns};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch},
+    array::{Array, ArrayRef, AsArray, RecordBatch, downcast_primitive_array},
+    buffer::Buffer,
     datatypes::DataType,
 };
 use model::{Type, form::Form};
@@ -97,11 +98,20 @@ pub fn held_bytes(batch: &RecordBatch) -> usize {
 
 /// As `held_bytes`, without what the arrays themselves take.
 pub fn buffers_bytes(arrays: &[ArrayRef]) -> usize {
-    let mut buffers = Vec::new();
+    let mut buffers = Vec::with_capacity(2 * arrays.len());
+    let mut add = |buffer: &Buffer| buffers.push((buffer.data_ptr(), buffer.capacity().max(buffer.len())));
     let entries = arrays.iter().filter_map(|array| Some(array.as_any_dictionary_opt()?.values()));
-    for data in arrays.iter().chain(entries).map(Array::to_data) {
-        let all = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));
-        buffers.extend(all.map(|buffer| (buffer.data_ptr(), buffer.capacity().max(buffer.len()))));
+    for array in arrays.iter().chain(entries).map(AsRef::as_ref) {
+        array.nulls().inspect(|nulls| add(nulls.buffer()));
+        // The last arm would do for all, but it allocates and counts references.
+        downcast_primitive_array!(
+            array => add(array.values().inner()),
+            DataType::Utf8 => {
+                let texts = array.as_string::<i32>();
+                [texts.offsets().inner().inner(), texts.values()].into_iter().for_each(&mut add)
+            }
+            _ => array.to_data().buffers().iter().for_each(&mut add),
+        );
     }
     buffers.sort_unstable();
     buffers.dedup_by_key(|(start, _)| *start);

@@ -3,7 +3,10 @@
 //! Reading a shard's listing from the catalog and naming its files costs more than looking a key up in them.
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -31,6 +34,8 @@ const SCAN_ONE_IN: usize = 4;
 pub(crate) struct Listings {
     cache: Arc<HotCache<Name, Arc<Listing>>>,
     started: Instant,
+    /// The latest `Name::period`.
+    period: AtomicU64,
     most_bytes: usize,
 }
 
@@ -55,7 +60,7 @@ struct Listing {
 impl Listings {
     pub fn new(limit_bytes: usize, account: &memory::Account) -> Self {
         let most_bytes = SCAN_BYTES.max(limit_bytes / SCAN_ONE_IN);
-        Self { cache: HotCache::new(limit_bytes, account), started: Instant::now(), most_bytes }
+        Self { cache: HotCache::new(limit_bytes, account), started: Instant::now(), period: 0.into(), most_bytes }
     }
 }
 
@@ -70,7 +75,7 @@ impl Shards {
         if snapshot.has_changed_segments(table.id) {
             return Ok(None);
         }
-        let (Listings { cache, started, most_bytes }, map) = (&self.0.listings, snapshot.shard_map());
+        let (Listings { cache, started, period, most_bytes }, map) = (&self.0.listings, snapshot.shard_map());
         let of_table = Name {
             table: table.id,
             columns: table.columns.len(),
@@ -79,6 +84,9 @@ impl Shards {
             period: started.elapsed().as_secs() / FRESH_FOR.as_secs(),
             shard: ShardId::default(),
         };
+        if period.fetch_max(of_table.period, Relaxed) < of_table.period {
+            cache.forget(|name| name.period < of_table.period);
+        }
         let (mut listings, mut bytes) = (Vec::with_capacity(shards.len()), 0);
         for name in shards.iter().map(|&shard| Name { shard, ..of_table }) {
             let listing = match cache.get(name) {

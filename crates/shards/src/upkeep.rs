@@ -10,12 +10,16 @@ use std::{
 use futures::TryStreamExt;
 use memory::TheNode;
 use model::{Error, Result, TableId, Version};
+use storage::PathDigest;
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
 use crate::{Shards, damage, node::StorageNode, place::FileId, throttle::Pace};
 
 /// A sweep costs a call to the catalog's leader, which 1,000 nodes then make 33 times a second.
 pub(crate) const SWEEP_EVERY: Duration = Duration::from_secs(30);
+
+/// The caches are told of so many deleted files together.
+const FORGOTTEN_AT_ONCE: usize = 8192;
 
 /// How long the filling of caches rests after it has failed. Meanwhile scans fetch what they need.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -115,15 +119,22 @@ impl Shards {
         // A file that is written after this has an intent or a generation that the answer does not know, and so stays.
         let (needed, disk) = (self.0.catalog.needed().await?, self.0.disk.clone());
         let is_needless = move |file: &FileId| !file.is_among(&needed);
+        let scanner = self.0.scanner.clone();
         let delete = move || {
-            let files = disk.files()?;
+            let (files, mut deleted) = (disk.files()?, Vec::new());
             damage::noted(&disk).into_iter().filter(&is_needless).for_each(|file| damage::forget(&disk, file));
-            let delete_one = |(folder, name): (String, String)| {
+            let mut delete_one = |(folder, name): (String, String)| {
                 let needless = FileId::parse(&folder, &name).filter(&is_needless);
+                deleted.extend(needless.map(|file| PathDigest::of(&file.path(&disk))));
+                if deleted.len() == FORGOTTEN_AT_ONCE {
+                    scanner.forget(deleted.drain(..));
+                }
                 needless.map_or(Ok(()), |_| disk.remove(&folder, &name))
             };
             // One file that will not go must not keep all the others.
-            Ok(files.map(|found| found.and_then(delete_one)).fold(Ok(()), std::io::Result::and)?)
+            let outcome = files.map(|found| found.and_then(&mut delete_one)).fold(Ok(()), std::io::Result::and);
+            scanner.forget(deleted);
+            Ok(outcome?)
         };
         memory::spawn_blocking(TheNode, delete).await.map_err(Error::internal)?
     }

@@ -6,14 +6,12 @@ use arrow::{
     compute::{FilterBuilder, FilterPredicate},
     datatypes::UInt32Type,
 };
-use model::{Result, Value, form, hash::key_hashes};
-use parking_lot::Mutex;
+use model::{Result, Value, form};
 use statistics::Range;
 
 use crate::{
     ScanRequest,
     index::Bounds,
-    key_index::KeyIndex,
     request::{Check, Condition},
 };
 
@@ -32,36 +30,7 @@ impl Extremes {
     pub const UNKNOWN: Self = Self { has_nulls: true, has_values: true, range: None };
 }
 
-/// Indexes of the columns of one batch in memory that scans have asked for first, by their positions.
-#[derive(Default)]
-pub struct BatchIndexes(Mutex<Vec<(usize, KeyIndex)>>);
-
-impl BatchIndexes {
-    const MOST: usize = 4;
-
-    /// At most.
-    pub fn bytes_for(rows: usize) -> usize {
-        Self::MOST * KeyIndex::bytes_for(rows)
-    }
-}
-
 impl ScanRequest {
-    /// False if the batch is sure to have none of the keys. It has all of a table's columns, and only rows whose key
-    /// hashes are within `hashes`.
-    pub fn may_have_keys(&self, batch: &RecordBatch, indexes: &BatchIndexes, hashes: (u64, u64)) -> bool {
-        let Some(keys) = self.keys.first() else { return true };
-        let (wanted, position) = (self.hashes_in(keys, hashes), self.columns[keys.column].0);
-        if wanted.len() > batch.num_rows() {
-            return true;
-        }
-        let mut indexes = indexes.0.lock();
-        if indexes.len() < BatchIndexes::MOST && indexes.iter().all(|(known, _)| *known != position) {
-            let hashes = key_hashes(&batch.columns()[position..=position], batch.num_rows());
-            indexes.push((position, KeyIndex::new(&Vec::from_iter(hashes.into_iter().map(|hash| hash as u32)))));
-        }
-        indexes.iter().find(|(known, _)| *known == position).is_none_or(|(_, index)| index.may_have_any(wanted))
-    }
-
     /// Those in the source of the columns that it reads.
     pub fn positions(&self) -> Vec<usize> {
         self.columns.iter().map(|&(position, _)| position).collect()

@@ -5,6 +5,8 @@ use std::ops::Range;
 /// A bucket has two to four rows on average, which lie in one line of the processor's cache.
 const ROWS_PER_BUCKET_LOG: u32 = 2;
 
+const PROBED_AT_ONCE: usize = 32;
+
 /// From a key hash to the rows that may have it.
 ///
 /// An entry is some bits of the hash above the row's number. Each bucket is sorted, so the rows of one key are
@@ -51,9 +53,14 @@ impl KeyIndex {
 
     /// As `rows`, for all of these hashes, unless they have more than `most_rows`.
     pub fn rows_of_all(&self, hashes: &[u64], within: &Range<u32>, most_rows: usize) -> Option<Vec<u32>> {
-        let mut rows = Vec::new();
-        for more in hashes.iter().map(|&hash| self.rows(hash, within)) {
-            (rows.len() + more.len() <= most_rows).then(|| rows.extend(more))?;
+        let mut rows = Vec::with_capacity(hashes.len().min(most_rows));
+        for hashes in hashes.chunks(PROBED_AT_ONCE) {
+            // These loads depend on no branch, so their misses of the cache overlap. Those of the searches would not.
+            let first_entry = |&hash: &u64| self.entries.get(self.starts[self.bucket(hash as u32)] as usize).copied();
+            std::hint::black_box(hashes.iter().filter_map(first_entry).fold(0, u32::wrapping_add));
+            for more in hashes.iter().map(|&hash| self.rows(hash, within)) {
+                (rows.len() + more.len() <= most_rows).then(|| rows.extend(more))?;
+            }
         }
         rows.sort_unstable();
         rows.dedup();

@@ -1,6 +1,6 @@
 //! The few values that a scan wants of one column: the literals of `=` and IN, or the keys of a join's small side.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::{
     array::{ArrayRef, AsArray},
@@ -15,6 +15,10 @@ use crate::RuntimeFilter;
 
 /// A sieve has this many bits for each key, so that few other values pass it.
 const SIEVE_BITS_PER_KEY: usize = 64;
+
+/// So few rows are tested by a binary search of the keys.
+const SEARCHED_ROWS_PER_KEY: usize = 4;
+const MOST_SEARCHED_ROWS: usize = 256;
 
 pub(crate) struct Keys {
     /// The column's index among those of the request.
@@ -33,11 +37,22 @@ impl Keys {
 
     /// Passes the rows that have one of the keys, which were made from `values`.
     pub fn filter(&self, values: &ArrayRef) -> RuntimeFilter {
-        let (hashes, integers) = (HashSet::<u64>::from_iter(self.hashes.iter().copied()), Integers::new(values));
-        Arc::new(move |key| match (&integers, key[0].data_type()) {
-            (Some(wanted), DataType::Int32) => wanted.among(key[0].as_primitive::<Int32Type>().values()),
-            (Some(wanted), DataType::Int64) => wanted.among(key[0].as_primitive::<Int64Type>().values()),
-            _ => key_hashes(key, key[0].len()).iter().map(|hash| hashes.contains(hash)).collect(),
+        let (values, sorted, (hashes, integers)) =
+            (values.clone(), self.hashes.clone(), <(OnceLock<_>, OnceLock<_>)>::default());
+        Arc::new(move |key| {
+            let (rows, of_rows) = (key[0].len(), || key_hashes(key, key[0].len()).into_iter());
+            // After a lookup there are about as many rows as keys, and no set is worth making.
+            if rows <= SEARCHED_ROWS_PER_KEY * sorted.len() && rows <= MOST_SEARCHED_ROWS {
+                return of_rows().map(|hash| sorted.binary_search(&hash).is_ok()).collect();
+            }
+            match (integers.get_or_init(|| Integers::new(&values)), key[0].data_type()) {
+                (Some(wanted), DataType::Int32) => wanted.among(key[0].as_primitive::<Int32Type>().values()),
+                (Some(wanted), DataType::Int64) => wanted.among(key[0].as_primitive::<Int64Type>().values()),
+                _ => {
+                    let hashes = hashes.get_or_init(|| HashSet::<u64>::from_iter(sorted.iter().copied()));
+                    of_rows().map(|hash| hashes.contains(&hash)).collect()
+                }
+            }
         })
     }
 
@@ -57,7 +72,8 @@ struct Integers {
 impl Integers {
     fn new(values: &ArrayRef) -> Option<Self> {
         let values = cast(Some(values).filter(|it| it.data_type().is_integer())?, &DataType::Int64).ok()?;
-        let all = HashSet::from_iter(values.as_primitive::<Int64Type>().iter().flatten());
+        let mut all = HashSet::<i64>::with_capacity(values.len());
+        all.extend(values.as_primitive::<Int64Type>().iter().flatten());
         let words = (all.len() * SIEVE_BITS_PER_KEY / 64).next_power_of_two();
         let mut sieve = vec![0; words];
         all.iter().for_each(|&key| sieve[(key >> 6) as usize & (words - 1)] |= 1 << (key & 63));

@@ -100,7 +100,12 @@ impl Test {
         };
         match self {
             Self::Constant(holds) => *holds,
-            Self::All(parts) => parts.iter().map(|part| part.holds(bounds_of)).min().unwrap_or(Holds::Always),
+            Self::All(parts) => {
+                // Each column's bounds are a miss of the processor's cache.
+                let both =
+                    |all: Holds, part: &Self| Some(all.min(part.holds(bounds_of))).filter(|&it| it != Holds::Never);
+                parts.iter().try_fold(Holds::Always, both).unwrap_or(Holds::Never)
+            }
             Self::Any(parts) => parts.iter().map(|part| part.holds(bounds_of)).max().unwrap_or(Holds::Never),
             Self::Null(of) => answer(!bounds_of(of.position).has_nulls, !bounds_of(of.position).has_values),
             Self::NotNull(of) => answer(!bounds_of(of.position).has_values, !bounds_of(of.position).has_nulls),

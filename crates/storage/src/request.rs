@@ -201,8 +201,12 @@ impl ScanRequest {
         if self.distributes(keys) { keys.within(hashes) } else { &keys.hashes }
     }
 
+    pub(crate) fn position_of(&self, keys: &Keys) -> usize {
+        self.columns[keys.column].0
+    }
+
     fn distributes(&self, keys: &Keys) -> bool {
-        self.distribution_key == Some(self.columns[keys.column].0)
+        self.distribution_key == Some(self.position_of(keys))
     }
 
     /// Whether rows within these bounds could pass the filter.

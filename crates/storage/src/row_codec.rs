@@ -4,8 +4,10 @@
 //! A row is a bit for each column, set unless it is NULL, and then its other values. One of a fixed width is a signed
 //! integer of variable length, whatever its bytes mean. Any other is its length, as such an integer, and its bytes.
 
+use std::sync::Arc;
+
 use arrow::{
-    array::{Array, ArrayData, ArrayRef, NullBufferBuilder, make_array},
+    array::{Array, ArrayData, ArrayRef, NullArray, NullBufferBuilder, make_array},
     buffer::{BooleanBuffer, Buffer, MutableBuffer},
     datatypes::DataType,
     util::bit_util::{get_bit, set_bit},
@@ -16,13 +18,13 @@ pub struct RowEncoder(Vec<(Layout, ArrayData)>);
 
 /// Collects rows as the arrays of a table's columns.
 pub struct RowDecoder {
-    columns: Vec<ColumnDecoder>,
+    /// Those that are passed over have no decoder.
+    columns: Vec<(Layout, Option<ColumnDecoder>)>,
     rows: usize,
 }
 
 struct ColumnDecoder {
     ty: DataType,
-    layout: Layout,
     nulls: NullBufferBuilder,
     /// A boolean takes a byte here.
     values: MutableBuffer,
@@ -49,6 +51,10 @@ impl Layout {
             Physical::Utf8 | Physical::Bytes => Self::ShortOffsets,
             Physical::KeyedBytes => Self::LongOffsets,
         }
+    }
+
+    fn has_offsets(self) -> bool {
+        matches!(self, Self::ShortOffsets | Self::LongOffsets)
     }
 }
 
@@ -84,25 +90,37 @@ impl RowEncoder {
 
 impl RowDecoder {
     pub fn new(types: impl IntoIterator<Item = Type>) -> Self {
-        let column = |ty: Type| ColumnDecoder {
-            ty: ty.arrow(),
-            layout: Layout::of(ty.physical()),
-            nulls: NullBufferBuilder::new(0),
-            values: MutableBuffer::new(0),
-            offsets: vec![0],
+        Self::of_some_columns(types, |_| true, 0)
+    }
+
+    /// It gives the columns at other positions as untyped NULLs. It has room for `rows`, and grows beyond that.
+    pub fn of_some_columns(
+        types: impl IntoIterator<Item = Type>,
+        is_read: impl Fn(usize) -> bool,
+        rows: usize,
+    ) -> Self {
+        let column = |(position, ty): (usize, Type)| {
+            let layout = Layout::of(ty.physical());
+            (layout, is_read(position).then(|| ColumnDecoder::new(ty, layout, rows)))
         };
-        Self { columns: types.into_iter().map(column).collect(), rows: 0 }
+        Self { columns: types.into_iter().enumerate().map(column).collect(), rows: 0 }
     }
 
     /// `encoded` must be exactly so many rows of the first `columns` columns. The other columns are NULL.
     pub fn push(&mut self, mut encoded: &[u8], rows: usize, columns: usize) -> Result<()> {
         let mut push_row = || {
             let valid = encoded.split_off(..columns.div_ceil(8))?;
-            self.columns.iter_mut().enumerate().try_for_each(|(position, column)| {
+            for (position, (layout, column)) in self.columns.iter_mut().enumerate() {
                 let is_valid = position < columns && get_bit(valid, position);
-                column.nulls.append(is_valid);
-                if is_valid { column.push(&mut encoded) } else { column.push(&mut &[0][..]) }
-            })
+                let integer = if is_valid { take_integer(&mut encoded)? } else { 0 };
+                let bytes =
+                    if layout.has_offsets() { encoded.split_off(..usize::try_from(integer).ok()?)? } else { &[] };
+                if let Some(column) = column {
+                    column.nulls.append(is_valid);
+                    column.push(*layout, integer, bytes);
+                }
+            }
+            Some(())
         };
         if (0..rows).try_for_each(|_| push_row()).is_none() || !encoded.is_empty() || columns > self.columns.len() {
             return Err(Error::new(SqlState::DATA_CORRUPTED, "inlined rows do not fit the columns of their table"));
@@ -112,7 +130,9 @@ impl RowDecoder {
     }
 
     pub fn finish(self) -> Result<Vec<ArrayRef>> {
-        let array = |ColumnDecoder { ty, layout, mut nulls, values, offsets }| {
+        let unread: ArrayRef = Arc::new(NullArray::new(self.rows));
+        let array = |(layout, column)| {
+            let Some(ColumnDecoder { ty, mut nulls, values, offsets }) = column else { return Ok(unread.clone()) };
             let buffers = match layout {
                 Layout::Bit => vec![BooleanBuffer::collect_bool(self.rows, |row| values[row] != 0).into_inner()],
                 Layout::Fixed(_) => vec![values.into()],
@@ -126,17 +146,28 @@ impl RowDecoder {
 }
 
 impl ColumnDecoder {
-    fn push(&mut self, encoded: &mut &[u8]) -> Option<()> {
-        let integer = take_integer(encoded)?;
-        match self.layout {
+    fn new(ty: Type, layout: Layout, rows: usize) -> Self {
+        let mut offsets = Vec::new();
+        if layout.has_offsets() {
+            offsets.reserve(rows + 1);
+            offsets.push(0);
+        }
+        let values = MutableBuffer::new(rows * if let Layout::Fixed(width) = layout { width } else { 1 });
+        Self { ty: ty.arrow(), nulls: NullBufferBuilder::new(rows), values, offsets }
+    }
+
+    fn push(&mut self, layout: Layout, integer: i128, bytes: &[u8]) {
+        match layout {
             Layout::Bit => self.values.push(integer as u8),
+            Layout::Fixed(2) => self.values.push(integer as i16),
+            Layout::Fixed(4) => self.values.push(integer as i32),
+            Layout::Fixed(8) => self.values.push(integer as i64),
             Layout::Fixed(width) => self.values.extend_from_slice(&integer.to_le_bytes()[..width]),
             Layout::ShortOffsets | Layout::LongOffsets => {
-                self.values.extend_from_slice(encoded.split_off(..usize::try_from(integer).ok()?)?);
+                self.values.extend_from_slice(bytes);
                 self.offsets.push(self.values.len() as i64);
             }
         }
-        Some(())
     }
 }
 
@@ -151,6 +182,15 @@ fn put_integer(value: i128, out: &mut Vec<u8>) {
 }
 
 fn take_integer(encoded: &mut &[u8]) -> Option<i128> {
+    // Nine bytes fit in a machine word, and nearly all values have fewer.
+    let mut word = 0;
+    for (at, &byte) in encoded.iter().take(9).enumerate() {
+        word |= u64::from(byte & 0x7f) << (7 * at);
+        if byte < 0x80 {
+            *encoded = &encoded[at + 1..];
+            return Some(((word >> 1) as i64 ^ -((word & 1) as i64)).into());
+        }
+    }
     let mut bits = 0;
     for shift in (0..u128::BITS).step_by(7) {
         let byte = *encoded.split_off_first()?;

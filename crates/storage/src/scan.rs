@@ -1,5 +1,6 @@
 mod ahead;
 mod find;
+mod forget;
 mod listing;
 mod pick;
 
@@ -23,8 +24,8 @@ use model::{
     hash::key_hashes,
 };
 
-pub use self::listing::Listing;
 use self::{find::Found, listing::ListedFile, pick::Picked};
+pub use self::{forget::PathDigest, listing::Listing};
 use crate::{
     Fingerprint, ScanRequest,
     chunk_reader::PageSource,
@@ -36,6 +37,9 @@ use crate::{
 
 /// What the cache spends on a segment's live rows beside the bits themselves.
 const CACHE_ENTRY_BYTES: usize = 200;
+
+/// So many of a segment's vectors are tried as the one that is new. Compaction leaves fewer.
+const MOST_GUESSED_VECTORS: usize = 32;
 
 /// Reading a row group at all costs about as much as this many of its rows.
 const LEAST_GROUP_COST_ROWS: usize = 1024;
@@ -50,7 +54,7 @@ const PAGES_ONE_IN: usize = 4;
 /// Reads segments, and remembers their indexes from one scan to the next.
 #[derive(Clone)]
 pub struct Scanner {
-    indexes: Arc<Cache<Fingerprint, Arc<Index>>>,
+    indexes: Arc<Cache<Fingerprint, (Arc<Index>, PathDigest)>>,
     /// Which rows of a segment are live.
     live: Arc<Cache<Files, Arc<BooleanBuffer>>>,
     /// By the column's position.
@@ -134,8 +138,6 @@ struct Source {
     position: usize,
     file: ListedFile,
     index: Extent,
-    /// Workers that read the segment at the same time work out its live rows once.
-    working_out_live: tokio::sync::Mutex<()>,
     /// All workers must agree on whether it is scanned, or its rows are looked up. The one with its first group takes them.
     found: ahead::Lookup,
     /// The numbers that its row groups have among those of all sources.
@@ -228,8 +230,8 @@ impl Scanner {
                 && find::may_have_keys(&request, listed)
             {
                 let (file, index) = (ListedFile(listing.clone(), at), summary.index);
-                let (own, (working_out_live, found)) = (groups..groups + summary.groups, Default::default());
-                sources.push(Source { position, file, index, working_out_live, found, groups: own });
+                let (own, found) = (groups..groups + summary.groups, Default::default());
+                sources.push(Source { position, file, index, found, groups: own });
                 groups += summary.groups;
             }
         }
@@ -276,10 +278,10 @@ impl Work {
     fn open(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {
         let (file, path) = (open_file(&source.file.path)?, source.file.path.clone());
         let mut pages = PageSource { file, path, stored: Vec::new(), uncompressed: Vec::new() };
-        let index = self.scanner.indexes.get_or_make(source.file.fingerprint, || {
+        let (index, _) = self.scanner.indexes.get_or_make(source.file.fingerprint, || {
             let index: Index = model::decode(source.index.read(&pages.file, &pages.path, &mut pages.stored)?)?;
             let bytes = index.memory_bytes();
-            Ok::<_, model::Error>((Arc::new(index), bytes))
+            Ok::<_, model::Error>(((Arc::new(index), PathDigest::of(&pages.path)), bytes))
         })?;
         Ok((pages, index))
     }
@@ -329,19 +331,26 @@ impl Work {
         let ListedFile(listing, at) = &source.file;
         let files = (source.position - at..).zip(listing.0.iter().map(|listed| &listed.file));
         let vectors = files.filter(|(_, file)| file.kind == SegmentKind::Deletions && bears(file));
-        let vectors = Vec::from_iter(vectors.map(|(position, vector)| (position, vector.clone())));
+        let mut vectors = Vec::from_iter(vectors.map(|(position, vector)| (position, vector.clone())));
         if vectors.is_empty() {
             return Ok(self.deleted.then(|| Arc::new(BooleanBuffer::new_unset(source.file.rows as usize))));
         }
         let files = vectors.iter().map(|(_, vector)| vector).chain([&*source.file]);
         let key: Vec<_> = files.map(|file| (file.fingerprint, file.ids)).collect();
-        let _turn = source.working_out_live.lock().await;
+        let _turn = source.file.working_out_live().lock().await;
         let live = match known().or_else(|| self.scanner.live.get(key.clone())) {
             Some(live) => live,
             None => {
+                // A flush or a DELETE adds one vector to a shard, so the rows that all others leave are usually known.
+                let without = |at: usize| Some((at, self.scanner.live.get([&key[..at], &key[at + 1..]].concat())?));
+                let earlier = (0..vectors.len()).rev().take(MOST_GUESSED_VECTORS).find_map(without);
+                if let Some((new, _)) = earlier {
+                    vectors = vec![vectors.swap_remove(new)];
+                }
                 let named = self.scanner.ids_within(vectors, ids, account, self.repair.clone())?;
                 let segment = [(source.position, SegmentFile::clone(&source.file))];
                 let live = self.scanner.live_rows(&segment, named, account, self.repair.clone()).await?.remove(0);
+                let live = earlier.map(|(_, earlier)| &*earlier & &live).unwrap_or(live);
                 let bytes = live.inner().capacity() + size_of_val(&key[..]) + CACHE_ENTRY_BYTES;
                 self.scanner.live.get_or_make(key, || Ok::<_, model::Error>((Arc::new(live), bytes)))?
             }

@@ -20,7 +20,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, strea
 pub use late::LateNodes;
 use memory::Reservation;
 use model::{
-    AttemptId, Batches, Column, Error, NodeId, Result, RunId, SplitId, Type,
+    AttemptId, BATCH_BYTES, BATCH_ROWS, Batches, Column, Error, NodeId, Result, RunId, SplitId, Type,
     plan::{Fetch, Job, Nodes, Plan, Sink, Stage},
     schema_of,
 };
@@ -93,14 +93,15 @@ pub fn open(
     let tree = exchange::CountingTree { root: run.participant.me(), depth: 0 };
     let orders = Orders { terms, run: RunId::default(), tree, stage, alarms: Vec::new(), held: Vec::new() };
     let (fetching, filters) = (Fetching { run, fetch: fetch.clone(), orders, first_operator }, filters.to_vec());
-    let parts = async move { fetching.all(&filters).await };
-    let held = |(batches, reservation): (Vec<RecordBatch>, Reservation)| {
-        stream::iter(batches).map(move |batch| {
-            let _held = &reservation;
+    let rows = async move {
+        let (batches, reservations): (Vec<_>, Vec<_>) = fetching.all(&filters).await?.into_iter().unzip();
+        let batches = joined_if_small(batches.into_iter().flatten().collect())?;
+        Ok(stream::iter(batches).map(move |batch| {
+            let _held = &reservations;
             Ok(batch)
-        })
+        }))
     };
-    parts.map_ok(move |parts| stream::iter(parts).flat_map(held)).try_flatten_stream().boxed()
+    rows.try_flatten_stream().boxed()
 }
 
 impl Fetching {
@@ -211,7 +212,15 @@ async fn read(
         }
         batches.push(batch);
     }
-    Ok(((batches, reservation), run.usage()))
+    Ok(((joined_if_small(batches)?, reservation), run.usage()))
+}
+
+/// Each batch costs a frame and a pass through every operator above, which is far more than copying a few rows.
+fn joined_if_small(batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
+    let is_small = batches.len() > 1
+        && batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= BATCH_ROWS / 4
+        && batches.iter().map(memory::batch_bytes).sum::<usize>() <= BATCH_BYTES / 4;
+    Ok(if is_small { vec![model::form::concat(&batches)?] } else { batches })
 }
 
 /// Each value once, and in order, so that they travel as differences.

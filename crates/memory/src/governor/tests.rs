@@ -24,7 +24,7 @@ fn what_an_account_above_its_share_gives_back_goes_to_the_one_that_was_refused()
     assert!(first.try_grow(950));
     assert!(!second.try_grow(300));
     // A claim that lies ahead cannot run out while the test runs.
-    *second.account.0.demand.refused_at.lock() = Some(Instant::now() + Duration::from_secs(3600));
+    second.account.note_refusal(Instant::now() + Duration::from_secs(3600));
     first.resize(500);
     assert!(!first.try_grow(100));
     assert!(second.try_grow(500));

@@ -2,17 +2,18 @@
 //!
 //! A commit brings a shard a row or two. Adding each to a batch would copy all of its columns, so they wait in the tail.
 
-use std::sync::Arc;
-
-use arrow::{
-    array::{ArrayRef, Int64Array, RecordBatch},
-    compute::concat_batches,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
-use catalog::{Inlined, KeyRows, Wanted};
-use memory::{Account, Cache};
-use model::{BATCH_BYTES, BATCH_ROWS, Result, Table, TableId, Type, Version, schema_of};
-use storage::{BatchIndexes, DeletedIds, RowDecoder};
 
+use arrow::compute::concat;
+use catalog::{Inlined, Wanted};
+use memory::{Account, Cache};
+use model::{BATCH_BYTES, BATCH_ROWS, Result, Table, TableId, Type, Version};
+use storage::{DeletedIds, HeldRows};
+
+use super::encoded::{Columns, Runs, decode_runs, runs_of};
 use crate::Shards;
 
 /// The share of the pool that keeps decoded rows.
@@ -20,9 +21,6 @@ const CACHE_ONE_IN: usize = 16;
 
 /// The share of that for the rows of one table in one shard. Any more are decoded by each scan, a page at a time.
 const SHARD_ONE_IN: usize = 8;
-
-/// No value takes more in an array, beside the bytes that it is stored in.
-const VALUE_BYTES: usize = 16;
 
 /// A batch of fewer rows costs more to filter than to copy, so it is always joined with the next.
 const TINY_ROWS: usize = 128;
@@ -44,10 +42,10 @@ struct Key {
 }
 
 /// What the commits after one version and through another did within a range of key hashes.
-#[derive(Clone, Default)]
 pub(super) struct Decoded {
     after: Version,
-    through: Version,
+    /// It rises in place over commits that do nothing within the range, as most do.
+    through: AtomicU64,
     types: Arc<[Type]>,
     pub settled: Arc<Settled>,
     pub tail: Arc<Tail>,
@@ -56,10 +54,9 @@ pub(super) struct Decoded {
 /// The commits that follow those which are `Settled`.
 #[derive(Clone, Default)]
 pub(super) struct Tail {
-    pub commits: Vec<(Version, Arc<Inlined>)>,
+    pub runs: Runs,
     pub deleted: DeletedIds,
     tallied_bytes: u64,
-    memory_bytes: usize,
 }
 
 #[derive(Clone, Default)]
@@ -71,11 +68,10 @@ pub(super) struct Settled {
     pub rows_through: Version,
 }
 
-/// Rows in the order of their commits. They have the table's columns, and then their ids.
+/// Rows in the order of their commits.
 #[derive(Clone)]
 pub(super) struct Rows {
-    pub batch: RecordBatch,
-    pub indexes: Arc<BatchIndexes>,
+    pub held: Arc<HeldRows>,
     versions: Arc<[Version]>,
     bytes: usize,
 }
@@ -88,57 +84,18 @@ impl DecodedCache {
 }
 
 impl Rows {
-    fn new(batch: RecordBatch, versions: Vec<Version>) -> Self {
-        let bytes =
-            batch.get_array_memory_size() + size_of_val(&versions[..]) + BatchIndexes::bytes_for(versions.len());
-        Self { bytes, batch, indexes: Arc::default(), versions: versions.into() }
+    fn new(Columns { arrays, versions }: Columns) -> Self {
+        let held = Arc::new(HeldRows::for_many_scans(arrays));
+        Self { bytes: held.memory_bytes() + size_of_val(&versions[..]), held, versions: versions.into() }
     }
 
-    pub fn committed_by(&self, version: Version) -> RecordBatch {
-        match self.versions.partition_point(|&made| made <= version) {
-            all if all == self.versions.len() => self.batch.clone(),
-            some => self.batch.slice(0, some),
+    /// How many of the first.
+    pub fn committed_by(&self, version: Version) -> usize {
+        match self.versions.last().is_some_and(|&last| last <= version) {
+            true => self.versions.len(),
+            false => self.versions.partition_point(|&made| made <= version),
         }
     }
-}
-
-/// In batches of a bounded size.
-pub(super) fn decode<'a>(
-    table: &'a Table,
-    commits: impl IntoIterator<Item = (Version, &'a Inlined), IntoIter: Send + 'a>,
-) -> Box<dyn Iterator<Item = Result<Rows>> + Send + 'a> {
-    let runs = |(version, it): (Version, &'a Inlined)| it.rows.iter().map(move |run| (version, it.write, run));
-    decode_runs(table, commits.into_iter().flat_map(runs))
-}
-
-/// Each run comes with its commit's version and write.
-pub(super) fn decode_runs<'a>(
-    table: &'a Table,
-    runs: impl IntoIterator<Item = (Version, u64, &'a KeyRows), IntoIter: Send + 'a>,
-) -> Box<dyn Iterator<Item = Result<Rows>> + Send + 'a> {
-    let (mut runs, types) = (runs.into_iter().peekable(), || table.columns.iter().map(|it| it.ty));
-    Box::new(std::iter::from_fn(move || {
-        runs.peek()?;
-        let mut next_batch = || {
-            let (mut decoder, mut bytes) = (RowDecoder::new(types()), 0);
-            let (mut versions, mut writes, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
-            while bytes < BATCH_BYTES / 2
-                && versions.len() < BATCH_ROWS / 2
-                && let Some((version, write, KeyRows { first, count, columns, values, .. })) = runs.next()
-            {
-                let count = *count as usize;
-                decoder.push(values, count, *columns as usize)?;
-                versions.resize(versions.len() + count, version);
-                writes.resize(versions.len(), write as i64);
-                numbers.extend((*first as i64..).take(count));
-                bytes += values.len() + count * table.columns.len() * VALUE_BYTES;
-            }
-            let mut columns = decoder.finish()?;
-            columns.extend([writes, numbers].map(|half| Arc::new(Int64Array::from(half)) as ArrayRef));
-            Ok(Rows::new(RecordBatch::try_new(schema_of(types().chain([Type::BigInt; 2])), columns)?, versions))
-        };
-        Some(memory::check().and_then(|()| next_batch()))
-    }))
 }
 
 impl Shards {
@@ -152,26 +109,33 @@ impl Shards {
             key.after = Some(after);
             known = entries.get(key);
         }
-        let mut decoded = match known.filter(|known| known.after == after && types().eq(known.types.iter().copied())) {
-            Some(known) if known.through >= wanted.through => return Ok(known),
-            Some(known) => Decoded::clone(&known),
-            None => {
-                let settled = Arc::new(Settled { through: after, rows_through: after, ..Settled::default() });
-                Decoded { after, through: after, types: types().collect(), settled, tail: Arc::default() }
-            }
+        let known = known.filter(|known| known.after == after && types().eq(known.types.iter().copied()));
+        let mut through = known.as_ref().map_or(after, |known| Version(known.through.load(Relaxed)));
+        let (mut settled, mut tail) = match known {
+            Some(known) if through >= wanted.through => return Ok(known),
+            Some(ref known) => (known.settled.clone(), known.tail.clone()),
+            None => (Arc::new(Settled { through: after, rows_through: after, ..Settled::default() }), Arc::default()),
         };
-        while decoded.through < wanted.through {
-            let page = self.0.catalog.inlined(Wanted { after: decoded.through, ..wanted }).await?;
+        while through < wanted.through {
+            let page = self.0.catalog.inlined(Wanted { after: through, ..wanted }).await?;
             if !page.commits.is_empty() {
-                Arc::make_mut(&mut decoded.tail).extend(page.commits);
+                Arc::make_mut(&mut tail).extend(page.commits);
             }
-            if decoded.tail.tallied_bytes > TAIL_BYTES {
-                let tail = std::mem::take(&mut decoded.tail);
-                Arc::make_mut(&mut decoded.settled).extend(table, &tail, page.through, *shard_bytes)?;
+            if tail.tallied_bytes > TAIL_BYTES {
+                let tail = std::mem::take(&mut tail);
+                Arc::make_mut(&mut settled).extend(table, &tail, page.through, *shard_bytes)?;
             }
-            decoded.through = page.through;
+            through = page.through;
         }
-        let decoded = Arc::new(decoded);
+        let types = match known {
+            Some(known) if Arc::ptr_eq(&known.tail, &tail) => {
+                known.through.fetch_max(through.0, Relaxed);
+                return Ok(known);
+            }
+            Some(known) => known.types.clone(),
+            None => types().collect(),
+        };
+        let decoded = Arc::new(Decoded { after, through: through.0.into(), types, settled, tail });
         entries.replace(key, decoded.clone(), decoded.memory_bytes());
         Ok(decoded)
     }
@@ -181,7 +145,7 @@ impl Decoded {
     pub fn memory_bytes(&self) -> usize {
         let Self { types, settled, tail, .. } = self;
         let lists = size_of_val(&types[..]) + size_of_val(&settled.deleted[..]) + size_of_val(&tail.deleted[..]);
-        size_of::<(Key, Self, Settled, Tail)>() + lists + settled.rows_bytes() + tail.memory_bytes
+        size_of::<(Key, Self, Settled, Tail)>() + lists + settled.rows_bytes() + tail.runs.memory_bytes()
     }
 }
 
@@ -191,8 +155,7 @@ impl Tail {
         add_deleted(&mut self.deleted, deleted);
         for (version, inlined) in commits {
             self.tallied_bytes += inlined.tally().bytes;
-            self.memory_bytes += inlined.memory_bytes();
-            self.commits.push((version, Arc::new(inlined)));
+            self.runs.extend(runs_of(version, &inlined));
         }
     }
 }
@@ -214,8 +177,7 @@ impl Settled {
     fn extend(&mut self, table: &Table, tail: &Tail, through: Version, most_bytes: usize) -> Result<()> {
         add_deleted(&mut self.deleted, tail.deleted.iter().copied());
         if self.rows_through == self.through && self.rows_bytes() < most_bytes {
-            let commits = tail.commits.iter().map(|(version, inlined)| (*version, &**inlined));
-            decode(table, commits).try_for_each(|rows| self.add_rows(rows?))?;
+            decode_runs(table, |_| true, tail.runs.iter()).try_for_each(|rows| self.add_rows(Rows::new(rows?)))?;
             self.rows_through = through;
         }
         self.through = through;
@@ -232,8 +194,9 @@ impl Settled {
                     && last.bytes + rows.bytes <= BATCH_BYTES
             };
             let Some(last) = self.rows.pop_if(joins) else { break };
-            let batch = concat_batches(rows.batch.schema_ref(), [&last.batch, &rows.batch])?;
-            rows = Rows::new(batch, [last.versions, rows.versions].concat());
+            let pairs = last.held.columns().iter().zip(rows.held.columns());
+            let arrays = pairs.map(|(earlier, later)| concat(&[earlier, later])).collect::<Result<_, _>>()?;
+            rows = Rows::new(Columns { arrays, versions: [last.versions, rows.versions].concat() });
         }
         self.rows.push(rows);
         Ok(())

@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeMap, HashMap},
     convert::Infallible,
-    iter::repeat,
     sync::Arc,
     time::Duration,
 };
@@ -17,12 +16,12 @@ use arrow::{
 };
 use catalog::{Change, Inlined, IntentId, Snapshot, Tally, Unflushed, Wanted};
 use memory::Account;
-use model::{BATCH_ROWS, Error, Result, SegmentKind, Table, TableId, Type, Version, schema_of};
+use model::{BATCH_ROWS, Error, Result, SegmentKind, Table, TableId, Type, schema_of};
 use statistics::Collector;
 use storage::row_ids;
 use tokio::time::{Instant, sleep};
 
-use super::decoded::decode;
+use super::encoded::{batch_of, decode};
 use crate::{Shards, Written, duty::Absent, gate, load::Load};
 
 /// A flush leaves up to two files in every shard, so it waits until a table has this much or this share of the pool. More
@@ -167,8 +166,8 @@ impl Shards {
         let mut statistics = Collector::new(table.columns.iter().map(|column| column.ty), rand::random());
         let alike: Vec<_> = commits.chunk_by(|one, next| one.is_in_statistics == next.is_in_statistics).collect();
         for commits in alike {
-            for rows in decode(table, repeat(Version::default()).zip(Vec::from_iter(commits.iter().map(Arc::as_ref)))) {
-                let rows = rows?.batch;
+            for rows in decode(table, commits.iter().map(Arc::as_ref).collect()) {
+                let rows = batch_of(table, rows?.arrays)?;
                 let is_live = row_ids(&rows, table.columns.len()).map(|id| Some(deleted.remove(&id).is_none()));
                 let live = filter_record_batch(&rows, &BooleanArray::from_iter(is_live))?;
                 if !commits[0].is_in_statistics {
@@ -205,8 +204,11 @@ impl Shards {
             return None;
         }
         let mut statistics = Collector::new(table.columns.iter().map(|column| column.ty), rand::random());
-        let mut batches = decode(table, [(Version::default(), inlined)]);
-        batches.try_for_each(|rows| statistics.add(&without_ids(&rows?.batch)?)).ok().map(|()| statistics)
+        let mut batches = decode(table, vec![inlined]);
+        batches
+            .try_for_each(|rows| statistics.add(&without_ids(&batch_of(table, rows?.arrays)?)?))
+            .ok()
+            .map(|()| statistics)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod conflicts;
 mod decoded;
+mod encoded;
 mod flush;
 mod kept;
 mod read;

@@ -3,45 +3,36 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{BooleanArray, RecordBatch},
+    array::{ArrayRef, BooleanArray, RecordBatch},
     compute::filter_record_batch,
 };
 use async_stream::try_stream;
-use catalog::{Inlined, KeyRows, Snapshot, Unflushed, Wanted};
+use catalog::{Snapshot, Unflushed, Wanted};
 use futures::{TryStreamExt, future::ready, stream::BoxStream};
 use memory::Account;
 use model::{Batches, Distribution, Error, Result, RowIds, SegmentKind, ShardId, Table, Version};
-use storage::{IdFilter, ScanRequest, row_ids};
+use storage::{Candidates, HeldRows, IdFilter, ScanRequest, row_ids};
 
 use super::{
     conflicts::VECTORS_AT_ONCE,
-    decoded::{Rows, decode, decode_runs},
+    encoded::{Run, Runs, batch_of, decode, decode_runs, runs_of},
 };
 use crate::Shards;
 
 /// Encoded rows are collected from shard after shard, and decoded together once they take this much.
 const LOOSE_BYTES: usize = 64 << 10;
 
-/// The rows of tails, and of the scan's own transaction, that it may want. Each run comes with its write.
-#[derive(Default)]
-struct Loose {
-    runs: Vec<(u64, KeyRows)>,
-    bytes: usize,
+/// The `first` rows of some, all of which have key hashes within a range.
+struct Met {
+    held: Arc<HeldRows>,
+    first: usize,
+    hashes: (u64, u64),
 }
 
-impl Loose {
-    fn add(&mut self, inlined: &Inlined, request: &ScanRequest, hashes: (u64, u64)) {
-        let keys = request.distribution_hashes();
-        for run in inlined.rows.iter().filter(|run| run.hash.is_within(hashes)) {
-            if keys.is_none_or(|keys| keys.binary_search(&run.hash.get()).is_ok()) {
-                self.bytes += size_of::<(u64, KeyRows)>() + run.values.len();
-                self.runs.push((inlined.write, run.clone()));
-            }
-        }
-    }
-
-    fn decode<'a>(&'a self, table: &'a Table) -> Box<dyn Iterator<Item = Result<Rows>> + Send + 'a> {
-        decode_runs(table, self.runs.iter().map(|(write, run)| (Version::default(), *write, run)))
+impl Met {
+    fn once(arrays: Vec<ArrayRef>) -> Self {
+        let held = Arc::new(HeldRows::for_one_scan(arrays));
+        Self { first: held.rows(), held, hashes: (0, u64::MAX) }
     }
 }
 
@@ -84,64 +75,77 @@ impl Shards {
         let (request, shards) = (Arc::new(request), shards.to_vec());
         let for_segments = request.clone();
         let selected = try_stream! {
-            let _reservation = reservation;
+            let (_reservation, mut reservation, mut candidates) = (reservation, account.reservation(), Candidates::default());
             // Each shard has vectors of its own.
             let at_once = if has_vectors { 1 } else { shards.len().max(1) };
+            let read = if has_vectors { Vec::from_iter(0..table.columns.len()) } else { request.positions() };
             for (shards, ranges) in shards.chunks(at_once).zip(ranges.chunks(at_once)) {
-                let mut rows = this.rows_of(&snapshot, &table, unflushed, ranges, &request, &account);
-                while let Some(mut batch) = rows.try_next().await? {
+                let mut rows = this.rows_of(&snapshot, &table, unflushed, ranges, (&request, &read), &account);
+                while let Some(mut met) = rows.try_next().await? {
                     if has_vectors {
-                        batch = Box::pin(this.unnamed_by_vectors(batch, &snapshot, &table, shards[0], &account)).await?;
+                        let batch = batch_of(&table, met.held.columns().to_vec())?.slice(0, met.first);
+                        let left = Box::pin(this.unnamed_by_vectors(batch, &snapshot, &table, shards[0], &account)).await?;
+                        met = Met::once(left.columns().to_vec());
                     }
-                    if let Some(selected) = select(&request, &batch)? {
+                    let is_full = !candidates.have_room_for(&met.held, met.first);
+                    if let Some(selected) = if is_full { candidates.take(&request)? } else { None } {
                         yield selected;
                     }
+                    candidates.add(&request, &met.held, met.first, met.hashes);
+                    reservation.resize(candidates.memory_bytes());
                     tokio::task::consume_budget().await;
                 }
+            }
+            if let Some(selected) = candidates.take(&request)? {
+                yield selected;
             }
         };
         Ok((for_segments, Some(Box::pin(selected))))
     }
 
-    /// Those within these ranges of key hashes that the request may want, deleted or not.
+    /// Those within these ranges of key hashes that the request may want, deleted or not. They have the columns
+    /// that are `read`.
     fn rows_of<'a>(
         &'a self,
         snapshot: &'a Snapshot,
         table: &'a Table,
         unflushed: Option<Unflushed>,
         ranges: &'a [(u64, u64)],
-        request: &'a ScanRequest,
+        (request, read): (&'a ScanRequest, &[usize]),
         account: &Account,
-    ) -> BoxStream<'a, Result<RecordBatch>> {
-        let (mut reservation, mut loose) = (account.reservation(), Loose::default());
+    ) -> BoxStream<'a, Result<Met>> {
+        // The loose rows are those of tails, and of the scan's own transaction.
+        let (mut reservation, mut loose, keys) =
+            (account.reservation(), Runs::default(), request.distribution_hashes());
+        let has_key = move |run: &Run| keys.is_none_or(|keys| keys.binary_search(&run.hash.get()).is_ok());
+        let mut is_read = vec![false; table.columns.len() + 2];
+        read.iter().for_each(|&position| is_read[position] = true);
         Box::pin(try_stream! {
             for (at, &hashes) in ranges.iter().enumerate() {
                 if let Some(wanted) = wanted(snapshot, table, unflushed, hashes) {
                     let decoded = self.decoded(table, wanted).await?;
+                    // The cache may let go of them meanwhile.
+                    reservation.resize(decoded.memory_bytes() + loose.memory_bytes());
                     for rows in &decoded.settled.rows {
-                        if request.may_have_keys(&rows.batch, &rows.indexes, hashes) {
-                            // The cache may let go of them meanwhile.
-                            reservation.resize(decoded.memory_bytes() + loose.bytes);
-                            yield rows.committed_by(wanted.through);
-                        }
+                        yield Met { held: rows.held.clone(), first: rows.committed_by(wanted.through), hashes };
                     }
                     let (mut after, through) = (decoded.settled.rows_through, decoded.settled.through.min(wanted.through));
                     while after < through {
                         let page = self.0.catalog.inlined(Wanted { after, through, ..wanted }).await?;
-                        let commits = Vec::from_iter(page.commits.iter().map(|(version, inlined)| (*version, inlined)));
-                        for rows in decode(table, commits) {
-                            yield rows?.batch;
+                        for rows in decode(table, page.commits.iter().map(|(_, inlined)| inlined).collect()) {
+                            yield Met::once(rows?.arrays);
                         }
                         after = page.through;
                     }
-                    for (_, inlined) in decoded.tail.commits.iter().take_while(|(made, _)| *made <= wanted.through) {
-                        loose.add(inlined, request, hashes);
-                    }
+                    loose.extend(decoded.tail.runs.iter().filter(|(run, _)| run.made <= wanted.through && has_key(run)));
                 }
-                snapshot.own_inlined(table.id).iter().for_each(|own| loose.add(own, request, hashes));
-                if loose.bytes >= LOOSE_BYTES || loose.bytes > 0 && at + 1 == ranges.len() {
-                    for rows in std::mem::take(&mut loose).decode(table) {
-                        yield rows?.batch;
+                for own in snapshot.own_inlined(table.id) {
+                    let runs = runs_of(Version::default(), own);
+                    loose.extend(runs.filter(|(run, _)| run.hash.is_within(hashes) && has_key(run)));
+                }
+                if loose.memory_bytes() >= LOOSE_BYTES || at + 1 == ranges.len() {
+                    for rows in decode_runs(table, |position| is_read[position], std::mem::take(&mut loose).iter()) {
+                        yield Met::once(rows?.arrays);
                     }
                 }
             }
@@ -178,14 +182,6 @@ impl Shards {
 fn wanted(snapshot: &Snapshot, table: &Table, unflushed: Option<Unflushed>, hashes: (u64, u64)) -> Option<Wanted> {
     let (seen_at, Unflushed { after, written, .. }) = (snapshot.version(), unflushed?);
     Some(Wanted { seen_at, table: table.id, hashes, after, through: written })
-}
-
-/// `rows` have all of the table's columns, and then their ids.
-fn select(request: &ScanRequest, rows: &RecordBatch) -> Result<Option<RecordBatch>> {
-    request.select(rows.num_rows(), |position, only| {
-        let column = rows.column(position);
-        Ok(only.map_or_else(|| Ok(column.clone()), |only| only.filter(column))?)
-    })
 }
 
 /// The lowest and the highest key hash that the table's rows in the shard can have.

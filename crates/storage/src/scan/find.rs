@@ -52,7 +52,9 @@ impl Work {
     fn known_index(&self, source: &Source) -> Option<Arc<Index>> {
         let mut shortcuts = source.file.shortcuts();
         shortcuts.index.upgrade().or_else(|| {
-            self.scanner.indexes.get(source.file.fingerprint).inspect(|it| shortcuts.index = Arc::downgrade(it))
+            let (index, _) = self.scanner.indexes.get(source.file.fingerprint)?;
+            shortcuts.index = Arc::downgrade(&index);
+            Some(index)
         })
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Listed {
     /// None for a deletion vector, and in a listing that serves one scan.
     pub summary: Option<Summary>,
     pub shortcuts: Mutex<Shortcuts>,
+    /// Scans that read the segment at the same time work out its live rows once.
+    working_out_live: tokio::sync::Mutex<()>,
 }
 
 /// The way to what the scanner's caches have of a segment. They keep nothing alive.
@@ -44,14 +46,14 @@ pub(super) struct ListedFile(pub Listing, pub usize);
 impl Listing {
     /// For one scan.
     pub fn new(files: Vec<SegmentFile>) -> Self {
-        Self(files.into_iter().map(|file| Listed { file, summary: None, shortcuts: Mutex::default() }).collect())
+        Self(files.into_iter().map(|file| Listed::new(file, None)).collect())
     }
 
     /// For many scans. What they find through it does not count as used, so it should be made anew every few seconds.
     pub fn decoded(files: Vec<SegmentFile>) -> Result<Self> {
         let listed = |file: SegmentFile| {
             let summary = (file.kind != SegmentKind::Deletions).then(|| Summary::decode(&file.summary, &file.path));
-            Ok(Listed { summary: summary.transpose()?, file, shortcuts: Mutex::default() })
+            Ok(Listed::new(file, summary.transpose()?))
         };
         files.into_iter().map(listed).collect::<Result<_>>().map(Self)
     }
@@ -67,6 +69,12 @@ impl Listing {
     }
 }
 
+impl Listed {
+    fn new(file: SegmentFile, summary: Option<Summary>) -> Self {
+        Self { file, summary, shortcuts: Mutex::default(), working_out_live: Default::default() }
+    }
+}
+
 impl Shortcuts {
     pub fn key_index(&self, position: usize) -> Option<Arc<KeyIndex>> {
         self.key_indexes.iter().find(|(known, _)| *known == position)?.1.upgrade()
@@ -76,6 +84,10 @@ impl Shortcuts {
 impl ListedFile {
     pub fn shortcuts(&self) -> parking_lot::MutexGuard<'_, Shortcuts> {
         self.0.0[self.1].shortcuts.lock()
+    }
+
+    pub fn working_out_live(&self) -> &tokio::sync::Mutex<()> {
+        &self.0.0[self.1].working_out_live
     }
 }
 

@@ -126,11 +126,12 @@ impl Reader<'_> {
                 Check::Ids(filter) => filter.passes(&batch),
                 Check::RuntimeFilter(runtime_filter, _) => runtime_filter(batch.columns()),
             };
-            let kept = Vec::from_iter(kept.set_indices_u32());
-            if kept.is_empty() {
+            let kept_rows = kept.count_set_bits();
+            if kept_rows == 0 {
                 return Ok(None);
             }
-            if kept.len() < self.rows.len() {
+            if kept_rows < self.rows.len() {
+                let kept = model::form::positions(&kept);
                 self.rows = kept.iter().map(|&at| self.rows[at as usize]).collect();
                 let kept = UInt32Array::from(kept);
                 for values in self.columns.iter_mut().flatten() {
@@ -155,18 +156,18 @@ impl Reader<'_> {
         let (position, ty) = work.request.columns[column];
         let used_bytes = columns.iter().flatten().map(|values| values.get_buffer_memory_size()).sum();
         let left_bytes = if rows.len() == 1 { usize::MAX } else { BATCH_BYTES.saturating_sub(used_bytes) };
-        let mut values = Values { left_bytes, ..Values::default() };
+        let (arrays, places) = (Vec::with_capacity(groups.len().min(rows.len())), Vec::with_capacity(rows.len()));
+        let mut values = Values { arrays, places, left_bytes, ..Values::default() };
         for rows in rows.chunk_by(|one, next| one.group == next.group) {
             let (source, index, group) = &groups[rows[0].group as usize];
             let (file, group) = (&source.file, &index.groups[*group]);
             let Some(chunk) = chunk(file, group, position) else {
                 let number = |row: &Row| (file.ids.first.number + group.first_row + u64::from(row.within)) as i64;
-                let unstored: ArrayRef = match position.checked_sub(file.table_columns) {
-                    None => new_null_array(&ty.arrow(), rows.len()),
-                    Some(0) => Arc::new(Int64Array::from_value(file.ids.first.write as i64, rows.len())),
-                    Some(_) => Arc::new(Int64Array::from_iter_values(rows.iter().map(number))),
-                };
-                values.add(unstored, 0..rows.len())?;
+                match position.checked_sub(file.table_columns) {
+                    None => values.add(new_null_array(&ty.arrow(), rows.len()), 0..rows.len())?,
+                    Some(0) => values.add_ids(rows.iter().map(|_| file.ids.first.write as i64)),
+                    Some(_) => values.add_ids(rows.iter().map(number)),
+                }
                 continue;
             };
             let (mut unread, mut end) = (rows, 0);
@@ -225,11 +226,20 @@ struct Values {
     arrays: Vec<ArrayRef>,
     arrays_bytes: usize,
     places: Vec<(usize, usize)>,
+    /// Halves of ids that no file stores. They become one array, which `places` calls `IDS` until then.
+    ids: Vec<i64>,
     copied: Vec<ArrayRef>,
     left_bytes: usize,
 }
 
 impl Values {
+    const IDS: usize = usize::MAX;
+
+    fn add_ids(&mut self, ids: impl ExactSizeIterator<Item = i64>) {
+        self.places.extend((self.ids.len()..).take(ids.len()).map(|place| (Self::IDS, place)));
+        self.ids.extend(ids);
+    }
+
     fn add(&mut self, array: ArrayRef, places: impl Iterator<Item = usize>) -> Result<(), Setback> {
         let bytes = array.get_buffer_memory_size();
         self.add_page(array, bytes, places)
@@ -246,6 +256,10 @@ impl Values {
     }
 
     fn copy(&mut self) -> Result<(), Setback> {
+        if !self.ids.is_empty() {
+            self.places.iter_mut().filter(|place| place.0 == Self::IDS).for_each(|place| place.0 = self.arrays.len());
+            self.arrays.push(Arc::new(Int64Array::from(std::mem::take(&mut self.ids))));
+        }
         let copied = match &self.arrays[..] {
             // The places in one array rise, so these are all of its values.
             [only] if only.len() == self.places.len() => only.clone(),
@@ -261,6 +275,9 @@ impl Values {
 
     fn finish(mut self) -> Result<ArrayRef, Setback> {
         self.copy()?;
+        if let [only] = &self.copied[..] {
+            return Ok(only.clone());
+        }
         Ok(concat(&self.copied.iter().map(AsRef::as_ref).collect_vec())?)
     }
 }
