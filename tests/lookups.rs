@@ -1,5 +1,7 @@
 //! Selective queries: point plans, the indexes that scans build for their keys, and CLUSTER BY.
 
+use std::collections::BTreeSet;
+
 use crate::harness::{Client, Cluster};
 
 const SHOP: &str = "
@@ -220,4 +222,46 @@ async fn small_writes_have_point_plans_and_do_what_ordinary_plans_do() {
     }
     let plan = client.rows(&format!("SET shardline.inline = off; EXPLAIN {}", WRITES[0])).await.join("\n");
     assert!(!plan.contains("Fetch"), "{plan}");
+}
+
+/// The commits pass through tails and batches of every size, which each reader's snapshot ends in the middle of.
+#[tokio::test]
+async fn lookups_among_many_small_commits_see_exactly_their_snapshots() {
+    let cluster = Cluster::start(2).await;
+    cluster.close_gate("flush");
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (id bigint, note text, is_odd boolean, k int) DISTRIBUTED BY (id)").await;
+    let key_of = |id: u64| if id.is_multiple_of(3) { 0 } else { id % 50 };
+    let check = async |client: &Client, ids: &BTreeSet<u64>| {
+        let conditions: [(&str, &dyn Fn(u64) -> bool); 5] = [
+            ("k = 0", &|id| key_of(id) == 0),
+            ("k IN (7, 8)", &|id| [7, 8].contains(&key_of(id))),
+            ("id IN (5, 600, 1201, 2999)", &|id| [5, 600, 1201, 2999].contains(&id)),
+            ("note = 'n44' AND k = 44", &|id| id % 100 == 44 && key_of(id) == 44),
+            ("k > 47", &|id| key_of(id) > 47),
+        ];
+        for (condition, holds) in conditions {
+            let expected =
+                Vec::from_iter(ids.iter().filter(|&&id| holds(id)).map(|&id| format!("{id}|{}", key_of(id))));
+            assert_eq!(client.rows(&format!("SELECT id, k FROM t WHERE {condition} ORDER BY id")).await, expected);
+        }
+    };
+    let (mut ids, mut readers) = (BTreeSet::new(), Vec::new());
+    for round in 0..20 {
+        let (first, last) = (150 * round, 150 * round + 149);
+        let row = "i, 'n' || i % 100, nullif(i % 2 = 1, i % 5 = 0), CASE WHEN i % 3 = 0 THEN 0 ELSE i % 50 END";
+        client.run(&format!("BEGIN; INSERT INTO t SELECT {row} FROM generate_series({first}, {last}) i")).await;
+        client.run(&format!("DELETE FROM t WHERE id % 41 = {round}; COMMIT")).await;
+        ids.extend(first..=last);
+        ids.retain(|id| id % 41 != round);
+        check(&client, &ids).await;
+        if round % 6 == 0 {
+            let reader = cluster.connect(2).await;
+            reader.run("BEGIN; SELECT 1 FROM t WHERE false").await;
+            readers.push((reader, ids.clone()));
+        }
+    }
+    for (reader, ids) in &readers {
+        check(reader, ids).await;
+    }
 }

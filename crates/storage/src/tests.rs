@@ -105,15 +105,11 @@ impl Stored {
         Expr::from(self.column(position)).compare(comparison, Expr::Literal(value, self.types[position]))
     }
 
-    async fn scan(&self, filter: Expr, positions: &[usize], workers: usize) -> Result<Vec<RecordBatch>> {
-        let delivered: Vec<_> = positions.iter().map(|&position| self.column(position)).collect();
-        let read = positions.iter().copied().chain(filter.columns().into_iter().map(|column| column.id.0 as usize));
-        let columns: Vec<_> = read.map(|position| (position, self.column(position))).collect();
-        let request = ScanRequest::new(&columns, &filter, &delivered, self.runtime_filters.clone())?;
+    fn file(&self) -> SegmentFile {
         let fingerprint = Fingerprint { bytes: self.sound.len() as u64, checksum: 0 };
         let rows = self.rows.num_rows() as u64;
         let (kind, ids, hashes) = Default::default();
-        let file = SegmentFile {
+        SegmentFile {
             table_columns: self.types.len(),
             path: self.path.clone(),
             fingerprint,
@@ -123,7 +119,15 @@ impl Stored {
             hashes,
             part_key: Vec::new(),
             summary: self.summary.clone(),
-        };
+        }
+    }
+
+    async fn scan(&self, filter: Expr, positions: &[usize], workers: usize) -> Result<Vec<RecordBatch>> {
+        let delivered: Vec<_> = positions.iter().map(|&position| self.column(position)).collect();
+        let read = positions.iter().copied().chain(filter.columns().into_iter().map(|column| column.id.0 as usize));
+        let columns: Vec<_> = read.map(|position| (position, self.column(position))).collect();
+        let request = ScanRequest::new(&columns, &filter, &delivered, self.runtime_filters.clone())?;
+        let file = self.file();
         let (path, sound, repairs) = (self.path.clone(), self.sound.clone(), self.repairs.clone());
         let repair = move |_| {
             repairs.fetch_add(1, Relaxed);
@@ -346,6 +350,24 @@ async fn a_repair_in_the_middle_of_a_scan_neither_loses_nor_doubles_a_row() {
     stored.damage_all_groups_but(0);
     stored.sound = fs::read(&stored.path).unwrap().into();
     assert_eq!(stored.scan(Expr::TRUE, &[0], 3).await.unwrap_err().state, SqlState::DATA_CORRUPTED);
+}
+
+#[tokio::test]
+async fn all_that_lookups_have_cached_of_a_file_goes_with_it() {
+    let stored = Stored::new(&[Type::BigInt], 50_000, |_, row| Value::Int(row as i64 * 7919 % 50_000)).await;
+    let (account, column) = (stored.governor.account(), stored.column(0));
+    let (scanner, repair): (_, Repair) = (Scanner::new(1 << 20, &account), Arc::new(|_| unreachable!()));
+    for key in 0..100 {
+        let request = ScanRequest::new(&[(0, column)], &stored.compare(0, Equal, Value::Int(key)), &[column], vec![]);
+        let scan = scanner.scan(vec![stored.file()], request.unwrap().looking_up(&[]), 1, &account, repair.clone());
+        let batches: Vec<_> = scan.unwrap().0.remove(0).try_collect().await.unwrap();
+        assert_eq!(batches[0].column(0).as_primitive::<Int64Type>().values(), &[key]);
+    }
+    let cached_bytes = account.used_bytes();
+    scanner.forget([PathDigest::of("another".as_ref())]);
+    assert!(cached_bytes > 400_000 && account.used_bytes() == cached_bytes, "{cached_bytes}");
+    scanner.forget([PathDigest::of(&stored.path)]);
+    assert_eq!(account.used_bytes(), 0);
 }
 
 #[tokio::test]
