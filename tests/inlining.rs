@@ -107,6 +107,28 @@ async fn every_type_is_the_same_inlined_as_in_a_file_and_after_a_backup() {
 }
 
 #[tokio::test]
+async fn rows_that_are_compressed_count_in_full_and_come_back_on_every_path() {
+    let cluster = Cluster::start(2).await;
+    cluster.close_gate("flush");
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (k int PRIMARY KEY, v text) DISTRIBUTED BY (k)").await;
+    client.run("BEGIN; INSERT INTO t SELECT k, repeat('é' || k, 100 * k) FROM generate_series(0, 19) k").await;
+    let sound = "SELECT count(*) FROM t WHERE v = repeat('é' || k, 100 * k) AND k > 0";
+    assert_eq!(client.row(sound).await, "19");
+    client.run("COMMIT; ALTER TABLE t ADD COLUMN w int; UPDATE t SET w = 1 WHERE k = 19").await;
+    cluster.kill(1..=2).await;
+    cluster.launcher("up").await;
+    let client = cluster.connect(2).await;
+    assert_eq!(client.row(sound).await, "19");
+    assert_eq!(client.state("INSERT INTO t VALUES (18, repeat('x', 999))").await, "23505");
+    assert_eq!(client.row("SELECT segments, bytes > 70000 FROM shardline.tables WHERE name = 't'").await, "0|t");
+    cluster.open_gate("flush");
+    start_flush(&client).await;
+    eventually("the rows are flushed", async || segments(&client).await > 1).await;
+    assert_eq!(client.row(sound).await, "19");
+}
+
+#[tokio::test]
 async fn a_flush_changes_nothing_for_deletes_and_snapshots_that_span_it() {
     let cluster = Cluster::start(3).await;
     let [client, reader, early, late] = [1, 2, 3, 1].map(|node| cluster.connect(node));

@@ -33,7 +33,7 @@ pub struct KeyRows {
     /// The second half of the first row's id.
     pub first: u64,
     pub count: u32,
-    /// How many columns the table had. Those that were added since are NULL.
+    /// How many columns the table had. Those that were added since are NULL. `COMPRESSED` may be set beside that.
     pub columns: u32,
     pub values: Bytes,
 }
@@ -88,7 +88,7 @@ impl Inlined {
 
     pub fn tally(&self) -> Tally {
         let (rows, deleted) = (self.rows.iter().map(|run| u64::from(run.count)).sum(), self.deleted.len() as u64);
-        let values: usize = self.rows.iter().map(|run| run.values.len()).sum();
+        let values: usize = self.rows.iter().map(KeyRows::plain_bytes).sum();
         Tally { rows, deleted, bytes: values as u64 + rows * ROW_BYTES + deleted * DELETION_BYTES }
     }
 
@@ -108,6 +108,17 @@ impl Inlined {
     pub fn append(&mut self, later: Self) {
         self.rows.extend(later.rows);
         self.deleted.extend(later.deleted);
+    }
+}
+
+impl KeyRows {
+    /// Says that `values` has their plain length, in four bytes with the lowest first, and then a block of LZ4.
+    pub const COMPRESSED: u32 = 1 << 20;
+
+    /// Limits go by this, since they bound what the rows take once they are decoded.
+    pub fn plain_bytes(&self) -> usize {
+        let length = self.values.first_chunk().filter(|_| self.columns & Self::COMPRESSED != 0);
+        length.map_or(self.values.len(), |&length| u32::from_le_bytes(length) as usize)
     }
 }
 

@@ -153,9 +153,14 @@ impl Line {
         if self.tickets.waiting() == 0 || self.tickets.limits.common == 0 {
             return None;
         }
+        // Every call for a snapshot comes here, and most of them find the line as the last one left it.
+        let is_free = lent < self.tickets.available();
+        let mut waiting = self.tickets.claims(Waiting).map(|it| &it.key).dedup();
+        if !is_free && waiting.all(|tenant| self.tickets.held_by(tenant) > 0) {
+            return None;
+        }
         let holders = self.tickets.claims(Holding).collect_vec();
         let tenants = holders.iter().map(|it| &it.key).dedup().count();
-        let is_free = lent < self.tickets.available();
         let is_stuck = self.stuck_ticks >= STANDSTILL_TICKS && tenants < MOST_USERS_AT_STANDSTILL;
         if !is_free && tenants != 1 && !is_stuck {
             return None;

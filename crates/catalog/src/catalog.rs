@@ -38,7 +38,7 @@ use crate::{
     config::Config,
     host::Host,
     spare_intents::SpareIntents,
-    ticket::{CREDIT_FOR_WRITERS, Loan, TICKETS_ON_CREDIT, Ticket},
+    ticket::{CREDIT_FOR_WRITERS, Loan, Ticket, tickets_on_credit},
 };
 
 /// A node's handle on the catalog. A call that needs the voters fails when the caller's `Deadline` passes.
@@ -62,7 +62,7 @@ impl Catalog {
     pub(crate) async fn open_with(config: Config, limits: &'static Limits, sync_delay: Duration) -> Result<Self> {
         let closed = CancellationToken::new();
         let guard = closed.clone().drop_guard();
-        let transport = config.transport.clone();
+        let (transport, credits) = (config.transport.clone(), tickets_on_credit(config.tickets));
         let started = memory::spawn_on(
             &transport.io_runtime(),
             TheNode,
@@ -76,7 +76,7 @@ impl Catalog {
             node,
             host,
             spare_intents: Arc::default(),
-            credits: Arc::new(Semaphore::new(TICKETS_ON_CREDIT)),
+            credits: Arc::new(Semaphore::new(credits)),
             _closes_with_the_last_handle: Arc::new(guard),
         })
     }

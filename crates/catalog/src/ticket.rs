@@ -9,7 +9,7 @@ use std::{
 };
 
 use catalog_copy::{
-    claim::{Claim, Class, Word},
+    claim::{Claim, Class, TicketLimits, Word},
     node::CatalogNode,
     protocol::Request,
 };
@@ -23,7 +23,14 @@ use transport::{Channel, Service};
 const LOAN_LASTS: Duration = Duration::from_secs(1);
 
 /// The tickets that one node may have taken without asking. They are for lookups, which need next to no memory.
-pub(crate) const TICKETS_ON_CREDIT: usize = 10;
+///
+/// Queries that wait for a silent node soon hold all of the cluster's tickets, and then these are all that lookups have.
+pub(crate) fn tickets_on_credit(limits: TicketLimits) -> usize {
+    CREDIT_FOR_WRITERS + LEAST_CREDIT_FOR_READERS.max(limits.short / SHORT_TICKETS_PER_CREDIT)
+}
+
+const LEAST_CREDIT_FOR_READERS: usize = 3;
+const SHORT_TICKETS_PER_CREDIT: usize = 4;
 
 /// Readers leave so many of them to transactions that write.
 pub(crate) const CREDIT_FOR_WRITERS: usize = 7;

@@ -88,6 +88,8 @@ impl SmallFeed {
             inlined.extend(commit.inlined.iter().filter_map(|whole| Some((commit.version, part_for(whole, &ranges)?))));
         }
         let update = Update { version, gc_watermark, objects, inlined: Some(inlined), ..Update::default() };
-        (model::encoded_len(&update) <= piece_bytes).then_some(update)
+        // Counting its bytes takes as long as encoding it.
+        let is_tiny = self.commits.range(first..).map(|commit| commit.bytes).sum::<usize>() <= piece_bytes / 2;
+        (is_tiny || model::encoded_len(&update) <= piece_bytes).then_some(update)
     }
 }

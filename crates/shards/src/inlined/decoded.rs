@@ -119,7 +119,7 @@ impl Shards {
         while through < wanted.through {
             let page = self.0.catalog.inlined(Wanted { after: through, ..wanted }).await?;
             if !page.commits.is_empty() {
-                Arc::make_mut(&mut tail).extend(page.commits);
+                Arc::make_mut(&mut tail).extend(page.commits)?;
             }
             if tail.tallied_bytes > TAIL_BYTES {
                 let tail = std::mem::take(&mut tail);
@@ -150,13 +150,14 @@ impl Decoded {
 }
 
 impl Tail {
-    fn extend(&mut self, commits: Vec<(Version, Inlined)>) {
+    fn extend(&mut self, commits: Vec<(Version, Inlined)>) -> Result<()> {
         let deleted = commits.iter().flat_map(|(version, it)| it.deleted.iter().map(move |row| (row.id, *version)));
         add_deleted(&mut self.deleted, deleted);
         for (version, inlined) in commits {
             self.tallied_bytes += inlined.tally().bytes;
-            self.runs.extend(runs_of(version, &inlined));
+            self.runs.extend(runs_of(version, &inlined))?;
         }
+        Ok(())
     }
 }
 

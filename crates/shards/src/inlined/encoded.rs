@@ -1,16 +1,19 @@
 //! Runs of inlined rows from many commits, and their way into columns.
 
-use std::{ops::Range, sync::Arc};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use catalog::{Inlined, KeyHash};
-use model::{BATCH_BYTES, BATCH_ROWS, Result, RowId, Table, Type, Version, schema_of};
+use catalog::{Inlined, KeyHash, KeyRows};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, RowId, SqlState, Table, Type, Version, schema_of};
 use storage::RowDecoder;
 
 /// No value takes more in an array, beside the bytes that it is stored in.
 const VALUE_BYTES: usize = 16;
 
-/// Copies of runs, one after the other. In their commits they lie all over the heap, and a scan would miss the processor's
+/// A run crosses the network about nine times, and is twice on each voter's disk. Shorter ones than this hardly shrink.
+const LEAST_COMPRESSED_BYTES: usize = 192;
+
+/// Plain copies of runs, one after the other. In their commits they lie all over the heap, and a scan would miss the processor's
 /// cache three times for each.
 #[derive(Clone, Default)]
 pub(super) struct Runs {
@@ -26,6 +29,7 @@ pub(super) struct Run {
     first: RowId,
     count: u32,
     columns: u32,
+    plain_bytes: usize,
 }
 
 /// Rows in the order of their commits.
@@ -35,12 +39,31 @@ pub(super) struct Columns {
     pub versions: Vec<Version>,
 }
 
-impl Runs {
-    pub fn extend<'a>(&mut self, runs: impl Iterator<Item = (Run, &'a [u8])>) {
-        for (run, values) in runs {
-            self.runs.push((run, self.values.len()..self.values.len() + values.len()));
-            self.values.extend_from_slice(values);
+impl Run {
+    /// The same run with its values decompressed, if they are not plain already.
+    fn plain(self, values: &[u8]) -> Result<(Self, Cow<'_, [u8]>)> {
+        if self.columns & KeyRows::COMPRESSED == 0 {
+            return Ok((self, values.into()));
         }
+        let plain = lz4_flex::decompress_size_prepended(values)
+            .map_err(|error| Error::new(SqlState::DATA_CORRUPTED, format!("inlined rows are damaged: {error}")))?;
+        Ok((Self { columns: self.columns & !KeyRows::COMPRESSED, ..self }, plain.into()))
+    }
+
+    pub fn push_to(self, decoder: &mut RowDecoder, values: &[u8]) -> Result<()> {
+        let (Self { count, columns, .. }, values) = self.plain(values)?;
+        decoder.push(&values, count as usize, columns as usize)
+    }
+}
+
+impl Runs {
+    pub fn extend<'a>(&mut self, runs: impl Iterator<Item = (Run, &'a [u8])>) -> Result<()> {
+        for (run, values) in runs {
+            let (run, values) = run.plain(values)?;
+            self.runs.push((run, self.values.len()..self.values.len() + values.len()));
+            self.values.extend_from_slice(&values);
+        }
+        Ok(())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Run, &[u8])> + Clone {
@@ -52,6 +75,16 @@ impl Runs {
     }
 }
 
+/// Its rows have yet to be numbered.
+pub(super) fn new_run(hash: KeyHash, count: usize, columns: usize, plain: &[u8]) -> KeyRows {
+    let compressed = (plain.len() >= LEAST_COMPRESSED_BYTES).then(|| lz4_flex::compress_prepend_size(plain));
+    let (mark, values) = match compressed.as_deref().filter(|it| it.len() < plain.len() / 8 * 7) {
+        Some(compressed) => (KeyRows::COMPRESSED, compressed),
+        None => (0, plain),
+    };
+    KeyRows { hash, first: 0, count: count as u32, columns: columns as u32 | mark, values: values.to_vec().into() }
+}
+
 pub(super) fn batch_of(table: &Table, arrays: Vec<ArrayRef>) -> Result<RecordBatch> {
     let types = table.columns.iter().map(|column| column.ty).chain([Type::BigInt; 2]);
     Ok(RecordBatch::try_new(schema_of(types), arrays)?)
@@ -60,7 +93,10 @@ pub(super) fn batch_of(table: &Table, arrays: Vec<ArrayRef>) -> Result<RecordBat
 pub(super) fn runs_of(made: Version, inlined: &Inlined) -> impl Iterator<Item = (Run, &[u8])> + Clone {
     inlined.rows.iter().map(move |it| {
         let first = RowId { write: inlined.write, number: it.first };
-        (Run { made, hash: it.hash, first, count: it.count, columns: it.columns }, &it.values[..])
+        (
+            Run { made, hash: it.hash, first, count: it.count, columns: it.columns, plain_bytes: it.plain_bytes() },
+            &it.values[..],
+        )
     })
 }
 
@@ -83,10 +119,10 @@ pub(super) fn decode_runs<'a>(
         let (mut ahead, mut taken, mut rows, mut bytes) = (runs.clone(), 0, 0, 0);
         while bytes < BATCH_BYTES / 2
             && rows < BATCH_ROWS / 2
-            && let Some((run, values)) = ahead.next()
+            && let Some((run, _)) = ahead.next()
         {
             (taken, rows) = (taken + 1, rows + run.count as usize);
-            bytes += values.len() + run.count as usize * table.columns.len() * VALUE_BYTES;
+            bytes += run.plain_bytes + run.count as usize * table.columns.len() * VALUE_BYTES;
         }
         if taken == 0 {
             return Ok(None);
@@ -95,8 +131,8 @@ pub(super) fn decode_runs<'a>(
         let mut decoder = RowDecoder::of_some_columns(table.columns.iter().map(|it| it.ty), &is_read, rows);
         let mut versions = Vec::with_capacity(rows);
         let [mut writes, mut numbers] = [(); 2].map(|()| Vec::with_capacity(rows));
-        for (Run { made, first, count, columns, .. }, values) in runs.by_ref().take(taken) {
-            decoder.push(values, count as usize, columns as usize)?;
+        for (run @ Run { made, first, count, .. }, values) in runs.by_ref().take(taken) {
+            run.push_to(&mut decoder, values)?;
             versions.resize(versions.len() + count as usize, made);
             writes.resize(versions.len(), first.write as i64);
             numbers.extend((first.number as i64..).take(count as usize));

@@ -6,12 +6,13 @@ use arrow::{
     array::{ArrayRef, AsArray, RecordBatch},
     datatypes::Int64Type,
 };
-use catalog::{Deleted, Inlined, IntentId, KeyHash, KeyRows, Tally};
+use catalog::{Deleted, Inlined, IntentId, KeyHash, Tally};
 use futures::{StreamExt, TryStreamExt, stream};
-use model::{Batches, Result, Table, form::flatten_batch};
+use model::{Batches, Result, Table, Version, form::flatten_batch};
 use serde::{Deserialize, Serialize};
 use storage::{RowDecoder, RowEncoder, row_ids};
 
+use super::encoded::{new_run, runs_of};
 use crate::{
     Written,
     load::{check_rows, dropped_rows, split_changes},
@@ -50,8 +51,8 @@ impl Kept {
     /// Each of the table's columns, for all rows that were added, deleted since or not.
     pub fn columns(&self, table: &Table) -> Result<Vec<ArrayRef>> {
         let mut decoder = RowDecoder::new(table.columns.iter().map(|column| column.ty));
-        for run in self.pieces.iter().flat_map(|piece| &piece.rows) {
-            decoder.push(&run.values, run.count as usize, run.columns as usize)?;
+        for (run, values) in self.pieces.iter().flat_map(|piece| runs_of(Version::default(), piece)) {
+            run.push_to(&mut decoder, values)?;
         }
         decoder.finish()
     }
@@ -114,8 +115,7 @@ pub fn keep(table: &Table, intent: IntentId, batches: &[RecordBatch], allowed_by
         for run in runs {
             values.clear();
             unencoded.by_ref().take(run.len()).for_each(|row| encoder.encode(row, &mut values));
-            let (hash, count, values) = (KeyHash::new(run[0]), run.len() as u32, values.to_vec().into());
-            inlined.rows.push(KeyRows { hash, first: 0, count, columns: columns as u32, values });
+            inlined.rows.push(new_run(KeyHash::new(run[0]), run.len(), columns, &values));
         }
         if inlined.tally().bytes > allowed_bytes as u64 {
             return Ok(None);

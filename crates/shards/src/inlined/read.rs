@@ -137,11 +137,11 @@ impl Shards {
                         }
                         after = page.through;
                     }
-                    loose.extend(decoded.tail.runs.iter().filter(|(run, _)| run.made <= wanted.through && has_key(run)));
+                    loose.extend(decoded.tail.runs.iter().filter(|(run, _)| run.made <= wanted.through && has_key(run)))?;
                 }
                 for own in snapshot.own_inlined(table.id) {
                     let runs = runs_of(Version::default(), own);
-                    loose.extend(runs.filter(|(run, _)| run.hash.is_within(hashes) && has_key(run)));
+                    loose.extend(runs.filter(|(run, _)| run.hash.is_within(hashes) && has_key(run)))?;
                 }
                 if loose.memory_bytes() >= LOOSE_BYTES || at + 1 == ranges.len() {
                     for rows in decode_runs(table, |position| is_read[position], std::mem::take(&mut loose).iter()) {
