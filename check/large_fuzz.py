@@ -63,7 +63,7 @@ class Dice(random.Random):
         one, two = (f"t{self.randrange(TABLES)}" for _ in range(2))
         rest = ", ".join(GROUPS | NUMBERS | TEXT)
         swapped = ", ".join(
-            f"{old} AS {new}" for old, new in zip(self.sample(list(KEYS), len(KEYS)), KEYS, strict=True)
+            f"{old} AS {new}" for old, new in zip(self.choices(list(KEYS), k=len(KEYS)), KEYS, strict=True)
         )
         union = f"(SELECT * FROM {one} UNION ALL SELECT {swapped}, {rest} FROM {two} WHERE {self.condition(two)})"
         first = f"(SELECT * FROM {one} ORDER BY many NULLS FIRST, dense LIMIT {self.choice([10, 3000])})"
@@ -72,7 +72,8 @@ class Dice(random.Random):
     def match(self, one: str, two: str) -> str:
         key = self.key()
         left, right = self.choice([(key, key), (key, self.key())] * 4 + [("label", "label")])
-        more = self.choice([""] * 8 + [f" AND {one}.few = {two}.few", f" AND {one}.price <= {two}.price"])
+        second = f" AND {one}.dense = {two}.{self.key()}"
+        more = self.choice([""] * 8 + [f" AND {one}.few = {two}.few", f" AND {one}.price <= {two}.price", second])
         return f"{one}.{left} = {two}.{right}{more}"
 
     def subquery(self, outer: str) -> str:
@@ -88,10 +89,15 @@ class Dice(random.Random):
             ]
         )
 
-    def aggregate(self, alias: str) -> str:
+    def aggregate(self, alias: str, other: str) -> str:
         number, any_column = self.choice([*NUMBERS, "many", "few"]), self.choice([*KEYS, *GROUPS, *NUMBERS, *TEXT])
         calls = ["count(*)", f"sum(@.{number})", "sum(@.price * @.few)", f"sum(@.{number}) FILTER (WHERE @.few > 2)"]
         calls += [f"{name}@.{any_column})" for name in ("min(", "max(", "count(", "count(DISTINCT ")]
+        calls += [
+            f"sum(@.{number})",
+            f"max(coalesce(@.many, 999) - {other}.few)",
+            "min(@.word) FILTER (WHERE @.few = 1)",
+        ]
         return self.choice(calls).replace("@", alias)
 
     def query(self) -> str:
@@ -101,9 +107,12 @@ class Dice(random.Random):
         where = [self.choice([self.condition, self.subquery])(self.choice(aliases)) for _ in range(self.randrange(3))]
         g, h = (f"{self.choice(aliases)}.{self.choice(list(it))}" for it in (KEYS | GROUPS | TEXT, GROUPS))
         h, keys = self.choice([("1", g)] * 4 + [(h, f"{g}, {h}")] * 2 + [(h, f"ROLLUP ({h}, {g})")])
-        x, y = (self.aggregate(self.choice(aliases)) for _ in range(2))
+        x, y = (self.aggregate(*self.choices(aliases, k=2)) for _ in range(2))
         sql = f"SELECT {g} AS g, {h} AS h, {x} AS x, {y} AS y FROM {tables} WHERE {' AND '.join(['true', *where])}"
+        twice = " UNION ALL ".join(f"{sql} AND {self.condition(aliases[-1])} GROUP BY {keys}" for _ in range(2))
         sql += f" GROUP BY {keys}"
+        shared = f"WITH w AS ({sql}) SELECT g, h, p.x, q.y FROM w p JOIN w q USING (g, h)"
+        sql = self.choice([sql] * 5 + [twice, shared])
         rank = f"{self.choice(['rank', 'dense_rank'])}() OVER (PARTITION BY h ORDER BY x DESC NULLS LAST)"
         order = ", ".join(
             f"{it} {self.choice(['ASC', 'DESC'])} NULLS {self.choice(['FIRST', 'LAST'])}" for it in "xghy"
