@@ -177,9 +177,8 @@ impl<'a> Pipelines<'a> {
             }
             Operator::Join(join) => self.join(plan, join, filters)?,
             _ => {
-                let filters = &passed(plan, 0, filters);
-                let inputs =
-                    plan.inputs.iter().map(|input| self.streams_in_any_form(input, filters)).collect::<Result<_>>()?;
+                let input = |(at, input)| self.streams_in_any_form(input, &passed(plan, at, filters));
+                let inputs = plan.inputs.iter().enumerate().map(input).collect::<Result<_>>()?;
                 operators::run_in_any_form(plan, inputs, &self.context, ProbeFilter::default())?
             }
         };
@@ -272,7 +271,10 @@ impl<'a> Pipelines<'a> {
 /// so its filter is ready in time for all that is below that side.
 fn passed(plan: &Plan, input: usize, filters: &[ProbeFilter]) -> Vec<ProbeFilter> {
     let Some(below) = plan.inputs.get(input) else { return Vec::new() };
-    let source = |key| plan.operator.source_of_key(input, key).filter(|source| below.columns.contains(source));
+    let source = |key| match plan.operator {
+        Operator::Union => plan.columns.iter().zip(&below.columns).find(|it| *it.0 == key).map(|it| *it.1),
+        _ => plan.operator.source_of_key(input, key).filter(|source| below.columns.contains(source)),
+    };
     filters.iter().filter_map(|filter| filter.below(source)).collect()
 }
 

@@ -93,20 +93,26 @@ impl ProbeFilter {
         self.stand_ins.as_ref().map_or(Some(key), |all| all.iter().find(|it| it.0 == key).map(|it| it.1))
     }
 
-    fn has_all(&self, columns: &[Column]) -> bool {
-        columns.iter().all(|&column| self.stand_in(column) == Some(column))
+    /// The columns that have the very values of `keys` here, be it under other names.
+    fn copies_of(&self, keys: &[Column]) -> Option<Vec<Column>> {
+        keys.iter().map(|&key| self.stand_in(key).filter(|copy| copy.ty == key.ty)).collect()
     }
 
     /// Each reads one column of the probe side. There are none until the build side has been read, and none for a join
     /// that delivers probe rows without a match.
     pub fn conditions(&self) -> Vec<Expr> {
-        self.conditions.get().into_iter().flatten().filter(|it| self.has_all(&it.columns())).cloned().collect()
+        let renamed = |condition: &Expr| {
+            let [copy] = self.copies_of(&condition.columns())?[..] else { return None };
+            Some(condition.replace(&mut |part| matches!(part, Expr::Column(_)).then(|| copy.into())))
+        };
+        self.conditions.get().into_iter().flatten().filter_map(renamed).collect()
     }
 
     /// The probe side's key columns, and a cheap test that few rows without a match pass. There is none in the cases
     /// that have no conditions, nor if the build side has spilled.
     pub fn runtime_filter(&self) -> Option<(Vec<Column>, RuntimeFilter)> {
-        self.runtime_filter.get().filter(|(key, _)| self.has_all(key)).cloned()
+        let (key, filter) = self.runtime_filter.get()?;
+        Some((self.copies_of(key)?, filter.clone()))
     }
 
     /// `table` has all of the build side. The runtime filter does not keep it alive.
