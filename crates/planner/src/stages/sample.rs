@@ -1,18 +1,20 @@
 //! A large side is never held for measuring. Where an expensive join depends on its size or keys, its scan is first
 //! run on a few shards, which tells how many rows its filter keeps and which keys are hot.
+//!
+//! So is a scan whose filter seems to drop nothing. The search would join it last, and learn the truth too late.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Column, Expr, HeldId, NodeId, ShardId,
+    Column, Comparison, Expr, HeldId, NodeId, ShardId,
     plan::{Hold, Measurement, Operator, Route, Scan},
 };
 
 use crate::{
     Context,
     costing::{cost::STAGE_BYTES, estimate::Estimate},
-    prepare::conditions::is_movable,
+    prepare::conditions::{is_movable, restriction},
     search::candidate::{Candidate, Step},
     stages::held::Knowledge,
     technique::shrink::{LATER_SHUFFLE_STAGES, SHUFFLE_STAGES},
@@ -30,6 +32,12 @@ const CAP_DIVISOR: u64 = 8;
 /// An estimate stands unless the sample differs from it by this factor, since shards differ too.
 const REFUTED: f64 = 2.0;
 
+/// Nobody asks for a value or a range in the belief that more than this share of the rows have it.
+const IDLE_FILTER_SHARE: f64 = 0.98;
+
+/// Of a small table, as many shards are read as have about this many rows.
+const TELLING_ROWS: f64 = 1000.0;
+
 /// A scan, with the keys that are computed from it, that a stage runs on a few shards.
 pub struct Sample {
     pub candidate: Arc<Candidate>,
@@ -37,6 +45,8 @@ pub struct Sample {
     /// Those that were read are one in this many.
     pub one_in: f64,
     pub hold: Hold,
+    /// Its filter seems to drop nothing. If it does drop rows, any join may come in another order.
+    is_doubted: bool,
 }
 
 /// What a sample has shown.
@@ -57,7 +67,7 @@ impl Sample {
 
     /// Whether `plan` reads the scan, and so had better wait for what the sample shows.
     pub fn bears_on(&self, plan: &Candidate) -> bool {
-        plan.any(&|it| it.inputs.is_empty() && scan_below(it) == scan_below(&self.candidate))
+        self.is_doubted || plan.any(&|it| it.inputs.is_empty() && scan_below(it) == scan_below(&self.candidate))
     }
 }
 
@@ -95,10 +105,42 @@ impl Knowledge {
                     shards: shards.clone(),
                     one_in: all.len() as f64 / shards.len() as f64,
                     hold: Hold { id, sketched: own, inline_rows: 0, cap_bytes, is_sample: true },
+                    is_doubted: false,
                 });
             }
         }
+        self.doubt_idle_filters(plan, &mut samples, context);
         samples
+    }
+
+    /// Samples the scans whose filters seem to drop nothing, if `plan` moves enough to be worth a stage.
+    fn doubt_idle_filters(&mut self, plan: &Candidate, samples: &mut Vec<Sample>, context: &Context) {
+        let (mut moved_bytes, mut doubted) = (0.0, vec![]);
+        plan.walk(&mut |it| {
+            moved_bytes += if let Step::Exchange(.., bytes) = it.step { bytes } else { 0.0 };
+            doubted.extend(it.inputs.iter().filter_map(|input| Some((input, with_idle_filter(input)?))));
+        });
+        if moved_bytes < SHUFFLE_STAGES * STAGE_BYTES * context.assignment.owners().len() as f64 {
+            return;
+        }
+        let all = context.assignment.shards();
+        for (plan, scan) in doubted {
+            let is_same = |other: &Scan| other.columns == scan.columns;
+            if let Some(sample) = samples.iter_mut().find(|it| scan_below(&it.candidate).is_some_and(is_same)) {
+                sample.is_doubted = true;
+            } else if !self.sampled.iter().any(|it| is_same(&it.scan)) && self.passing_rows(&scan.filter).is_none() {
+                let splits = if plan.partitioning.is_replicated() { 1 } else { all.len() };
+                let read = ((splits as f64 * TELLING_ROWS / plan.rows()) as usize).max(SHARDS).min(splits);
+                let (id, cap_bytes) = (self.next_id(), Some(context.memory_bytes / CAP_DIVISOR));
+                samples.push(Sample {
+                    candidate: plan.project(&[], vec![]),
+                    shards: all[..read].to_vec(),
+                    one_in: splits as f64 / read as f64,
+                    hold: Hold { id, sketched: vec![], inline_rows: 0, cap_bytes, is_sample: true },
+                    is_doubted: true,
+                });
+            }
+        }
     }
 
     pub fn learn_sample(&mut self, sample: &Sample, measurement: &Measurement) {
@@ -154,6 +196,13 @@ fn streamed_scans<'a>(plan: &'a Candidate, found: &mut Vec<(&'a Arc<Candidate>, 
             _ => streamed_scans(input, found),
         }
     }
+}
+
+fn with_idle_filter(plan: &Candidate) -> Option<&Scan> {
+    let is_whole = plan.inputs.is_empty() && (plan.nodes() > 1.0 || plan.partitioning.is_replicated());
+    (is_whole && plan.rows() > IDLE_FILTER_SHARE * plan.estimate.most_rows).then_some(())?;
+    let selects = |condition: &Expr| restriction(condition).is_some_and(|it| it.comparison != Comparison::NotEqual);
+    scan_below(plan).filter(|scan| scan.splits.is_none() && scan.filter.clone().conjuncts().iter().any(selects))
 }
 
 fn scan_below(plan: &Candidate) -> Option<&Scan> {
