@@ -3,6 +3,9 @@
 //! Reports often compare two figures, such as promoted sales and all sales of one month, and spell out the same joins
 //! for each. Their common part becomes a shared result. That is legal since inner joins may be made in any order, and
 //! since only conditions that cannot fail and are not volatile take part: all readers would have had the same rows.
+//!
+//! A dimension that all of them join, each under its own filter, also thins that result out by the OR of those filters.
+//! Each reader then joins it as before.
 
 use std::collections::HashSet;
 
@@ -17,7 +20,7 @@ use crate::{
     Context,
     costing::estimate::Estimate,
     prepare::{
-        conditions::{canonical, equality, reads_only, substitute},
+        conditions::{any, canonical, equality, reads_only, substitute},
         normalize::push,
         stored::same_rows,
         tree::Lowering,
@@ -29,6 +32,9 @@ const LEAST_SCANNED_ROWS: f64 = 100_000.0;
 
 /// The result must be this small a part of its table, or holding and reading it would cost what a scan does.
 const MOST_KEPT_SHARE: f64 = 0.05;
+
+/// The common joins alone must leave no more than this. Readers that share less may have no rows to read in common.
+const MOST_COMMON_SHARE: f64 = 0.25;
 
 /// Looking for equal parts is quadratic in their number.
 const MOST_STARS: usize = 32;
@@ -58,6 +64,13 @@ struct Spoke {
     range_share: f64,
 }
 
+/// One spoke of each reader, all alike but for their filters.
+struct Varied<'a> {
+    spokes: Vec<&'a Spoke>,
+    /// In the columns of the first.
+    filters: Vec<Expr>,
+}
+
 impl Lowering<'_> {
     /// Moves the common parts of `root`, which is normalized, to the end of `shared`.
     pub fn share_stars(&mut self, root: &mut Logical, shared: &mut Vec<Logical>, context: &Context) {
@@ -73,19 +86,28 @@ impl Lowering<'_> {
             let others = stars.extract_if(.., same_center).collect_vec();
             let is_common = |spoke: &&Spoke| others.iter().all(|(star, _)| star.twin_of(&first, spoke).is_some());
             let common = first.spokes.iter().filter(is_common).collect_vec();
-            let share: f64 = common.iter().map(|spoke| spoke.share).product();
+            let varied = first.spokes.iter().filter(|it| !is_common(it));
+            let varied =
+                varied.filter_map(|spoke| Varied::new(&first, spoke, others.iter().map(|it| &it.0))).collect_vec();
+            let common_share: f64 = common.iter().map(|spoke| spoke.share).product();
+            let share = common_share * varied.iter().map(Varied::share).product::<f64>();
             // A narrow range of keys may let a scan skip most of its table, so each reader may have read only a little.
-            let scanned =
-                |spokes: &mut dyn Iterator<Item = &Spoke>| spokes.map(|it| it.range_share).fold(1.0, f64::min);
+            // Those of a varied spoke reach the shared scan too.
+            let is_varied = |spoke: &Spoke| varied.iter().flat_map(|it| &it.spokes).any(|&it| std::ptr::eq(it, spoke));
+            let scanned = |spokes: &mut dyn Iterator<Item = &Spoke>| {
+                spokes.filter(|it| !is_varied(it)).map(|it| it.range_share).fold(1.0, f64::min)
+            };
             let all = others.iter().map(|it| &it.0).chain([&first]);
             let apart: f64 = all.map(|star| scanned(&mut star.spokes.iter())).sum();
             let center = &first.center.estimate;
             let fits = center.rows * share * center.row_bytes() < context.memory_bytes as f64 * owners;
-            if share > MOST_KEPT_SHARE || !fits || 1.5 * scanned(&mut common.iter().copied()) >= apart {
+            let is_small = share <= MOST_KEPT_SHARE && common_share <= MOST_COMMON_SHARE && fits;
+            if !is_small || 1.5 * scanned(&mut common.iter().copied()) >= apart {
                 continue;
             }
             let leaves = [&first.center.scan].into_iter().chain(common.iter().map(|it| &it.scan)).cloned().collect();
             let plan = Run { leaves, conditions: common.iter().flat_map(|it| it.on.clone()).collect() }.joined();
+            let plan = varied.into_iter().fold(plan, |plan, it| it.thinning(plan));
             // The first reader keeps its columns, so those of the shared result are new.
             let own = plan.columns();
             let columns = own.iter().map(|&it| self.names.column(self.names.of(it).to_owned(), it.ty)).collect_vec();
@@ -119,9 +141,19 @@ impl Lowering<'_> {
 impl Star {
     /// Its spoke that is the same as this one of `other`, and what each column of that and of its center is there.
     fn twin_of(&self, other: &Star, spoke: &Spoke) -> Option<(&Spoke, Vec<(Column, Expr)>)> {
+        self.alike(other, spoke, |it| &it.scan)
+    }
+
+    /// The same, if only this `part` of each spoke is compared.
+    fn alike(
+        &self,
+        other: &Star,
+        spoke: &Spoke,
+        part: fn(&Spoke) -> &Logical,
+    ) -> Option<(&Spoke, Vec<(Column, Expr)>)> {
         self.spokes.iter().find_map(|own| {
             let twins =
-                [same_rows(&self.center.scan, &other.center.scan)?, same_rows(&own.scan, &spoke.scan)?].concat();
+                [same_rows(&self.center.scan, &other.center.scan)?, same_rows(part(own), part(spoke))?].concat();
             let on: HashSet<_> = own.on.iter().map(|it| canonical(&substitute(it, &twins))).collect();
             let is_whole = twins.len() == self.center.scan.columns().len() + own.scan.columns().len();
             (is_whole && on == spoke.on.iter().map(canonical).collect()).then_some((own, twins))
@@ -145,6 +177,37 @@ impl Star {
         leaves.insert(0, Logical::Shared { index, columns });
         conditions.retain(|condition| !spokes.iter().any(|spoke| spoke.on.contains(condition)));
         *run = Run { leaves, conditions }.joined();
+    }
+}
+
+impl Spoke {
+    fn table_and_filter(&self) -> (&Logical, Expr) {
+        match &self.scan {
+            Logical::Filter { input, condition } => (input, condition.clone()),
+            table => (table, Expr::TRUE),
+        }
+    }
+}
+
+impl<'a> Varied<'a> {
+    fn new(first: &Star, spoke: &'a Spoke, others: impl Iterator<Item = &'a Star>) -> Option<Self> {
+        let mut varied = Self { spokes: vec![spoke], filters: vec![spoke.table_and_filter().1] };
+        for star in others {
+            let (own, twins) = star.alike(first, spoke, |it| it.table_and_filter().0)?;
+            varied.spokes.push(own);
+            varied.filters.push(substitute(&own.table_and_filter().1, &twins));
+        }
+        Some(varied)
+    }
+
+    fn share(&self) -> f64 {
+        self.spokes.iter().map(|it| it.share).sum::<f64>().min(1.0)
+    }
+
+    /// The rows of `plan` for which some reader has a match.
+    fn thinning(self, plan: Logical) -> Logical {
+        let right = Box::new(push(self.spokes[0].table_and_filter().0.clone(), vec![any(self.filters)]));
+        Logical::Join { kind: JoinKind::Semi, left: Box::new(plan), right, on: Expr::all(self.spokes[0].on.clone()) }
     }
 }
 
