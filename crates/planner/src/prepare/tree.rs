@@ -62,18 +62,25 @@ impl LogicalNode {
         }
     }
 
-    /// Without those of trials, which stand for the same items of the query again.
     pub fn scans(&self) -> Vec<&Scan> {
         match &self.kind {
             Kind::Scan(scan) => vec![scan],
-            Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
-            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, ..) => {
-                input.scans()
-            }
-            Kind::Unnest(input, _) => input.scans(),
-            Kind::Limit(limit) => limit.inputs.iter().flat_map(LogicalNode::scans).collect(),
-            Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.scans()).collect(),
-            Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.scans()).collect(),
+            _ => self.inputs().into_iter().flat_map(Self::scans).collect(),
+        }
+    }
+
+    /// Without those of trials, which stand for the same items of the query again.
+    pub fn inputs(&self) -> Vec<&Self> {
+        match &self.kind {
+            Kind::Scan(_) | Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
+            Kind::Filter(input, _)
+            | Kind::Map(input, _)
+            | Kind::Aggregate(input, _)
+            | Kind::Window(input, ..)
+            | Kind::Unnest(input, _) => vec![input],
+            Kind::Limit(limit) => limit.inputs.iter().collect(),
+            Kind::Joins(graph) => graph.relations.iter().map(|relation| &relation.node).collect(),
+            Kind::Union(inputs) => inputs.iter().map(|(input, _)| input).collect(),
         }
     }
 }
@@ -333,7 +340,13 @@ impl Lowering<'_> {
         // A threshold was chosen by its rank, so its share is known even if the rest of the filter is misjudged.
         if let Some((threshold, share)) = self.threshold.as_ref().filter(|it| filter.contains(&it.0)) {
             own.retain(|condition| condition != threshold);
-            (estimate, kept_share) = (estimate.resized(estimate_for(&own).rows * share), *share);
+            let (whole, key) = (estimate_for(&own), threshold.columns());
+            (estimate, kept_share) = (estimate.resized(whole.rows * share), *share);
+            // It keeps all rows of a value or none, so a grouping by that column has as few groups.
+            for it in Arc::make_mut(&mut estimate.columns).iter_mut().filter(|it| key.contains(&it.column)) {
+                it.domain = (whole.of(it.column).domain * share).max(1.0);
+                it.distinct = it.distinct.min(it.domain);
+            }
         }
         let without_threshold = (Expr::all(own), kept_share);
         Kind::Scan(Scan { source, alias, columns, filter, without_threshold, estimate })

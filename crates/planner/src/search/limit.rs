@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use itertools::Itertools;
 use model::{Column, plan::Operator};
 
 use crate::{
     Technique,
-    costing::estimate::Estimate,
+    costing::{cost::STAGE_BYTES, estimate::Estimate},
     prepare::tree::{Limit, LogicalNode},
     search::{
         Search,
@@ -16,14 +15,25 @@ use crate::{
     stages::learned::Learned,
 };
 
+/// The inputs of a LIMIT are copies of its joins, and share nothing that they have computed. A copy also tends to look
+/// cheaper for not having been measured. So the plain one, or the one that has begun, is left only for this share of its cost.
+const SWITCHING_SHARE: f64 = 0.7;
+
 impl Search<'_> {
     /// The plans of `limit` over any one of `inputs`, and the rows that it has to choose from.
     pub fn limit_of(&self, inputs: &[LogicalNode], limit: &Limit, columns: &[Column]) -> (Choices, f64) {
-        let inputs = if self.point.is_some() { &inputs[..1] } else { inputs };
-        let inputs = inputs.iter().map(|input| self.plan(input, &Learned::default())).collect_vec();
-        let plain = inputs[0].iter().map(|input| self.limit(input, limit, columns));
-        let late = inputs[1..].iter().flat_map(Choices::iter).map(|input| self.limit(input, limit, columns));
-        (plain.chain(late.map(|it| it.using(Technique::LateColumns))).collect(), inputs[0].best().rows())
+        let plain = self.plan(&inputs[0], &Learned::default());
+        let mut plans: Choices = plain.iter().map(|input| self.limit(input, limit, columns)).collect();
+        for late in inputs[1..].iter().filter(|_| self.point.is_none()) {
+            let has_begun = self.knowledge.has_begun(late) && !self.knowledge.has_begun(&inputs[0]);
+            let bound = plans.least_cost() * if has_begun { 1.0 / SWITCHING_SHARE } else { SWITCHING_SHARE };
+            if has_begun || bound > STAGE_BYTES * self.owners.len() as f64 {
+                let limited = |input: &Arc<Candidate>| self.limit(input, limit, columns).using(Technique::LateColumns);
+                let rivals: Choices = self.plan(late, &Learned::default()).iter().map(limited).collect();
+                plans = if rivals.least_cost() < bound { rivals } else { plans };
+            }
+        }
+        (plans, plain.best().rows())
     }
 
     /// Each node keeps its own first rows, and one node chooses among those.

@@ -16,7 +16,10 @@ use crate::{
         cost::encoded_row_bytes,
         estimate::{ColumnEstimate, Estimate},
     },
-    prepare::graph::{Set, includes},
+    prepare::{
+        graph::{Set, includes},
+        tree::{Kind, LogicalNode},
+    },
     search::{
         Search,
         candidate::{Candidate, Checkpoint, Origin, Sides, Step},
@@ -149,6 +152,12 @@ impl Knowledge {
             (!self.units(graph).iter().any(|unit| std::ptr::eq(unit.1, held))).then_some(id)
         };
         self.held.iter().filter_map(id_if_superseded).collect()
+    }
+
+    /// Whether a stage has computed some of its joins' sides.
+    pub fn has_begun(&self, node: &LogicalNode) -> bool {
+        matches!(&node.kind, Kind::Joins(graph) if !self.units(graph.id).is_empty())
+            || node.inputs().into_iter().any(|input| self.has_begun(input))
     }
 
     pub fn has_given_up(&self, origin: Origin) -> bool {

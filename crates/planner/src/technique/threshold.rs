@@ -4,6 +4,8 @@
 //! prefix of the order whatever the threshold is: if the LIMIT finds all of its rows among them, it has the right ones.
 //! If it finds fewer, the result is given up, and the query runs as it was written.
 
+use std::cell::LazyCell;
+
 use itertools::Itertools;
 use model::{Column, Comparison, Expr, Function, SortKey, Type, Value, logical::Logical};
 
@@ -77,17 +79,20 @@ impl Search<'_> {
         if let Some(held) = self.knowledge.held(origin) {
             return [held.candidate.clone()].into_iter().collect();
         }
-        let (sure, stage) = (sure(), STAGE_BYTES * self.owners.len() as f64);
-        if self.knowledge.has_given_up(origin) || sure.least_cost() < SHUFFLE_STAGES * stage {
-            return sure;
+        let (sure, stage) = (LazyCell::new(sure), STAGE_BYTES * self.owners.len() as f64);
+        let has_begun = |inputs: &[LogicalNode]| inputs.iter().any(|input| self.knowledge.has_begun(input));
+        let is_under_way = has_begun(inputs) && !has_begun(&limit.inputs);
+        if self.knowledge.has_given_up(origin) || !is_under_way && sure.least_cost() < SHUFFLE_STAGES * stage {
+            return sure.clone();
         }
         let (trials, found) = self.limit_of(inputs, limit, columns);
         let trial = self.checkpoint(&self.pinned(trials.best()), origin, rows as f64, false, STAGE_BYTES);
         let chance = (found / (EXPECTED_SURPLUS * rows.saturating_add(limit.offset) as f64)).min(1.0).powi(2);
-        let share = if is_scan(&inputs[0]) { 1.0 } else { RISKED_SHARE };
-        match trial.cost < chance * share * sure.least_cost() {
+        let share = if is_scan(&inputs[0]) || is_under_way { 1.0 } else { RISKED_SHARE };
+        // The sure plan has all of a trial's work in it, so one that is going well needs no comparing.
+        match is_under_way && chance == 1.0 || trial.cost < chance * share * sure.least_cost() {
             true => [trial.using(Technique::Thresholds)].into_iter().collect(),
-            false => sure,
+            false => sure.clone(),
         }
     }
 }
