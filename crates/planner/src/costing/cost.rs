@@ -41,10 +41,6 @@ const COPIED_NUMBER: f64 = 0.15;
 const COPIED_TEXT: f64 = 0.75;
 const COPIED_BYTE: f64 = 0.03;
 
-/// A text with up to this many values is mostly a code into a dictionary.
-const CODED_TEXTS: f64 = 1024.0;
-const COPIED_CODE: f64 = 0.25;
-
 /// About this many groups fit in a core's cache. Reaching another takes as long as handling this many rows.
 const CACHED_GROUPS: f64 = 32_768.0;
 const CACHE_MISS: f64 = 2.0;
@@ -88,7 +84,6 @@ pub fn work(rows: f64, nodes: f64) -> f64 {
 pub fn copying<'a>(rows: f64, columns: impl IntoIterator<Item = &'a ColumnEstimate>, owners: f64) -> f64 {
     let weight = |it: &ColumnEstimate| match it.range_bits {
         Some(_) => COPIED_NUMBER,
-        None if it.distinct <= CODED_TEXTS => COPIED_CODE,
         None => COPIED_TEXT + it.width_bytes * COPIED_BYTE,
     };
     work(rows * columns.into_iter().map(weight).sum::<f64>(), owners)
