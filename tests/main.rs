@@ -58,6 +58,7 @@ mod released;
 mod repair;
 mod replica_groups;
 mod restores;
+mod rewrites;
 mod rights;
 mod routing;
 mod scarcity;

@@ -10,13 +10,18 @@ use crate::{
     prepare::graph::{Graph, Set, members},
     search::{
         Search,
-        candidate::{Candidate, Choices, Origin},
+        candidate::{Candidate, Choices, Origin, Sides},
         found_orders::Given,
         order::Units,
         strategy::Pair,
     },
     stages::{held::Held, learned::Learned},
 };
+
+/// Searching the orders of this many units takes milliseconds, as does work on rows that costs this much. If the last plan's
+/// order now costs less, no other can save what finding it would take.
+const MANY_UNITS: usize = 5;
+const SEARCH_COST: f64 = 30_000.0;
 
 /// All that the search knows of the join of one set of relations.
 pub struct Group {
@@ -38,16 +43,29 @@ impl Search<'_> {
         let given =
             Given { graph: graph.id, units, samples: self.knowledge.sampled.len(), settings: self.context.settings };
         let (found, rows) = self.knowledge.found_orders.get(&given);
-        let kept = self.knowledge.order.iter().filter(|it| it.graph == graph.id).chain(&found).unique();
-        let kept =
-            kept.map(|it| (it.left, it.right)).sorted_by_key(|(left, right)| (left | right).count_ones()).collect();
-        for &(left, right) in if self.context.settings.keeps_join_order { &graph.written } else { &kept } {
-            if groups.contains_key(&left) && groups.contains_key(&right) {
-                self.join_sets(graph, &mut groups, left, right, rows.get(&(left | right)).copied());
+        let of_graph = |joins: &mut dyn Iterator<Item = &Sides>| {
+            let own = joins.filter(|it| it.graph == graph.id).unique().map(|it| (it.left, it.right));
+            own.sorted_by_key(|(left, right)| (left | right).count_ones()).collect_vec()
+        };
+        let follow = |groups: &mut HashMap<Set, Group>, order: &[(Set, Set)]| {
+            for &(left, right) in order {
+                if groups.contains_key(&left) && groups.contains_key(&right) {
+                    self.join_sets(graph, groups, left, right, rows.get(&(left | right)).copied());
+                }
             }
+            groups.remove(&graph.all()).map(|all| all.choices)
+        };
+        let kept = of_graph(&mut self.knowledge.order.iter().chain(&found));
+        let kept = if self.context.settings.keeps_join_order { &graph.written } else { &kept };
+        if let Some(choices) = follow(&mut groups, kept) {
+            return choices;
         }
-        if let Some(all) = groups.remove(&graph.all()) {
-            return all.choices;
+        if sets.len() >= MANY_UNITS {
+            let last = follow(&mut groups, &of_graph(&mut self.knowledge.last_order.iter()));
+            if let Some(choices) = last.filter(|it| it.least_cost() < SEARCH_COST) {
+                return choices;
+            }
+            groups.retain(|set, _| sets.contains(set));
         }
         let (neighbours, mut estimates) = (graph.neighbours(), HashMap::new());
         loop {

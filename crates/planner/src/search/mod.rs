@@ -10,6 +10,7 @@ pub mod movement;
 pub mod order;
 pub mod partitioning;
 pub mod prune;
+pub mod readers;
 pub mod strategy;
 pub mod union;
 
@@ -126,7 +127,7 @@ impl Search<'_> {
                 let renames = columns.iter().zip(own).map(|(&column, &own)| (column, own.into())).collect_vec();
                 each(input, &learned.below(&renames), &|input| input.project(columns, renames.clone()))
             }
-            Kind::Union(inputs) => only(self.union(inputs, columns)),
+            Kind::Union(inputs) => self.unions(inputs, columns, learned),
         }
     }
 
@@ -226,7 +227,8 @@ impl Search<'_> {
         match self.knowledge.held(origin) {
             Some(held) => held.candidate.clone(),
             None => {
-                let best = self.pinned(self.plan(node, &Learned::default()).best());
+                let choices = self.plan(node, &Learned::default());
+                let best = self.pinned(self.knowledge.reader_keys.best(index, &choices, self.owners.len() as f64));
                 self.checkpoint(&best, origin, best.rows(), false, 0.0)
             }
         }

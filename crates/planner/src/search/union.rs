@@ -10,7 +10,7 @@ use crate::{
     prepare::tree::LogicalNode,
     search::{
         Search,
-        candidate::{Candidate, Step},
+        candidate::{Candidate, Choices, Step},
         partitioning::{Partitioning, Place},
     },
     stages::learned::Learned,
@@ -20,11 +20,24 @@ use crate::{
 const FOLLOWING_SHARE: f64 = 0.1;
 
 impl Search<'_> {
+    /// The union of the inputs' cheapest plans, and one for each key by which all inputs can be partitioned.
+    pub fn unions(&self, inputs: &[(LogicalNode, Vec<Column>)], columns: &[Column], learned: &Learned) -> Choices {
+        let plans = |(node, own): &(LogicalNode, Vec<Column>)| {
+            let renames = columns.iter().zip(own).map(|(&column, &own)| (column, own.into())).collect_vec();
+            self.plan(node, &learned.below(&renames)).iter().map(|it| it.project(own, vec![])).collect_vec()
+        };
+        let inputs = inputs.iter().map(plans).collect_vec();
+        let keys = inputs.iter().take(1).flatten().filter_map(|it| key_of(it)).filter(|key| !key.is_empty());
+        let by = |key: Vec<usize>| -> Option<Vec<_>> {
+            inputs.iter().map(|plans| plans.iter().find(|it| has_key(it, &key)).cloned()).collect()
+        };
+        let keyed = keys.filter(|_| inputs.iter().any(|plans| plans.len() > 1)).filter_map(by);
+        let cheapest = inputs.iter().map(|plans| plans[0].clone()).collect();
+        [cheapest].into_iter().chain(keyed).map(|inputs| Arc::new(self.union(inputs, columns))).collect()
+    }
+
     /// Inputs that rest on the owners stay there, and the others join them.
-    pub fn union(&self, inputs: &[(LogicalNode, Vec<Column>)], columns: &[Column]) -> Candidate {
-        let best =
-            |(node, own): &(LogicalNode, Vec<Column>)| self.plan(node, &Learned::default()).best().project(own, vec![]);
-        let mut inputs = inputs.iter().map(best).collect_vec();
+    fn union(&self, mut inputs: Vec<Arc<Candidate>>, columns: &[Column]) -> Candidate {
         let largest = inputs.iter().max_by(|a, b| a.rows().total_cmp(&b.rows())).cloned();
         let on_owners = |input: &Candidate| matches!(input.partitioning.place, Place::Owners(_));
         let at = |positions: &[usize], columns: &[Column]| positions.iter().map(|&at| columns[at]).collect_vec();

@@ -24,6 +24,7 @@ use crate::{
         Search,
         candidate::{Candidate, Checkpoint, Origin, Sides, Step},
         found_orders::FoundOrders,
+        readers::ReaderKeys,
         values,
     },
     stages::sample::Sampled,
@@ -62,7 +63,10 @@ pub struct Knowledge {
     pub corrections: Corrections,
     /// The joins of the last plan, if its stage found what it expected. Their order is not searched for again.
     pub order: Vec<Sides>,
+    /// The joins of the last plan in any case.
+    pub last_order: Vec<Sides>,
     pub found_orders: FoundOrders,
+    pub reader_keys: ReaderKeys,
     /// The filters of scans that have been held or sampled, each with the rows that pass it.
     pub passing: Vec<(Expr, f64)>,
     /// How many ids have been given out.
@@ -109,7 +113,9 @@ impl Knowledge {
             common,
             corrections: Corrections::default(),
             order: vec![],
+            last_order: vec![],
             found_orders: FoundOrders::default(),
+            reader_keys: ReaderKeys::default(),
             passing: vec![],
             holds: 0,
         }

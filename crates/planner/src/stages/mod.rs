@@ -40,6 +40,7 @@ use crate::{
     search::{
         Search, Spare,
         candidate::{Candidate, Choices, Origin, Step},
+        readers::ReaderKeys,
     },
     technique::{
         once::{self, Twin},
@@ -154,6 +155,9 @@ impl Planner {
         shared.reverse();
         let scans = shared.iter().flatten().chain([&root]).flat_map(LogicalNode::scans).collect_vec();
         let mut knowledge = Knowledge::new(CommonValues::new(scale));
+        if !shared.is_empty() {
+            knowledge.reader_keys = ReaderKeys::of(shared.iter().flatten().chain([&root]));
+        }
         for scan in &scans {
             let Source::Table(table) = &scan.source else { continue };
             for &(position, column) in &scan.columns {
@@ -259,12 +263,13 @@ impl Planner {
             self.knowledge.learn(pending, of(pending.hold.id), &explain::tables(&pending.candidate));
         }
         round.samples.iter().for_each(|sample| self.knowledge.learn_sample(sample, of(sample.hold.id)));
-        self.knowledge.order.clear();
+        let Knowledge { order, last_order, .. } = &mut self.knowledge;
+        (*order, *last_order) = Default::default();
+        round.plan.walk(&mut |it| last_order.extend(if let Step::Join(_, _, sides) = it.step { sides } else { None }));
         if round.holds.iter().all(|it| it.is_confirmed_by(of(it.hold.id)))
             && round.samples.iter().all(|it| it.refuted_by(of(it.hold.id)).is_none())
         {
-            let order = &mut self.knowledge.order;
-            round.plan.walk(&mut |it| order.extend(if let Step::Join(_, _, sides) = it.step { sides } else { None }));
+            order.clone_from(last_order);
         }
         (round.measurements, round.profile) = (measurements, profile);
     }

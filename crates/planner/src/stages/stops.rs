@@ -66,7 +66,7 @@ impl Planner {
 
         let mut if_stopped = self.knowledge.clone();
         if_stopped.corrections = corrections;
-        (if_stopped.order, if_stopped.found_orders) = Default::default();
+        (if_stopped.order, if_stopped.last_order, if_stopped.found_orders) = Default::default();
         if !settings.stops_at_random {
             let (old, holds) = (round.plan.clone(), round.holds.clone());
             let new = self.search_with(&mut if_stopped);
