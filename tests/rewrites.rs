@@ -67,6 +67,7 @@ async fn a_shared_union_is_held_by_the_key_that_its_readers_join_on() {
 #[tokio::test]
 async fn a_filter_that_seems_to_drop_nothing_is_sampled_before_rows_move() {
     let (_cluster, client) = shop().await;
+    client.run("SET shardline.without = local_copies").await;
     for (table, key, filter, found) in [("shops", "shop", "town = 3", 5), ("hours", "hour", "day = 3", 24)] {
         let sql = format!(
             "SELECT sum(tier * id) FROM sales JOIN buyers USING (buyer) JOIN {table} USING ({key}) WHERE {filter}"
@@ -78,5 +79,20 @@ async fn a_filter_that_seems_to_drop_nothing_is_sampled_before_rows_move() {
         let first_stage = plan.split("Stage 2").next().unwrap();
         assert!(first_stage.contains(&format!("found about {found}\n")), "{plan}");
         assert_eq!(client.row(&sql).await, answer);
+    }
+}
+
+#[tokio::test]
+async fn a_maximum_of_a_dimension_lets_the_facts_be_summed_up_first() {
+    let (_cluster, client) = shop().await;
+    for from in ["sales JOIN hours USING (hour)", "hours LEFT JOIN sales USING (hour)"] {
+        let sql = format!(
+            "SELECT day % 5, sum(units), min(id), max(day), min(100 / (day + 1)) FROM {from} GROUP BY 1 ORDER BY 1"
+        );
+        client.run("SET shardline.without = none; SET shardline.join_strategy = shuffle").await;
+        let (rows, plan) = (client.rows(&sql).await, explain(&client, &sql).await);
+        assert!(plan.contains("early_aggregation"), "{plan}");
+        client.run("SET shardline.without = early_aggregation").await;
+        assert_eq!(client.rows(&sql).await, rows);
     }
 }

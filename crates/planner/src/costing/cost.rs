@@ -42,7 +42,7 @@ const COPIED_TEXT: f64 = 0.75;
 const COPIED_BYTE: f64 = 0.03;
 
 /// About this many groups fit in a core's cache. Reaching another takes as long as handling this many rows.
-const CACHED_GROUPS: f64 = 32_768.0;
+pub const CACHED_GROUPS: f64 = 32_768.0;
 const CACHE_MISS: f64 = 2.0;
 
 /// Routing, sorting, encoding and decoding a row of a shuffle. It is the same for any number of receivers.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Column, Comparison, Expr,
+    Aggregate, AggregateCall, Column, Comparison, Expr,
     logical::{JoinKind, Logical},
     plan::{JoinKey, Nearest},
 };
@@ -164,6 +164,21 @@ impl Graph {
         is_output
             || self.classes.iter().any(joins_on)
             || self.uses.iter().any(|&(used, reads)| used == column && is_due(reads))
+    }
+
+    /// The outputs of the minimums and maximums that read other relations than the sums do. In `sum(o.amount), max(c.name)`,
+    /// the orders can be summed up before they meet their customers only if the name is left for later.
+    pub fn extremes_of_others(&self, grouping: &Grouping) -> Vec<Column> {
+        let reads = |call: &AggregateCall| self.relations_of(&grouping.sources(&call.args));
+        let (extremes, sums): (Vec<_>, Vec<_>) = grouping
+            .calls
+            .iter()
+            .partition(|call| matches!(call.function, Aggregate::Min | Aggregate::Max) && call.order.is_empty());
+        if extremes.is_empty() {
+            return vec![];
+        }
+        let summed = sums.into_iter().fold(0, |set, call| set | reads(call));
+        extremes.into_iter().filter(|it| summed != 0 && !includes(summed, reads(it))).map(|it| it.output).collect()
     }
 
     /// Lets sets of this graph be summarized for `grouping`, where that cannot change the answer.

@@ -108,10 +108,14 @@ pub struct Scan {
 }
 
 /// An aggregation together with the expressions that feed it, so that a part of it can be done below joins.
+#[derive(Clone)]
 pub struct Grouping {
     pub exprs: Vec<(Column, Expr)>,
     pub keys: Vec<Column>,
     pub calls: Vec<AggregateCall>,
+    /// The outputs of the calls that have no part below joins. They are minimums and maximums, which do not care how
+    /// often a value comes. Until then their arguments are kept like keys.
+    pub deferred: Vec<Column>,
 }
 
 impl Grouping {
@@ -207,7 +211,7 @@ impl Lowering<'_> {
             Logical::Join { .. } => Kind::Joins(self.graph(logical, &columns)),
             Logical::Aggregate { input, keys, mut calls } => {
                 calls.retain(|call| columns.contains(&call.output));
-                self.aggregate(*input, Grouping { exprs: vec![], keys, calls })
+                self.aggregate(*input, Grouping { exprs: vec![], keys, calls, deferred: vec![] })
             }
             Logical::Window { input, window } => return self.window(*input, window, &[], columns),
             Logical::Unnest { input, mut unnest } => {
@@ -372,11 +376,14 @@ impl Lowering<'_> {
         }
         let firsts = Firsts::of_extreme(&grouping.keys, &grouping.calls).and_then(|it| it.below(&grouping.exprs));
         let mut input = self.lower_firsts(input, &grouping.sources(&reads), firsts);
-        let grouping = Arc::new(grouping);
         if let Kind::Joins(graph) = &mut input.kind {
-            graph.offer(&grouping);
+            grouping.deferred = graph.extremes_of_others(&grouping);
+            let mut early = grouping.clone();
+            let deferred = early.calls.extract_if(.., |call| grouping.deferred.contains(&call.output));
+            early.keys.extend(deferred.flat_map(|call| call.args));
+            graph.offer(&Arc::new(early));
         }
-        Kind::Aggregate(Box::new(input), grouping)
+        Kind::Aggregate(Box::new(input), Arc::new(grouping))
     }
 }
 

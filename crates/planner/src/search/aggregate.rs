@@ -27,7 +27,11 @@ impl Search<'_> {
         learned: &Learned,
     ) -> Vec<Arc<Candidate>> {
         let (keys, merges) = (&grouping.keys, grouping.merges());
-        let calls = if input.summarized.is_some() { merges.as_ref().expect("it was split") } else { &grouping.calls };
+        let rest = |(at, call): (usize, &AggregateCall)| match input.summarized {
+            Some(_) if !grouping.deferred.contains(&call.output) => merges.as_ref().expect("it was split")[at].clone(),
+            _ => call.clone(),
+        };
+        let calls = &grouping.calls.iter().enumerate().map(rest).collect_vec();
         let reads =
             calls.iter().flat_map(|call| call.args.iter().copied().chain(call.order.iter().map(|it| it.column)));
         let reads = keys.iter().copied().chain(reads).unique().collect_vec();

@@ -134,6 +134,12 @@ impl Knowledge {
         self.held.iter().find(|it| it.1.id == id).map(|it| &it.1.made_by)
     }
 
+    /// Whether `plan` reads a held result whose rows are groups already.
+    pub fn is_held_grouping(&self, plan: &Candidate) -> bool {
+        let Step::Source(operator, _) = &plan.step else { return false };
+        matches!(**operator, Operator::Held { id, .. } if self.made_by(id).is_some_and(|it| it.is_aggregate()))
+    }
+
     /// The held results of a graph that are in no later one.
     pub fn units(&self, of: usize) -> Vec<(Set, &Held)> {
         let mut units: Vec<(Set, &Held)> = vec![];

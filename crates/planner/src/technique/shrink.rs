@@ -36,6 +36,9 @@ const MERGED_SHARE: f64 = 0.5;
 /// A join of fewer rows than this takes less time than weighing more plans for it would.
 const GROUPED_IN_PLACE_ROWS: f64 = 100_000.0;
 
+/// Up to this many combinations of values are mostly codes into dictionaries.
+const MOST_LABELS: f64 = 1024.0;
+
 /// A column is skewed if one value has more than this share of the rows.
 const SKEWED_SHARE: f64 = 0.01;
 
@@ -136,7 +139,8 @@ impl Pair<'_> {
         }
         let grouped = |plan: &Arc<Candidate>| {
             let grouped = self.summarized(side, plan).filter(|it| it.rows() < plan.rows() * MERGED_SHARE)?;
-            Some(grouped.using(Technique::EarlyAggregation))
+            let misses_cache = grouped.rows() > cost::CACHED_GROUPS * grouped.nodes();
+            (!misses_cache || !self.only_labels(side)).then(|| grouped.using(Technique::EarlyAggregation))
         };
         let cheapest = [false, true].into_iter().filter_map(|summarized| choices.cheapest(summarized));
         choices
@@ -144,6 +148,18 @@ impl Pair<'_> {
             .cloned()
             .chain(cheapest.filter(|it| !it.partitioning.is_replicated()).filter_map(grouped))
             .collect()
+    }
+
+    /// Whether this is the last join, and gives each row of `side` one of a few labels. Those are codes, and probing for
+    /// one and grouping by it takes less than finding a group that is not in the cache.
+    fn only_labels(&self, side: Side) -> bool {
+        let (ours, theirs) = (self.group(side), self.group(opposite(side)));
+        let labels = &theirs.choices.best().estimate;
+        let mut columns = labels.delivered();
+        columns.retain(|&column| self.graph.keeps(self.graph.all(), true, column));
+        ours.set | theirs.set == self.graph.all()
+            && self.rows * WORTH_SHARE <= ours.rows
+            && labels.groups(&columns) <= MOST_LABELS
     }
 
     /// A join with a filtered relation has its scan drop rows almost for free, which the costs leave out. No runtime filter
@@ -221,6 +237,7 @@ impl Pair<'_> {
             return None;
         }
         let partial = match input.summarized {
+            Some(_) if self.search.knowledge.is_held_grouping(input) => return None,
             Some(_) => self.search.partially_grouped(input, &keys, grouping.merges()?),
             None => {
                 let arguments = grouping.arguments();
