@@ -427,9 +427,13 @@ impl<'a> Generator<'a> {
 
     fn aggregate(&mut self, input: Logical) -> Logical {
         use Aggregate::*;
-        let (keys, argument) = (self.keys(&input.columns()), self.column(Type::BigInt));
-        let exprs = vec![(argument, self.number(&input.columns()))];
-        let mut call = |_| {
+        let (keys, mut argument) = (self.keys(&input.columns()), self.column(Type::BigInt));
+        let mut exprs = vec![(argument, self.number(&input.columns()))];
+        let mut call = |at| {
+            if at > 0 && !self.suits_rollups && self.rng.random() {
+                argument = self.column(Type::BigInt);
+                exprs.push((argument, self.number(&input.columns())));
+            }
             let function = *[Count, Sum, Min, Max].choose(self.rng).unwrap();
             let args = if function == Count && self.rng.random() { vec![] } else { vec![argument] };
             AggregateCall { function, args, order: vec![], output: self.column(Type::BigInt) }
