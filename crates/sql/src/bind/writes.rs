@@ -9,6 +9,7 @@ use expression::{Coercion, Constraint};
 use itertools::{Itertools, izip};
 use model::{
     Column, Error, Expr, Generated, Result, SortKey, SqlState, Table, TableColumn, Type, Value,
+    acl::Privileges,
     logical::{Logical, Query},
 };
 
@@ -57,7 +58,11 @@ pub struct Proposed {
 impl Binder<'_> {
     pub fn insert(&mut self, insert: &Insert) -> Result<Statement> {
         insert.with.iter().try_for_each(|with| self.with(with))?;
-        self.insert_into(self.table(&insert.table)?, insert)
+        let table = self.written_table(&insert.table)?;
+        if insert.on_conflict.is_none() {
+            self.heed_policies(&table, Privileges::INSERT);
+        }
+        self.insert_into(table, insert)
     }
 
     pub fn insert_into(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Statement> {
@@ -71,7 +76,7 @@ impl Binder<'_> {
         };
         let (Proposed { table, mut plan, row, order, are_few, .. }, mut returning) = (rows, Vec::new());
         if !insert.returning.is_empty() {
-            let scope = scope_of(&table, insert.alias.as_ref(), &row);
+            let scope = scope_of(&table, self.written_alias(&insert.alias).as_ref(), &row);
             self.need_select_to_name(&table, &row);
             returning = self.returning(&insert.returning, scope, &mut plan, (&row, &order))?;
         } else if are_few && insert.on_conflict.is_some() {
