@@ -16,11 +16,15 @@ use crate::{
         cost::encoded_row_bytes,
         estimate::{ColumnEstimate, Estimate},
     },
-    prepare::graph::{Set, includes},
+    prepare::{
+        graph::{Set, includes},
+        tree::{Kind, LogicalNode},
+    },
     search::{
         Search,
         candidate::{Candidate, Checkpoint, Origin, Sides, Step},
         found_orders::FoundOrders,
+        readers::ReaderKeys,
         values,
     },
     stages::sample::Sampled,
@@ -59,7 +63,10 @@ pub struct Knowledge {
     pub corrections: Corrections,
     /// The joins of the last plan, if its stage found what it expected. Their order is not searched for again.
     pub order: Vec<Sides>,
+    /// The joins of the last plan in any case.
+    pub last_order: Vec<Sides>,
     pub found_orders: FoundOrders,
+    pub reader_keys: ReaderKeys,
     /// The filters of scans that have been held or sampled, each with the rows that pass it.
     pub passing: Vec<(Expr, f64)>,
     /// How many ids have been given out.
@@ -106,7 +113,9 @@ impl Knowledge {
             common,
             corrections: Corrections::default(),
             order: vec![],
+            last_order: vec![],
             found_orders: FoundOrders::default(),
+            reader_keys: ReaderKeys::default(),
             passing: vec![],
             holds: 0,
         }
@@ -123,6 +132,12 @@ impl Knowledge {
 
     pub fn made_by(&self, id: HeldId) -> Option<&Arc<Candidate>> {
         self.held.iter().find(|it| it.1.id == id).map(|it| &it.1.made_by)
+    }
+
+    /// Whether `plan` reads a held result whose rows are groups already.
+    pub fn is_held_grouping(&self, plan: &Candidate) -> bool {
+        let Step::Source(operator, _) = &plan.step else { return false };
+        matches!(**operator, Operator::Held { id, .. } if self.made_by(id).is_some_and(|it| it.is_aggregate()))
     }
 
     /// The held results of a graph that are in no later one.
@@ -149,6 +164,12 @@ impl Knowledge {
             (!self.units(graph).iter().any(|unit| std::ptr::eq(unit.1, held))).then_some(id)
         };
         self.held.iter().filter_map(id_if_superseded).collect()
+    }
+
+    /// Whether a stage has computed some of its joins' sides.
+    pub fn has_begun(&self, node: &LogicalNode) -> bool {
+        matches!(&node.kind, Kind::Joins(graph) if !self.units(graph.id).is_empty())
+            || node.inputs().into_iter().any(|input| self.has_begun(input))
     }
 
     pub fn has_given_up(&self, origin: Origin) -> bool {
