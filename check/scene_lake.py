@@ -38,6 +38,7 @@ from scene import (
 SETTINGS = "SET search_path = lake"
 KEY, SECRET = "AKIACHECK", "the-secret-of-the-check"
 LOADERS, KEPT_BATCHES, BAD_VALUE = 2, 3, "22P02"
+SIZES = [40, 3000, 9000, 40_000, 700, 200_000, 3000]  # From an inlined commit to several row groups for each shard.
 SUMS = "SELECT batch, count(*), sum(n), sum(v * (n % 7)), sum(length(pad)) FROM {} GROUP BY batch"
 MARKS = "SELECT batch, 0, 0, 0, 0 FROM marks"
 UNFINISHED: Rows = [["unfinished"]]
@@ -45,7 +46,7 @@ UNFINISHED: Rows = [["unfinished"]]
 
 def rows_of(batch: int) -> str:
     return f"""(SELECT {batch} AS batch, range AS n, (range * 7919 + {batch}) % 10007 AS v,
-        'x' || md5(range::text)[1:range % 32] AS pad FROM range({[40, 3000, 9000, 40_000, 700][batch % 5]}))"""
+        'x' || md5(range::text)[1:range % 32] AS pad FROM range({SIZES[batch % len(SIZES)]}))"""
 
 
 @cache
