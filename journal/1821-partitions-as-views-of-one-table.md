@@ -27,3 +27,10 @@ An `OR` of a thousand daily ranges would be bound for each statement and tested 
 Whether two ends adjoin is decided by their text, which can only miss a merge. Whether bounds overlap is decided by the type's own operators, since `2` and `2.0` are equal.
 
 Hash partitions are refused. Which partition has a row depends on PostgreSQL's hash functions, and with any other the same query of a partition would give other rows.
+
+## What the independent check found
+
+Our claim that code which knows nothing of partitions is right had a hole. The parser drops `ONLY`, since no table inherited from another. So `DELETE FROM ONLY parent`, which deletes nothing in PostgreSQL, deleted every row.
+It is now refused. The word is gone before there is a syntax tree, so a statement that has named a partitioned table searches its own text for it.
+
+We had also let a partition be dropped beside a writer if a default partition could take the row. But a row that was written to the dropped partition by name then showed up in the default. Every drop now conflicts.

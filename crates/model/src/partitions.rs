@@ -36,8 +36,8 @@ impl PartitionScheme {
         self.bounds.contains(&PartitionBound::Default)
     }
 
-    /// Whether it has a partition for every row that `earlier` had one for. Bounds are only added at the end.
+    /// Whether it has every partition of `earlier`. Bounds are only added at the end.
     pub fn covers(&self, earlier: &Self) -> bool {
-        self.has_default() || self.bounds.starts_with(&earlier.bounds)
+        self.bounds.starts_with(&earlier.bounds)
     }
 }

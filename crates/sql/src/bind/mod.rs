@@ -111,6 +111,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         }
         let mut statement = binder.unless_draws_are_left(statement)?;
         binder.check_populated()?;
+        binder.refuse_only(parsed)?;
         binder.needs_of(&mut statement)?;
         let statement = binder.with_consequences(statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
@@ -150,6 +151,7 @@ struct Binder<'a> {
     rights: rights::State,
     /// If the statement writes to a table through one of its partitions.
     written_partition: Option<partitions::Partition>,
+    has_found_partitioned: std::cell::Cell<bool>,
     /// The role and the kind of a write whose plan applies its table's row policies.
     policed: Option<(Actor, Privileges)>,
     deferred: HashMap<Column, deferred::Deferred>,
@@ -189,6 +191,7 @@ impl<'a> Binder<'a> {
             materialized: Default::default(),
             rights: Default::default(),
             written_partition: None,
+            has_found_partitioned: false.into(),
             policed: None,
             deferred: HashMap::new(),
             written_out_bytes: 0,

@@ -7,7 +7,11 @@ use itertools::Itertools;
 use model::{Column, Expr, Result, SqlState, Table, acl::Privileges, logical::Logical};
 
 use super::{Binder, effects::Target, fail, partitions::Partition, refuse};
-use crate::{Statement, lower::tree, parse::Name};
+use crate::{
+    Parsed, Statement,
+    lower::tree,
+    parse::{Name, Syntax, names_after_only, relation_name},
+};
 
 impl Binder<'_> {
     pub fn written_table(&mut self, name: &Name) -> Result<Arc<Table>> {
@@ -15,6 +19,25 @@ impl Binder<'_> {
             let partition = self.partition_named(name).ok_or(error)?;
             Ok(self.written_partition.insert(partition).parent.clone())
         })
+    }
+
+    /// In PostgreSQL a partitioned table has no rows of its own. Here it has all of them.
+    pub fn refuse_only(&self, parsed: &Parsed) -> Result<()> {
+        use Syntax::{Acl, AlterTable, CreateIndex, Policy};
+        let only_defines = matches!(
+            parsed.syntax(),
+            Acl { .. } | AlterTable { .. } | CreateIndex(_) | Policy(..) | Syntax::Partition(_)
+        );
+        let is_partitioned = |text: String| {
+            model::interrupt::poll();
+            let found = relation_name(&text).ok().and_then(|name| self.look_up(&name));
+            found.is_some_and(|(_, named)| named.properties().partitioned.is_some())
+        };
+        let may_matter = self.has_found_partitioned.get() && !only_defines;
+        refuse(&[(
+            may_matter && names_after_only(parsed.text()).any(is_partitioned),
+            "ONLY before a partitioned table",
+        )])
     }
 
     pub fn written_alias(&self, alias: &Option<String>) -> Option<String> {

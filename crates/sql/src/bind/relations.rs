@@ -76,6 +76,9 @@ impl Binder<'_> {
             return pg_catalog::relation(name).map(Named::Catalog).or_else(of_cluster);
         }
         let found = self.schema.table(name).map(Named::Table).or_else(|| self.schema.view(name).map(Named::View));
+        if matches!(&found, Some(Named::Table(table)) if table.properties.partitioned.is_some()) {
+            self.has_found_partitioned.set(true);
+        }
         found.inspect(|named| self.note_enums(named.columns()))
     }
 

@@ -46,6 +46,7 @@ impl Binder<'_> {
         let (now, time_zone, literal_clock) = (clock.now, clock.time_zone, Some(clock.clone()));
         binder.environment = Environment { now, statement_start: now, time_zone, literal_clock, ..binder.environment };
         let mut rows = binder.query(query)?;
+        self.has_found_partitioned.set(binder.has_found_partitioned.get());
         rename_outputs(&mut rows, listed)?;
         let scales = rows.outputs.iter().map(|(_, output)| binder.scale_of(output)).collect_vec();
         let fields = binder.fields(rows)?.1;

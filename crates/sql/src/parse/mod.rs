@@ -56,7 +56,7 @@ pub use policies::{PolicyCommand, PolicyDefinition};
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
-pub use split::{controls_transaction, has_begin, memory_needed};
+pub use split::{controls_transaction, has_begin, memory_needed, names_after_only};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
 pub use types::{declared_type, sql_type, type_name, type_named};

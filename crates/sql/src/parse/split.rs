@@ -121,22 +121,43 @@ pub fn items(list: &str) -> impl Iterator<Item = &str> {
 
 /// The tokens that are not within parentheses, with their positions. A semicolon ends all parentheses.
 fn outer_tokens(text: &str) -> impl Iterator<Item = (usize, &str)> {
-    let (mut at, mut depth) = (0, 0usize);
+    let mut depth = 0usize;
+    tokens(text).filter(move |(_, token)| {
+        let before = depth;
+        depth = match *token {
+            "(" => depth + 1,
+            ")" => depth.saturating_sub(1),
+            ";" => 0,
+            _ => depth,
+        };
+        before.min(depth) == 0
+    })
+}
+
+fn tokens(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    let mut at = 0;
     std::iter::from_fn(move || {
         while let Some(rest) = text.as_bytes().get(at..).filter(|rest| !rest.is_empty()) {
-            let (start, before, blank) = (at, depth, blank_length(rest));
+            let (start, blank) = (at, blank_length(rest));
             at += blank.unwrap_or_else(|| token_length(rest)).min(rest.len());
-            depth = match rest[0] {
-                b'(' => depth + 1,
-                b')' => depth.saturating_sub(1),
-                b';' => 0,
-                _ => depth,
-            };
-            if blank.is_none() && before.min(depth) == 0 {
+            if blank.is_none() {
                 return Some((start, &text[start..at]));
             }
         }
         None
+    })
+}
+
+/// What follows each ONLY and may be a table's name. No syntax tree has that word.
+pub fn names_after_only(text: &str) -> impl Iterator<Item = String> {
+    let mut tokens = tokens(text).map(|(_, token)| token).filter(|token| *token != "(").peekable();
+    std::iter::from_fn(move || {
+        tokens.find(|token| token.eq_ignore_ascii_case("only"))?;
+        let mut name = String::from(tokens.next()?);
+        while let Some(period) = tokens.next_if_eq(&".") {
+            name.extend([period, tokens.next()?]);
+        }
+        Some(name)
     })
 }
 

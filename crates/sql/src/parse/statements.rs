@@ -95,7 +95,7 @@ impl Reader<'_> {
         } else if self.eat("truncate") {
             self.eat("table");
             let names = self.list(|reader| {
-                // No table inherits from another.
+                // It matters only before a partitioned table, where the binder refuses it.
                 if matches!(reader.peek(1), Token::Word(_)) {
                     reader.eat("only");
                 }

@@ -84,7 +84,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         } else if matches!(token.token, Token::Lt | Token::Gt) && last.is_some_and(|last| is_any(last, &["using"])) {
             return Err(Error::unsupported("ORDER BY .. USING"));
         } else if is("only") && last.is_some_and(|last| is_any(last, &["from", "join"])) {
-            // No table inherits from another.
+            // It matters only before a partitioned table, where the binder refuses it.
             continue;
         } else if is("all") && last.is_some_and(|last| is_any(last, &["by"])) && starts_key(raw.as_slice()) {
             // This is the default of GROUP BY. `sqlparser` knows only the ALL that stands for the keys.
