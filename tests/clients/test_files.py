@@ -448,6 +448,22 @@ def test_int96_of_an_unknown_writer_is_not_moved_to_a_zone_on_a_guess(cluster, t
     assert rows(cluster, "SELECT t::text FROM instants") == [("2024-03-01 12:00:00+00",)]
 
 
+@pytest.mark.parametrize(("value", "stored"), [("x", b"x"), (dt.date(1970, 1, 8), 7)])
+def test_a_column_of_an_unknown_logical_type_is_read_as_it_is_stored(cluster, tmp_path, value, stored):
+    path = tmp_path / "a.parquet"
+    pq.write_table(pa.table({"known": ["a"], "novel": [value]}), path, store_schema=False)
+    written = path.read_bytes()
+    # In Thrift's compact form, both annotations after the column's name give way to the logical type 2555.
+    start, unknown = written.index(b"novel") + len("novel"), bytes.fromhex("6c 0c f627")
+    footer_bytes = int.from_bytes(written[-8:-4], "little")
+    assert start > len(written) - 8 - footer_bytes
+    path.write_bytes(written[:start] + unknown + written[start + len(unknown) :])
+    assert pq.read_table(path).to_pylist() == [{"known": "a", "novel": stored}]
+    shardline(cluster, "load", "novelties", path, "--create")
+    assert rows(cluster, "SELECT * FROM novelties") == [("a", stored)]
+    rows(cluster, "DROP TABLE novelties")
+
+
 def test_zstandard_may_begin_with_a_skippable_frame(cluster, tmp_path):
     skippable = bytes.fromhex("5e2a4d18 02000000 abcd")
     frames = [pa.compress(text, "zstd", asbytes=True) for text in (b"id\n1\n", b"2\n")]

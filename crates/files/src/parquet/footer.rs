@@ -1,8 +1,9 @@
 //! Reads a footer. The library allocates and recurses as far as a footer tells it to, so its shape is checked first.
 
 use anyhow::{Context, Result, ensure};
-use parquet::file::metadata::{FooterTail, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{FooterTail, ParquetMetaData};
 
+use super::unknown_types::decode_footer;
 use crate::File;
 
 /// Most footers are shorter, and so take one request.
@@ -26,7 +27,7 @@ pub fn read(file: &File) -> Result<(ParquetMetaData, u64)> {
     let mut walk = Walk { rest: &whole, open_groups: Vec::new(), name_bytes: 0, memory_bytes: 2 * bytes };
     walk.value(STRUCT, &mut Vec::new()).context("its footer is damaged, or its columns are nested too deeply")?;
     memory::check_room(walk.memory_bytes)?;
-    let mut footer = ParquetMetaDataReader::decode_metadata(&whole[..bytes - 8])?.into_builder();
+    let mut footer = decode_footer(&whole[..bytes - 8])?.into_builder();
     for mut group in footer.take_row_groups() {
         ensure!(group.num_rows() >= 0, "its footer is damaged");
         for chunk in group.columns_mut() {

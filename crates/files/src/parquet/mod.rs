@@ -7,6 +7,7 @@ mod nested;
 mod pages;
 mod spark;
 mod statistics;
+mod unknown_types;
 mod write;
 
 use std::{ops::Range, sync::Arc};
