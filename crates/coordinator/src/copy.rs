@@ -1,5 +1,8 @@
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     task::{Poll, ready},
     time::Duration,
 };
@@ -18,7 +21,11 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use crate::{Run, Transaction, Wait, keys, sequences::Drawer, transaction::reserve_for};
+use crate::{
+    Run, Transaction, Wait, keys,
+    sequences::Drawer,
+    transaction::{most_segments_bytes, reserve_for},
+};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
@@ -124,16 +131,19 @@ async fn write_in_rounds(
 ) -> Result<Written> {
     let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
     let (mut worked, mut memory) = (Duration::ZERO, run.scope.node.uncommitted.reservation());
+    let received_bytes = Arc::new(AtomicUsize::new(0));
     run.ticket.release();
     loop {
         let first = run.scope.tracker.waiting(Wait::Client, received.lock().await.recv()).await;
         let Some(first) = first else { return Ok(written) };
         let wanted_back = run.wait_for_ticket(0.0, true).await?.wanted_back();
         let mut rest = received.clone().lock_owned().await;
-        let mut bytes = 0;
+        let (bytes, earlier_bytes) = (received_bytes.clone(), received_bytes.load(Relaxed));
+        let fullness = memory.account().used_bytes() as f64 / most_segments_bytes(memory.account()) as f64;
+        let end_bytes = earlier_bytes + round_bytes(earlier_bytes, fullness);
         let rest = stream::poll_fn(move |context| {
-            let next = if bytes < ROUND_BYTES { ready!(rest.poll_recv(context)) } else { None };
-            bytes += next.as_ref().map_or(0, memory::batch_bytes);
+            let next = if bytes.load(Relaxed) < end_bytes { ready!(rest.poll_recv(context)) } else { None };
+            bytes.fetch_add(next.as_ref().map_or(0, memory::batch_bytes), Relaxed);
             Poll::Ready(next)
         });
         let (started, rest) = (Instant::now(), one_round(rest, wanted_back, worked));
@@ -146,6 +156,12 @@ async fn write_in_rounds(
         worked += started.elapsed();
         run.ticket.give_way();
     }
+}
+
+/// `fullness` is the used part of the node's memory for describing segments. A round leaves one in every shard however few
+/// its rows, so rounds of a fixed size would fill it with a COPY of some tens of gigabytes. Once it is half full, they double.
+fn round_bytes(earlier_bytes: usize, fullness: f64) -> usize {
+    if fullness < 0.5 { ROUND_BYTES } else { ROUND_BYTES.max(earlier_bytes) }
 }
 
 /// Every round leaves a segment in every shard. So while rows keep coming, one lasts as long as all before it together.
@@ -170,4 +186,19 @@ fn one_round(
 
 async fn join(write: Option<&mut AbortOnDropHandle<Result<Copied>>>) -> Result<Copied> {
     write.ok_or_else(|| Error::internal("the COPY has already failed"))?.await.map_err(Error::internal)?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounds_alone_do_not_stop_a_terabyte_on_its_way_into_400_small_nodes() {
+        let (shards, most_segments, mut bytes) = (1600, 22_000, 0);
+        for round in 0..most_segments / shards {
+            bytes += round_bytes(bytes, (round * shards) as f64 / most_segments as f64);
+        }
+        assert!(bytes > 1 << 40);
+        assert_eq!(round_bytes(bytes, 0.1), ROUND_BYTES);
+    }
 }

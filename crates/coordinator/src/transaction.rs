@@ -240,7 +240,7 @@ impl Transaction {
         memory.resize(0);
         for (_, written) in &mut self.writes {
             let bytes = written.statistics.as_ref().map_or(0, |statistics| statistics.memory_bytes());
-            if segments_bytes + account.used_bytes() + bytes <= account.governor().pool_bytes() / SEGMENTS_ONE_IN {
+            if segments_bytes + account.used_bytes() + bytes <= most_segments_bytes(account) {
                 memory.resize(memory.bytes() + bytes);
             } else {
                 written.statistics = None;
@@ -411,6 +411,10 @@ async fn unless_starved<T>(scope: &Scope, commit: impl Future<Output = Result<T>
     }
 }
 
+pub fn most_segments_bytes(account: &Account) -> usize {
+    account.governor().pool_bytes() / SEGMENTS_ONE_IN
+}
+
 /// The coordinator keeps the description of every segment until the commit, and cannot spill them.
 pub fn reserve_for<'a>(
     memory: &mut Reservation,
@@ -419,7 +423,7 @@ pub fn reserve_for<'a>(
 ) -> Result<()> {
     let bytes = segments.into_iter().map(|segment| SEGMENT_BYTES + segment.summary.len()).chain([kept_bytes]).sum();
     let of_others = memory.account().used_bytes() - memory.bytes();
-    if of_others + bytes > memory.account().governor().pool_bytes() / SEGMENTS_ONE_IN {
+    if of_others + bytes > most_segments_bytes(memory.account()) {
         let error = Error::new(
             SqlState::OUT_OF_MEMORY,
             "this node's open transactions have written too many files for its memory",
