@@ -21,6 +21,7 @@ mod compact;
 mod cut;
 mod damage;
 mod duty;
+mod encoders;
 mod gate;
 mod inlined;
 #[cfg(test)]

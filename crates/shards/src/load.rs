@@ -8,7 +8,7 @@ use catalog::{IntentId, Segment, SegmentId, Snapshot};
 use memory::{Account, Caller, Reservation, Tasks};
 use model::{Error, Result, SegmentKind, SqlState, Table, Type, schema_of};
 use statistics::Collector;
-use storage::slices;
+use storage::{EncodedGroup, slices};
 
 use crate::{
     Shards, Written,
@@ -103,6 +103,12 @@ impl<'a> Load<'a> {
         self.fit_in_memory().await
     }
 
+    /// Takes new rows of one range of hashes, which the caller has checked, counted and encoded.
+    pub async fn add_group(&mut self, range: usize, hashes: (u64, u64), group: EncodedGroup) -> Result<()> {
+        self.fill((range, SegmentKind::Loaded), |piece| piece.append(group, hashes)).await?;
+        self.fit_in_memory().await
+    }
+
     fn admit(&mut self, batch: &RecordBatch) -> Result<()> {
         check_rows(&self.table, batch)?;
         self.statistics.add(batch)
@@ -132,10 +138,14 @@ impl<'a> Load<'a> {
     }
 
     async fn put_part(&mut self, kind: SegmentKind, part: Part) -> Result<()> {
-        let slot = (part.range, kind);
+        self.fill((part.range, kind), |piece| piece.push(part)).await
+    }
+
+    async fn fill(&mut self, slot: Slot, add: impl FnOnce(&mut Piece) -> Result<()>) -> Result<()> {
+        let (_, kind) = slot;
         let piece = self.pieces.entry(slot).or_insert_with(|| Piece::new(&self.shards.0.disk, &self.table, kind));
         let had_file = piece.writer.has_file();
-        piece.push(part)?;
+        add(piece)?;
         if piece.writer.is_full() || piece.writer.has_file() != had_file && self.has_too_many_files() {
             self.end_segment(slot).await?;
         }

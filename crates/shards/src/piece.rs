@@ -12,7 +12,7 @@ use model::{
     Column, ColumnId, Distribution, Expr, Result, RowIds, SegmentKind, ShardId, Table, TableColumn, Type,
     hash::key_hashes,
 };
-use storage::{Disk, Fingerprint, FinishedSegment, NewFile, ScanRequest, SegmentWriter, row_ids};
+use storage::{Disk, EncodedGroup, Fingerprint, FinishedSegment, NewFile, ScanRequest, SegmentWriter, row_ids};
 
 /// What one write brought is usually close together in time, and far from what a write beside it brought. So a row
 /// group ends with a write of this many rows, or its bounds would rule nothing out. Fewer are not worth a group.
@@ -31,8 +31,8 @@ pub(crate) struct Piece {
 /// The rows of a batch that fall in one range of hashes.
 pub(crate) struct Part<Rows = RecordBatch> {
     pub range: usize,
-    /// The lowest and the highest.
-    hashes: (u64, u64),
+    /// No row has a lower one than the first, or a higher one than the second.
+    pub hashes: (u64, u64),
     pub rows: Rows,
 }
 
@@ -41,6 +41,11 @@ impl Part<Vec<u32>> {
     pub fn copy(self, batch: &RecordBatch) -> Result<Part> {
         let Self { range, hashes, rows } = self;
         Ok(Part { range, hashes, rows: take_record_batch(batch, &UInt32Array::from(rows))? })
+    }
+
+    /// Keeps the first `count` rows, and gives the others. Both keep the bounds of the whole.
+    pub fn split_off(&mut self, count: usize) -> Option<Self> {
+        (count < self.rows.len()).then(|| Self { rows: self.rows.split_off(count), ..*self })
     }
 }
 
@@ -61,6 +66,12 @@ impl Piece {
         };
         self.ids = self.ids.into_iter().chain(ids).reduce(RowIds::with);
         if self.kind == SegmentKind::Compacted { self.push_by_write(&rows) } else { self.writer.push(&rows) }
+    }
+
+    /// Takes a row group of new rows, with their lowest and highest hashes.
+    pub fn append(&mut self, group: EncodedGroup, hashes: (u64, u64)) -> Result<()> {
+        self.hashes = widen(self.hashes, hashes);
+        self.writer.append(group)
     }
 
     fn push_by_write(&mut self, rows: &RecordBatch) -> Result<()> {

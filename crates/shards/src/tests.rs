@@ -33,6 +33,7 @@ mod drains;
 mod losses;
 mod no_majority;
 mod replaced;
+mod side_by_side;
 
 const POOL_BYTES: usize = 8 << 20;
 

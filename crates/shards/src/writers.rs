@@ -1,11 +1,11 @@
 //! A large write, on several of a node's cores.
 //!
 //! Each range of hashes belongs to one task, so it gets as few and as large segments as from a single writer, and its rows
-//! keep their order. Only hashing the keys is left to the task that deals the rows out.
+//! keep their order. Only hashing the keys is left to the task that deals the rows out. A node often has more cores than
+//! ranges, so a range's task in turn leaves whole row groups to the write's `Encoders`.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, task::Poll};
 
-use arrow::array::RecordBatch;
 use catalog::{IntentId, Snapshot};
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::{Account, Caller, Tasks};
@@ -13,7 +13,9 @@ use model::{Batches, Distribution, Error, Result, SegmentKind, Table};
 use tokio::sync::mpsc;
 
 use crate::{
-    Shards, Written, gate,
+    Shards, Written,
+    encoders::{Dealt, Encoders, Groups},
+    gate,
     load::Load,
     order::in_order,
     piece::{Part, divide, starts},
@@ -25,7 +27,7 @@ const SHARE_BYTES_PER_TASK: usize = 24 << 20;
 /// Tasks end their row groups at different moments, and these keep the others busy meanwhile.
 const QUEUED_BATCHES: usize = 8;
 
-type Parts = (RecordBatch, Vec<Part<Vec<u32>>>);
+type Parts = (Arc<Dealt>, Vec<Part<Vec<u32>>>);
 
 impl Shards {
     /// As `write`, with up to `workers` tasks if there is more than one batch of new rows.
@@ -51,8 +53,8 @@ impl Shards {
         }
 
         let mut input = in_order(table, input, account);
-        let (starts, _writing, mut queued) = (starts(snapshot), self.0.writing.clone(), account.reservation());
-        queued.resize(QUEUED_BATCHES * model::BATCH_BYTES);
+        let (starts, _writing) = (starts(snapshot), self.0.writing.clone());
+        let encoders = Arc::new(Encoders::new(table, account, most_tasks));
         let (mut tasks, mut queues, mut task_of) = (Tasks::default(), Vec::new(), HashMap::new());
         loop {
             let batch = tokio::select! {
@@ -67,19 +69,17 @@ impl Shards {
                 let next = task_of.len() % most_tasks;
                 shares[*task_of.entry(part.range).or_insert(next)].push(part);
             }
+            let batch = Arc::new(Dealt::new(batch, account));
             for (task, parts) in shares.into_iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
                 if task == queues.len() {
                     let (queue, received) = mpsc::channel(QUEUED_BATCHES);
                     queues.push(queue);
-                    tasks.spawn(
-                        Caller,
-                        self.clone().fill(snapshot.clone(), table.clone(), intent, received, account.clone()),
-                    );
+                    tasks.spawn(Caller, self.clone().fill(snapshot.clone(), intent, received, encoders.clone()));
                 }
                 // If it has failed, its outcome tells.
                 queues[task].send((batch.clone(), parts)).await.ok();
             }
-            tokio::task::yield_now().await;
+            move_to_idle_thread().await;
         }
         gate::pass("write").await;
         drop(queues);
@@ -87,26 +87,50 @@ impl Shards {
         while let Some(part) = tasks.join_next().await {
             written.merge(part.map_err(Error::internal)??);
         }
+        written.merge(encoders.finish());
         Ok(written)
     }
 
     async fn fill(
         self,
         snapshot: Arc<Snapshot>,
-        table: Table,
         intent: IntentId,
         mut received: mpsc::Receiver<Parts>,
-        account: Account,
+        encoders: Arc<Encoders>,
     ) -> Result<Written> {
-        let mut load = Load::new(&self, &snapshot, &table, intent, &account);
-        while let Some((batch, parts)) = received.recv().await {
-            for part in parts {
-                load.add_part(part.copy(&batch)?).await?;
+        let load = Load::new(&self, &snapshot, &encoders.table, intent, &encoders.account);
+        let mut groups = Groups::new(load, encoders);
+        loop {
+            tokio::select! {
+                biased;
+                Some(encoded) = groups.next_encoded() => groups.append(encoded?).await?,
+                next = received.recv() => {
+                    let Some((batch, parts)) = next else { break };
+                    for part in parts {
+                        groups.push(&batch, part).await?;
+                    }
+                }
             }
-            tokio::task::yield_now().await;
+            move_to_idle_thread().await;
         }
-        load.finish().await
+        groups.finish().await
     }
+}
+
+/// Leaves this thread to the task that the caller has just woken, which no other thread can take. After `yield_now` no other
+/// could take the caller either, so a task that feeds others would wait until one of them had done all of its work.
+async fn move_to_idle_thread() {
+    let mut is_queued = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut is_queued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+    // Others have had their turn, so the caller's input need not yield again.
+    memory::start_time_slice();
 }
 
 fn failure(ended: Result<Result<Written>, tokio::task::JoinError>) -> Error {

@@ -34,4 +34,4 @@ pub use index::{is_large_when_decoded, without_bounds};
 pub use request::{RuntimeFilter, ScanRequest};
 pub use row_codec::{RowDecoder, RowEncoder};
 pub use scan::{Groups, Listing, Repair, Scanner, SegmentFile};
-pub use segment_writer::{FinishedSegment, SegmentWriter, slices};
+pub use segment_writer::{EncodedGroup, FinishedSegment, GROUP_BYTES, GROUP_ROWS, GroupWriter, SegmentWriter, slices};

@@ -26,11 +26,11 @@ use crate::{
 };
 
 /// A row group is what a scan prunes, decodes and hands to a worker at once, so it is one batch.
-const GROUP_ROWS: usize = BATCH_ROWS;
+pub const GROUP_ROWS: usize = BATCH_ROWS;
 
 /// A row group also ends when its rows take this much once decoded, in all columns together. So that bounds what its writer
 /// holds, and what a reader does who wants every column, whatever the shape of the table and however well it compresses.
-const GROUP_BYTES: usize = 4 << 20;
+pub const GROUP_BYTES: usize = 4 << 20;
 
 /// Rows are taken this much at a time, or one at a time if they are longer. It is the most by which a limit is passed.
 const SLICE_BYTES: usize = 2 * BATCH_BYTES;
@@ -63,11 +63,23 @@ pub struct SegmentWriter {
     file: Option<SerializedFileWriter<Sink>>,
     index: Index,
     rows: u64,
-    chunks: Vec<ChunkWriter>,
-    group_rows: usize,
-    group_bytes: usize,
-    /// Of all rows so far.
+    group: GroupWriter,
+    /// Of the row groups in the file.
     decoded_bytes: u64,
+}
+
+/// Encodes one row group. It needs no file, so several tasks can each encode one for the same segment.
+#[derive(Default)]
+pub struct GroupWriter {
+    chunks: Vec<ChunkWriter>,
+    rows: usize,
+    decoded_bytes: usize,
+}
+
+pub struct EncodedGroup {
+    chunks: Vec<FinishedChunk>,
+    rows: usize,
+    decoded_bytes: usize,
 }
 
 /// A whole segment, which is not yet durable and has no name.
@@ -100,41 +112,34 @@ impl io::Write for Sink {
 
 impl SegmentWriter {
     pub fn new(disk: Disk, table: Arc<Table>) -> Self {
-        let (file, index, rows, chunks, group_rows, group_bytes, decoded_bytes) = Default::default();
-        Self { disk, table, file, index, rows, chunks, group_rows, group_bytes, decoded_bytes }
+        let (file, index, rows, group, decoded_bytes) = Default::default();
+        Self { disk, table, file, index, rows, group, decoded_bytes }
     }
 
     /// `batch` has all of the table's columns, in order. Push one of its `slices` at a time, and ask `is_full` after each.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
         let batch = &model::form::flatten_batch(batch.clone());
-        let types = batch.columns().iter().map(|column| column.data_type().clone());
-        if !types.eq(self.table.columns.iter().map(|column| column.ty.arrow())) {
-            return Err(Error::internal(format!("rows for table {} have the wrong types", self.table.name)));
-        }
-        let most_pending = (PENDING_ARRAYS / batch.num_columns().max(1)).clamp(4, 32);
         let mut start = 0;
         while start < batch.num_rows() {
-            let rows = (GROUP_ROWS - self.group_rows).min(batch.num_rows() - start);
-            self.chunks.resize_with(batch.num_columns(), ChunkWriter::default);
-            for (chunk, column) in self.chunks.iter_mut().zip(batch.columns()) {
-                memory::check()?;
-                chunk.push(&column.slice(start, rows), most_pending)?;
-            }
-            let bytes = rows_bytes(batch, start..start + rows);
+            let rows = (GROUP_ROWS - self.group.rows).min(batch.num_rows() - start);
+            self.group.push(&self.table, &batch.slice(start, rows))?;
             start += rows;
-            self.group_rows += rows;
-            self.group_bytes += bytes;
-            self.decoded_bytes += bytes as u64;
-            if self.group_rows == GROUP_ROWS || self.group_bytes >= GROUP_BYTES {
+            if self.group.is_full() {
                 self.flush()?;
             }
         }
         Ok(())
     }
 
+    /// Adds a row group that was encoded elsewhere, after all rows so far. Ask `is_full` after each.
+    pub fn append(&mut self, group: EncodedGroup) -> Result<()> {
+        self.flush()?;
+        self.write(group)
+    }
+
     /// The memory that `flush` would free.
     pub fn buffered_bytes(&self) -> usize {
-        self.chunks.iter().map(|chunk| size_of::<ChunkWriter>() + chunk.memory_bytes()).sum()
+        self.group.chunks.iter().map(|chunk| size_of::<ChunkWriter>() + chunk.memory_bytes()).sum()
     }
 
     /// The memory that `finish` would free.
@@ -150,7 +155,7 @@ impl SegmentWriter {
         let written_bytes = self.file.as_ref().map_or(0, SerializedFileWriter::bytes_written);
         written_bytes + self.buffered_bytes() >= SEGMENT_BYTES
             || self.written_chunks() >= SEGMENT_CHUNKS
-            || self.decoded_bytes >= SEGMENT_DECODED_BYTES
+            || self.decoded_bytes + self.group.decoded_bytes as u64 >= SEGMENT_DECODED_BYTES
     }
 
     /// Takes this as a good place to end a row group. Short ones may use half of the chunks, so that a full segment is
@@ -161,10 +166,11 @@ impl SegmentWriter {
 
     /// Ends the row group, full or not.
     pub fn flush(&mut self) -> Result<()> {
-        let rows = std::mem::take(&mut self.group_rows);
-        self.group_bytes = 0;
-        let finish = |chunk: ChunkWriter| memory::check().and_then(|()| chunk.finish());
-        let chunks = std::mem::take(&mut self.chunks).into_iter().map(finish).collect::<Result<_>>()?;
+        let group = std::mem::take(&mut self.group).finish()?;
+        self.write(group)
+    }
+
+    fn write(&mut self, EncodedGroup { chunks, rows, decoded_bytes }: EncodedGroup) -> Result<()> {
         if rows > 0 {
             let file = match &mut self.file {
                 Some(file) => file,
@@ -174,6 +180,7 @@ impl SegmentWriter {
             file.inner().outcome.clone()?;
             self.index.groups.push(Group { first_row: self.rows, rows, chunks });
             self.rows += rows as u64;
+            self.decoded_bytes += decoded_bytes as u64;
         }
         Ok(())
     }
@@ -201,6 +208,45 @@ impl SegmentWriter {
 
     fn written_chunks(&self) -> usize {
         self.index.groups.len() * self.table.columns.len()
+    }
+}
+
+impl GroupWriter {
+    /// `batch` is flat, and must not take the group past `GROUP_ROWS`.
+    pub fn push(&mut self, table: &Table, batch: &RecordBatch) -> Result<()> {
+        let types = batch.columns().iter().map(|column| column.data_type().clone());
+        if !types.eq(table.columns.iter().map(|column| column.ty.arrow())) {
+            return Err(Error::internal(format!("rows for table {} have the wrong types", table.name)));
+        }
+        if self.rows + batch.num_rows() > GROUP_ROWS {
+            return Err(Error::internal("a row group was given too many rows"));
+        }
+        let most_pending = (PENDING_ARRAYS / batch.num_columns().max(1)).clamp(4, 32);
+        self.chunks.resize_with(batch.num_columns(), ChunkWriter::default);
+        for (chunk, column) in self.chunks.iter_mut().zip(batch.columns()) {
+            memory::check()?;
+            chunk.push(column, most_pending)?;
+        }
+        self.rows += batch.num_rows();
+        self.decoded_bytes += rows_bytes(batch, 0..batch.num_rows());
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.rows == GROUP_ROWS || self.decoded_bytes >= GROUP_BYTES
+    }
+
+    pub fn finish(self) -> Result<EncodedGroup> {
+        let finish = |chunk: ChunkWriter| memory::check().and_then(|()| chunk.finish());
+        let chunks = self.chunks.into_iter().map(finish).collect::<Result<_>>()?;
+        Ok(EncodedGroup { chunks, rows: self.rows, decoded_bytes: self.decoded_bytes })
+    }
+}
+
+impl EncodedGroup {
+    pub fn memory_bytes(&self) -> usize {
+        let pages = self.chunks.iter().flat_map(|chunk| chunk.dictionary.iter().chain(&chunk.pages));
+        pages.map(|(_, body)| body.len()).sum::<usize>() + self.chunks.len() * CHUNK_MEMORY_BYTES
     }
 }
 
