@@ -44,6 +44,10 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + 'static> HotCache<
         self.values.get_or_make(key, || Err(())).ok()
     }
 
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     /// Notes that doing without a value of about `bytes` costs `cost` once more. True, for one caller, when that has
     /// added up to `price` and there is room. That caller should make the value and `put` it.
     pub fn is_due(&self, key: K, cost: u64, price: u64, bytes: usize) -> bool {
@@ -59,6 +63,11 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + 'static> HotCache<
         if self.governor.is_ample(bytes) {
             let _ = self.values.get_or_make(key, || Ok::<_, ()>((value, bytes + size_of::<K>() + ENTRY_BYTES)));
         }
+    }
+
+    pub fn forget(&self, is_needless: impl Fn(&K) -> bool) {
+        self.values.forget(|key, _| is_needless(key));
+        self.spent.forget(|key, _| is_needless(key));
     }
 }
 
