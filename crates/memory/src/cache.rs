@@ -79,6 +79,16 @@ impl<K: Eq + Hash, V: Clone> Cache<K, V> {
         drop(guard);
     }
 
+    /// Drops the values that have not been used since the last call.
+    pub(crate) fn age(&self) {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let (young, bytes) = (std::mem::take(&mut state.young), std::mem::take(&mut state.young_bytes));
+        let _freed_without_the_lock = std::mem::replace(&mut state.old, young);
+        state.old_bytes = bytes;
+        state.reservation.resize(bytes);
+        drop(state);
+    }
+
     /// Says whether it had anything.
     pub(crate) fn clear(&self) -> bool {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
@@ -108,5 +118,11 @@ mod tests {
 
         cache.forget(|&key, _| key > 0);
         assert_eq!((cache.get(0), cache.get(99), governor.used_bytes()), (Some(0), None, 100));
+
+        cache.replace(1, 1, 50);
+        for bytes in [150, 100] {
+            cache.age();
+            assert_eq!((cache.get(0), governor.used_bytes()), (Some(0), bytes));
+        }
     }
 }

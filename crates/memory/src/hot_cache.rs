@@ -65,6 +65,12 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + 'static> HotCache<
         }
     }
 
+    /// Drops the values that have not been used since the last call, and what was spent for want of such.
+    pub fn age(&self) {
+        self.values.age();
+        self.spent.age();
+    }
+
     pub fn forget(&self, is_needless: impl Fn(&K) -> bool) {
         self.values.forget(|key, _| is_needless(key));
         self.spent.forget(|key, _| is_needless(key));

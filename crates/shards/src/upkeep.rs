@@ -21,6 +21,9 @@ pub(crate) const SWEEP_EVERY: Duration = Duration::from_secs(30);
 /// The caches are told of so many deleted files together.
 const FORGOTTEN_AT_ONCE: usize = 8192;
 
+/// At least. Decoding a page again after so long costs next to nothing.
+const UNUSED_PAGES_STAY: Duration = Duration::from_secs(120);
+
 /// How long the filling of caches rests after it has failed. Meanwhile scans fetch what they need.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
@@ -43,6 +46,7 @@ pub struct Policy {
 
 pub(crate) fn start(node: &Arc<StorageNode>) {
     memory::spawn(TheNode, fill_caches(Arc::downgrade(node), node.catalog.changes()));
+    memory::spawn(TheNode, forget_unused_pages(Arc::downgrade(node)));
     let node = Arc::downgrade(node);
     memory::spawn(TheNode, async move {
         loop {
@@ -54,6 +58,14 @@ pub(crate) fn start(node: &Arc<StorageNode>) {
             }
         }
     });
+}
+
+async fn forget_unused_pages(node: Weak<StorageNode>) {
+    loop {
+        sleep(UNUSED_PAGES_STAY).await;
+        let Some(scanner) = node.upgrade().map(|node| node.scanner.clone()) else { return };
+        let _ = memory::spawn_blocking(TheNode, move || scanner.forget_unused_pages()).await;
+    }
 }
 
 /// Fetches replicated tables' segments as their commits arrive, so that a query finds them there.

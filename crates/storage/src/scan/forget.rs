@@ -19,6 +19,11 @@ impl PathDigest {
 }
 
 impl Scanner {
+    /// Drops those that no lookup has read since the last call. Given time, rare keys would bring in every page of a table.
+    pub fn forget_unused_pages(&self) {
+        self.pages.age();
+    }
+
     /// It goes through all that is cached, so call it for many files at once.
     pub fn forget(&self, deleted: impl IntoIterator<Item = PathDigest>) {
         let (deleted, mut files) = (HashSet::<_>::from_iter(deleted), HashSet::new());
