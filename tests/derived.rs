@@ -189,6 +189,40 @@ async fn two_refreshes_cannot_both_commit_and_neither_holds_up_a_writer() {
 }
 
 #[tokio::test]
+async fn a_drop_that_comes_second_succeeds_and_a_rebuild_does_not() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (paused(&cluster).await, connect(&cluster, 1).await);
+    first.run("BEGIN; DROP DERIVED TABLE IF EXISTS totals").await;
+    second.run("TRUNCATE lines").await;
+    let create = format!("CREATE DERIVED TABLE totals AS {TOTALS}");
+    eventually("the cluster drops it", async || second.simple_query(&create).await.is_ok()).await;
+    second.run("DROP DERIVED TABLE totals").await;
+    first.run("COMMIT").await;
+
+    second.run(&create).await;
+    first.run("BEGIN; REBUILD DERIVED TABLE totals").await;
+    second.run("DROP DERIVED TABLE totals").await;
+    assert!(first.simple_query("COMMIT").await.is_err());
+    assert_eq!(second.row("SELECT count(*) FROM shardline.derived").await, "0");
+}
+
+#[tokio::test]
+async fn a_layout_names_outputs_wherever_they_stand_and_however_many_are_one_key() {
+    let cluster = Cluster::start(2).await;
+    let client = connect(&cluster, 1).await;
+    client.run(TABLES).await;
+    let groups = "SELECT count(*) AS n, o.id, l.id AS same, store FROM orders o JOIN lines l ON l.id = o.id GROUP BY 2, 3, 4";
+    assert_eq!(client.state(&format!("CREATE DERIVED TABLE d AS {groups} DISTRIBUTED BY (n)")).await, "42P16");
+    for (key, column) in [("same", "id"), ("store", "store")] {
+        client.run(&format!("CREATE DERIVED TABLE d AS {groups} DISTRIBUTED BY ({key}) CLUSTER BY (store)")).await;
+        let one = format!("SELECT count(*) FROM orders JOIN lines USING (id) WHERE {column} = 3");
+        let plan = client.rows(&format!("EXPLAIN {one}")).await.join("\n");
+        assert!(is_derived(&client, &one).await && plan.contains(" 1 of "), "{plan}");
+        client.run("DROP DERIVED TABLE d").await;
+    }
+}
+
+#[tokio::test]
 async fn a_derived_table_ends_with_what_it_reads_and_outlasts_other_changes() {
     let cluster = Cluster::start(1).await;
     let client = paused(&cluster).await;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use catalog::{Change, DERIVED_SCHEMA, DerivedChange, Snapshot};
 use coordinator::{Derivation, Run, Transaction, tables_read};
+use itertools::Itertools;
 use model::{
     Distribution, Error, FullName, Result, SqlState, Table, TableId, View,
     derived::{Available, Definition, Layout},
@@ -116,6 +117,8 @@ impl<'a> Work<'a> {
         let snapshot = &self.run.view.snapshot;
         let recipe = snapshot.recipe(id).ok_or_else(|| Error::unsupported("REBUILD of one of the adviser's tables"))?;
         let new = self.run.scope.watched(|| sql::follow_recipe(&recipe, &system::UserTables(snapshot)))?;
+        // Or it could bring back a table that has been dropped meanwhile.
+        self.transaction.change(Change::Expect(snapshot.table_by_id(id).ok_or_else(unfit_bases)?));
         self.transaction.change(Change::DropTable(id));
         self.look_again().await?;
         self.create(new).await
@@ -235,23 +238,21 @@ async fn define(
 ) -> Result<Definition> {
     let (shards, snapshot, tables) = (&run.scope.node.shards, &run.view.snapshot, tables_read(query));
     shards.fetch_statistics(snapshot, tables.clone()).await;
-    let mut definition =
+    let (mut definition, outputs) =
         run.scope.watched(|| planner::derived::define(query, &run.scope.node.context(snapshot, &tables)?))?;
-    let mut named = order.clone();
+    let keys_of = |named: &[usize]| {
+        let message = "a derived table cannot be distributed or clustered by an aggregate or a constant";
+        let keys = named.iter().flat_map(|&at| outputs[at].iter().copied()).unique().collect();
+        let are_keys = named.iter().all(|&at| !outputs[at].is_empty());
+        if are_keys { Ok(keys) } else { Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message)) }
+    };
     match distribution {
-        Some(Distribution::Hashed(key)) => {
-            named.extend(key);
-            definition.layout = Layout::Hashed(key.clone());
-        }
+        Some(Distribution::Hashed(key)) => definition.layout = Layout::Hashed(keys_of(key)?),
         Some(Distribution::Replicated) => definition.layout = Layout::Replicated,
         None => {}
     }
     if !order.is_empty() {
-        definition.order.clone_from(order);
-    }
-    if named.iter().any(|&position| position >= definition.keys.len()) {
-        let message = "a derived table can be distributed and clustered only by the columns before its aggregates";
-        return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        definition.order = keys_of(order)?;
     }
     if model::encoded_len(&(&definition, recipe)) > MOST_DEFINITION_BYTES {
         return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "the query is too long for a derived table"));

@@ -156,6 +156,7 @@ impl<'base> Commit<'base> {
                 self.drop_table(rows, old)?;
                 definitions::create_table(rows, &mut self.draft.objects, new)?;
             }
+            Change::DropTable(table) if derived::is_dropped(rows, table)? => {}
             Change::DropTable(table) => self.drop_table(rows, table)?,
             Change::Truncate(table) => self.clear(rows, &*self.table(rows, table)?)?,
             Change::CreateView { view, replace } => {

@@ -7,7 +7,7 @@ use model::{Error, Table, TableId};
 
 use super::{
     Fault,
-    objects::{Kind, NEWEST, Object, ObjectKey, Objects, Overlay},
+    objects::{Kind, NEWEST, Object, ObjectKey, Objects, Overlay, last_known},
     rows::{ReadRows, Rows},
 };
 use crate::{
@@ -64,6 +64,12 @@ pub(super) fn count(rows: &Rows, draft: &mut Overlay, table: TableId, more: Chur
     let churn = draft.over(rows, NEWEST).flushed_churn(table)? + more;
     draft.put(ObjectKey::Churn(table), Object::Churn(churn));
     Ok(())
+}
+
+/// Whether it was a derived table, and none has its name now. The cluster drops those unasked, so a DROP may well come second.
+pub(super) fn is_dropped(rows: &Rows, table: TableId) -> io::Result<bool> {
+    let Some(table) = last_known(rows, table)?.filter(|it| it.schema == DERIVED_SCHEMA) else { return Ok(false) };
+    Ok(!Overlay::default().over(rows, NEWEST).is_taken(&table.full_name(), false)?)
 }
 
 /// For any table that is dropped.

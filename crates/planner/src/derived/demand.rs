@@ -40,8 +40,10 @@ pub fn demands(query: &Query, stats: &HashMap<TableId, Arc<TableStats>>) -> Vec<
     places(&query, false).into_iter().filter_map(demand).collect()
 }
 
-/// The derived table that holds a query's result. Its first keys are the query's first outputs, as far as those are keys.
-pub fn define(query: &Query, context: &Context) -> Result<Definition> {
+/// The derived table that holds a query's result, and for each output the keys that it is, or is computed from.
+///
+/// Outputs that a join makes equal are one key, and an aggregate has none.
+pub fn define(query: &Query, context: &Context) -> Result<(Definition, Vec<Vec<usize>>)> {
     let query = normalized(query);
     let (mut node, mut output) = (&query.root, query.output.iter().map(|&it| Expr::from(it)).collect_vec());
     while let Logical::Map { input, exprs } = node {
@@ -51,18 +53,31 @@ pub fn define(query: &Query, context: &Context) -> Result<Definition> {
         let leaves = block.joined_with(block.largest(&|_| 0)?, &|_| true);
         let definition = block.demand(&leaves, &|_| true).filter(|_| leaves.len() == block.leaves.len())?.definition;
         let spelling = block.spelling(&leaves);
-        Some((definition, output.iter().map(|it| spelling.of(&substitute(it, &block.keys))).collect_vec()))
+        // An aggregate's column has no spelling, and its id may be that of a key.
+        let is_aggregate = |it: &Expr| block.calls.iter().any(|call| it.columns().contains(&call.0));
+        let spelled = |it: &Expr| (!is_aggregate(it)).then(|| spelling.of(&substitute(it, &block.keys)));
+        Some((definition, output.iter().map(spelled).collect_vec()))
     };
-    let copy = |selection: Selection| (selection.definition(), output.iter().map(|it| selection.defined(it)).collect());
+    let copy = |selection: Selection| (selection.definition(), output.iter().map(|it| Some(selection.defined(it))).collect());
     let found = Block::of(node).and_then(rollup).or_else(|| Selection::of(node, &query).map(copy));
     let (mut definition, listed) = found.ok_or_else(|| {
         Error::unsupported("a derived table of this query").with_hint(
             "It may select columns of one table, or group inner and left joins of tables with count, sum, avg, min and max.",
         )
     })?;
-    definition.keys.sort_by_key(|key| listed.iter().position(|it| it == key).unwrap_or(usize::MAX));
+    definition.keys.sort_by_key(|key| listed.iter().position(|it| it.as_ref() == Some(key)).unwrap_or(usize::MAX));
     let bases = tables(&query.root).into_iter().cloned().collect_vec();
-    Ok(laid_out(Demand { definition, joined_by: vec![], share: 1.0 }, &bases, context)?.remove(0).definition)
+    let outputs = listed.iter().map(|it| keys_under(it.as_ref()?, &definition.keys)).map(Option::unwrap_or_default).collect();
+    Ok((laid_out(Demand { definition, joined_by: vec![], share: 1.0 }, &bases, context)?.remove(0).definition, outputs))
+}
+
+/// None if it reads anything else.
+fn keys_under(expr: &Expr, keys: &[Expr]) -> Option<Vec<usize>> {
+    match expr {
+        _ if let Some(at) = keys.iter().position(|key| key == expr) => Some(vec![at]),
+        Expr::Call { args, .. } => Some(args.iter().map(|it| keys_under(it, keys)).collect::<Option<Vec<_>>>()?.concat()),
+        _ => expr.columns().is_empty().then(Vec::new),
+    }
 }
 
 /// Whether a derived table could serve the query that made `demand`. `bases` has that one's tables.
