@@ -45,3 +45,4 @@ pub use temporary::TemporarySchema;
 pub use tracker::{Status, Totals, Tracker, Wait};
 pub use transaction::{Mark, Transaction, now_micros};
 pub use view::View;
+pub use planner::derived::rx;

@@ -8,15 +8,16 @@ use memory::{Account, Cache};
 use model::{
     Error, Result, SqlState, Table, TableId,
     derived::{Available, Changed, Definition, Demand, Lag},
-    logical::Query,
+    logical::{Logical, Query},
     plan::Profile,
 };
 use parking_lot::Mutex;
 use planner::Settings;
 use serde::{Deserialize, Serialize};
+use shards::Written;
 use tokio::sync::Notify;
 
-use crate::{Run, tables_read};
+use crate::{Run, stages::MAX_STRAGGLERS, tables_read};
 
 /// Decoded definitions take about this many times their stored size, and a node keeps so much of them.
 const DECODED_TIMES: usize = 16;
@@ -157,6 +158,24 @@ pub(crate) struct Offered {
 }
 
 impl Run {
+    /// Its plans count as heavy however few rows they have. They are then slow wherever others work, which is no node's fault.
+    pub fn stay_in_background(&mut self) {
+        self.ticket.give_way();
+        self.stragglers_avoided = MAX_STRAGGLERS;
+    }
+
+    /// A plan that writes wakes all nodes. So few rows are computed as an answer is, and this node then loads them.
+    pub async fn write_derived(&mut self, query: Query, table: Arc<Table>, has_few_rows: bool) -> Result<Written> {
+        if !has_few_rows || crate::rx('a') {
+            return Box::pin(self.write(query, table, None)).await;
+        }
+        let (output, names) = (query.output.clone(), query.names.clone());
+        let root = Logical::Input { columns: output.clone() };
+        let rows = Box::pin(self.answer(query)).await?;
+        let query = Query { shared: vec![], recursions: vec![], root, output, order: vec![], names };
+        Box::pin(self.write(query, table, Some(rows))).await
+    }
+
     /// Finds those that are made from no other tables than `read`.
     pub(crate) fn offer_derived(&mut self, read: &[TableId]) {
         self.derived = Offered::default();

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::{Run, Scope, part, tables_read};
 
 /// A statement starts again for so many slow nodes at most. If there are more, it is not their fault.
-const MAX_STRAGGLERS: usize = 2;
+pub(crate) const MAX_STRAGGLERS: usize = 2;
 
 /// An attempt that is ready to run.
 pub struct Planned {

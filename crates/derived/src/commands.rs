@@ -31,7 +31,8 @@ pub async fn perform(run: &mut Run, transaction: &mut Transaction, command: Deri
         DerivedCommand::Rebuild(name) => ("REBUILD DERIVED TABLE", Some(Job::Rebuild(named(&name)?))),
         DerivedCommand::Refresh(name) => {
             let table = named(&name)?;
-            ("REFRESH DERIVED TABLE", Some(Job::Refresh { table, most_rows: consolidates_over(snapshot.rows(table)) }))
+            let most_rows = consolidates_over(snapshot.rows(table));
+            ("REFRESH DERIVED TABLE", Some(Job::Refresh { table, most_rows, is_whole: false }))
         }
         DerivedCommand::Drop { name, if_exists: true } => ("DROP DERIVED TABLE", named(&name).ok().map(Job::Drop)),
         DerivedCommand::Drop { name, .. } => ("DROP DERIVED TABLE", Some(Job::Drop(named(&name)?))),

@@ -39,6 +39,8 @@ pub enum Job {
     Refresh {
         table: TableId,
         most_rows: u64,
+        /// Whether to compute all rows again, since that has cost less than their difference.
+        is_whole: bool,
     },
     /// Moves on the versions of those whose base tables have not changed, so that they hold back no collection.
     Advance(Vec<TableId>),
@@ -66,7 +68,7 @@ impl Job {
         let mut work = Work::new(run, transaction)?;
         match self {
             Self::Build { name, derivation, limit } => work.build(&name, &derivation, None, limit).await?,
-            Self::Refresh { table, most_rows } => work.refresh(table, most_rows).await?,
+            Self::Refresh { table, most_rows, is_whole } => work.refresh(table, most_rows, is_whole).await?,
             Self::Advance(tables) => {
                 for table in tables {
                     if let Some(it) = work.available(table).ok().filter(|it| it.lag.changed.is_empty()) {
@@ -152,7 +154,7 @@ impl<'a> Work<'a> {
         if capacity.is_some() {
             query.root = Logical::Limit { input: Box::new(query.root), order: Vec::new(), offset: 0, count: capacity };
         }
-        let rows = self.append(&table, query).await?;
+        let rows = self.append(&table, query, is_small_rollup(definition)).await?;
         if rows > limit.rows || self.look_again().await?.bytes(id) > limit.bytes {
             let message = format!("the derived table is too large, with at least {rows} rows");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
@@ -172,7 +174,7 @@ impl<'a> Work<'a> {
         Ok(())
     }
 
-    async fn refresh(&mut self, id: TableId, most_rows: u64) -> Result<()> {
+    async fn refresh(&mut self, id: TableId, most_rows: u64, is_whole: bool) -> Result<()> {
         let (snapshot, available) = (self.run.view.snapshot.clone(), self.available(id)?);
         let Available { definition, table, lag } = &available;
         let bases = bases(&snapshot, definition).ok_or_else(unfit_bases)?;
@@ -181,9 +183,11 @@ impl<'a> Work<'a> {
         let mut is_complete = changed_rows == 0;
         if !is_complete
             && is_small
+            && !is_whole
             && let Some(difference) = planner::derived::upkeep(definition, &bases, table, lag)
         {
-            is_complete = match self.append(table, difference).await {
+            let is_in_parts = !definition.is_copy() && matches!(definition.layout, Layout::Parts(_));
+            is_complete = match self.append(table, difference, is_in_parts && changed_rows <= MOST_ROWS_PER_PART).await {
                 Ok(_) => true,
                 Err(error) if is_passing(&error) => return Err(error),
                 // The earlier version may have been collected, or rows of two versions may raise an error together.
@@ -191,9 +195,9 @@ impl<'a> Work<'a> {
             };
         }
         if !is_complete {
-            self.replace(table, planner::derived::build(definition, &bases, table)).await?;
+            self.replace(table, planner::derived::build(definition, &bases, table), is_small_rollup(definition)).await?;
         } else if !definition.is_copy() && self.look_again().await?.rows(id) > most_rows {
-            self.replace(table, planner::derived::consolidate(definition, table)).await?;
+            self.replace(table, planner::derived::consolidate(definition, table), false).await?;
         }
         self.advance(&available);
         Ok(())
@@ -209,13 +213,13 @@ impl<'a> Work<'a> {
         self.change(DerivedChange::Advance { table: table.id, from: lag.after, to });
     }
 
-    async fn append(&mut self, table: &Arc<Table>, query: Query) -> Result<u64> {
-        let written = Box::pin(self.run.write(query, table.clone(), None)).await?;
+    async fn append(&mut self, table: &Arc<Table>, query: Query, has_few_rows: bool) -> Result<u64> {
+        let written = Box::pin(self.run.write_derived(query, table.clone(), has_few_rows)).await?;
         self.transaction.add_rows(&self.run.scope.node, table.clone(), written)
     }
 
-    async fn replace(&mut self, table: &Arc<Table>, query: Query) -> Result<()> {
-        let written = Box::pin(self.run.write(query, table.clone(), None)).await?;
+    async fn replace(&mut self, table: &Arc<Table>, query: Query, has_few_rows: bool) -> Result<()> {
+        let written = Box::pin(self.run.write_derived(query, table.clone(), has_few_rows)).await?;
         self.transaction.change(Change::Truncate(table.id));
         self.whole = Some((table.id, self.transaction.add_rows(&self.run.scope.node, table.clone(), written)?));
         Ok(())
@@ -258,6 +262,10 @@ async fn define(
         return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "the query is too long for a derived table"));
     }
     Ok(definition)
+}
+
+fn is_small_rollup(definition: &Definition) -> bool {
+    !definition.is_copy() && capacity(&definition.layout).is_some()
 }
 
 fn capacity(layout: &Layout) -> Option<u64> {

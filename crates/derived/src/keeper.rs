@@ -11,7 +11,7 @@ use model::{
     interrupt,
 };
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, sleep},
 };
 
@@ -19,6 +19,7 @@ use crate::{
     jobs::{Done, Job, Limit, is_passing},
     ledger::{Conditions, Ledger, Seen, State},
     node::Node,
+    pace::Pace,
     review::{Proposed, Review, review},
     shapes::Shapes,
     writes::{SAMPLE_EVERY, Writes},
@@ -28,9 +29,12 @@ use crate::{
 const BUSY_REST: Duration = Duration::from_millis(100);
 const IDLE_REST: Duration = Duration::from_secs(1);
 
-/// Jobs at a time, and the builds among them. So a refresh never waits for a build.
+/// Jobs at a time, and the builds among them. So an urgent refresh never waits for a build.
 const MOST_JOBS: usize = 10;
 const MOST_BUILDS: usize = 4;
+
+/// Builds that have been decided on, and have not ended.
+const MOST_ORDERED: usize = 16;
 
 /// The adviser's tables take at most one byte for so many of the users' tables.
 const ROOM_ONE_IN: u64 = 2;
@@ -52,10 +56,10 @@ struct Keeper {
     writes: Writes,
     sampled: Instant,
     jobs: Tasks<(Job, Purpose, Result<Done>)>,
-    /// The estimated bytes of the tables that are being built, by their shapes.
-    building: BTreeMap<u64, u64>,
-    /// The one of them that is a copy. Those are built at a low priority, and must not take all places.
-    copying: Option<u64>,
+    /// By their shapes.
+    ordered: BTreeMap<u64, Order>,
+    /// The one job that runs there.
+    background: Option<(Purpose, watch::Sender<Pace>)>,
     /// The latest that it has looked at, and the derived tables in that.
     snapshot: Arc<Snapshot>,
     seen: Vec<Seen>,
@@ -65,6 +69,19 @@ struct Keeper {
     inspected: Instant,
 }
 
+/// A table that is to be built.
+struct Order {
+    /// None once it has been sent.
+    job: Option<Job>,
+    digest: u64,
+    bytes: u64,
+    is_copy: bool,
+    /// As `Pace` takes it, and what each core-second of its shape's statements adds to that.
+    loss: f64,
+    loss_per_second: f64,
+}
+
+#[derive(Clone)]
 enum Purpose {
     Build { shape: u64, digest: u64 },
     Upkeep(Vec<TableId>),
@@ -79,6 +96,8 @@ pub async fn keep_when_leading(node: Arc<Node>, mut unread: mpsc::Receiver<Notes
             tokio::select! {
                 biased;
                 () = &mut rest => break,
+                // The next job must not wait for the rest to end.
+                Some(()) = async { Some(keeper.as_ref()?.background.as_ref()?.1.closed().await) } => break,
                 Some(notes) = unread.recv() => if let Some(keeper) = &mut keeper { keeper.hear(notes) },
             }
         }
@@ -92,7 +111,7 @@ pub async fn keep_when_leading(node: Arc<Node>, mut unread: mpsc::Receiver<Notes
 
 impl Keeper {
     fn new(node: Arc<Node>) -> Self {
-        let (shapes, ledger, jobs, building, snapshot, seen, available, is_paused, base_bytes) = Default::default();
+        let (shapes, ledger, jobs, ordered, snapshot, seen, available, is_paused, base_bytes) = Default::default();
         let (began, inspected) = (Instant::now(), Instant::now());
         Self {
             node,
@@ -100,8 +119,8 @@ impl Keeper {
             shapes,
             ledger,
             jobs,
-            building,
-            copying: None,
+            ordered,
+            background: None,
             writes: Writes::default(),
             sampled: began,
             snapshot,
@@ -121,7 +140,8 @@ impl Keeper {
             for demand in demands.into_iter().filter(|demand| !awaits_rollup || !demand.definition.is_copy()) {
                 let (shape, share) = (demand.shape(), demand.share);
                 demand.definition.relations.iter().for_each(|relation| self.writes.watch(relation.table));
-                self.ledger.wanted_for(shape);
+                self.shapes.table(shape).inspect(|&table| self.ledger.wanted(table, seconds * share));
+                self.ordered.entry(shape).and_modify(|order| order.loss += seconds * share * order.loss_per_second);
                 self.shapes.hear(self.began.elapsed(), shape, demand, seconds, share);
             }
         }
@@ -132,25 +152,53 @@ impl Keeper {
     async fn round(&mut self) -> Result<()> {
         // A job ends only once this node's catalog shows its commit, so the look that follows sees what these have done.
         let ended = Vec::from_iter(std::iter::from_fn(|| self.jobs.try_join_next()).flatten());
+        self.background.take_if(|(_, pace)| pace.is_closed());
         let looked = interrupt::caught(|| self.look());
         ended.into_iter().for_each(|(job, purpose, outcome)| self.ended(&job, purpose, &outcome));
         looked?;
         self.node.savings.send_replace(self.ledger.savings());
-        if self.seen.is_empty() && self.shapes.due(|_| true).is_none()
+        if self.seen.is_empty() && self.ordered.is_empty() && self.shapes.due(|_| true).is_none()
             || self.snapshot.cluster_version() < ClusterVersion::V3
         {
             return Ok(());
         }
-        let conditions = Conditions { is_paused: self.is_paused, room_bytes: interrupt::caught(|| self.room_bytes())? };
+        let (is_paused, room_bytes) = (self.is_paused, interrupt::caught(|| self.room_bytes())?);
+        self.hurry();
         while self.jobs.len() < MOST_JOBS
-            && let Some((job, tables)) = self.ledger.next_job(self.began.elapsed(), conditions)
+            && let conditions = (Conditions { is_paused, room_bytes, is_background_free: self.background.is_none() })
+            && let Some((job, tables, pace)) = self.ledger.next_job(self.began.elapsed(), conditions)
         {
-            self.send(job, Purpose::Upkeep(tables));
+            self.send(job, Purpose::Upkeep(tables), pace);
         }
-        if !self.is_paused && self.jobs.len() < MOST_JOBS && self.building.len() < MOST_BUILDS {
-            self.consider_building(conditions.room_bytes.saturating_sub(self.building.values().sum())).await?;
+        if is_paused || room_bytes == 0 {
+            self.ordered.extract_if(.., |_, it| it.job.is_some()).for_each(|(shape, _)| self.shapes.served(shape, None));
+        } else if self.ordered.len() < MOST_ORDERED {
+            self.consider_building(room_bytes.saturating_sub(self.ordered.values().map(|it| it.bytes).sum())).await?;
         }
+        while self.start_build().is_some() {}
         self.inspect_files().await
+    }
+
+    fn hurry(&mut self) {
+        let loss = |purpose: &Purpose| match purpose {
+            Purpose::Build { shape, .. } => self.ordered.get(shape).map_or(0.0, |order| order.loss),
+            Purpose::Upkeep(tables) => self.ledger.loss(self.began.elapsed(), tables[0]),
+        };
+        if let Some((_, pace)) = self.background.take_if(|(purpose, _)| Pace::is_too_slow(loss(purpose))) {
+            pace.send_replace(Pace::Urgent);
+        }
+    }
+
+    fn start_build(&mut self) -> Option<()> {
+        let running = self.ordered.values().filter(|order| order.job.is_none()).count();
+        (self.jobs.len() < MOST_JOBS && running < MOST_BUILDS).then_some(())?;
+        let waiting = self.ordered.iter_mut().filter(|(_, order)| order.job.is_some());
+        let (&shape, order) =
+            waiting.max_by(|(_, one), (_, other)| other.is_copy.cmp(&one.is_copy).then(one.loss.total_cmp(&other.loss)))?;
+        let pace = Pace::to_start(order.loss, self.background.is_none())?;
+        let (job, digest) = (order.job.take()?, order.digest);
+        self.send(job, Purpose::Build { shape, digest }, pace);
+        Some(())
     }
 
     fn look(&mut self) {
@@ -199,7 +247,7 @@ impl Keeper {
 
     async fn consider_building(&mut self, room_bytes: u64) -> Result<()> {
         let may_start = |Demand { definition, .. }: &Demand| {
-            (self.copying.is_none() || !definition.is_copy())
+            !(definition.is_copy() && self.ordered.values().any(|order| order.is_copy))
                 && !definition.relations.iter().any(|it| self.writes.is_too_new(it.table))
         };
         let Some((shape, samples)) = self.shapes.due(may_start) else { return Ok(()) };
@@ -210,8 +258,8 @@ impl Keeper {
         let mut options = match reviewed.inspect_err(|_| self.shapes.put_off(shape))? {
             Review::Options(options) => options,
             Review::ServedBy(table) => {
-                self.ledger.wanted(table);
-                self.shapes.served(shape);
+                self.ledger.wanted(table, 0.0);
+                self.shapes.served(shape, Some(table));
                 return Ok(());
             }
         };
@@ -224,18 +272,23 @@ impl Keeper {
             return Ok(());
         }
         self.shapes.building(shape);
-        self.building.insert(shape, bytes);
-        self.copying = self.copying.or(definition.is_copy().then_some(shape));
+        // A copy saves each reader little, so no overload waits for one.
+        let is_copy = definition.is_copy();
+        let loss_per_second = if is_copy { 0.0 } else { candidate.saved_share / reason.build_seconds };
         // Two leaders give one definition the same name, so only one of them builds it.
         let (digest, limit) = (candidate.digest, Limit { rows: most_rows, bytes: room_bytes });
-        let name = format!("{}_{:08x}", if definition.is_copy() { "copy" } else { "rollup" }, digest >> 32);
+        let name = format!("{}_{:08x}", if is_copy { "copy" } else { "rollup" }, digest >> 32);
         let derivation = Derivation { definition: Arc::new(definition), reason: Some(reason) };
-        self.send(Job::Build { name, derivation, limit }, Purpose::Build { shape, digest });
+        let job = Some(Job::Build { name, derivation, limit });
+        self.ordered.insert(shape, Order { job, digest, bytes, is_copy, loss: 0.0, loss_per_second });
         Ok(())
     }
 
-    fn send(&mut self, job: Job, purpose: Purpose) {
-        let node = self.node.clone();
+    fn send(&mut self, job: Job, purpose: Purpose, first_pace: Pace) {
+        let (node, (pacer, pace)) = (self.node.clone(), watch::channel(first_pace));
+        if first_pace == Pace::Background {
+            self.background = Some((purpose.clone(), pacer));
+        }
         let choice = match &purpose {
             Purpose::Build { digest, .. } => *digest as usize,
             Purpose::Upkeep(tables) => tables[0].0 as usize,
@@ -254,7 +307,7 @@ impl Keeper {
                         well[choice % well.len()]
                     }
                 })?;
-                let done = node.run_on(worker, job.clone()).await?;
+                let done = node.run_on(worker, job.clone(), pace.clone()).await?;
                 catalog.pin().await.map(|_| done)
             };
             let outcome = work.await;
@@ -271,9 +324,8 @@ impl Keeper {
                 tables.into_iter().for_each(|table| self.ledger.done(self.began.elapsed(), job, table, outcome))
             }
             Purpose::Build { shape, digest } => {
-                self.building.remove(&shape);
-                self.copying.take_if(|copied| *copied == shape);
-                self.shapes.served(shape);
+                self.ordered.remove(&shape);
+                self.shapes.served(shape, outcome.as_ref().ok().and_then(|done| Some(done.whole?.0)));
                 match outcome {
                     Ok(Done { seconds, whole: Some((table, _)) }) => self.ledger.built(*table, shape, *seconds),
                     Err(error) if !is_passing(error) => self.shapes.refuse(shape, digest),

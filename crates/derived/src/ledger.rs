@@ -9,7 +9,7 @@ use coordinator::{Reason, Use};
 use model::{Result, SqlState, TableId};
 use system::Savings;
 
-use crate::jobs::{Done, Job, is_passing};
+use crate::{jobs::{Done, Job, is_passing}, pace::Pace};
 
 /// The adviser builds no more. Each one that fits a query adds to its planning.
 pub const MOST_TABLES: usize = 48;
@@ -24,11 +24,19 @@ const RENT_PERIOD: Duration = Duration::from_secs(12 * 3600);
 /// What a refresh costs beside its stages: planning, syncs and a commit that every node hears of.
 const COMMIT_SECONDS: f64 = 0.05;
 
+/// A table is computed anew instead of refreshed once its difference has cost so many times as much, since that moves more bytes.
+/// Each time, the difference is believed to cost this much less, so that it is tried again now and then.
+const WHOLE_TIMES: f64 = 2.0;
+const DIFFERENCE_FADES_TO: f64 = 0.95;
+
 /// No estimate is believed to save more of a statement than this.
 const MOST_ESTIMATED_SHARE: f64 = 0.75;
 
 /// A table that nobody has asked for since its last refresh may lag for this long.
 const UNWANTED_LAG: Duration = Duration::from_secs(150);
+
+/// From then on its refresh is urgent.
+const LONGEST_LAG: Duration = Duration::from_secs(180);
 
 /// After a refresh a table rests. While commits keep coming during its rests, each is twice as long as the last, up to
 /// so many times what the refresh took. So a load is followed at once, and a stream of small commits in batches.
@@ -73,6 +81,7 @@ pub struct Conditions {
     pub is_paused: bool,
     /// For all of the adviser's tables together.
     pub room_bytes: u64,
+    pub is_background_free: bool,
 }
 
 #[derive(Default)]
@@ -92,6 +101,12 @@ struct Entry {
     shape: Option<u64>,
     /// Its rows when it was last written whole.
     whole_rows: u64,
+    /// What its build cost, its latest difference, and its latest reader while it was up to date.
+    whole_seconds: Option<f64>,
+    difference_seconds: Option<f64>,
+    reader_seconds: f64,
+    /// What statements have cost beyond that, since it fell behind.
+    lost_seconds: f64,
     is_wanted: bool,
     is_doomed: bool,
     stale_since: Option<Duration>,
@@ -119,6 +134,9 @@ impl Ledger {
             entry.balance_seconds -= entry.build_seconds() * elapsed.div_duration_f64(RENT_PERIOD);
             entry.worth_seconds *= 0.5_f64.powf(elapsed.div_duration_f64(WORTH_HALF_LIFE));
             entry.stale_since = (seen.state == State::Stale).then(|| entry.stale_since.unwrap_or(now));
+            if seen.state != State::Stale {
+                entry.lost_seconds = 0.0;
+            }
             // A second without a commit is no stream of them.
             if entry.busy_since.is_none()
                 && seen.state != State::Stale
@@ -139,15 +157,21 @@ impl Ledger {
         (entry.is_wanted, entry.savings.uses) = (true, entry.savings.uses + 1);
         entry.savings.saved_seconds += saved;
         entry.book(saved);
+        if entry.seen.state != State::Stale && !entry.seen.is_copy {
+            entry.reader_seconds = seconds;
+        }
     }
 
-    /// It would serve statements that have not read it, perhaps because it lags.
-    pub fn wanted(&mut self, table: TableId) {
-        self.entries.entry(table).and_modify(|entry| entry.is_wanted = true);
+    /// It could serve a statement that has cost so much, with or without it.
+    pub fn wanted(&mut self, table: TableId, seconds: f64) {
+        let Some(entry) = self.entries.get_mut(&table) else { return };
+        entry.is_wanted = true;
+        entry.lost_seconds += (seconds - entry.reader_seconds).max(0.0);
     }
 
-    pub fn wanted_for(&mut self, shape: u64) {
-        self.entries.values_mut().filter(|entry| entry.shape == Some(shape)).for_each(|entry| entry.is_wanted = true);
+    /// What its lag has cost, as `Pace` takes it.
+    pub fn loss(&self, now: Duration, table: TableId) -> f64 {
+        self.entries.get(&table).map_or(0.0, |entry| entry.loss(now))
     }
 
     pub fn doom(&mut self, table: TableId) {
@@ -156,7 +180,8 @@ impl Ledger {
 
     /// For a table that `see` has shown.
     pub fn built(&mut self, table: TableId, shape: u64, seconds: f64) {
-        self.entries.entry(table).and_modify(|it| (it.shape, it.savings.upkeep_seconds) = (Some(shape), seconds));
+        let Some(entry) = self.entries.get_mut(&table) else { return };
+        (entry.shape, entry.whole_seconds, entry.savings.upkeep_seconds) = (Some(shape), Some(seconds), seconds);
     }
 
     /// Says whether a new table fits. For that it may doom those that are worth less than half as much for each byte.
@@ -169,21 +194,28 @@ impl Ledger {
     }
 
     /// The most urgent job. Its tables are left alone until it is `done`.
-    pub fn next_job(&mut self, now: Duration, conditions: Conditions) -> Option<(Job, Vec<TableId>)> {
+    pub fn next_job(&mut self, now: Duration, conditions: Conditions) -> Option<(Job, Vec<TableId>, Pace)> {
         self.beyond(conditions.room_bytes, usize::MAX).into_iter().for_each(|table| self.doom(table));
         let ready = || self.entries.values().filter(|entry| entry.busy_since.is_none() && now >= entry.rests_until);
         let is_due = |it: &&Entry| {
             it.stale_since.is_some_and(|since| it.is_wanted || it.seen.reason.is_none() || now >= since + UNWANTED_LAG)
         };
-        let due = ready().filter(is_due).max_by(|one, other| one.worth_seconds.total_cmp(&other.worth_seconds));
+        let due = ready().filter(is_due);
+        let due = due.filter_map(|it| Some((it, Pace::to_start(it.loss(now), conditions.is_background_free)?)));
+        let gain = |entry: &Entry| entry.worth_seconds / entry.refresh_seconds();
+        let due = due.max_by(|one, other| gain(one.0).total_cmp(&gain(other.0)));
+        let mut pace = Pace::Urgent;
         let behind = Vec::from_iter(ready().filter(|it| it.seen.state == State::Behind).map(|it| it.seen.table));
         let (job, tables) = if let Some(Entry { seen, .. }) = ready().find(|entry| entry.is_over()) {
             (Job::Drop(seen.table), vec![seen.table])
         } else if conditions.is_paused {
             return None;
-        } else if let Some(&Entry { seen: Seen { table, .. }, whole_rows, .. }) = due {
+        } else if let Some((entry, its_pace)) = due {
+            let (table, most_rows) = (entry.seen.table, consolidates_over(entry.whole_rows));
+            let job = Job::Refresh { table, most_rows, is_whole: entry.cheaper_whole().is_some() };
             self.entries.entry(table).and_modify(|entry| entry.is_wanted = false);
-            (Job::Refresh { table, most_rows: consolidates_over(whole_rows) }, vec![table])
+            pace = its_pace;
+            (job, vec![table])
         } else if let Some(Entry { seen, .. }) = ready().find(|entry| entry.seen.state == State::Outdated) {
             (Job::Rebuild(seen.table), vec![seen.table])
         } else if !behind.is_empty() && now >= self.advanced + ADVANCE_EVERY {
@@ -193,14 +225,19 @@ impl Ledger {
             return None;
         };
         tables.iter().for_each(|&table| _ = self.entries.entry(table).and_modify(|it| it.busy_since = Some(now)));
-        Some((job, tables))
+        Some((job, tables, pace))
     }
 
     pub fn done(&mut self, now: Duration, job: &Job, table: TableId, outcome: &Result<Done>) {
         let Some(entry) = self.entries.get_mut(&table) else { return };
         let took = now - entry.busy_since.take().unwrap_or(now);
         match (job, outcome) {
-            (Job::Refresh { .. }, Ok(Done { seconds, whole })) => {
+            (Job::Refresh { is_whole, .. }, Ok(Done { seconds, whole })) => {
+                (entry.whole_seconds, entry.difference_seconds) = match is_whole {
+                    true => (Some(*seconds), entry.difference_seconds.map(|it| it * DIFFERENCE_FADES_TO)),
+                    false => (entry.whole_seconds, Some(*seconds)),
+                };
+                entry.lost_seconds = 0.0;
                 entry.savings.upkeep_seconds += seconds + COMMIT_SECONDS;
                 entry.book(-seconds - COMMIT_SECONDS);
                 entry.whole_rows = whole.map_or(entry.whole_rows, |(_, rows)| rows);
@@ -246,6 +283,10 @@ impl Entry {
             worth_seconds: build_seconds,
             shape: None,
             whole_rows: seen.rows,
+            whole_seconds: None,
+            difference_seconds: None,
+            reader_seconds: 0.0,
+            lost_seconds: 0.0,
             is_wanted: true,
             is_doomed: false,
             stale_since: None,
@@ -258,6 +299,22 @@ impl Entry {
 
     fn build_seconds(&self) -> f64 {
         self.seen.reason.map_or(0.0, |reason| reason.build_seconds)
+    }
+
+    fn cheaper_whole(&self) -> Option<f64> {
+        self.whole_seconds.filter(|whole| self.difference_seconds.is_some_and(|it| it > WHOLE_TIMES * whole))
+    }
+
+    /// Until one has been measured, it is taken to cost what a statement does without the table.
+    fn refresh_seconds(&self) -> f64 {
+        let guess = self.seen.reason.map_or(0.0, |reason| reason.seconds_each);
+        self.cheaper_whole().or(self.difference_seconds).unwrap_or(guess) + COMMIT_SECONDS
+    }
+
+    /// Nobody knows what an admin's table is worth, and one that lags for long keeps old files on all disks.
+    fn loss(&self, now: Duration) -> f64 {
+        let cannot_wait = self.seen.reason.is_none() || self.stale_since.is_some_and(|since| now >= since + LONGEST_LAG);
+        if cannot_wait { f64::INFINITY } else { self.lost_seconds / self.refresh_seconds() }
     }
 
     fn book(&mut self, seconds: f64) {

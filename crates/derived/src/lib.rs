@@ -2,7 +2,7 @@
 //!
 //! Every node sends what its statements have cost to the catalog's leader (`node`). There the `keeper` does the I/O for three
 //! pure state machines: `writes` says how busy base tables are, `shapes` says when a recurring query has paid for a table, and `ledger` when each table is refreshed
-//! or dropped. The `jobs` that follow are transactions, and are spread over the nodes. An admin's `commands` run the same jobs.
+//! or dropped. The `jobs` that follow are transactions, and are spread over the nodes, at a `pace`. An admin's `commands` run the same jobs.
 //!
 //! No answer depends on any of this. A new leader starts from what the catalog shows, and two may be at work at once.
 
@@ -11,6 +11,7 @@ mod jobs;
 mod keeper;
 mod ledger;
 mod node;
+mod pace;
 mod review;
 mod shapes;
 mod writes;

@@ -10,7 +10,7 @@ use system::{Caller, History, Savings, System};
 use timeouts::Deadline;
 use tokio::{
     runtime::Handle,
-    sync::{mpsc, watch},
+    sync::{Notify, mpsc, watch},
     time::{Instant, sleep, timeout},
 };
 use transport::{Service, Transport};
@@ -18,10 +18,9 @@ use transport::{Service, Transport};
 use crate::{
     jobs::{Done, Job},
     keeper,
+    pace::Pace,
 };
 
-/// While a table lags, or a rollup is missing, each of its readers costs about as much as the job would. At a low priority
-/// such jobs would prolong the very overload that they can end. So together they get the share of one user (journal 1522).
 const URGENT_USER: &str = "(upkeep)";
 
 /// A node sends the leader at most one message in this time.
@@ -35,7 +34,9 @@ const LONGEST_JOB: Duration = Duration::from_secs(3600);
 #[derive(Serialize, Deserialize)]
 enum Message {
     Notes(Notes),
-    Run(Job),
+    Run(Job, Pace),
+    /// The job that runs in the background has become urgent.
+    Hurry,
 }
 
 pub struct Node {
@@ -43,13 +44,14 @@ pub struct Node {
     pub savings: watch::Sender<Vec<Savings>>,
     transport: Transport,
     history: Arc<History>,
+    hurried: Notify,
 }
 
 /// It goes on for as long as `threads` do, on which it plans.
 pub fn start(coordinator: Arc<Coordinator>, system: &System, threads: &Handle) {
     let (transport, history, savings) = (system.transport().clone(), system.history.clone(), system.savings.clone());
     let (node, (heard, unread)) =
-        (Arc::new(Node { coordinator, savings, transport, history }), mpsc::channel(UNREAD_NOTES));
+        (Arc::new(Node { coordinator, savings, transport, history, hurried: Notify::new() }), mpsc::channel(UNREAD_NOTES));
     memory::spawn_on(threads, TheNode, node.clone().report());
     memory::spawn_on(threads, TheNode, keeper::keep_when_leading(node.clone(), unread));
     let threads = threads.clone();
@@ -58,8 +60,12 @@ pub fn start(coordinator: Arc<Coordinator>, system: &System, threads: &Handle) {
         async move {
             match message {
                 Message::Notes(notes) => heard.try_send(notes).map(|()| Done::default()).map_err(Error::internal),
-                Message::Run(job) => {
-                    let work = Deadline::default().within(node.run(job));
+                Message::Hurry => {
+                    node.hurried.notify_waiters();
+                    Ok(Done::default())
+                }
+                Message::Run(job, pace) => {
+                    let work = node.run(job, pace);
                     memory::spawn_on(&threads, TheNode, work).await.map_err(Error::internal)?
                 }
             }
@@ -80,27 +86,56 @@ impl Node {
         }
     }
 
-    pub async fn run_on(&self, worker: NodeId, job: Job) -> Result<Done> {
-        let answer = timeout(LONGEST_JOB, self.transport.call(worker, Service::Derived, &Message::Run(job))).await;
+    pub async fn run_on(&self, worker: NodeId, job: Job, mut pace: watch::Receiver<Pace>) -> Result<Done> {
+        let message = Message::Run(job, *pace.borrow_and_update());
+        let hurry = async {
+            if pace.changed().await.is_ok() {
+                let _ = self.transport.call::<_, Done>(worker, Service::Derived, &Message::Hurry).await;
+            }
+            std::future::pending().await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = timeout(LONGEST_JOB, self.transport.call(worker, Service::Derived, &message)) => answer,
+            never = hurry => never,
+        };
         answer.map_err(|_| Error::unreachable(worker, "it has not finished its job"))?
     }
 
-    async fn run(self: Arc<Self>, job: Job) -> Result<Done> {
-        let can_wait = matches!(&job, Job::Build { derivation, .. } if derivation.definition.is_copy());
-        let user = if can_wait { model::UPKEEP_USER } else { URGENT_USER };
+    async fn run(self: Arc<Self>, job: Job, mut pace: Pace) -> Result<Done> {
+        loop {
+            match Deadline::default().within(self.try_at(job.clone(), pace)).await {
+                Some(done) => return done,
+                None => pace = Pace::Urgent,
+            }
+        }
+    }
+
+    /// None if it was hurried, and has written nothing.
+    async fn try_at(&self, job: Job, pace: Pace) -> Option<Result<Done>> {
+        let user = if pace == Pace::Background { model::UPKEEP_USER } else { URGENT_USER };
         let scope = Scope::of_upkeep(self.coordinator.clone(), user, Instant::now() + LONGEST_JOB);
         let caller = Caller::of_upkeep(scope, matches!(job, Job::Advance(_)));
         let (scope, mut transaction) = (&caller.scope, Transaction::default());
         let mut record = self.history.begin(&caller, &job.text(&scope.node.catalog.latest()));
         let work = async {
             let (view, ticket) = transaction.view(&scope.node, user, true).await?;
-            job.run(&mut Run::new(scope.clone(), view, ticket, record.id()), &mut transaction).await
+            let mut run = Run::new(scope.clone(), view, ticket, record.id());
+            if pace == Pace::Background && !coordinator::rx('n') {
+                run.stay_in_background();
+            }
+            job.run(&mut run, &mut transaction).await
         };
-        let done = match scope.guard(Box::pin(work)).await {
+        let worked = tokio::select! {
+            biased;
+            () = self.hurried.notified(), if pace == Pace::Background => return None,
+            worked = scope.guard(Box::pin(work)) => worked,
+        };
+        let done = match worked {
             Ok(done) => Box::pin(transaction.commit(scope)).await.map(|()| done),
             failed => failed,
         };
         record.end(done.as_ref().err());
-        done
+        Some(done)
     }
 }

@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use coordinator::{LEAST_COST_SECONDS, Reason};
+use model::TableId;
 
 /// The shape that was seen longest ago makes room for a new one.
 const MOST_SHAPES: usize = 128;
@@ -23,6 +24,9 @@ pub const LEAST_BUILD_SECONDS: f64 = 2.0;
 /// Each table that fails or does not pay multiplies the price of the shape's next by this.
 const SETBACK_TIMES: f64 = 4.0;
 
+fn least() -> f64 {
+    if coordinator::rx('l') { 0.2 } else { LEAST_BUILD_SECONDS }
+}
 const MOST_REFUSED: usize = 8;
 
 /// A smaller saving is within the error of its estimate.
@@ -47,6 +51,8 @@ struct Shape<Sample> {
     /// Definitions that could not be built.
     refused: Vec<u64>,
     is_building: bool,
+    /// The latest table that was found to serve it.
+    table: Option<TableId>,
     /// Until a review shows otherwise.
     is_promising: bool,
 }
@@ -83,10 +89,11 @@ impl<Sample> Shapes<Sample> {
             statements: 0,
             spent_seconds: 0.0,
             forgone_seconds: 0.0,
-            review_at_seconds: LEAST_BUILD_SECONDS,
+            review_at_seconds: least(),
             price_times: 1.0,
             refused: Vec::new(),
             is_building: false,
+            table: None,
             is_promising: true,
         });
         shape.forgone_seconds *= 0.5_f64.powf((now - shape.seen).div_duration_f64(HALF_LIFE));
@@ -114,11 +121,16 @@ impl<Sample> Shapes<Sample> {
         self.0.get(&key).is_some_and(|shape| shape.is_promising)
     }
 
-    /// A table that exists serves the shape.
-    pub fn served(&mut self, key: u64) {
+    pub fn table(&self, key: u64) -> Option<TableId> {
+        self.0.get(&key)?.table
+    }
+
+    /// It starts to pay from nothing, since this table serves it, or a build has failed.
+    pub fn served(&mut self, key: u64, table: Option<TableId>) {
         if let Some(shape) = self.0.get_mut(&key) {
+            shape.table = table.or(shape.table);
             (shape.statements, shape.spent_seconds, shape.forgone_seconds) = (0, 0.0, 0.0);
-            (shape.review_at_seconds, shape.is_building) = (LEAST_BUILD_SECONDS, false);
+            (shape.review_at_seconds, shape.is_building) = (least(), false);
         }
     }
 
@@ -135,7 +147,7 @@ impl<Sample> Shapes<Sample> {
         };
         shape.is_promising = saved_share >= PROMISING_SHARE;
         // A build does what one statement does, and more.
-        let build_seconds = LEAST_BUILD_SECONDS + candidates[best].build_seconds.max(seconds_each);
+        let build_seconds = least() + candidates[best].build_seconds.max(seconds_each);
         shape.review_at_seconds = build_seconds * shape.price_times / saved_share;
         let reason = Reason { statements: shape.statements, seconds_each, build_seconds };
         (shape.forgone_seconds >= shape.review_at_seconds).then_some((best, reason))
@@ -207,9 +219,9 @@ mod tests {
         let mut shapes = Shapes::default();
         until_built(&mut shapes, 0, 1.0);
         shapes.refuse(7, ROLLUP.digest);
-        shapes.served(7);
+        shapes.served(7, None);
         assert_eq!(until_built(&mut shapes, 0, 1.0), Some((21, 1)));
-        shapes.served(7);
+        shapes.served(7, None);
         shapes.raise_price(7);
         assert_eq!(until_built(&mut shapes, 0, 1.0), Some((82, 1)));
     }

@@ -6,7 +6,7 @@ const TABLE: TableId = TableId(1);
 const REASON: Reason = Reason { statements: 10, seconds_each: 1.0, build_seconds: 10.0 };
 const ADVISED: Seen =
     Seen { table: TABLE, reason: Some(REASON), state: State::Fresh, is_copy: false, rows: 100, bytes: 1000 };
-const USUAL: Conditions = Conditions { is_paused: false, room_bytes: 1 << 30 };
+const USUAL: Conditions = Conditions { is_paused: false, room_bytes: 1 << 30, is_background_free: true };
 const TICK: Duration = Duration::from_millis(100);
 
 /// One table for ten minutes, with a commit and a reader every so many ticks. A refresh takes two ticks and so many
@@ -26,8 +26,8 @@ fn live(mut seen: Seen, commit_every: u32, read_every: u32, seconds: f64) -> (Ve
             ledger.used(Use { table: TABLE, seconds: 0.1, one_of: 1, saved_share: 0.9 });
         }
         match ledger.next_job(TICK * tick, USUAL) {
-            Some((Job::Drop(_), _)) => return (refreshes, false),
-            Some((job, _)) => {
+            Some((Job::Drop(_), ..)) => return (refreshes, false),
+            Some((job, ..)) => {
                 refreshes.push(tick);
                 assert!(running.replace((job, tick)).is_none());
             }
@@ -44,7 +44,7 @@ fn ledger_of(tables: &[Seen]) -> Ledger {
 }
 
 fn next(ledger: &mut Ledger, seconds: u64, conditions: Conditions) -> Option<Job> {
-    ledger.next_job(Duration::from_secs(seconds), conditions).map(|(job, _)| job)
+    ledger.next_job(Duration::from_secs(seconds), conditions).map(|(job, ..)| job)
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Which derived tables a query reads. Each rewrite is planned in full, with its difference, and is kept if it costs less.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{collections::{BTreeMap, HashSet}, sync::Arc};
 
 use itertools::Itertools;
 use model::{
@@ -42,6 +42,8 @@ pub struct Reuse {
     pub saved_share: f64,
     /// For EXPLAIN.
     pub lines: Vec<String>,
+    /// The plan that has won, so that the first stage need not search for it again.
+    pub searched: Option<Arc<Candidate>>,
 }
 
 /// One of a query's trees, and then one input at each level.
@@ -97,7 +99,7 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
         }
     };
     let saved_share = contest.written_cost.map_or(0.0, |written| (1.0 - cost / written).max(0.0));
-    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables, saved_share };
+    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables, saved_share, ..planner.reuse };
     Ok(planner)
 }
 
@@ -134,8 +136,12 @@ impl Contest<'_> {
     }
 
     fn planned(&self, query: &Query) -> Result<(f64, Planner)> {
-        let planner = Planner::as_written(query.clone(), self.goal.clone(), self.context.clone())?;
-        Ok((whole_cost(&planner.search()) + self.cost_of_more_scans(query), planner))
+        let mut planner = Planner::as_written(query.clone(), self.goal.clone(), self.context.clone())?;
+        let plan = planner.search();
+        let cost = whole_cost(&plan) + self.cost_of_more_scans(query);
+        if super::rx('v') { eprintln!("RXCOST {:.0} scans {:.0} nodes {}", whole_cost(&plan), self.cost_of_more_scans(query), self.context.assignment.owners().len()); }
+        planner.reuse.searched = Some(plan);
+        Ok((cost, planner))
     }
 
     fn cost_of_more_scans(&self, query: &Query) -> f64 {

@@ -191,7 +191,7 @@ impl Planner {
         if self.rounds.last().is_some_and(Round::ends_query) {
             return Ok(None);
         }
-        let plan = self.search();
+        let plan = self.reuse.searched.take().unwrap_or_else(|| self.search());
         let mut holds = self.knowledge.next_holds(&plan, &self.context);
         let is_free = |pending: &Pending| !pending.candidate.any(&Candidate::is_exchange);
         let samples = match self.context.settings.adaptive && self.context.settings.uses(Technique::Sampling) {
