@@ -211,7 +211,8 @@ async fn a_layout_names_outputs_wherever_they_stand_and_however_many_are_one_key
     let cluster = Cluster::start(2).await;
     let client = connect(&cluster, 1).await;
     client.run(TABLES).await;
-    let groups = "SELECT count(*) AS n, o.id, l.id AS same, store FROM orders o JOIN lines l ON l.id = o.id GROUP BY 2, 3, 4";
+    let groups =
+        "SELECT count(*) AS n, o.id, l.id AS same, store FROM orders o JOIN lines l ON l.id = o.id GROUP BY 2, 3, 4";
     assert_eq!(client.state(&format!("CREATE DERIVED TABLE d AS {groups} DISTRIBUTED BY (n)")).await, "42P16");
     for (key, column) in [("same", "id"), ("store", "store")] {
         client.run(&format!("CREATE DERIVED TABLE d AS {groups} DISTRIBUTED BY ({key}) CLUSTER BY (store)")).await;

@@ -187,7 +187,8 @@ impl<'a> Work<'a> {
             && let Some(difference) = planner::derived::upkeep(definition, &bases, table, lag)
         {
             let is_in_parts = !definition.is_copy() && matches!(definition.layout, Layout::Parts(_));
-            is_complete = match self.append(table, difference, is_in_parts && changed_rows <= MOST_ROWS_PER_PART).await {
+            is_complete = match self.append(table, difference, is_in_parts && changed_rows <= MOST_ROWS_PER_PART).await
+            {
                 Ok(_) => true,
                 Err(error) if is_passing(&error) => return Err(error),
                 // The earlier version may have been collected, or rows of two versions may raise an error together.
@@ -195,7 +196,8 @@ impl<'a> Work<'a> {
             };
         }
         if !is_complete {
-            self.replace(table, planner::derived::build(definition, &bases, table), is_small_rollup(definition)).await?;
+            self.replace(table, planner::derived::build(definition, &bases, table), is_small_rollup(definition))
+                .await?;
         } else if !definition.is_copy() && self.look_again().await?.rows(id) > most_rows {
             self.replace(table, planner::derived::consolidate(definition, table), false).await?;
         }

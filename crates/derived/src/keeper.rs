@@ -171,7 +171,9 @@ impl Keeper {
             self.send(job, Purpose::Upkeep(tables), pace);
         }
         if is_paused || room_bytes == 0 {
-            self.ordered.extract_if(.., |_, it| it.job.is_some()).for_each(|(shape, _)| self.shapes.served(shape, None));
+            self.ordered
+                .extract_if(.., |_, it| it.job.is_some())
+                .for_each(|(shape, _)| self.shapes.served(shape, None));
         } else if self.ordered.len() < MOST_ORDERED {
             self.consider_building(room_bytes.saturating_sub(self.ordered.values().map(|it| it.bytes).sum())).await?;
         }
@@ -193,8 +195,8 @@ impl Keeper {
         let running = self.ordered.values().filter(|order| order.job.is_none()).count();
         (self.jobs.len() < MOST_JOBS && running < MOST_BUILDS).then_some(())?;
         let waiting = self.ordered.iter_mut().filter(|(_, order)| order.job.is_some());
-        let (&shape, order) =
-            waiting.max_by(|(_, one), (_, other)| other.is_copy.cmp(&one.is_copy).then(one.loss.total_cmp(&other.loss)))?;
+        let (&shape, order) = waiting
+            .max_by(|(_, one), (_, other)| other.is_copy.cmp(&one.is_copy).then(one.loss.total_cmp(&other.loss)))?;
         let pace = Pace::to_start(order.loss, self.background.is_none())?;
         let (job, digest) = (order.job.take()?, order.digest);
         self.send(job, Purpose::Build { shape, digest }, pace);

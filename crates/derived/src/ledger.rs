@@ -9,7 +9,10 @@ use coordinator::{Reason, Use};
 use model::{Result, SqlState, TableId};
 use system::Savings;
 
-use crate::{jobs::{Done, Job, is_passing}, pace::Pace};
+use crate::{
+    jobs::{Done, Job, is_passing},
+    pace::Pace,
+};
 
 /// The adviser builds no more. Each one that fits a query adds to its planning.
 pub const MOST_TABLES: usize = 48;
@@ -313,7 +316,8 @@ impl Entry {
 
     /// Nobody knows what an admin's table is worth, and one that lags for long keeps old files on all disks.
     fn loss(&self, now: Duration) -> f64 {
-        let cannot_wait = self.seen.reason.is_none() || self.stale_since.is_some_and(|since| now >= since + LONGEST_LAG);
+        let cannot_wait =
+            self.seen.reason.is_none() || self.stale_since.is_some_and(|since| now >= since + LONGEST_LAG);
         if cannot_wait { f64::INFINITY } else { self.lost_seconds / self.refresh_seconds() }
     }
 

@@ -50,8 +50,10 @@ pub struct Node {
 /// It goes on for as long as `threads` do, on which it plans.
 pub fn start(coordinator: Arc<Coordinator>, system: &System, threads: &Handle) {
     let (transport, history, savings) = (system.transport().clone(), system.history.clone(), system.savings.clone());
-    let (node, (heard, unread)) =
-        (Arc::new(Node { coordinator, savings, transport, history, hurried: Notify::new() }), mpsc::channel(UNREAD_NOTES));
+    let (node, (heard, unread)) = (
+        Arc::new(Node { coordinator, savings, transport, history, hurried: Notify::new() }),
+        mpsc::channel(UNREAD_NOTES),
+    );
     memory::spawn_on(threads, TheNode, node.clone().report());
     memory::spawn_on(threads, TheNode, keeper::keep_when_leading(node.clone(), unread));
     let threads = threads.clone();

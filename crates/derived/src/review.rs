@@ -75,7 +75,9 @@ pub fn review(
             let joined_rows = base_rows - snapshot.rows(table);
             let seconds =
                 snapshot.members().len() as f64 * CHANGES_NODE_SECONDS + joined_rows as f64 * JOINED_ROW_SECONDS;
-            seconds * writes.lag_share(table)
+            // A point plan reads no changes, so a lookup never gains from a copy that lags.
+            let serves_lookups = definition.is_copy() && !definition.order.is_empty();
+            writes.lag_share(table) * if serves_lookups { f64::MAX } else { seconds }
         };
         let candidate = Candidate {
             digest: xxhash_rust::xxh3::xxh3_64(&model::encode(&definition)),

@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use coordinator::{LEAST_COST_SECONDS, Reason};
+use itertools::Itertools;
 use model::TableId;
 
 /// The shape that was seen longest ago makes room for a new one.
@@ -40,6 +41,8 @@ pub struct Shapes<Sample>(BTreeMap<u64, Shape<Sample>>);
 
 struct Shape<Sample> {
     samples: Vec<Sample>,
+    /// What each of those cost.
+    latest_seconds: Vec<f64>,
     seen: Duration,
     /// These three are since it last had a table.
     statements: u64,
@@ -85,6 +88,7 @@ impl<Sample> Shapes<Sample> {
         }
         let shape = self.0.entry(key).or_insert_with(|| Shape {
             samples: Vec::new(),
+            latest_seconds: Vec::new(),
             seen: now,
             statements: 0,
             spent_seconds: 0.0,
@@ -102,8 +106,10 @@ impl<Sample> Shapes<Sample> {
             (now, shape.statements + 1, shape.spent_seconds + seconds);
         if shape.samples.len() == MOST_SAMPLES {
             shape.samples.remove(0);
+            shape.latest_seconds.remove(0);
         }
         shape.samples.push(sample);
+        shape.latest_seconds.push(seconds);
     }
 
     /// The costliest of those that may have paid for a table by now. Answer with `served` or `choose`.
@@ -137,7 +143,10 @@ impl<Sample> Shapes<Sample> {
     /// The position of the candidate that is to be built now, if the best is paid for. Then say `building` or `put_off`.
     pub fn choose(&mut self, key: u64, candidates: &[Candidate]) -> Option<(usize, Reason)> {
         let shape = self.0.get_mut(&key)?;
-        let seconds_each = shape.spent_seconds / shape.statements as f64;
+        // A shape's first statements meet cold caches, and build indexes. No table would save later ones that.
+        let middle =
+            shape.latest_seconds.iter().copied().sorted_by(f64::total_cmp).nth(shape.latest_seconds.len() / 2)?;
+        let seconds_each = middle.min(shape.spent_seconds / shape.statements as f64);
         let possible = candidates.iter().enumerate().filter(|(_, it)| !shape.refused.contains(&it.digest));
         let net = possible.map(|(at, it)| (at, it.saved_share - (it.lag_seconds / seconds_each).min(it.lag_share)));
         let best = net.filter(|&(_, share)| share >= LEAST_SHARE).min_by(|one, other| other.1.total_cmp(&one.1));
@@ -232,6 +241,13 @@ mod tests {
         (0..100).for_each(|_| shapes.hear(Duration::ZERO, 7, (), 1.0, 1.0));
         assert_eq!(shapes.choose(7, &[lagging, COPY]).unwrap().0, 1);
         assert!(shapes.choose(7, &[lagging]).is_none() && !shapes.is_promising(7));
+    }
+
+    #[test]
+    fn a_shape_that_was_costly_only_while_caches_were_cold_gets_no_table_that_lags() {
+        let (mut shapes, lagging) = (Shapes::default(), Candidate { lag_seconds: 0.05, ..ROLLUP });
+        [[1.0; 20], [0.05; 20]].concat().into_iter().for_each(|it| shapes.hear(Duration::ZERO, 7, (), it, 1.0));
+        assert!(shapes.choose(7, &[lagging]).is_none());
     }
 
     #[test]

@@ -123,3 +123,33 @@ fn a_failed_refresh_is_tried_again_unless_the_rows_are_to_blame() {
         assert_eq!(matches!(next(&mut ledger, 20, USUAL).unwrap(), Job::Drop(_)), is_dropped);
     }
 }
+
+#[test]
+fn a_refresh_waits_for_the_background_until_its_readers_have_lost_what_it_costs() {
+    let tables = [1, 2, 3].map(|id| Seen { table: TableId(id), state: State::Stale, ..ADVISED });
+    let (mut ledger, taken) = (ledger_of(&tables), Conditions { is_background_free: false, ..USUAL });
+    let start = |ledger: &mut Ledger, conditions| ledger.next_job(TICK, conditions).map(|it| (it.1[0].0, it.2));
+    ledger.used(Use { table: TableId(2), seconds: 0.1, one_of: 1, saved_share: 0.9 });
+    assert_eq!(start(&mut ledger, USUAL), Some((2, Pace::Background)));
+    for started in [None, Some((1, Pace::Urgent)), None] {
+        ledger.wanted(TABLE, 0.6);
+        assert_eq!(start(&mut ledger, taken), started);
+    }
+    assert!(next(&mut ledger, 179, taken).is_none() && next(&mut ledger, 180, taken).is_some());
+}
+
+#[test]
+fn a_table_is_computed_anew_while_its_difference_is_known_to_cost_much_more() {
+    let stale = [Seen { state: State::Stale, reason: None, ..ADVISED }];
+    let mut ledger = ledger_of(&stale);
+    ledger.built(TABLE, 7, 1.0);
+    let is_whole = |minute: u64| {
+        let now = Duration::from_secs(60 * minute);
+        ledger.see(now, &stale);
+        let job = next(&mut ledger, now.as_secs(), USUAL).unwrap();
+        let is_whole = matches!(job, Job::Refresh { is_whole: true, .. });
+        ledger.done(now, &job, TABLE, &Ok(Done { seconds: if is_whole { 1.0 } else { 2.2 }, whole: None }));
+        is_whole
+    };
+    assert_eq!([1, 2, 3, 4, 5].map(is_whole), [false, true, true, false, true]);
+}

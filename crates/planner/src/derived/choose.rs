@@ -1,6 +1,9 @@
 //! Which derived tables a query reads. Each rewrite is planned in full, with its difference, and is kept if it costs less.
 
-use std::{collections::{BTreeMap, HashSet}, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use itertools::Itertools;
 use model::{
@@ -34,6 +37,9 @@ const NEGLIGIBLE_COST: f64 = 10_000.0;
 /// Opening a scan on one node, and the join or union above it. Costs leave that out, since all plans of one query have the
 /// same scans. A difference has many more (journal 1501).
 const SCAN_COST: f64 = 800.0;
+
+/// A difference whose scans alone cost this share of the query has never been seen to gain, and it takes long to plan (journal 1781).
+const MOST_SCANS_SHARE: f64 = 0.2;
 
 /// The derived tables that a plan reads.
 #[derive(Clone, Default)]
@@ -116,7 +122,7 @@ impl Contest<'_> {
     fn is_won_by(&mut self, query: &Query, reads_copy: bool, insists: bool) -> Result<bool> {
         let least_cost = self.cost_of_more_scans(query);
         let is_doubtful = reads_copy || least_cost > 0.0 || self.best.is_some();
-        if !insists && is_doubtful && self.cost_to_beat()? < least_cost + NEGLIGIBLE_COST {
+        if !insists && is_doubtful && self.cost_to_beat()? < least_cost / MOST_SCANS_SHARE + NEGLIGIBLE_COST {
             return Ok(false);
         }
         let trial = self.planned(query)?;
@@ -139,7 +145,14 @@ impl Contest<'_> {
         let mut planner = Planner::as_written(query.clone(), self.goal.clone(), self.context.clone())?;
         let plan = planner.search();
         let cost = whole_cost(&plan) + self.cost_of_more_scans(query);
-        if super::rx('v') { eprintln!("RXCOST {:.0} scans {:.0} nodes {}", whole_cost(&plan), self.cost_of_more_scans(query), self.context.assignment.owners().len()); }
+        if super::rx('v') {
+            eprintln!(
+                "RXCOST {:.0} scans {:.0} nodes {}",
+                whole_cost(&plan),
+                self.cost_of_more_scans(query),
+                self.context.assignment.owners().len()
+            );
+        }
         planner.reuse.searched = Some(plan);
         Ok((cost, planner))
     }

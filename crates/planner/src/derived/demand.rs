@@ -58,7 +58,8 @@ pub fn define(query: &Query, context: &Context) -> Result<(Definition, Vec<Vec<u
         let spelled = |it: &Expr| (!is_aggregate(it)).then(|| spelling.of(&substitute(it, &block.keys)));
         Some((definition, output.iter().map(spelled).collect_vec()))
     };
-    let copy = |selection: Selection| (selection.definition(), output.iter().map(|it| Some(selection.defined(it))).collect());
+    let copy =
+        |selection: Selection| (selection.definition(), output.iter().map(|it| Some(selection.defined(it))).collect());
     let found = Block::of(node).and_then(rollup).or_else(|| Selection::of(node, &query).map(copy));
     let (mut definition, listed) = found.ok_or_else(|| {
         Error::unsupported("a derived table of this query").with_hint(
@@ -67,7 +68,8 @@ pub fn define(query: &Query, context: &Context) -> Result<(Definition, Vec<Vec<u
     })?;
     definition.keys.sort_by_key(|key| listed.iter().position(|it| it.as_ref() == Some(key)).unwrap_or(usize::MAX));
     let bases = tables(&query.root).into_iter().cloned().collect_vec();
-    let outputs = listed.iter().map(|it| keys_under(it.as_ref()?, &definition.keys)).map(Option::unwrap_or_default).collect();
+    let outputs =
+        listed.iter().map(|it| keys_under(it.as_ref()?, &definition.keys)).map(Option::unwrap_or_default).collect();
     Ok((laid_out(Demand { definition, joined_by: vec![], share: 1.0 }, &bases, context)?.remove(0).definition, outputs))
 }
 
@@ -75,7 +77,9 @@ pub fn define(query: &Query, context: &Context) -> Result<(Definition, Vec<Vec<u
 fn keys_under(expr: &Expr, keys: &[Expr]) -> Option<Vec<usize>> {
     match expr {
         _ if let Some(at) = keys.iter().position(|key| key == expr) => Some(vec![at]),
-        Expr::Call { args, .. } => Some(args.iter().map(|it| keys_under(it, keys)).collect::<Option<Vec<_>>>()?.concat()),
+        Expr::Call { args, .. } => {
+            Some(args.iter().map(|it| keys_under(it, keys)).collect::<Option<Vec<_>>>()?.concat())
+        }
         _ => expr.columns().is_empty().then(Vec::new),
     }
 }
