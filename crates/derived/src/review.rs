@@ -76,7 +76,7 @@ pub fn review(
             let seconds =
                 snapshot.members().len() as f64 * CHANGES_NODE_SECONDS + joined_rows as f64 * JOINED_ROW_SECONDS;
             // A point plan reads no changes, so a lookup never gains from a copy that lags.
-            let serves_lookups = definition.is_copy() && !definition.order.is_empty();
+            let serves_lookups = definition.is_copy() && !definition.order.is_empty() && !coordinator::rx('m');
             writes.lag_share(table) * if serves_lookups { f64::MAX } else { seconds }
         };
         let candidate = Candidate {
