@@ -229,7 +229,7 @@ impl Keeper {
         }
         if self.sampled.elapsed() >= SAMPLE_EVERY {
             self.sampled = Instant::now();
-            self.writes.sample(|table| self.snapshot.size(table).written);
+            self.writes.sample(self.snapshot.version(), |table| self.snapshot.size(table).written);
         }
         for shape in self.ledger.see(self.began.elapsed(), &self.seen) {
             self.shapes.raise_price(shape);
@@ -250,7 +250,10 @@ impl Keeper {
     async fn consider_building(&mut self, room_bytes: u64) -> Result<()> {
         let may_start = |Demand { definition, .. }: &Demand| {
             !(definition.is_copy() && self.ordered.values().any(|order| order.is_copy))
-                && !definition.relations.iter().any(|it| self.writes.is_too_new(it.table))
+                && !definition
+                    .relations
+                    .iter()
+                    .any(|it| self.writes.is_too_new(it.table, self.snapshot.size(it.table).written))
         };
         let Some((shape, samples)) = self.shapes.due(may_start) else { return Ok(()) };
         let node = &self.node.coordinator;

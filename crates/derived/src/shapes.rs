@@ -146,7 +146,8 @@ impl<Sample> Shapes<Sample> {
         // A shape's first statements meet cold caches, and build indexes. No table would save later ones that.
         let middle =
             shape.latest_seconds.iter().copied().sorted_by(f64::total_cmp).nth(shape.latest_seconds.len() / 2)?;
-        let seconds_each = if coordinator::rx('m') { f64::MAX } else { middle }.min(shape.spent_seconds / shape.statements as f64);
+        let seconds_each =
+            if coordinator::rx('m') { f64::MAX } else { middle }.min(shape.spent_seconds / shape.statements as f64);
         let possible = candidates.iter().enumerate().filter(|(_, it)| !shape.refused.contains(&it.digest));
         let net = possible.map(|(at, it)| (at, it.saved_share - (it.lag_seconds / seconds_each).min(it.lag_share)));
         let best = net.filter(|&(_, share)| share >= LEAST_SHARE).min_by(|one, other| other.1.total_cmp(&one.1));

@@ -19,7 +19,11 @@ const WATCHED_SAMPLES: u32 = 3600;
 const MOST_TABLES: usize = 256;
 
 #[derive(Default)]
-pub struct Writes(BTreeMap<TableId, Watched>);
+pub struct Writes {
+    tables: BTreeMap<TableId, Watched>,
+    /// The catalog's at the latest samples, the oldest first.
+    versions: [Version; LEAST_SAMPLES as usize + 1],
+}
 
 #[derive(Default)]
 struct Watched {
@@ -32,16 +36,18 @@ struct Watched {
 
 impl Writes {
     pub fn watch(&mut self, table: TableId) {
-        if self.0.len() >= MOST_TABLES && !self.0.contains_key(&table) {
-            let idlest = self.0.iter().max_by_key(|(_, it)| it.unnamed_samples).map(|(&table, _)| table);
-            idlest.map(|table| self.0.remove(&table));
+        if self.tables.len() >= MOST_TABLES && !self.tables.contains_key(&table) {
+            let idlest = self.tables.iter().max_by_key(|(_, it)| it.unnamed_samples).map(|(&table, _)| table);
+            idlest.map(|table| self.tables.remove(&table));
         }
-        self.0.entry(table).or_default().unnamed_samples = 0;
+        self.tables.entry(table).or_default().unnamed_samples = 0;
     }
 
     /// `written` gives a table's last commit.
-    pub fn sample(&mut self, written: impl Fn(TableId) -> Version) {
-        self.0.retain(|&table, it| {
+    pub fn sample(&mut self, version: Version, written: impl Fn(TableId) -> Version) {
+        self.versions[0] = version;
+        self.versions.rotate_left(1);
+        self.tables.retain(|&table, it| {
             if let Some(before) = it.written.replace(written(table)) {
                 it.changes = it.changes << 1 | u64::from(it.written != Some(before));
                 it.samples = (it.samples + 1).min(u64::BITS);
@@ -51,14 +57,15 @@ impl Writes {
         });
     }
 
-    pub fn is_too_new(&self, table: TableId) -> bool {
-        self.0.get(&table).is_some_and(|it| it.samples < LEAST_SAMPLES)
+    /// Whether its last commit is recent, and may be one of a stream that has not been watched for long enough.
+    pub fn is_too_new(&self, table: TableId, written: Version) -> bool {
+        written > self.versions[0] && self.tables.get(&table).is_some_and(|it| it.samples < LEAST_SAMPLES)
     }
 
     /// One commit says nothing about how often they come, so it does not count.
     pub fn lag_share(&self, table: TableId) -> f64 {
         let share = |it: &Watched| f64::from(it.changes.count_ones().saturating_sub(1)) / f64::from(it.samples.max(1));
-        (LAG_SAMPLES * self.0.get(&table).map_or(0.0, share)).min(1.0)
+        (LAG_SAMPLES * self.tables.get(&table).map_or(0.0, share)).min(1.0)
     }
 }
 
@@ -71,11 +78,13 @@ mod tests {
         let (mut writes, tables) = (Writes::default(), [1, 2, 30].map(TableId));
         tables.into_iter().for_each(|table| writes.watch(table));
         for second in 29..200 {
-            assert_eq!(writes.is_too_new(tables[0]), second < 33);
-            writes.sample(|every| Version(second / u64::from(every.0)));
+            assert_eq!(writes.is_too_new(tables[0], Version(second)), second < 33);
+            writes.sample(Version(second), |every| Version(second / u64::from(every.0)));
             let [stream, _, loads] = tables.map(|table| writes.lag_share(table));
             assert!(second < 32 || stream == 1.0 && loads < 0.1, "{stream} and {loads} at {second}");
         }
         assert_eq!(writes.lag_share(tables[1]), 1.0);
+        writes.watch(TableId(4));
+        assert_eq!([190, 199].map(|written| writes.is_too_new(TableId(4), Version(written))), [false, true]);
     }
 }
