@@ -413,4 +413,13 @@ async fn the_adviser_builds_one_rollup_for_a_costly_shape_that_recurs_on_several
     eventually("a table is built, and saves time", is_built).await;
     assert_eq!(clients[1].row("SELECT rows, reason LIKE '% statements %' FROM shardline.derived").await, "350|t");
     assert!(reads_derived(&clients[1], &query(33)).await && is_derived(&clients[1], &query(33)).await);
+
+    clients[0].run("UPDATE facts SET store = 9 WHERE id % 1000 = 33").await;
+    let is_refreshed = async || {
+        assert!(is_derived(&clients[1], &query(33)).await);
+        clients[1].row("SELECT lag_rows FROM shardline.derived").await == "0"
+    };
+    eventually("it is refreshed", is_refreshed).await;
+    let jobs = "SELECT count(*) > 0 FROM shardline.queries WHERE username = '(background)'";
+    assert_eq!(clients[1].row(jobs).await, "t");
 }

@@ -37,7 +37,6 @@ pub use copy::CopyIn;
 pub use node::Coordinator;
 pub use outcome::{Outcome, text_columns, text_rows};
 pub use part::refusal as part_refusal;
-pub use planner::derived::rx;
 pub use reuse::{Derivation, LEAST_COST_SECONDS, Notes, Reason, Reuse, Use};
 pub use run::{Run, tables_read};
 pub use scope::Scope;

@@ -166,7 +166,7 @@ impl Run {
 
     /// A plan that writes wakes all nodes. So few rows are computed as an answer is, and this node then loads them.
     pub async fn write_derived(&mut self, query: Query, table: Arc<Table>, has_few_rows: bool) -> Result<Written> {
-        if !has_few_rows || crate::rx('a') {
+        if !has_few_rows {
             return Box::pin(self.write(query, table, None)).await;
         }
         let (output, names) = (query.output.clone(), query.names.clone());

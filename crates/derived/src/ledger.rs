@@ -29,7 +29,7 @@ const COMMIT_SECONDS: f64 = 0.05;
 
 /// A table is computed anew instead of refreshed once its difference has cost so many times as much, since that moves more bytes.
 /// Each time, the difference is believed to cost this much less, so that it is tried again now and then.
-const WHOLE_TIMES: f64 = 2.0;
+const WHOLE_TIMES: f64 = 1.5;
 const DIFFERENCE_FADES_TO: f64 = 0.95;
 
 /// No estimate is believed to save more of a statement than this.

@@ -21,7 +21,9 @@ use crate::{
     pace::Pace,
 };
 
+/// As `shardline.queries` shows them.
 const URGENT_USER: &str = "(upkeep)";
+const BACKGROUND_USER: &str = "(background)";
 
 /// A node sends the leader at most one message in this time.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -117,13 +119,16 @@ impl Node {
     async fn try_at(&self, job: Job, pace: Pace) -> Option<Result<Done>> {
         let user = if pace == Pace::Background { model::UPKEEP_USER } else { URGENT_USER };
         let scope = Scope::of_upkeep(self.coordinator.clone(), user, Instant::now() + LONGEST_JOB);
-        let caller = Caller::of_upkeep(scope, matches!(job, Job::Advance(_)));
+        let mut caller = Caller::of_upkeep(scope, matches!(job, Job::Advance(_)));
+        if pace == Pace::Background {
+            caller.environment.user = BACKGROUND_USER.into();
+        }
         let (scope, mut transaction) = (&caller.scope, Transaction::default());
         let mut record = self.history.begin(&caller, &job.text(&scope.node.catalog.latest()));
         let work = async {
             let (view, ticket) = transaction.view(&scope.node, user, true).await?;
             let mut run = Run::new(scope.clone(), view, ticket, record.id());
-            if pace == Pace::Background && !coordinator::rx('n') {
+            if pace == Pace::Background {
                 run.stay_in_background();
             }
             job.run(&mut run, &mut transaction).await

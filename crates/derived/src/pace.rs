@@ -21,11 +21,7 @@ pub enum Pace {
 impl Pace {
     /// `loss` is what a job's delay has cost readers, in multiples of its own cost. None if it is to wait.
     pub fn to_start(loss: f64, is_background_free: bool) -> Option<Self> {
-        if loss >= 1.0 || coordinator::rx('p') {
-            Some(Self::Urgent)
-        } else {
-            is_background_free.then_some(Self::Background)
-        }
+        if loss >= 1.0 { Some(Self::Urgent) } else { is_background_free.then_some(Self::Background) }
     }
 
     /// Whether a job in the background is to start again as an urgent one.

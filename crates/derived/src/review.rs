@@ -10,8 +10,8 @@ use planner::derived::Proposal;
 
 use crate::{shapes::Candidate, writes::Writes};
 
-/// A guess at what building costs, in core-seconds: for each row of the base tables, and each byte that is stored.
-const ROW_SECONDS: f64 = 50e-9;
+/// What building costs, in core-seconds: for each unit of its plan's cost, and each byte that is stored (journal 1781).
+const COST_SECONDS: f64 = 100e-9;
 const BYTE_SECONDS: f64 = 50e-9;
 
 /// A guess at what one base table's changes cost a reader: on each node, and for each row of the tables that they are joined with.
@@ -55,7 +55,9 @@ pub fn review(
     };
     let context = node.context(snapshot, &samples[0].definition.bases())?;
     let mut options = Vec::new();
-    for Proposal { definition, rows, bytes, saved_share, .. } in planner::derived::propose(samples, &bases, &context) {
+    for Proposal { definition, rows, bytes, saved_share, build_cost } in
+        planner::derived::propose(samples, &bases, &context)
+    {
         let does_as_well = |it: &&Available| {
             let is_alike = match definition.is_copy() {
                 true => !it.definition.is_copy() || arrangement(&it.definition) == arrangement(&definition),
@@ -76,7 +78,7 @@ pub fn review(
             let seconds =
                 snapshot.members().len() as f64 * CHANGES_NODE_SECONDS + joined_rows as f64 * JOINED_ROW_SECONDS;
             // A point plan reads no changes, so a lookup never gains from a copy that lags.
-            let serves_lookups = definition.is_copy() && !definition.order.is_empty() && !coordinator::rx('m');
+            let serves_lookups = definition.is_copy() && !definition.order.is_empty();
             writes.lag_share(table) * if serves_lookups { f64::MAX } else { seconds }
         };
         let candidate = Candidate {
@@ -84,7 +86,7 @@ pub fn review(
             saved_share,
             lag_seconds: definition.relations.iter().map(|relation| lag_seconds(relation.table)).sum(),
             lag_share: definition.relations.iter().map(|it| writes.lag_share(it.table)).fold(0.0, f64::max),
-            build_seconds: base_rows as f64 * ROW_SECONDS + bytes as f64 * BYTE_SECONDS,
+            build_seconds: build_cost * COST_SECONDS + bytes as f64 * BYTE_SECONDS,
         };
         let most_rows = (OVER_ESTIMATE_TIMES * rows).max(base_rows / SMALL_ONE_IN);
         options.push(Proposed { candidate, definition, bytes, most_rows });

@@ -25,9 +25,6 @@ pub const LEAST_BUILD_SECONDS: f64 = 2.0;
 /// Each table that fails or does not pay multiplies the price of the shape's next by this.
 const SETBACK_TIMES: f64 = 4.0;
 
-fn least() -> f64 {
-    if coordinator::rx('l') { 0.2 } else { LEAST_BUILD_SECONDS }
-}
 const MOST_REFUSED: usize = 8;
 
 /// A smaller saving is within the error of its estimate.
@@ -93,7 +90,7 @@ impl<Sample> Shapes<Sample> {
             statements: 0,
             spent_seconds: 0.0,
             forgone_seconds: 0.0,
-            review_at_seconds: least(),
+            review_at_seconds: LEAST_BUILD_SECONDS,
             price_times: 1.0,
             refused: Vec::new(),
             is_building: false,
@@ -136,7 +133,7 @@ impl<Sample> Shapes<Sample> {
         if let Some(shape) = self.0.get_mut(&key) {
             shape.table = table.or(shape.table);
             (shape.statements, shape.spent_seconds, shape.forgone_seconds) = (0, 0.0, 0.0);
-            (shape.review_at_seconds, shape.is_building) = (least(), false);
+            (shape.review_at_seconds, shape.is_building) = (LEAST_BUILD_SECONDS, false);
         }
     }
 
@@ -146,8 +143,7 @@ impl<Sample> Shapes<Sample> {
         // A shape's first statements meet cold caches, and build indexes. No table would save later ones that.
         let middle =
             shape.latest_seconds.iter().copied().sorted_by(f64::total_cmp).nth(shape.latest_seconds.len() / 2)?;
-        let seconds_each =
-            if coordinator::rx('m') { f64::MAX } else { middle }.min(shape.spent_seconds / shape.statements as f64);
+        let seconds_each = middle.min(shape.spent_seconds / shape.statements as f64);
         let possible = candidates.iter().enumerate().filter(|(_, it)| !shape.refused.contains(&it.digest));
         let net = possible.map(|(at, it)| (at, it.saved_share - (it.lag_seconds / seconds_each).min(it.lag_share)));
         let best = net.filter(|&(_, share)| share >= LEAST_SHARE).min_by(|one, other| other.1.total_cmp(&one.1));
@@ -157,7 +153,7 @@ impl<Sample> Shapes<Sample> {
         };
         shape.is_promising = saved_share >= PROMISING_SHARE;
         // A build does what one statement does, and more.
-        let build_seconds = least() + candidates[best].build_seconds.max(seconds_each);
+        let build_seconds = LEAST_BUILD_SECONDS + candidates[best].build_seconds.max(seconds_each);
         shape.review_at_seconds = build_seconds * shape.price_times / saved_share;
         let reason = Reason { statements: shape.statements, seconds_each, build_seconds };
         (shape.forgone_seconds >= shape.review_at_seconds).then_some((best, reason))

@@ -148,7 +148,7 @@ fn a_table_is_computed_anew_while_its_difference_is_known_to_cost_much_more() {
         ledger.see(now, &stale);
         let job = next(&mut ledger, now.as_secs(), USUAL).unwrap();
         let is_whole = matches!(job, Job::Refresh { is_whole: true, .. });
-        ledger.done(now, &job, TABLE, &Ok(Done { seconds: if is_whole { 1.0 } else { 2.2 }, whole: None }));
+        ledger.done(now, &job, TABLE, &Ok(Done { seconds: if is_whole { 1.0 } else { 1.65 }, whole: None }));
         is_whole
     };
     assert_eq!([1, 2, 3, 4, 5].map(is_whole), [false, true, true, false, true]);

@@ -145,14 +145,6 @@ impl Contest<'_> {
         let mut planner = Planner::as_written(query.clone(), self.goal.clone(), self.context.clone())?;
         let plan = planner.search();
         let cost = whole_cost(&plan) + self.cost_of_more_scans(query);
-        if super::rx('v') {
-            eprintln!(
-                "RXCOST {:.0} scans {:.0} nodes {}",
-                whole_cost(&plan),
-                self.cost_of_more_scans(query),
-                self.context.assignment.owners().len()
-            );
-        }
         planner.reuse.searched = Some(plan);
         Ok((cost, planner))
     }

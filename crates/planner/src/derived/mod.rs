@@ -20,6 +20,3 @@ mod rollup;
 pub use demand::{covers, define, demands};
 pub use propose::{Proposal, propose};
 pub use queries::{build, consolidate, describe, upkeep};
-pub fn rx(c: char) -> bool {
-    std::env::var("RX").is_ok_and(|it| it.contains(c))
-}

@@ -64,6 +64,8 @@ pub struct Proposal {
     pub bytes: u64,
     /// Of the demand's cost, by the planner's estimates.
     pub saved_share: f64,
+    /// Of the plan that computes it.
+    pub build_cost: f64,
 }
 
 /// `demands` have one shape, and `bases` has their tables. The best proposal comes first.
@@ -157,14 +159,15 @@ fn base_stats<'a>(definition: &Definition, column: Column, context: &'a Context)
 fn copy(latest: &Definition, demands: &[Demand], bases: &[Arc<Table>], context: &Context) -> Option<Proposal> {
     let read = demands.iter().flat_map(|it| &it.definition.keys);
     let definition = Definition { keys: latest.keys.iter().chain(read).unique().cloned().collect(), ..latest.clone() };
-    let estimate = estimate(&definition, bases, context).ok()?;
+    let (estimate, build_cost) = estimate(&definition, bases, context).ok()?;
     let (rows, bytes) = (estimate.rows as u64, (estimate.rows * encoded_row_bytes(&estimate, PAGE_ROWS)) as u64);
-    Some(Proposal { definition, rows, bytes, saved_share: SAVED_BY_COPY })
+    Some(Proposal { definition, rows, bytes, saved_share: SAVED_BY_COPY, build_cost })
 }
 
-fn estimate(definition: &Definition, bases: &[Arc<Table>], context: &Context) -> Result<Estimate> {
+fn estimate(definition: &Definition, bases: &[Arc<Table>], context: &Context) -> Result<(Estimate, f64)> {
     let query = build(definition, bases, &imagined(definition));
-    Ok(Planner::as_written(query, Goal::Answer, context.clone())?.search().estimate.clone())
+    let plan = Planner::as_written(query, Goal::Answer, context.clone())?.search();
+    Ok((plan.estimate.clone(), whole_cost(&plan)))
 }
 
 fn imagined(definition: &Definition) -> Arc<Table> {
@@ -174,7 +177,7 @@ fn imagined(definition: &Definition) -> Arc<Table> {
 /// The demand's definition with each layout that may suit its size. There is at least one. What they save is left open.
 pub fn laid_out(demand: Demand, bases: &[Arc<Table>], context: &Context) -> Result<Vec<Proposal>> {
     let Demand { mut definition, joined_by, .. } = demand;
-    let estimate = estimate(&definition, bases, context)?;
+    let (estimate, build_cost) = estimate(&definition, bases, context)?;
     let (owners, distinct) =
         (context.assignment.owners().len() as f64, |&at: &usize| estimate.columns[at].distinct as u64);
     let parts = (estimate.rows / ROWS_PER_PART).max(1.0).log2().ceil().exp2();
@@ -194,8 +197,13 @@ pub fn laid_out(demand: Demand, bases: &[Arc<Table>], context: &Context) -> Resu
     definition.order.sort_by_key(|at| std::cmp::Reverse(distinct(at)));
     definition.order.truncate(MOST_SORT_KEYS);
     let (rows, bytes) = (estimate.rows as u64, (estimate.rows * encoded_row_bytes(&estimate, PAGE_ROWS)) as u64);
-    let with =
-        |layout| Proposal { definition: Definition { layout, ..definition.clone() }, rows, bytes, saved_share: 0.0 };
+    let with = |layout| Proposal {
+        definition: Definition { layout, ..definition.clone() },
+        rows,
+        bytes,
+        saved_share: 0.0,
+        build_cost,
+    };
     Ok(layouts.into_iter().map(with).collect())
 }
 
