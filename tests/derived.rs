@@ -326,7 +326,8 @@ async fn a_rollup_that_is_far_larger_than_its_estimate_is_built_again_with_all_o
     client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1450) n").await;
     let pairs = "FROM t a JOIN t b ON a.n + b.n > 0 AND a.n * b.n > 0 AND a.n - b.n < 9999 AND a.n / b.n < 9999";
     client.run(&format!("CREATE DERIVED TABLE pairs AS SELECT a.n, b.n, count(*) {pairs} GROUP BY 1, 2")).await;
-    assert_eq!(client.row("SELECT attempts FROM shardline.queries WHERE query LIKE 'CREATE DERIVED%'").await, "2");
+    // Computing and storing are an attempt each while it is believed to be small.
+    assert_eq!(client.row("SELECT attempts FROM shardline.queries WHERE query LIKE 'CREATE DERIVED%'").await, "3");
     assert!(is_derived(&client, &format!("SELECT a.n, count(*) {pairs} GROUP BY 1")).await);
 }
 
@@ -404,13 +405,15 @@ async fn the_adviser_builds_one_rollup_for_a_costly_shape_that_recurs_on_several
     clients[0].run(&format!("CREATE TABLE facts AS {facts} DISTRIBUTED BY (id)")).await;
     let query =
         |day: usize| format!("SELECT store, sum(ascii(md5(note))) FROM facts WHERE day >= {day} GROUP BY store");
-    let mut asked = 0;
+    let (mut asked, mut gave_way) = (0, false);
     let is_built = async || {
         asked += 1;
         clients[asked % 2].run(&query(asked % 10)).await;
-        clients[0].row("SELECT count(*) FROM shardline.derived WHERE saved_seconds > 0").await == "1"
+        gave_way |=
+            clients[0].row("SELECT count(*) FROM shardline.queries WHERE username = '(background)'").await != "0";
+        clients[0].row("SELECT count(*) FROM shardline.derived WHERE saved_seconds > 0").await == "1" && gave_way
     };
-    eventually("a table is built, and saves time", is_built).await;
+    eventually("a table is built in the background, and saves time", is_built).await;
     assert_eq!(clients[1].row("SELECT rows, reason LIKE '% statements %' FROM shardline.derived").await, "350|t");
     assert!(reads_derived(&clients[1], &query(33)).await && is_derived(&clients[1], &query(33)).await);
 
@@ -420,6 +423,4 @@ async fn the_adviser_builds_one_rollup_for_a_costly_shape_that_recurs_on_several
         clients[1].row("SELECT lag_rows FROM shardline.derived").await == "0"
     };
     eventually("it is refreshed", is_refreshed).await;
-    let jobs = "SELECT count(*) > 0 FROM shardline.queries WHERE username = '(background)'";
-    assert_eq!(clients[1].row(jobs).await, "t");
 }
