@@ -17,7 +17,7 @@ It should spare short-lived shapes their builds, and costs lasting ones a few mo
 
 | change | seen | gain |
 |---|---|---|
-| A difference whose scans alone cost a fifth of the query is not planned | Of 16 lagging queries, all that gained were at 0.11 or less. One at 0.21 was chosen, and took 606 ms of CPU against 527. The others were planned and declined | That loss, and 80 to 430 ms of planning for the join of eleven tables |
+| A difference of more than four scans is not planned if they alone cost a fifth of the query | Of 16 lagging queries, all that gained were at 0.11 or less. One at 0.21 was chosen, and took 606 ms of CPU against 527. The others were planned and declined | That loss, and 80 to 430 ms of planning for the join of eleven tables |
 | The winning plan is kept, and not searched for again | By reading | One search of two or three |
 | A small rollup's rows are computed as an answer, and then loaded by one node | A plan that writes cannot use a replica group | **None on 36 nodes**: 15 refreshes took 6.7 core-seconds before and after. Not measured apart on 400, where groups halve a query's cost |
 | A table whose difference cost 1.5 times its build is computed anew from then on | On 400 nodes, 15.6 and 18.4 core-seconds against 8.9, and that table was dropped for it. Another took 7.6 against 2.6 | Those differences, from each table's second refresh on. The runs were too short to show it |

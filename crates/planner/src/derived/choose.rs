@@ -38,7 +38,8 @@ const NEGLIGIBLE_COST: f64 = 10_000.0;
 /// same scans. A difference has many more (journal 1501).
 const SCAN_COST: f64 = 800.0;
 
-/// A difference whose scans alone cost this share of the query has never been seen to gain, and it takes long to plan (journal 1781).
+/// A difference of more than a few scans takes long to plan, and seldom gains if they alone cost this share of the query (journal 1781).
+const FEW_SCANS: usize = 4;
 const MOST_SCANS_SHARE: f64 = 0.2;
 
 /// The derived tables that a plan reads.
@@ -122,7 +123,8 @@ impl Contest<'_> {
     fn is_won_by(&mut self, query: &Query, reads_copy: bool, insists: bool) -> Result<bool> {
         let least_cost = self.cost_of_more_scans(query);
         let is_doubtful = reads_copy || least_cost > 0.0 || self.best.is_some();
-        if !insists && is_doubtful && self.cost_to_beat()? < least_cost / MOST_SCANS_SHARE + NEGLIGIBLE_COST {
+        let most_share = if self.more_scans(query) > FEW_SCANS { MOST_SCANS_SHARE } else { 1.0 };
+        if !insists && is_doubtful && self.cost_to_beat()? < least_cost / most_share + NEGLIGIBLE_COST {
             return Ok(false);
         }
         let trial = self.planned(query)?;
@@ -150,8 +152,12 @@ impl Contest<'_> {
     }
 
     fn cost_of_more_scans(&self, query: &Query) -> f64 {
+        SCAN_COST * (self.more_scans(query) * self.context.assignment.owners().len()) as f64
+    }
+
+    fn more_scans(&self, query: &Query) -> usize {
         let scans = |query: &Query| query.shared.iter().chain([&query.root]).flat_map(tables).count();
-        SCAN_COST * (scans(query).saturating_sub(scans(self.written)) * self.context.assignment.owners().len()) as f64
+        scans(query).saturating_sub(scans(self.written))
     }
 }
 
