@@ -97,7 +97,7 @@ pub async fn keep_when_leading(node: Arc<Node>, mut unread: mpsc::Receiver<Notes
                 biased;
                 () = &mut rest => break,
                 // The next job must not wait for the rest to end.
-                Some(()) = async { Some(keeper.as_ref()?.background.as_ref()?.1.closed().await) } => break,
+                Some(()) = background_ends(keeper.as_ref()) => break,
                 Some(notes) = unread.recv() => if let Some(keeper) = &mut keeper { keeper.hear(notes) },
             }
         }
@@ -107,6 +107,11 @@ pub async fn keep_when_leading(node: Arc<Node>, mut unread: mpsc::Receiver<Notes
             tracing::debug!(%error, "the upkeep of derived tables is put off");
         }
     }
+}
+
+async fn background_ends(keeper: Option<&Keeper>) -> Option<()> {
+    keeper?.background.as_ref()?.1.closed().await;
+    Some(())
 }
 
 impl Keeper {
@@ -249,11 +254,9 @@ impl Keeper {
 
     async fn consider_building(&mut self, room_bytes: u64) -> Result<()> {
         let may_start = |Demand { definition, .. }: &Demand| {
-            !(definition.is_copy() && self.ordered.values().any(|order| order.is_copy))
-                && !definition
-                    .relations
-                    .iter()
-                    .any(|it| self.writes.is_too_new(it.table, self.snapshot.size(it.table).written))
+            let is_second_copy = definition.is_copy() && self.ordered.values().any(|order| order.is_copy);
+            let is_too_new = |table| self.writes.is_too_new(table, self.snapshot.size(table).written);
+            !is_second_copy && !definition.relations.iter().any(|it| is_too_new(it.table))
         };
         let Some((shape, samples)) = self.shapes.due(may_start) else { return Ok(()) };
         let node = &self.node.coordinator;
