@@ -82,7 +82,8 @@ impl Run {
                     clocks.attempt.restart();
                 }
                 Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
-                    has_left_point_plan = true;
+                    // No node has failed, so the ordinary plan may still use a replica group.
+                    (has_left_point_plan, self.has_tried_a_group) = (true, had_tried_a_group);
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
                 // All nodes together have three times the room of a replica group.
@@ -168,7 +169,8 @@ impl Run {
             self.ticket.take_on_credit(self.view.intent.is_some());
         }
         // A query within a replica group takes no more of the cluster than it would have on all nodes.
-        let rows_per_node = planned.planner.rows_per_node() * planned.share_of_nodes;
+        let rows_per_node =
+            (planned.planner.rows_per_node() - planned.planner.dropped_rows_per_node()) * planned.share_of_nodes;
         if self.ticket.class_for(rows_per_node) == Class::Heavy {
             let needs = planned.planner.needs();
             self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor);

@@ -62,18 +62,25 @@ impl LogicalNode {
         }
     }
 
-    /// Without those of trials, which stand for the same items of the query again.
     pub fn scans(&self) -> Vec<&Scan> {
         match &self.kind {
             Kind::Scan(scan) => vec![scan],
-            Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
-            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, ..) => {
-                input.scans()
-            }
-            Kind::Unnest(input, _) => input.scans(),
-            Kind::Limit(limit) => limit.inputs.iter().flat_map(LogicalNode::scans).collect(),
-            Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.scans()).collect(),
-            Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.scans()).collect(),
+            _ => self.inputs().into_iter().flat_map(Self::scans).collect(),
+        }
+    }
+
+    /// Without those of trials, which stand for the same items of the query again.
+    pub fn inputs(&self) -> Vec<&Self> {
+        match &self.kind {
+            Kind::Scan(_) | Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
+            Kind::Filter(input, _)
+            | Kind::Map(input, _)
+            | Kind::Aggregate(input, _)
+            | Kind::Window(input, ..)
+            | Kind::Unnest(input, _) => vec![input],
+            Kind::Limit(limit) => limit.inputs.iter().collect(),
+            Kind::Joins(graph) => graph.relations.iter().map(|relation| &relation.node).collect(),
+            Kind::Union(inputs) => inputs.iter().map(|(input, _)| input).collect(),
         }
     }
 }
@@ -101,10 +108,14 @@ pub struct Scan {
 }
 
 /// An aggregation together with the expressions that feed it, so that a part of it can be done below joins.
+#[derive(Clone)]
 pub struct Grouping {
     pub exprs: Vec<(Column, Expr)>,
     pub keys: Vec<Column>,
     pub calls: Vec<AggregateCall>,
+    /// The outputs of the calls that have no part below joins. They are minimums and maximums, which do not care how
+    /// often a value comes. Until then their arguments are kept like keys.
+    pub deferred: Vec<Column>,
 }
 
 impl Grouping {
@@ -200,7 +211,7 @@ impl Lowering<'_> {
             Logical::Join { .. } => Kind::Joins(self.graph(logical, &columns)),
             Logical::Aggregate { input, keys, mut calls } => {
                 calls.retain(|call| columns.contains(&call.output));
-                self.aggregate(*input, Grouping { exprs: vec![], keys, calls })
+                self.aggregate(*input, Grouping { exprs: vec![], keys, calls, deferred: vec![] })
             }
             Logical::Window { input, window } => return self.window(*input, window, &[], columns),
             Logical::Unnest { input, mut unnest } => {
@@ -333,7 +344,13 @@ impl Lowering<'_> {
         // A threshold was chosen by its rank, so its share is known even if the rest of the filter is misjudged.
         if let Some((threshold, share)) = self.threshold.as_ref().filter(|it| filter.contains(&it.0)) {
             own.retain(|condition| condition != threshold);
-            (estimate, kept_share) = (estimate.resized(estimate_for(&own).rows * share), *share);
+            let (whole, key) = (estimate_for(&own), threshold.columns());
+            (estimate, kept_share) = (estimate.resized(whole.rows * share), *share);
+            // It keeps all rows of a value or none, so a grouping by that column has as few groups.
+            for it in Arc::make_mut(&mut estimate.columns).iter_mut().filter(|it| key.contains(&it.column)) {
+                it.domain = (whole.of(it.column).domain * share).max(1.0);
+                it.distinct = it.distinct.min(it.domain);
+            }
         }
         let without_threshold = (Expr::all(own), kept_share);
         Kind::Scan(Scan { source, alias, columns, filter, without_threshold, estimate })
@@ -359,11 +376,14 @@ impl Lowering<'_> {
         }
         let firsts = Firsts::of_extreme(&grouping.keys, &grouping.calls).and_then(|it| it.below(&grouping.exprs));
         let mut input = self.lower_firsts(input, &grouping.sources(&reads), firsts);
-        let grouping = Arc::new(grouping);
         if let Kind::Joins(graph) = &mut input.kind {
-            graph.offer(&grouping);
+            grouping.deferred = graph.extremes_of_others(&grouping);
+            let mut early = grouping.clone();
+            let deferred = early.calls.extract_if(.., |call| grouping.deferred.contains(&call.output));
+            early.keys.extend(deferred.flat_map(|call| call.args));
+            graph.offer(&Arc::new(early));
         }
-        Kind::Aggregate(Box::new(input), grouping)
+        Kind::Aggregate(Box::new(input), Arc::new(grouping))
     }
 }
 

@@ -9,6 +9,7 @@ use expression::{Coercion, Constraint};
 use itertools::{Itertools, izip};
 use model::{
     Column, Error, Expr, Generated, Result, SortKey, SqlState, Table, TableColumn, Type, Value,
+    acl::Privileges,
     logical::{Logical, Query},
 };
 
@@ -57,7 +58,11 @@ pub struct Proposed {
 impl Binder<'_> {
     pub fn insert(&mut self, insert: &Insert) -> Result<Statement> {
         insert.with.iter().try_for_each(|with| self.with(with))?;
-        self.insert_into(self.table(&insert.table)?, insert)
+        let table = self.written_table(&insert.table)?;
+        if insert.on_conflict.is_none() {
+            self.heed_policies(&table, Privileges::INSERT);
+        }
+        self.insert_into(table, insert)
     }
 
     pub fn insert_into(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Statement> {
@@ -71,7 +76,7 @@ impl Binder<'_> {
         };
         let (Proposed { table, mut plan, row, order, are_few, .. }, mut returning) = (rows, Vec::new());
         if !insert.returning.is_empty() {
-            let scope = scope_of(&table, insert.alias.as_ref(), &row);
+            let scope = scope_of(&table, self.written_alias(&insert.alias).as_ref(), &row);
             self.need_select_to_name(&table, &row);
             returning = self.returning(&insert.returning, scope, &mut plan, (&row, &order))?;
         } else if are_few && insert.on_conflict.is_some() {
@@ -211,6 +216,9 @@ impl Binder<'_> {
         let value = match cell {
             Cell::Default => return self.default_of(table, position),
             Cell::Null => return Ok(tree::null(target.ty)),
+            Cell::Number(digits) if let Some(value) = exact_number(digits, target.ty) => {
+                Expr::Literal(value, target.ty)
+            }
             Cell::Number(digits) => number_for(digits, target.ty)?,
             Cell::Text(text) => quoted(text),
             Cell::Expr(expr) => self.expr_for(expr, target.ty)?,
@@ -342,4 +350,19 @@ pub fn fit(targets: &mut Vec<usize>, width: usize, listed: bool) -> Result<()> {
     }
     targets.truncate(width);
     Ok(())
+}
+
+/// The value of plain digits that the type holds as they are. Folding a cast gives the same, and takes ten times as long.
+fn exact_number(digits: &str, ty: Type) -> Option<Value> {
+    match ty {
+        Type::SmallInt => digits.parse::<i16>().ok().map(|number| Value::Int(number.into())),
+        Type::BigInt => digits.parse().ok().map(Value::Int),
+        Type::Numeric(numeric) => {
+            let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+            let zeros = u32::from(numeric.scale).checked_sub(fraction.len().try_into().ok()?)?;
+            let scaled = [whole, fraction].concat().parse::<i128>().ok()?.checked_mul(10_i128.checked_pow(zeros)?)?;
+            (scaled.unsigned_abs() < 10_u128.checked_pow(numeric.precision.into())?).then_some(Value::Numeric(scaled))
+        }
+        _ => None,
+    }
 }
