@@ -7,7 +7,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
-use vectors::Clamped;
+use vectors::Pod;
 
 use crate::{Result, form};
 
@@ -19,7 +19,7 @@ const MOST_PADDED_BYTES: usize = 4 << 10;
 
 /// The result has the form of `array`. What lies under a NULL in `rows` must be a row all the same, if there are any.
 pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
-    fn numbers<T: ArrowPrimitiveType>(array: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
+    fn numbers<T: ArrowPrimitiveType<Native: Pod>>(array: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
         Arc::new(take_primitive(array.as_primitive::<T>(), rows))
     }
     let is_short = |text: &StringArray| form::varying_bytes(text) < text.len() * SHORT_STRING_BYTES;
@@ -45,7 +45,10 @@ pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
 }
 
 /// `array` may be empty only if `rows` is.
-pub fn take_primitive<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, rows: &UInt32Array) -> PrimitiveArray<T> {
+pub fn take_primitive<T: ArrowPrimitiveType<Native: Pod>>(
+    array: &PrimitiveArray<T>,
+    rows: &UInt32Array,
+) -> PrimitiveArray<T> {
     let values = vectors::gather(array.values(), rows.values());
     PrimitiveArray::new(values.into(), take_nulls(array, rows)).with_data_type(array.data_type().clone())
 }
@@ -59,9 +62,7 @@ fn take_nulls(array: &dyn Array, rows: &UInt32Array) -> Option<NullBuffer> {
 pub fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
     // Vectors load words and not bytes, so few bits are copied into words first.
     let words = if bits.len() / 32 <= rows.len() {
-        let words: Vec<u32> = bits.bit_chunks().iter_padded().flat_map(|it| [it as u32, (it >> 32) as u32]).collect();
-        let words = Clamped::new(&words);
-        vectors::bits_where(rows, rows, move |row, _| words.at(row / 32) >> (row % 32) & 1 == 1)
+        vectors::gather_bits(&Vec::from_iter(bits.bit_chunks().iter_padded()), rows)
     } else {
         vectors::bits_where(rows, rows, |row, _| bits.value(row as usize))
     };

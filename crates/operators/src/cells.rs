@@ -130,7 +130,7 @@ pub fn map_integers<T>(array: &dyn Array, map: impl Fn(i64) -> T + Copy) -> Vec<
 
 /// The least and the greatest value, if it is a flat array of integers that are not all NULL.
 pub fn bounds_of(array: &ArrayRef) -> Option<(i64, i64)> {
-    fn of<T: ArrowPrimitiveType<Native: Ord + Into<i64>>>(array: &ArrayRef) -> Option<(i64, i64)> {
+    fn of<T: ArrowPrimitiveType<Native: Ord + Into<i64> + vectors::Pod>>(array: &ArrayRef) -> Option<(i64, i64)> {
         let mut values = array.as_primitive::<T>().values().clone();
         if let Some(nulls) = nulls_of(array) {
             values = vectors::gather(&values, &form::positions(nulls.inner())).into();
@@ -261,7 +261,7 @@ impl CellStore {
             }
         };
         let valid = &self.valid[rows];
-        let nulls = valid.contains(&false).then(|| NullBuffer::from(valid));
+        let nulls = (!vectors::fold(valid, true, |all, it| all & it)).then(|| NullBuffer::from(valid));
         if let (DataType::Utf8, [offsets, bytes]) = (&self.ty, &buffers[..]) {
             // This checks them several times faster than `ArrayData` does.
             return Ok(Arc::new(StringArray::try_new(

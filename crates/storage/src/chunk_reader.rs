@@ -11,6 +11,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},
     compute::concat,
     datatypes::UInt32Type,
+    util::bit_chunk_iterator::UnalignedBitChunk,
 };
 use expression::take;
 use model::{Result, Type, form};
@@ -217,7 +218,13 @@ fn ranks_of(nulls: &NullBuffer) -> Vec<u64> {
 
 impl Selection {
     pub fn new(range: Range<usize>, mask: Option<BooleanBuffer>) -> Self {
-        let rows = mask.as_ref().map_or(range.len(), BooleanBuffer::count_set_bits);
+        // Arrow's own count is compiled for processors that have no instruction for it.
+        let count = |mask: &BooleanBuffer| {
+            let words = UnalignedBitChunk::new(mask.values(), mask.offset(), mask.len());
+            let ends = words.prefix().into_iter().chain(words.suffix());
+            vectors::count_ones(words.chunks()) + ends.map(|word| word.count_ones() as usize).sum::<usize>()
+        };
+        let rows = mask.as_ref().map_or(range.len(), count);
         Self { mask: mask.filter(|_| rows < range.len()), range, rows, picked: OnceCell::new() }
     }
 

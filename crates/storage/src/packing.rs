@@ -77,16 +77,22 @@ pub(crate) fn unpack_deltas<T>(input: &mut &[u8], mut convert: impl FnMut(i64) -
 /// The values of a page nearly always lie within 2^32 of the least. They are then summed in 32 bits, which may wrap on the
 /// way, and only those that a filter keeps are widened to their type.
 pub(crate) fn unpack_offsets(input: &mut &[u8], base: i64) -> Vec<u32> {
-    let mut deltas = Deltas::new(input);
+    let deltas = Deltas::new(input);
     let mut offsets = Vec::with_capacity(deltas.count + BLOCK);
     offsets.push(deltas.first.wrapping_sub(base) as u32);
-    while offsets.len() < deltas.count {
-        let (least, width, packed) = deltas.next_block();
-        vectors::unpack_sums(packed, width.into(), least as u32, &mut offsets);
-    }
-    offsets.truncate(deltas.count);
-    *input = deltas.rest;
-    offsets
+    vectors::widest(
+        #[inline(always)]
+        move || {
+            let (mut deltas, mut offsets) = (deltas, offsets);
+            while offsets.len() < deltas.count {
+                let (least, width, packed) = deltas.next_block();
+                vectors::unpack_sums(packed, width.into(), least as u32, &mut offsets);
+            }
+            offsets.truncate(deltas.count);
+            *input = deltas.rest;
+            offsets
+        },
+    )
 }
 
 /// RLE_DICTIONARY, as a single bit-packed run.

@@ -1,6 +1,6 @@
 //! From values to a bit for each, and from bits to positions.
 
-use crate::widest;
+use crate::{Clamped, widest};
 
 /// With fewer than one bit in this many set, visiting each set bit is faster than visiting each byte.
 const SPARSE_ONE_IN: usize = 48;
@@ -98,15 +98,60 @@ pub fn ranks(words: &[u64]) -> Vec<u32> {
     )
 }
 
+pub fn count_ones(words: &[u64]) -> usize {
+    crate::fold(words, 0, |count, word| count + word.count_ones() as usize)
+}
+
+/// The bit at each position. There must be a word, and a position beyond the last gives any bit.
+pub fn gather_bits(words: &[u64], positions: &[u32]) -> Vec<u64> {
+    if let &[only] = words {
+        let (low, high) = (only as u32, (only >> 32) as u32);
+        return bits_where(positions, positions, move |at, _| (if at < 32 { low } else { high }) >> (at % 32) & 1 == 1);
+    }
+    // A vector holds twice as many halves.
+    let halves = crate::map(words, |word| [word as u32, (word >> 32) as u32]);
+    let halves = Clamped::new(halves.as_flattened());
+    bits_where(positions, positions, move |at, _| halves.at(at / 32) >> (at % 32) & 1 == 1)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f,popcnt")]
+#[expect(unsafe_code, reason = "a store of a vector has no safe interface")]
+fn compressed_positions(words: &[u64], count: usize) -> Vec<u32> {
+    use std::arch::x86_64::*;
+    let (mut positions, mut end) = (Vec::<u32>::with_capacity(count + 16), 0);
+    let (slots, mut lanes) =
+        (positions.spare_capacity_mut(), _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
+    for word in words {
+        for bits in [0, 16, 32, 48].map(|shift| (word >> shift) as u16) {
+            // SAFETY: the slice has room for a vector. All sixteen are written, and the next step overwrites the excess.
+            unsafe {
+                _mm512_storeu_si512(
+                    slots[end..end + 16].as_mut_ptr().cast(),
+                    _mm512_mask_compress_epi32(lanes, bits, lanes),
+                )
+            };
+            (end, lanes) = (end + bits.count_ones() as usize, _mm512_add_epi32(lanes, _mm512_set1_epi32(16)));
+        }
+    }
+    // SAFETY: the loop has written that many.
+    unsafe { positions.set_len(end) };
+    positions
+}
+
 /// The positions of the set bits, in order.
 pub fn positions(words: &[u64]) -> Vec<u32> {
+    let count = count_ones(words);
+    // Unless most words are empty, the branches of the loop below are often guessed wrong.
+    #[cfg(target_arch = "x86_64")]
+    if crate::level::level() == crate::level::Level::Avx512 && count > words.len() / 4 {
+        // SAFETY: the processor has these instructions.
+        #[expect(unsafe_code, reason = "instructions are chosen at run time")]
+        return unsafe { compressed_positions(words, count) };
+    }
     widest(
         #[inline(always)]
         || {
-            let mut count = 0;
-            for word in words {
-                count += word.count_ones() as usize;
-            }
             let (mut positions, mut end) = (vec![0; count + 8], 0);
             let is_sparse = count * SPARSE_ONE_IN < words.len() * 64;
             for (&(mut word), start) in words.iter().zip((0_u32..).step_by(64)) {

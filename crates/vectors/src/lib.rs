@@ -6,9 +6,11 @@
 mod bits;
 mod expand;
 mod level;
+mod nearby;
 mod packing;
 
-pub use bits::{bits_where, positions, ranks};
+pub use bits::{bits_where, count_ones, gather_bits, positions, ranks};
+pub use bytemuck::Pod;
 pub use expand::expand;
 pub use level::widest;
 pub use packing::{BLOCK, pack, unpack, unpack_sums, unpack_wide};
@@ -78,9 +80,12 @@ pub fn fold<A: Copy, T>(values: &[A], start: T, combine: impl Fn(T, A) -> T) -> 
 }
 
 /// The value at each position. A position beyond the end gives the last value, which must exist.
-pub fn gather<T: Copy>(values: &[T], positions: &[u32]) -> Vec<T> {
+pub fn gather<T: Pod>(values: &[T], positions: &[u32]) -> Vec<T> {
     if positions.is_empty() {
         return Vec::new();
+    }
+    if let Some(gathered) = nearby::gather(values, positions) {
+        return gathered;
     }
     let values = Clamped::new(values);
     map(positions, move |at| values.at(at))

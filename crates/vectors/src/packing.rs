@@ -48,12 +48,12 @@ pub fn unpack(packed: &[u8], width: u32, count: usize) -> Vec<u32> {
 }
 
 /// Appends a `BLOCK` of running sums. Each is the one before it, plus `least`, plus a packed value. They may wrap.
-#[inline]
+#[inline(always)]
 pub fn unpack_sums(packed: &[u8], width: u32, least: u32, sums: &mut Vec<u32>) {
     append_block::<true>(packed, width, least, sums.last().copied().unwrap_or(0), sums);
 }
 
-#[inline]
+#[inline(always)]
 #[cfg_attr(target_arch = "x86_64", expect(unsafe_code, reason = "instructions are chosen at run time"))]
 fn append_block<const SUMS: bool>(packed: &[u8], width: u32, least: u32, mut last: u32, out: &mut Vec<u32>) {
     match level() {
@@ -144,6 +144,7 @@ mod x86 {
         unsafe { out.set_len(out.len() + BLOCK) };
     }
 
+    #[inline]
     #[target_feature(enable = "avx2")]
     pub fn eights<const SUMS: bool>(packed: &[u8], width: u32, least: u32, last: u32, out: &mut Vec<u32>) {
         // Eight values take `width` bytes. The upper four are loaded from the byte in which they start.
@@ -176,6 +177,7 @@ mod x86 {
         }
     }
 
+    #[inline]
     #[target_feature(enable = "avx512f,avx512bw,avx512vbmi")]
     pub fn sixteens<const SUMS: bool>(packed: &[u8], width: u32, least: u32, last: u32, out: &mut Vec<u32>) {
         let (all, zero) = (_mm512_set1_epi32, _mm512_setzero_si512());
