@@ -1,6 +1,9 @@
 //! The budget bounds what the kernel sees, so memory that is freed must go back to the kernel. It stays for some
 //! seconds, since the next query would have to fault it in again, and the backstop returns it at once when that matters.
 
+#[expect(unsafe_code, reason = "an allocator has no safe interface")]
+pub mod recent_blocks;
+
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
@@ -19,19 +22,21 @@ struct Charging;
 #[global_allocator]
 static ALLOCATOR: Charging = Charging;
 
-// SAFETY: every call is passed on unchanged, and the counting neither allocates nor unwinds.
+// SAFETY: every block is one of jemalloc's, of the class that was asked for, and the counting neither allocates nor unwinds.
 #[expect(unsafe_code, reason = "an allocator has no safe interface")]
 unsafe impl GlobalAlloc for Charging {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         memory::allocating(layout.size());
-        unsafe { Jemalloc.alloc(layout) }
+        recent_blocks::take(layout).unwrap_or_else(|| unsafe { Jemalloc.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         memory::allocating(layout.size());
-        unsafe { Jemalloc.alloc_zeroed(layout) }
+        let Some(block) = recent_blocks::take(layout) else { return unsafe { Jemalloc.alloc_zeroed(layout) } };
+        unsafe { block.write_bytes(0, layout.size()) };
+        block
     }
 
     #[inline]
@@ -46,7 +51,9 @@ unsafe impl GlobalAlloc for Charging {
     #[inline]
     unsafe fn dealloc(&self, old: *mut u8, layout: Layout) {
         memory::freed(layout.size());
-        unsafe { Jemalloc.dealloc(old, layout) }
+        if !unsafe { recent_blocks::keep(old, layout) } {
+            unsafe { Jemalloc.dealloc(old, layout) }
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 
 use tokio::{sync::Semaphore, task::block_in_place};
 
-use crate::allocator::release_thread_memory;
+use crate::allocator::{recent_blocks, release_thread_memory};
 
 /// A hundred times an ordinary turn. It is CPU time, since a turn on a crowded machine may last this long doing little.
 const LONG_TURN: Duration = Duration::from_millis(100);
@@ -31,6 +31,7 @@ pub fn leave_pool(most: usize) -> impl Fn() {
             Box::new(follow_turn(move || {
                 place = place.take().or_else(|| places.clone().try_acquire_owned().ok());
                 if place.is_some() {
+                    recent_blocks::keep_at_most(0);
                     block_in_place(|| std::thread::sleep(HAND_OVER));
                 }
             }))

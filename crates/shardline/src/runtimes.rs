@@ -12,7 +12,7 @@ use server::{ClientThreads, LONG_SESSION_TURNS_PER_THREAD, ProbedThreads, SPARE_
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
-    allocator::release_thread_memory,
+    allocator::{recent_blocks, release_thread_memory},
     arenas::Arenas,
     long_turns::{leave_pool, leave_session_pool},
 };
@@ -90,6 +90,15 @@ impl Runtimes {
             builder
                 .max_blocking_threads(threads + SPARE_BLOCKING_THREADS + long_turns)
                 .on_thread_start(on_start)
+                .on_thread_unpark(move || {
+                    memory::start_time_slice();
+                    recent_blocks::keep_at_most(kept_bytes / 2);
+                })
+                .on_thread_park(move || {
+                    recent_blocks::keep_at_most(0);
+                    release_thread_memory(kept_bytes);
+                })
+                .on_thread_stop(|| recent_blocks::keep_at_most(0))
                 .build()
         };
         let session_turns = threads + SPARE_SESSION_THREADS + LONG_SESSION_TURNS_PER_THREAD * threads;
