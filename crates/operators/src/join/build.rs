@@ -44,6 +44,9 @@ const FEW_NULLS_ONE_IN: usize = 8;
 /// A table is made by several workers if each gets so many rows, which is about a millisecond's work.
 const BATCHES_WORTH_A_WORKER: usize = 16;
 
+/// Copying this much into fresh memory takes about as long as indexing a batch. So wide rows get more workers.
+const COPIED_BYTES_PER_BATCH: usize = 128 << 10;
+
 #[derive(Clone)]
 pub struct Built {
     pub table: Arc<Table>,
@@ -101,7 +104,8 @@ pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -
         let (probe, build_rows) = (Spiller::new(&task, &shape.probe, spiller.spilled()), spiller.partitions.rows());
         Arc::new(Spilled { build: spiller, probe, build_rows: build_rows + resident.rows, next_to_join: 0.into() })
     });
-    let workers = (limits.workers / sharers).min(resident.rows / (BATCHES_WORTH_A_WORKER * limits.batch_rows));
+    let batches = (resident.rows / limits.batch_rows).max(resident.held_bytes / COPIED_BYTES_PER_BATCH);
+    let workers = (limits.workers / sharers).min(batches / BATCHES_WORTH_A_WORKER);
     // Sharing the work adds to it, and two workers would gain too little.
     let workers = if workers > 2 { workers } else { 1 };
     let table = Arc::new(resident.into_table(shape, workers).await?);

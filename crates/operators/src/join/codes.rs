@@ -54,10 +54,15 @@ impl Coder {
             forget_nulls(key, &mut codes);
             return codes;
         }
-        let mut codes = vec![0; rows];
         match self {
-            Self::Packed(digits) => digits.iter().zip(keys).for_each(|(digit, key)| digit.add(key, &mut codes)),
+            Self::Packed(digits) => {
+                let mut terms = digits.iter().zip(keys).map(|(digit, key)| digit.terms(key));
+                let mut codes = terms.next().unwrap_or_else(|| vec![0; rows]);
+                terms.for_each(|terms| vectors::update(&mut codes, &terms, u64::saturating_add));
+                codes
+            }
             Self::Hashed { hasher, nulls_match } => {
+                let mut codes = vec![0; rows];
                 for key in keys {
                     let (cells, nulls) = (Cells::new(key), nulls_of(key));
                     for (row, code) in codes.iter_mut().enumerate() {
@@ -69,9 +74,9 @@ impl Coder {
                 }
                 let strict_keys = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
                 strict_keys.for_each(|(key, _)| forget_nulls(key, &mut codes));
+                codes
             }
         }
-        codes
     }
 }
 
@@ -82,17 +87,23 @@ fn forget_nulls(key: &ArrayRef, codes: &mut [u64]) {
 }
 
 impl Digit {
-    fn add(&self, key: &ArrayRef, codes: &mut [u64]) {
+    fn terms(&self, key: &ArrayRef) -> Vec<u64> {
         let &Self { least, inverse_step, values, weight, nulls_match } = self;
-        let mut terms = map_integers(key, move |value| {
+        let term = move |value: i64, inverse_step: u64, weight: u64| {
             let digit = (value.wrapping_sub(least) as u64).wrapping_mul(inverse_step);
             std::hint::select_unpredictable(digit < values, digit.wrapping_mul(weight), NO_CODE)
-        });
+        };
+        // Vectors are slow to multiply 64 bits.
+        let mut terms = match (inverse_step, weight) {
+            (1, 1) => map_integers(key, move |value| term(value, 1, 1)),
+            (1, _) => map_integers(key, move |value| term(value, 1, weight)),
+            _ => map_integers(key, move |value| term(value, inverse_step, weight)),
+        };
         if let Some(nulls) = nulls_of(key) {
             let null_term = if nulls_match { values * weight } else { NO_CODE };
             model::form::positions(&!nulls.inner()).into_iter().for_each(|row| terms[row as usize] = null_term);
         }
-        vectors::update(codes, &terms, u64::saturating_add);
+        terms
     }
 }
 

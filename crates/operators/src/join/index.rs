@@ -1,14 +1,15 @@
 //! From the code of a key to the first build row that has it.
 
-use std::{convert::identity, ops::Range};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use arrow::{array::ArrayRef, buffer::BooleanBuffer};
-use model::{BATCH_ROWS, Result, form::positions, interrupt::watched};
-use vectors::Clamped;
+use model::{BATCH_ROWS, Error, Result, form::positions, interrupt::watched};
+use vectors::{Clamped, Pod};
 
 use super::{
     codes::{Coder, KeyRanges},
     linking::{self, Layout, Linked},
+    ranks::Ranks,
 };
 use crate::{
     buckets::{Buckets, NO_CODE, NONE, Spread, has_none, repeated, with_spread},
@@ -27,6 +28,9 @@ const MOST_BYTES_PER_ROW: usize =
 
 /// An array is used if it is no larger than buckets would be.
 const SPARSEST_ARRAY: usize = 6;
+
+/// So is a bit for every code, with their ranks.
+const SPARSEST_RANKED: usize = 96;
 
 /// An evenly spread code finds a third of a code in its bucket before it, and never this many. Codes that crowd more,
 /// on average or in one bucket, are hashed instead.
@@ -50,6 +54,8 @@ enum Firsts {
     Unneeded,
     /// By position. One more element, which is `NONE`, answers for all other codes.
     Array(Vec<u32>),
+    /// The same, by the code's rank in the filter, which has a bit for every code.
+    Ranked(Ranks, Vec<u32>),
     /// Each row is an entry.
     Buckets(Buckets),
 }
@@ -68,6 +74,14 @@ pub struct Keys<'a> {
     pub columns: &'a [ArrayRef],
     pub rows: usize,
     pub workers: usize,
+}
+
+impl Keys<'_> {
+    /// From some rows to their codes.
+    fn codes(&self, coder: &Coder) -> impl Fn(Range<usize>) -> Vec<u64> + use<> {
+        let (coder, columns) = (coder.clone(), self.columns.to_vec());
+        move |rows| coder.codes(&sliced(&columns, &rows), rows.len())
+    }
 }
 
 /// Probe rows, each with a build row or `NONE`.
@@ -107,30 +121,56 @@ impl Index {
         let (filter_bits, kind) = match codes as usize {
             codes if bits_will_do(rows, codes, ranges) => (codes, Kind::Unneeded),
             codes if codes <= rows * SPARSEST_ARRAY => (codes, Kind::Array(codes + 1)),
+            _ if codes <= (rows * SPARSEST_RANKED) as u64 => {
+                return Self::ranked(coder, codes, keys).await;
+            }
             _ => (rows * MOST_FILTER_BITS_PER_ROW, Kind::Buckets(Spread::in_order(codes, rows * MOST_BUCKETS_PER_ROW))),
         };
-        match Self::new(Spread::in_order(codes, filter_bits), kind, coder, keys).await? {
-            Some(filled) => Ok(filled),
-            None => Self::scattered(coder, keys).await,
+        let Some((mut index, next)) =
+            Self::new(Spread::in_order(codes, filter_bits), kind, keys.codes(coder), keys).await?
+        else {
+            return Self::scattered(coder, keys).await;
+        };
+        if let Firsts::Array(firsts) = &index.firsts {
+            index.filter.words = vectors::bits_where(firsts, firsts, |first, _| first != NONE);
+        }
+        Ok((index, next))
+    }
+
+    /// One pass sets the bits, and a second makes an array as if the ranks were the codes.
+    async fn ranked(coder: &Coder, codes: u64, keys: Keys<'_>) -> Result<(Self, Vec<u32>)> {
+        let broken = || Error::internal("a join's ranks could not be made");
+        let bits = Self::new(Spread::in_order(codes, codes as usize), Kind::Unneeded, keys.codes(coder), keys).await?;
+        let filter = bits.ok_or_else(broken)?.0.filter;
+        let shared = Arc::new((Ranks::new(&filter.words), filter));
+        let (own, codes_of) = (shared.clone(), keys.codes(coder));
+        let ranks_of = move |rows| vectors::map(&codes_of(rows), own.0.of(&own.1.words));
+        let array = Self::new(Spread::in_order(1, 1), Kind::Array(shared.0.count + 1), ranks_of, keys).await?;
+        match array.zip(Arc::into_inner(shared)) {
+            Some(((Self { firsts: Firsts::Array(firsts), .. }, next), (ranks, filter))) => {
+                Ok((Self { filter, firsts: Firsts::Ranked(ranks, firsts) }, next))
+            }
+            _ => Err(broken()),
         }
     }
 
     /// For any keys, with the chains.
     pub async fn scattered(coder: &Coder, keys: Keys<'_>) -> Result<(Self, Vec<u32>)> {
         let filter = (Spread::Scattered, keys.rows * MOST_FILTER_BITS_PER_ROW);
-        let filled = Self::new(filter, Kind::Buckets(Buckets::scattered_over(keys.rows)), coder, keys).await?;
+        let filled =
+            Self::new(filter, Kind::Buckets(Buckets::scattered_over(keys.rows)), keys.codes(coder), keys).await?;
         Ok(filled.expect("only codes in order can crowd"))
     }
 
-    /// None if codes in order are too crowded.
+    /// None if codes in order are too crowded. An array's filter is left to the caller.
     async fn new(
         filter: (Spread, usize),
         kind: Kind,
-        coder: &Coder,
+        codes_of: impl Fn(Range<usize>) -> Vec<u64> + Send + Sync + 'static,
         keys: Keys<'_>,
     ) -> Result<Option<(Self, Vec<u32>)>> {
-        let mut filled = if keys.workers > 1 {
-            Self::filled_by_all(filter, kind, coder, keys).await?
+        Ok(if keys.workers > 1 {
+            Self::filled_by_all(filter, kind, codes_of, keys).await?
         } else {
             let empty = || match kind {
                 Kind::Unneeded => Firsts::Unneeded,
@@ -138,18 +178,14 @@ impl Index {
                 Kind::Buckets(buckets) => Firsts::Buckets(Buckets::unlinked(keys.rows, buckets)),
             };
             let firsts = watched(memory::check, || Ok(empty()))?;
-            Self { filter: BloomFilter::new(filter), firsts }.filled(coder, keys.columns, keys.rows).await
-        };
-        if let Some((Self { filter, firsts: Firsts::Array(firsts) }, _)) = &mut filled {
-            filter.words = vectors::bits_where(firsts, firsts, |first, _| first != NONE);
-        }
-        Ok(filled)
+            Self { filter: BloomFilter::new(filter), firsts }.filled(codes_of, keys.rows).await
+        })
     }
 
     async fn filled_by_all(
         (spread, bits): (Spread, usize),
         kind: Kind,
-        coder: &Coder,
+        codes_of: impl Fn(Range<usize>) -> Vec<u64> + Send + Sync + 'static,
         keys: Keys<'_>,
     ) -> Result<Option<(Self, Vec<u32>)>> {
         let can_crowd = spread != Spread::Scattered;
@@ -164,8 +200,6 @@ impl Index {
             filter: (!matches!(kind, Kind::Array(_))).then_some((spread, bits / 64 + 1)),
             most_codes_per_list: if can_crowd { MOST_PASSED + 1 } else { usize::MAX },
         };
-        let (coder, columns) = (coder.clone(), keys.columns.to_vec());
-        let codes_of = move |rows: Range<usize>| coder.codes(&sliced(&columns, &rows), rows.len());
         let Linked { heads, entries, words, next, passed } = linking::link(layout, keys.workers, codes_of).await?;
         let firsts = match kind {
             _ if can_crowd && passed > keys.rows * MOST_MEAN_PASSED => return Ok(None),
@@ -181,22 +215,23 @@ impl Index {
             + match &self.firsts {
                 Firsts::Unneeded => 0,
                 Firsts::Array(firsts) => size_of_val(firsts.as_slice()),
+                Firsts::Ranked(ranks, firsts) => ranks.held_bytes() + size_of_val(firsts.as_slice()),
                 Firsts::Buckets(buckets) => buckets.held_bytes(),
             }
     }
 
     /// Rows go in from the last, so that a chain leads forward through memory. None if codes in order are too crowded.
-    async fn filled(mut self, coder: &Coder, keys: &[ArrayRef], rows: usize) -> Option<(Self, Vec<u32>)> {
+    async fn filled(mut self, codes_of: impl Fn(Range<usize>) -> Vec<u64>, rows: usize) -> Option<(Self, Vec<u32>)> {
         let (mut next, mut all_passed) = (Vec::new(), 0);
         let can_crowd = self.filter.spread != Spread::Scattered;
         for range in in_batches(rows).rev() {
-            let codes = coder.codes(&sliced(keys, &range), range.len());
+            let codes = codes_of(range.clone());
             if !matches!(self.firsts, Firsts::Array(_)) {
                 self.filter.add(&codes);
             }
             let most_passed = (rows - range.start) * MOST_MEAN_PASSED;
             let replaced = match &mut self.firsts {
-                Firsts::Unneeded => Vec::new(),
+                Firsts::Unneeded | Firsts::Ranked(..) => Vec::new(),
                 Firsts::Array(firsts) => {
                     let mut replaced = vec![NONE; codes.len()];
                     for ((row, &code), replaced) in range.clone().zip(&codes).zip(&mut replaced).rev() {
@@ -233,31 +268,30 @@ impl Index {
 
     /// Codes in order, each with its first row. If only keys matter, any row stands for it. With `uses_filter`, most
     /// codes that are absent are left out.
-    pub fn find(&self, codes: Vec<u64>, uses_filter: bool) -> Pairs {
-        let filtered = |codes: Vec<u64>| match uses_filter {
-            true => {
-                let probe = positions(&self.possible_matches(&codes, identity));
-                (vectors::gather(&codes, &probe), probe)
+    pub fn find<K: Pod>(&self, keys: &[K], code: impl Fn(K) -> u64 + Copy, uses_filter: bool) -> Pairs {
+        let passed = || positions(&self.possible_matches(keys, code));
+        let (probe, keys) = match self.firsts {
+            Firsts::Unneeded => (passed(), Cow::from(&[])),
+            _ if uses_filter => {
+                let probe = passed();
+                let keys = vectors::gather(keys, &probe);
+                (probe, keys.into())
             }
-            false => {
-                let probe = (0..codes.len() as u32).collect();
-                (codes, probe)
-            }
+            _ => ((0..keys.len() as u32).collect(), keys.into()),
         };
-        match &self.firsts {
-            Firsts::Unneeded => {
-                let probe = positions(&self.possible_matches(&codes, identity));
-                Pairs { build: vec![0; probe.len()], probe }
-            }
+        let build = match &self.firsts {
+            Firsts::Unneeded => vec![0; probe.len()],
             Firsts::Array(firsts) => {
-                let ((codes, probe), firsts) = (filtered(codes), Clamped::new(firsts));
-                Pairs { probe, build: vectors::map(&codes, move |code| firsts.at_wide(code)) }
+                let firsts = Clamped::new(firsts);
+                vectors::map(&keys, move |key| firsts.at_wide(code(key)))
             }
-            Firsts::Buckets(buckets) => {
-                let (codes, probe) = filtered(codes);
-                Pairs { probe, build: buckets.find(&codes) }
+            Firsts::Ranked(ranks, firsts) => {
+                let rank = ranks.of(&self.filter.words);
+                vectors::gather(firsts, &vectors::map(&keys, move |key| rank(code(key)) as u32))
             }
-        }
+            Firsts::Buckets(buckets) => buckets.find(&vectors::map(&keys, code)),
+        };
+        Pairs { probe, build }
     }
 }
 
@@ -268,10 +302,13 @@ impl BloomFilter {
 
     fn add(&mut self, codes: &[u64]) {
         let (spread, words) = (self.spread, self.words.as_mut_slice());
-        for &code in codes {
-            let bit = spread.place(code, words.len() * 64);
-            words[bit / 64] |= u64::from(code != NO_CODE) << (bit % 64);
-        }
+        let bits = words.len() * 64;
+        let places = with_spread!(spread, |place| vectors::map(codes, move |code| place(code, bits)));
+        let mut set = |at: usize| words[places[at] / 64] |= u64::from(codes[at] != NO_CODE) << (places[at] % 64);
+        // Neighbours often share a word, and each would wait for the store of the last.
+        let quarter = codes.len() / 4;
+        (0..quarter).for_each(|at| (0..4).for_each(|part| set(part * quarter + at)));
+        (4 * quarter..codes.len()).for_each(set);
     }
 }
 
@@ -325,7 +362,7 @@ fn sliced(arrays: &[ArrayRef], range: &Range<usize>) -> Vec<ArrayRef> {
 
 #[cfg(test)]
 mod tests {
-    use std::{collections::BTreeSet, sync::Arc};
+    use std::{collections::BTreeSet, convert::identity, sync::Arc};
 
     use arrow::array::Int64Array;
     use model::hash::remix;
@@ -343,8 +380,8 @@ mod tests {
     async fn several_workers_chain_every_row_once_under_its_key() {
         let (rows, hot) = (300_000, |row: u64| if row.is_multiple_of(3) { 5 } else { remix(row, 1) % 100_000 });
         for key_of in [|row| row, |row| row / 4, hot] {
-            // An array, buckets in order, and hashed buckets.
-            for change in [|key: u64| key, |key| key * 100, |key| key + (key % 2) * (1 << 50)] {
+            // An array, ranks, buckets in order, and hashed buckets.
+            for change in [|key: u64| key, |key| key * 31, |key| key * 500, |key| key + (key % 2) * (1 << 50)] {
                 let keys: Int64Array =
                     (0..rows).map(|row| (row % 11 > 0).then(|| change(key_of(row)) as i64)).collect();
                 let ranges = KeyRanges::from_zero(keys.iter().flatten().max().unwrap());
@@ -352,7 +389,7 @@ mod tests {
                 let all = Keys { columns, rows: rows as usize, workers: 4 };
                 let (index, next) = Index::packed(&coder, codes, all, &ranges).await.unwrap();
                 let distinct = Vec::from_iter(BTreeSet::from_iter(keys.iter().flatten().map(|key| key as u64)));
-                let (found, mut chained) = (index.find(distinct.clone(), true), Vec::new());
+                let (found, mut chained) = (index.find(&distinct, identity, true), Vec::new());
                 for (at, first) in found.probe.into_iter().zip(found.build) {
                     let chain = std::iter::successors(Some(first), |&row| {
                         next.get(row as usize).copied().filter(|&it| it != NONE)
@@ -376,7 +413,11 @@ mod tests {
         let (index, _) =
             Index::packed(&coder, codes, Keys { columns: &[array], rows: keys.len(), workers }, &ranges).await.unwrap();
         for uses_filter in [false, true] {
-            let mut found = index.find(keys.iter().flat_map(|&key| [key, key + 1]).collect(), uses_filter);
+            let mut found = index.find(
+                &Vec::from_iter(keys.iter().flat_map(|&key| [key, key + 1]).chain([1 << 60, NO_CODE])),
+                identity,
+                uses_filter,
+            );
             found.drop_unmatched();
             let rows = 0..keys.len() as u32;
             assert!(found.build.into_iter().eq(rows.clone()) && found.probe.into_iter().eq(rows.map(|row| 2 * row)));
@@ -389,6 +430,8 @@ mod tests {
         let of_one_node = (0..4_000_000).filter(|&key| remix(key, 0).is_multiple_of(100));
         assert!(keeps_order(of_one_node.clone()).await);
         assert!(!keeps_order(of_one_node.clone().chain([1 << 40])).await);
+        // Ranks cannot crowd.
+        assert!(keeps_order((0..40_000).map(|key| key / 100 * 1024 + key % 100)).await);
         // One crowded bucket, and then many buckets that are each a little crowded.
         assert!(!keeps_order(of_one_node.chain(4_000_000..4_000_100)).await);
         assert!(!keeps_order((0..40_000).map(|key| key / 10 * 1024 + key % 10)).await);

@@ -16,7 +16,7 @@ use model::{BATCH_ROWS, Error, Result, interrupt::watched};
 use parking_lot::Mutex;
 
 use crate::{
-    buckets::{NO_CODE, NONE, Spread, repeated, with_spread},
+    buckets::{NO_CODE, NONE, Spread, repeated, scatter, with_spread},
     workers::side_by_side,
 };
 
@@ -147,22 +147,32 @@ impl Shared {
         let places = with_spread!(spread, |place| vectors::map(codes, move |code| place(code, count)));
         let shift_bits = (count.next_power_of_two() / REGIONS).max(64).ilog2();
         let region = |at: u32| places[at as usize] >> shift_bits;
-        let mut order = vectors::positions(&vectors::bits_where(codes, codes, |code, _| code != NO_CODE));
         let changes =
             vectors::bits_where(&places[1..], &places[..places.len() - 1], move |a, b| (a ^ b) >> shift_bits != 0);
-        if changes.iter().map(|word| word.count_ones() as usize).sum::<usize>() > 2 * REGIONS {
-            let mut starts = [0; REGIONS];
-            order.iter().for_each(|&at| starts[region(at)] += 1);
-            starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-            for at in order.clone() {
-                order[starts[region(at)]] = at;
-                starts[region(at)] += 1;
+        // Rows are visited from the last, so that a chain leads forward through memory.
+        if vectors::count_ones(&changes) <= 2 * REGIONS {
+            let mut end = codes.len();
+            for start in vectors::positions(&changes).into_iter().rev().map(|last| last + 1).chain([0]) {
+                let _alone = self.locks[region(start)].0.lock();
+                let run = start as usize..std::mem::replace(&mut end, start as usize);
+                run.rev().filter(|&at| codes[at] != NO_CODE).for_each(|at| visit(at, places[at]));
             }
+            return;
         }
-        // From the last row, so that a chain leads forward through memory.
-        for run in order.chunk_by(|&a, &b| region(a) == region(b)).rev() {
-            let _alone = self.locks[region(run[0])].0.lock();
-            run.iter().rev().for_each(|&at| visit(at as usize, places[at as usize]));
+        let rows = vectors::positions(&vectors::bits_where(codes, codes, |code, _| code != NO_CODE));
+        let (mut order, mut ends) = (vec![0; rows.len()], [0; REGIONS]);
+        rows.iter().for_each(|&at| ends[region(at)] += 1);
+        ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let starts = ends;
+        for at in rows {
+            order[ends[region(at)]] = at;
+            ends[region(at)] += 1;
+        }
+        // Workers that all began at one region would queue behind the slowest.
+        let first = (scatter(codes[0] ^ codes[codes.len() / 2]) >> 32) as usize;
+        for region in (first..first + REGIONS).map(|at| at % REGIONS).filter(|&at| starts[at] < ends[at]) {
+            let _alone = self.locks[region].0.lock();
+            order[starts[region]..ends[region]].iter().rev().for_each(|&at| visit(at as usize, places[at as usize]));
         }
     }
 

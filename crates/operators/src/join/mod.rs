@@ -12,6 +12,7 @@ mod filter;
 mod index;
 mod linking;
 mod probe;
+mod ranks;
 mod search;
 mod shape;
 mod spiller;

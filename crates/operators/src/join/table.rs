@@ -122,7 +122,16 @@ impl Table {
     ///
     /// `selective` remembers between batches whether many keys are absent. Only then does the Bloom filter pay.
     pub fn find(&self, keys: &[ArrayRef], rows: usize, selective: &mut bool) -> Pairs {
-        let mut found = self.index.find(self.coder.codes(keys, rows), *selective);
+        let (index, plain) = (&self.index, keys.first().filter(|key| key.null_count() == 0));
+        let mut found = match self.coder.only_offset().zip(plain) {
+            Some((least, key)) if let Some(key) = key.as_primitive_opt::<Int32Type>() => {
+                index.find(key.values(), move |it| i64::from(it).wrapping_sub(least) as u64, *selective)
+            }
+            Some((least, key)) if let Some(key) = key.as_primitive_opt::<Int64Type>() => {
+                index.find(key.values(), move |it| it.wrapping_sub(least) as u64, *selective)
+            }
+            _ => index.find(&self.coder.codes(keys, rows), std::convert::identity, *selective),
+        };
         forget_unequal(keys, &self.hashed_keys, &mut found);
         found.drop_unmatched_of(rows);
         *selective = found.probe.len() < rows / 2;
