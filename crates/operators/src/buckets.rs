@@ -14,6 +14,8 @@ pub const NO_CODE: u64 = u64::MAX;
 /// Four codes in five are then the first in their bucket.
 const BUCKETS_PER_ENTRY: usize = 2;
 
+const PREFETCHED_ROWS: usize = 16;
+
 /// So many rows tell whether a batch has runs.
 const SAMPLED_ROWS: usize = 257;
 
@@ -208,28 +210,36 @@ impl Buckets {
     }
 
     fn find_or_add_each(&mut self, codes: &[u64]) -> (Vec<u32>, Vec<u32>) {
-        let (mut found, first_new) = (self.find_each(codes), self.entries.len() as u32);
+        let first_new = self.entries.len() as u32;
+        let mut found = if first_new == 0 { vec![NONE; codes.len()] } else { self.find_each(codes) };
         if !has_none(&found) {
             return (found, Vec::new());
         }
         let (mut rows, buckets) =
             (vectors::positions(&vectors::bits_where(&found, &found, |at, _| at == NONE)), self.heads.len());
-        rows.retain(|&row| {
-            let (code, found) = (codes[row as usize], &mut found[row as usize]);
-            let head = &mut self.heads[self.spread.place(code, buckets)];
+        let codes = vectors::gather(codes, &rows);
+        let places = vectors::map(&codes, move |code| Spread::Scattered.place(code, buckets) as u32);
+        let (heads, mut entries, mut added) = (&mut self.heads[..], std::mem::take(&mut self.entries), 0);
+        'rows: for (at, (&code, &place)) in codes.iter().zip(&places).enumerate() {
+            vectors::prefetch(heads, places.get(at + PREFETCHED_ROWS).map_or(0, |&place| place as usize));
+            let (row, head) = (rows[at], &mut heads[place as usize]);
             // Only the entries that this call has added are left to look at, and they come first. NONE wraps to zero.
-            *found = *head;
-            while found.wrapping_add(1) > first_new {
-                let entry = self.entries[*found as usize];
+            let mut number = *head;
+            while number.wrapping_add(1) > first_new {
+                let entry = entries[number as usize];
                 if entry.code == code {
-                    return false;
+                    found[row as usize] = number;
+                    continue 'rows;
                 }
-                *found = entry.link;
+                number = entry.link;
             }
-            *found = self.entries.len() as u32;
-            self.entries.push(Entry { code, link: std::mem::replace(head, *found) });
-            true
-        });
+            let number = entries.len() as u32;
+            entries.push(Entry { code, link: std::mem::replace(head, number) });
+            (found[row as usize], rows[added]) = (number, row);
+            added += 1;
+        }
+        self.entries = entries;
+        rows.truncate(added);
         (found, rows)
     }
 

@@ -60,8 +60,9 @@ impl Level {
     /// Each row's partition.
     pub fn assign(self, batch: &RecordBatch, keys: &[usize]) -> Vec<u8> {
         let keys: Vec<_> = keys.iter().map(|&at| batch.column(at).clone()).collect();
-        let partition = |key| hash::range_of(hash::remix(key, SEED + u64::from(self.depth)), self.partitions) as u8;
-        hash::key_hashes(&keys, batch.num_rows()).into_iter().map(partition).collect()
+        let (seed, partitions) = (SEED + u64::from(self.depth), u64::from(self.partitions as u32));
+        let partition = move |key| (((hash::remix(key, seed) >> 32) * partitions) >> 32) as u8;
+        vectors::map(&hash::key_hashes(&keys, batch.num_rows()), partition)
     }
 }
 

@@ -70,7 +70,7 @@ impl<A: Accumulator> Accumulators for AccumulatorList<A> {
     fn add(&mut self, group_count: usize, groups: &[u32], few: Option<&FewGroups>, arg: &ArrayRef) {
         self.resize(group_count);
         let arg = &A::readable(arg);
-        if few.is_some_and(|few| A::add_to_few(&mut self.accumulators, few, arg)) {
+        if few.is_some_and(|few| A::add_to_few(&mut self.accumulators[few.range()], few, arg)) {
             return;
         }
         self.heap_bytes = self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, arg));

@@ -31,6 +31,9 @@ const CREDIT_PER_ROW: isize = 2;
 const SLOTS_PER_CREDIT: usize = 4;
 const FILL_PRICE: isize = 4;
 
+/// The first array costs this many times less once two batches agree on its digits, since it is then likely to last.
+const FIRST_ARRAY_DISCOUNT: usize = 4;
+
 /// A range of integers is widened by this part at each end, so that later batches seldom fall outside it.
 const MARGIN_DIVISOR: u64 = 16;
 
@@ -43,6 +46,7 @@ pub struct DenseGroups {
     sparse: Option<Buckets>,
     credit: isize,
     filled_slots: usize,
+    has_had_array: bool,
 }
 
 /// How one key column becomes a digit. NULL comes after all of its `values`.
@@ -64,6 +68,13 @@ enum Digit {
 }
 
 impl DenseGroups {
+    /// For so many rows whose integer keys are expected within these bounds, each less than 2^31 wide.
+    pub fn expecting(bounds: &[(i64, i64)], rows: usize) -> Self {
+        let digit =
+            |&(least, greatest): &(i64, i64)| Digit::Integer { least, values: greatest.abs_diff(least) as usize + 1 };
+        Self { digits: bounds.iter().map(digit).collect(), credit: rows as isize * CREDIT_PER_ROW, ..Self::default() }
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.groups.capacity() * size_of::<u32>() + self.sparse.as_ref().map_or(0, Buckets::held_bytes)
     }
@@ -87,10 +98,12 @@ impl DenseGroups {
             return if has_texts && !are_new { self.sparse_slots_of(keys, has_room) } else { None };
         }
         if self.groups.is_empty() {
-            if slots > self.credit as usize * SLOTS_PER_CREDIT || !has_room(slots * size_of::<u32>()) {
+            let discount = if !are_new && !self.has_had_array { FIRST_ARRAY_DISCOUNT } else { 1 };
+            let price = (slots / SLOTS_PER_CREDIT / discount) as isize;
+            if price > self.credit || !has_room(slots * size_of::<u32>()) {
                 return None;
             }
-            (self.groups, self.credit) = (vec![NONE; slots], self.credit - (slots / SLOTS_PER_CREDIT) as isize);
+            (self.groups, self.credit, self.has_had_array) = (vec![NONE; slots], self.credit - price, true);
         }
         self.numbers_of(keys)
     }

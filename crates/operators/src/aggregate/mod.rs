@@ -6,14 +6,15 @@
 
 mod accumulators;
 mod dense;
+mod key_ranges;
 mod keys;
 mod narrow_sums;
 mod string_agg;
 mod table;
 
 use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -24,10 +25,16 @@ use model::{
     plan::{Aggregation, Plan},
     schema_of,
 };
+use parking_lot::Mutex;
 
-use self::{string_agg::Entries, table::Table};
+use self::{
+    key_ranges::{Bounds, KeyRanges, widen},
+    string_agg::Entries,
+    table::Table,
+};
 use crate::{
     batch::{Projection, even_out, new_batch, position, positions},
+    cells::is_integer,
     limits::{Limits, is_ample},
     partitions::{Level, MOST_LEVELS, Partitions},
     streaming::each_batch,
@@ -41,6 +48,11 @@ const TRIAL_GROUPS: usize = 1 << 21;
 /// Workers' own tables are only a first step, whose groups are all hashed again when they are merged. When one has the
 /// groups of this many batches, and whenever they have doubled, its worker asks whether it pays.
 const OWN_TRIAL_BATCHES: usize = 2;
+
+/// Once a merge is certain, a worker asks sooner, on this part of its first batch. If fewer than one in so many of those
+/// rows repeat a key, there are about as many keys as would fail the later trial.
+const SAMPLE_DIVISOR: usize = 8;
+const SAMPLED_ROWS_PER_REPEAT: usize = 128;
 
 /// After a table that hardly reduced its rows, this many times as many are set aside unhashed. Then it tries again.
 const PASSED_PER_TRIED_ROW: usize = 8;
@@ -137,13 +149,40 @@ struct Task {
     /// Of the tables that the workers end with, and the rows that they have kept for the merge.
     final_groups: AtomicUsize,
     next_to_merge: AtomicUsize,
+    /// Whether any rows were kept for the merge. They are in the partitions of their hashes, however few they are.
+    has_kept: AtomicBool,
+    /// Of all workers' first batches.
+    read_rows: AtomicUsize,
+    /// Of the keys that the workers end with. None if they cannot be merged by ranges, as after any was assigned by its hash.
+    bounds: Mutex<Option<Bounds>>,
+    /// It is decided once all workers have read their rows.
+    ranges: OnceLock<Option<KeyRanges>>,
+    /// For the merge of one range: the bounds of its keys, and its rows.
+    expected: Option<(Vec<(i64, i64)>, usize)>,
 }
 
 impl Task {
     fn new(spec: Spec, partial: bool, limits: &Limits, level: Level, sharers: usize) -> Self {
         let partitions = Partitions::new(spec.states_schema(), level, limits);
-        let [spills, final_groups, next_to_merge] = Default::default();
-        Self { spec, partial, limits: limits.clone(), level, sharers, partitions, spills, final_groups, next_to_merge }
+        let [spills, final_groups, next_to_merge, read_rows] = Default::default();
+        let may_use_ranges = level.depth == 0 && sharers > 1 && spec.keys.iter().all(|&(_, ty)| is_integer(ty));
+        let bounds = Mutex::new(may_use_ranges.then(|| vec![None; spec.keys.len()]));
+        Self {
+            spec,
+            partial,
+            limits: limits.clone(),
+            level,
+            sharers,
+            partitions,
+            spills,
+            final_groups,
+            next_to_merge,
+            has_kept: false.into(),
+            read_rows,
+            bounds,
+            ranges: OnceLock::new(),
+            expected: None,
+        }
     }
 
     fn start(self, inputs: Vec<Batches>) -> Vec<Batches> {
@@ -159,8 +198,26 @@ impl Task {
             let (mut input, mut table, mut rows_to_pass) = (even_out(input, limits), new_table(), 0_usize);
             let is_first_step = !self.partial && level.depth == 0 && self.sharers > 1;
             let (mut next_trial_groups, mut rows_to_keep) = (OWN_TRIAL_BATCHES * limits.batch_rows, 0_usize);
+            if let Some((bounds, rows)) = &self.expected {
+                table.expect(bounds, *rows);
+            }
             while let Some(batch) = input.next().await {
-                let batch = batch?;
+                let mut batch = batch?;
+                let sample_rows = limits.batch_rows / SAMPLE_DIVISOR;
+                if is_first_step
+                    && table.rows() < limits.batch_rows
+                    && self.read_rows.fetch_add(batch.num_rows(), Relaxed) >= limits.batch_rows / 2
+                    && table.rows() == 0
+                    && (1..batch.num_rows()).contains(&sample_rows)
+                    && let sample = batch.slice(0, sample_rows)
+                    && table.try_make_room(&sample)?
+                {
+                    table.add(&sample)?;
+                    batch = batch.slice(sample_rows, batch.num_rows() - sample_rows);
+                    if sample_rows - table.groups() < sample_rows / SAMPLED_ROWS_PER_REPEAT {
+                        rows_to_keep = next_trial_groups * PASSED_PER_TRIED_ROW;
+                    }
+                }
                 if is_first_step && table.groups() >= next_trial_groups {
                     next_trial_groups = 2 * table.groups();
                     rows_to_keep = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
@@ -207,11 +264,19 @@ impl Task {
             }
 
             self.final_groups.fetch_add(table.groups(), Relaxed);
+            if table.groups() > 0 && self.bounds.lock().is_some() {
+                let own = table.key_bounds()?;
+                self.bounds.lock().iter_mut().for_each(|all| widen(all, own.iter().copied()));
+            }
             if !all_read.all_arrive().await {
                 return;
             }
             let (spilled, final_groups) = (self.spills.load(Relaxed) > 0, self.final_groups.load(Relaxed));
             let complete = !spilled && table.groups() == final_groups;
+            self.ranges.get_or_init(|| {
+                let bounds = self.bounds.lock().take().filter(|_| final_groups > limits.batch_rows)?;
+                KeyRanges::new(&bounds, final_groups, level.partitions)
+            });
             for states in table.into_states() {
                 let states = states?;
                 if complete {
@@ -219,7 +284,7 @@ impl Task {
                     continue;
                 }
                 // A few groups are merged by one worker, and many by all.
-                let assigned = match !spilled && final_groups <= limits.batch_rows {
+                let assigned = match !spilled && !self.has_kept.load(Relaxed) && final_groups <= limits.batch_rows {
                     true => vec![0; states.num_rows()],
                     false => self.assign(&states),
                 };
@@ -253,6 +318,7 @@ impl Task {
         let states = table::states_of_single_rows(&self.spec, batch)?;
         let is_kept = self.partitions.try_keep(&states, &self.assign(&states))?;
         self.final_groups.fetch_add(if is_kept { states.num_rows() } else { 0 }, Relaxed);
+        self.has_kept.fetch_or(is_kept, Relaxed);
         Ok(is_kept)
     }
 
@@ -267,17 +333,22 @@ impl Task {
     }
 
     fn assign(&self, states: &RecordBatch) -> Vec<u8> {
+        if let Some(Some(ranges)) = self.ranges.get() {
+            return ranges.assign(states);
+        }
+        *self.bounds.lock() = None;
         self.level.assign(states, &(0..self.spec.keys.len()).collect::<Vec<_>>())
     }
 
     /// Starts the merge of a partition that no other worker has taken.
     fn next_merge(&self) -> Option<Batches> {
         let untaken = || Some(self.next_to_merge.fetch_add(1, Relaxed)).filter(|&at| at < self.level.partitions);
-        let partition =
-            std::iter::from_fn(untaken).map(|at| self.partitions.take(at)).find(|taken| taken.rows() > 0)?;
+        let (at, partition) =
+            std::iter::from_fn(untaken).map(|at| (at, self.partitions.take(at))).find(|(_, taken)| taken.rows() > 0)?;
+        let expected = self.ranges.get().and_then(Option::as_ref).map(|it| (it.bounds_of(at), partition.rows()));
         let needed_bytes = 2 * partition.bytes() + partition.rows() * table::INDEX_BYTES_PER_GROUP;
         let level = self.level.below(needed_bytes, self.limits.budget(self.sharers).most_bytes());
-        Self::new(self.spec.merging(), self.partial, &self.limits, level, self.sharers)
+        Self { expected, ..Self::new(self.spec.merging(), self.partial, &self.limits, level, self.sharers) }
             .start(vec![partition.read()])
             .pop()
     }

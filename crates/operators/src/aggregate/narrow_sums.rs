@@ -54,9 +54,12 @@ impl NarrowSums {
         if let Some((few, totals)) = few.and_then(|few| Some((few, few.sums(arg)?))) {
             self.bound = Some(bound.checked_add(size_bound(&totals)?)?);
             self.add_groups(count, nulls_of(arg).is_none());
-            vectors::update(&mut self.sums, &totals, i64::wrapping_add);
+            vectors::update(&mut self.sums[few.range()], &totals, i64::wrapping_add);
             if let Some(has_terms) = &mut self.has_terms {
-                has_terms.iter_mut().zip(few.counts(arg)).for_each(|(has_terms, terms)| *has_terms |= terms > 0);
+                has_terms[few.range()]
+                    .iter_mut()
+                    .zip(few.counts(arg))
+                    .for_each(|(has_terms, terms)| *has_terms |= terms > 0);
             }
             return Some(());
         }

@@ -12,12 +12,14 @@ use super::{
     Call, Spec,
     accumulators::{Accumulators, new_accumulators},
     dense::DenseGroups,
+    key_ranges::{Bounds, widen},
     keys::{Keys, as_key},
 };
 use crate::{
     accumulator::{self, ALLOCATION_BYTES},
     batch::{fitting_rows, new_batch},
     buckets::{Buckets, has_none},
+    cells::bounds_of,
     few_groups::FewGroups,
     limits::{Budget, Limits, is_ample},
 };
@@ -65,6 +67,22 @@ impl<'a> Table<'a> {
             capacity: 0,
             rows: 0,
         }
+    }
+
+    /// See `DenseGroups::expecting`.
+    pub fn expect(&mut self, bounds: &[(i64, i64)], rows: usize) {
+        self.dense = DenseGroups::expecting(bounds, rows);
+    }
+
+    /// Of keys that are all integers.
+    pub fn key_bounds(&self) -> Result<Bounds> {
+        let mut bounds = vec![None; self.spec.keys.len()];
+        for first in (0..self.groups()).step_by(self.limits.batch_rows) {
+            memory::check()?;
+            let keys = self.keys.arrays(first..self.groups().min(first + self.limits.batch_rows));
+            widen(&mut bounds, keys.map(|key| Ok(bounds_of(&key?))).collect::<Result<Bounds>>()?);
+        }
+        Ok(bounds)
     }
 
     pub fn groups(&self) -> usize {

@@ -57,6 +57,60 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(cases(150))]
+
+    /// These are merged by ranges.
+    #[test]
+    fn dense_keys_meet_in_one_partition_even_at_the_ends_of_their_type(seed: u64) {
+        let mut case = Case::new(seed);
+        let columns = [Type::BigInt, Type::SmallInt].map(|ty| case.column(ty));
+        let (rows, values, null_odds) = (case.pick(&[190, 900]), case.pick(&[33, 95, 500]), case.pick(&[0.0, 0.02]));
+        let (least, keys) = (case.pick(&[i64::MIN, -40, i64::MAX - (values - 1)]), &columns[..case.pick(&[1, 2])]);
+        let row = |at: i64| {
+            let key = if case.rng.random_bool(null_odds) { Value::Null } else { Value::Int(least + at * 7 % values) };
+            vec![key, Value::Int(at % 2)]
+        };
+        let input = Relation { columns: columns.into(), rows: (0..rows).map(row).collect() };
+        let output = case.column(Type::BigInt);
+        let calls = vec![AggregateCall { function: Aggregate::Count, args: vec![], order: vec![], output }];
+        let expected = group_by(&input, keys, &calls);
+        case.expect(Operator::Aggregate(Aggregation { keys: keys.into(), calls, partial: false }), &[&input], &expected);
+    }
+}
+
+/// Runs an aggregation by the first column on batches of the real size. Each worker gets the rows of one range.
+async fn expect_in_full_batches(input: &Relation, calls: Vec<AggregateCall>, shares: &[std::ops::Range<usize>]) {
+    let (keys, all) = (input.columns[..1].to_vec(), input.batch());
+    let expected = group_by(input, &keys, &calls);
+    let plan =
+        plan(Operator::Aggregate(Aggregation { keys, calls, partial: false }), [&input.columns[..]], &expected.columns);
+    let account = Governor::new(1 << 30, std::env::temp_dir()).unwrap().account();
+    let limits = Limits::new(&crate::Context { account, workers: shares.len() });
+    let streams = shares.iter().map(|rows| stream::iter([Ok(all.slice(rows.start, rows.len()))]).boxed()).collect();
+    let outputs = crate::run_within(&plan, vec![streams], &limits, ProbeFilter::default()).unwrap();
+    let batches: Vec<_> = flatten_stream(crate::merge(outputs)).try_collect().await.unwrap();
+    assert_same(&sorted(batches.iter().flat_map(rows_of).collect()), &sorted(expected.project(&plan.columns)), &plan);
+}
+
+#[tokio::test]
+async fn ordered_keys_and_unique_ones_are_summed_rightly_in_full_batches() {
+    let mut case = Case::new(0);
+    let columns = [Type::Integer; 2].map(|ty| case.column(ty));
+    let call =
+        |function| AggregateCall { function, args: vec![columns[1]], order: vec![], output: case.column(Type::BigInt) };
+    let calls = [Aggregate::Count, Aggregate::Sum].map(call);
+    let relation = |rows, key: fn(i64) -> i64| {
+        let term = |at| if at % 13 == 0 || key(at) % 50 == 7 { Value::Null } else { Value::Int(at) };
+        Relation { columns: columns.into(), rows: (0..rows).map(|at| vec![Value::Int(key(at)), term(at)]).collect() }
+    };
+    for key in [|at| at / 70, |at| at / 20 + at % 3, |at| at / 9000] {
+        expect_in_full_batches(&relation(70_000, key), calls.to_vec(), &[0..60_000, 60_000..70_000]).await;
+    }
+    // One worker reduces its rows, and the other keeps its own for the merge, which has less than a batch in all.
+    expect_in_full_batches(&relation(9000, |at| at % 2000), calls.to_vec(), &[0..4500, 4500..9000]).await;
+}
+
 /// `input` must have a column of every type.
 pub(super) fn any_call(case: &mut Case, input: &Relation) -> AggregateCall {
     let any = case.pick(&input.columns);
