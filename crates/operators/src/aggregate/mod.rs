@@ -14,7 +14,7 @@ mod table;
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -48,11 +48,6 @@ const TRIAL_GROUPS: usize = 1 << 21;
 /// Workers' own tables are only a first step, whose groups are all hashed again when they are merged. When one has the
 /// groups of this many batches, and whenever they have doubled, its worker asks whether it pays.
 const OWN_TRIAL_BATCHES: usize = 2;
-
-/// Once a merge is certain, a worker asks sooner, on this part of its first batch. If fewer than one in so many of those
-/// rows repeat a key, there are about as many keys as would fail the later trial.
-const SAMPLE_DIVISOR: usize = 8;
-const SAMPLED_ROWS_PER_REPEAT: usize = 128;
 
 /// After a table that hardly reduced its rows, this many times as many are set aside unhashed. Then it tries again.
 const PASSED_PER_TRIED_ROW: usize = 8;
@@ -149,10 +144,6 @@ struct Task {
     /// Of the tables that the workers end with, and the rows that they have kept for the merge.
     final_groups: AtomicUsize,
     next_to_merge: AtomicUsize,
-    /// Whether any rows were kept for the merge. They are in the partitions of their hashes, however few they are.
-    has_kept: AtomicBool,
-    /// Of all workers' first batches.
-    read_rows: AtomicUsize,
     /// Of the keys that the workers end with. None if they cannot be merged by ranges, as after any was assigned by its hash.
     bounds: Mutex<Option<Bounds>>,
     /// It is decided once all workers have read their rows.
@@ -164,7 +155,7 @@ struct Task {
 impl Task {
     fn new(spec: Spec, partial: bool, limits: &Limits, level: Level, sharers: usize) -> Self {
         let partitions = Partitions::new(spec.states_schema(), level, limits);
-        let [spills, final_groups, next_to_merge, read_rows] = Default::default();
+        let [spills, final_groups, next_to_merge] = Default::default();
         let may_use_ranges = level.depth == 0 && sharers > 1 && spec.keys.iter().all(|&(_, ty)| is_integer(ty));
         let bounds = Mutex::new(may_use_ranges.then(|| vec![None; spec.keys.len()]));
         Self {
@@ -177,8 +168,6 @@ impl Task {
             spills,
             final_groups,
             next_to_merge,
-            has_kept: false.into(),
-            read_rows,
             bounds,
             ranges: OnceLock::new(),
             expected: None,
@@ -202,22 +191,7 @@ impl Task {
                 table.expect(bounds, *rows);
             }
             while let Some(batch) = input.next().await {
-                let mut batch = batch?;
-                let sample_rows = limits.batch_rows / SAMPLE_DIVISOR;
-                if is_first_step
-                    && table.rows() < limits.batch_rows
-                    && self.read_rows.fetch_add(batch.num_rows(), Relaxed) >= limits.batch_rows / 2
-                    && table.rows() == 0
-                    && (1..batch.num_rows()).contains(&sample_rows)
-                    && let sample = batch.slice(0, sample_rows)
-                    && table.try_make_room(&sample)?
-                {
-                    table.add(&sample)?;
-                    batch = batch.slice(sample_rows, batch.num_rows() - sample_rows);
-                    if sample_rows - table.groups() < sample_rows / SAMPLED_ROWS_PER_REPEAT {
-                        rows_to_keep = next_trial_groups * PASSED_PER_TRIED_ROW;
-                    }
-                }
+                let batch = batch?;
                 if is_first_step && table.groups() >= next_trial_groups {
                     next_trial_groups = 2 * table.groups();
                     rows_to_keep = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
@@ -284,7 +258,7 @@ impl Task {
                     continue;
                 }
                 // A few groups are merged by one worker, and many by all.
-                let assigned = match !spilled && !self.has_kept.load(Relaxed) && final_groups <= limits.batch_rows {
+                let assigned = match !spilled && final_groups <= limits.batch_rows {
                     true => vec![0; states.num_rows()],
                     false => self.assign(&states),
                 };
@@ -318,7 +292,6 @@ impl Task {
         let states = table::states_of_single_rows(&self.spec, batch)?;
         let is_kept = self.partitions.try_keep(&states, &self.assign(&states))?;
         self.final_groups.fetch_add(if is_kept { states.num_rows() } else { 0 }, Relaxed);
-        self.has_kept.fetch_or(is_kept, Relaxed);
         Ok(is_kept)
     }
 

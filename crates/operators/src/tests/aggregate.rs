@@ -107,7 +107,7 @@ async fn ordered_keys_and_unique_ones_are_summed_rightly_in_full_batches() {
     for key in [|at| at / 70, |at| at / 20 + at % 3, |at| at / 9000] {
         expect_in_full_batches(&relation(70_000, key), calls.to_vec(), &[0..60_000, 60_000..70_000]).await;
     }
-    // One worker reduces its rows, and the other keeps its own for the merge, which has less than a batch in all.
+    // Both workers start with many keys that differ, though all groups fit into one batch.
     expect_in_full_batches(&relation(9000, |at| at % 2000), calls.to_vec(), &[0..4500, 4500..9000]).await;
 }
 
