@@ -32,6 +32,9 @@ const SEED: u64 = 0x5911_1000;
 /// Memory that is allocated before a check and touched after it is in no count of the process, so it must be little.
 const MOST_AHEAD_BYTES: usize = 4 << 20;
 
+/// Runs of rows of one partition that are this long on average are listed a run at a time.
+const LEAST_ROWS_PER_RUN: usize = 16;
+
 /// Every record starts with the extent of the partition's previous one.
 const LINK_BYTES: usize = 16;
 
@@ -196,6 +199,19 @@ impl Partitions {
 
 /// The rows of each of the first `count` partitions, and last those of all others.
 fn rows_of_partitions(assigned: &[u8], count: usize) -> Vec<Vec<u32>> {
+    let changes = vectors::bits_where(
+        assigned.get(1..).unwrap_or_default(),
+        &assigned[..assigned.len().saturating_sub(1)],
+        |a, b| a != b,
+    );
+    if vectors::count_ones(&changes) * LEAST_ROWS_PER_RUN < assigned.len() {
+        let (mut rows, mut start) = (vec![Vec::new(); count + 1], 0);
+        for end in vectors::positions(&changes).into_iter().map(|last| last + 1).chain([assigned.len() as u32]) {
+            rows[count.min(assigned[start as usize].into())].extend(start..end);
+            start = end;
+        }
+        return rows;
+    }
     let mut sizes = vec![0; count + 1];
     assigned.iter().for_each(|&partition| sizes[count.min(partition.into())] += 1);
     let mut rows: Vec<_> = sizes.into_iter().map(Vec::with_capacity).collect();

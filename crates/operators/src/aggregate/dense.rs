@@ -168,9 +168,15 @@ impl DenseGroups {
         vectors::gather(&self.groups, slots)
     }
 
-    /// The first row of each slot that has no group. `groups` are what `groups_of` gave.
+    /// The first row of each slot that has no group. `groups` are what `groups_of` gave, for at least one row.
     pub fn first_rows(&mut self, slots: &[u32], groups: &[u32]) -> Vec<u32> {
-        let (mut rows, mut count) = (vectors::positions(&vectors::bits_where(groups, groups, |it, _| it == NONE)), 0);
+        // Where rows come in the order of their keys, most of a batch is new, and nearly all of that repeats its neighbour.
+        let changes = vectors::bits_where(&slots[1..], &slots[..slots.len() - 1], |slot, before| slot != before);
+        let (mut unknown, mut carried) = (vectors::bits_where(groups, groups, |it, _| it == NONE), 1);
+        for (unknown, changes) in unknown.iter_mut().zip(changes.into_iter().chain([0])) {
+            *unknown &= changes << 1 | std::mem::replace(&mut carried, changes >> 63);
+        }
+        let (mut rows, mut count) = (vectors::positions(&unknown), 0);
         for at in 0..rows.len() {
             rows[count] = rows[at];
             count += usize::from(std::mem::take(&mut self.groups[slots[rows[at] as usize] as usize]) == NONE);

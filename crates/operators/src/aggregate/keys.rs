@@ -37,6 +37,8 @@ pub struct Keys {
     /// last by one that counts how often the key's code had been taken by another key.
     words: Vec<Words>,
     first_null_word: usize,
+    /// If the key is one column of one word: the code of NULL, for as long as no value has had the same.
+    null_code: Option<u64>,
     hasher: DefaultHashBuilder,
     groups: usize,
     capacity: usize,
@@ -76,7 +78,8 @@ impl Keys {
         let first_null_word = used_bits.div_ceil(64);
         let words = vec![None; first_null_word + keys.len().div_ceil(64) + 1];
         let hasher = DefaultHashBuilder::default();
-        Self { columns, buckets: Buckets::empty(), words, first_null_word, hasher, groups: 0, capacity: 0 }
+        let null_code = (keys.len() == 1 && first_null_word == 1).then(|| codes(&[None, Some(vec![1])], 1)[0]);
+        Self { columns, buckets: Buckets::empty(), words, first_null_word, null_code, hasher, groups: 0, capacity: 0 }
     }
 
     pub fn groups(&self) -> usize {
@@ -96,8 +99,12 @@ impl Keys {
         }
         let keys: &[_] = &keys.iter().map(as_key).collect::<Vec<_>>();
         let (mut words, long_strings) = self.words_of(keys, rows);
+        if let (Some(null_code), Some(first)) = (self.null_code, &words[0]) {
+            self.null_code.take_if(|_| vectors::fold(first, false, move |any, word| any | (word == null_code)));
+        }
         // Keys of one word are their own codes, so no other key can have taken those.
-        if are_new && words[1..].iter().chain(&self.words).all(Option::is_none) && long_strings.is_empty() {
+        let have_own_codes = self.null_code.is_some() || words[1..].iter().chain(&self.words).all(Option::is_none);
+        if are_new && have_own_codes && long_strings.is_empty() {
             let groups = Vec::from_iter(self.groups as u32..(self.groups + rows) as u32);
             self.buckets.add_new(&codes(&words, rows));
             self.store(keys, &words, &Vec::from_iter(0..rows as u32));
@@ -352,6 +359,20 @@ mod tests {
     use model::Value;
 
     use super::*;
+
+    #[test]
+    fn null_is_told_from_the_number_that_has_its_code() {
+        let array = |values: &[&Value]| [Value::to_array(Type::BigInt, values.iter().copied())];
+        for null_is_first in [false, true] {
+            let mut keys = Keys::new(&[(0, Type::BigInt)]);
+            let twin = &Value::Int(keys.null_code.unwrap() as i64);
+            let (first, second) = if null_is_first { (&Value::Null, twin) } else { (twin, &Value::Null) };
+            keys.grow(12);
+            assert_eq!(keys.groups_of(&array(&[first, &Value::Int(0)]), 2, true), [0, 1]);
+            assert_eq!(keys.groups_of(&array(&[second]), 1, true), [2]);
+            assert_eq!(keys.groups_of(&array(&[second, &Value::Int(0), first]), 3, false), [2, 1, 0]);
+        }
+    }
 
     #[test]
     fn keys_with_the_same_code_are_told_apart() {

@@ -30,7 +30,8 @@ const MOST_BYTES_PER_ROW: usize =
 const SPARSEST_ARRAY: usize = 6;
 
 /// So is a bit for every code, with their ranks.
-const SPARSEST_RANKED: usize = 96;
+const SPARSEST_RANKED: usize = 80;
+const MOST_RANKED_CODES: usize = 1 << 30;
 
 /// An evenly spread code finds a third of a code in its bucket before it, and never this many. Codes that crowd more,
 /// on average or in one bucket, are hashed instead.
@@ -121,7 +122,7 @@ impl Index {
         let (filter_bits, kind) = match codes as usize {
             codes if bits_will_do(rows, codes, ranges) => (codes, Kind::Unneeded),
             codes if codes <= rows * SPARSEST_ARRAY => (codes, Kind::Array(codes + 1)),
-            _ if codes <= (rows * SPARSEST_RANKED) as u64 => {
+            _ if codes <= (rows * SPARSEST_RANKED).min(MOST_RANKED_CODES) as u64 => {
                 return Self::ranked(coder, codes, keys).await;
             }
             _ => (rows * MOST_FILTER_BITS_PER_ROW, Kind::Buckets(Spread::in_order(codes, rows * MOST_BUCKETS_PER_ROW))),
@@ -144,7 +145,10 @@ impl Index {
         let filter = bits.ok_or_else(broken)?.0.filter;
         let shared = Arc::new((Ranks::new(&filter.words), filter));
         let (own, codes_of) = (shared.clone(), keys.codes(coder));
-        let ranks_of = move |rows| vectors::map(&codes_of(rows), own.0.of(&own.1.words));
+        let ranks_of = move |rows| {
+            let ranks = own.0.of(&own.1.words, &codes_of(rows), |code| code);
+            vectors::map(&ranks, |rank| if rank == NONE { NO_CODE } else { rank.into() })
+        };
         let array = Self::new(Spread::in_order(1, 1), Kind::Array(shared.0.count + 1), ranks_of, keys).await?;
         match array.zip(Arc::into_inner(shared)) {
             Some(((Self { firsts: Firsts::Array(firsts), .. }, next), (ranks, filter))) => {
@@ -285,10 +289,7 @@ impl Index {
                 let firsts = Clamped::new(firsts);
                 vectors::map(&keys, move |key| firsts.at_wide(code(key)))
             }
-            Firsts::Ranked(ranks, firsts) => {
-                let rank = ranks.of(&self.filter.words);
-                vectors::gather(firsts, &vectors::map(&keys, move |key| rank(code(key)) as u32))
-            }
+            Firsts::Ranked(ranks, firsts) => vectors::gather(firsts, &ranks.of(&self.filter.words, &keys, code)),
             Firsts::Buckets(buckets) => buckets.find(&vectors::map(&keys, code)),
         };
         Pairs { probe, build }

@@ -1,12 +1,10 @@
 //! A perfect hash of codes that are a little too sparse for an array: how many of the table's codes are smaller.
 //!
-//! It takes a bit and a half for each possible code, compares no keys, and keeps their order (journal 1722).
+//! It takes two bits for each possible code, compares no keys, and keeps their order (journal 1722).
 
-use vectors::Clamped;
+use crate::buckets::NONE;
 
-use crate::buckets::NO_CODE;
-
-/// For each word of a bitmap of codes, the bits that are set before it.
+/// For each half of a word in a bitmap of codes, the bits that are set before it. A vector holds twice as many halves.
 pub struct Ranks {
     before: Vec<u32>,
     /// Of all bits that are set.
@@ -15,7 +13,7 @@ pub struct Ranks {
 
 impl Ranks {
     pub fn new(words: &[u64]) -> Self {
-        let (mut before, mut count) = (vectors::map(words, u64::count_ones), 0);
+        let (mut before, mut count) = (vectors::map(halves(words), u32::count_ones), 0);
         before.iter_mut().for_each(|slot| count += std::mem::replace(slot, count));
         Self { before, count: count as usize }
     }
@@ -24,18 +22,23 @@ impl Ranks {
         size_of_val(self.before.as_slice())
     }
 
-    /// From a code to its rank, or to `NO_CODE` if it is absent. The last bit of `words` must not be set.
-    #[inline(always)]
-    pub fn of<'a>(&'a self, words: &'a [u64]) -> impl Fn(u64) -> u64 + Copy + 'a {
+    /// The rank of each key's code, or `NONE` if it is absent. `words` has at most 2^32 bits, and the last is not set.
+    #[inline]
+    pub fn of<K: Copy>(&self, words: &[u64], keys: &[K], code: impl Fn(K) -> u64) -> Vec<u32> {
         let last = words.len() as u64 * 64 - 1;
-        let (before, words) = (Clamped::new(&self.before[..words.len()]), Clamped::new(words));
-        #[inline(always)]
-        move |code| {
-            let bit = code.min(last);
-            // The code's own bit comes to the top, with those before it below.
-            let shifted = words.at_wide(bit / 64) << (63 - bit % 64);
-            let rank = u64::from(before.at_wide(bit / 64) + (shifted << 1).count_ones());
-            std::hint::select_unpredictable(shifted >> 63 == 1, rank, NO_CODE)
-        }
+        let bits = vectors::map(keys, move |key| code(key).min(last) as u32);
+        let places = vectors::map(&bits, |bit| bit / 32);
+        let (mut ranks, mut found) = (vectors::gather(&self.before, &places), vectors::gather(halves(words), &places));
+        // The code's own bit comes to the top, with those before it below.
+        vectors::update(&mut found, &bits, |half, bit| half << (31 - bit % 32));
+        vectors::update(&mut ranks, &found, |before, half| {
+            std::hint::select_unpredictable(half >> 31 == 1, before + (half << 1).count_ones(), NONE)
+        });
+        ranks
     }
+}
+
+fn halves(words: &[u64]) -> &[u32] {
+    const { assert!(cfg!(target_endian = "little")) };
+    bytemuck::cast_slice(words)
 }
