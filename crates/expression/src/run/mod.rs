@@ -11,6 +11,7 @@ mod kernel;
 mod long;
 mod narrow;
 mod pieces;
+mod quotients;
 mod scaled;
 mod seconds;
 

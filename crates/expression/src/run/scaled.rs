@@ -16,7 +16,7 @@ use model::{
     scaled,
 };
 
-use super::kernel::Call;
+use super::{kernel::Call, quotients};
 use crate::decimal::{self, Decimal, MAX_DIGITS};
 
 /// Numerics of either kind and in any form, in `Form::Scaled`. None if one is too long.
@@ -42,6 +42,14 @@ pub fn of(array: &ArrayRef) -> Option<Decimal256Array> {
 }
 
 pub fn arithmetic(function: Function, call: &Call) -> Option<ArrayRef> {
+    if function == Function::Divide {
+        let [left, right] = [0, 1].map(|at| call.args[at].nulls().filter(|nulls| nulls.len() == call.rows));
+        let nulls = NullBuffer::union(left, right);
+        if let Some(slots) = quotients::of(call.args, call.rows, |row| nulls.as_ref().is_none_or(|it| it.is_valid(row)))
+        {
+            return Some(Arc::new(scaled::array(slots, nulls)));
+        }
+    }
     let operands = Operands::of(call)?;
     match function {
         Function::Add => operands.each(sum),
