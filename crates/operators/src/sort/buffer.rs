@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::{array::RecordBatch, compute::interleave, row::Rows};
+use arrow::{
+    array::{Array, ArrayRef, AsArray, PrimitiveArray, RecordBatch},
+    compute::interleave,
+    datatypes::*,
+    row::Rows,
+};
 use futures::{StreamExt, stream};
 use model::{Batches, Result};
 
@@ -110,7 +115,32 @@ pub fn gather(
 
 /// The rows at `places`, each of which is a batch and a row in it.
 pub fn interleave_rows(batches: &[RecordBatch], places: &[(usize, usize)]) -> Result<RecordBatch> {
-    let column = |at| interleave(&batches.iter().map(|batch| batch.column(at).as_ref()).collect::<Vec<_>>(), places);
+    let column = |at| {
+        let arrays = Vec::from_iter(batches.iter().map(|batch| batch.column(at).as_ref()));
+        match arrays[0].data_type() {
+            _ if arrays.iter().any(|array| array.null_count() > 0) => interleave(&arrays, places),
+            DataType::Int32 => Ok(interleave_numbers::<Int32Type>(&arrays, places)),
+            DataType::Date32 => Ok(interleave_numbers::<Date32Type>(&arrays, places)),
+            DataType::Int64 => Ok(interleave_numbers::<Int64Type>(&arrays, places)),
+            DataType::Float64 => Ok(interleave_numbers::<Float64Type>(&arrays, places)),
+            DataType::Decimal128(..) => Ok(interleave_numbers::<Decimal128Type>(&arrays, places)),
+            _ => interleave(&arrays, places),
+        }
+    };
     let arrays = (0..batches[0].num_columns()).map(|at| memory::check().and(Ok(column(at)?))).collect::<Result<_>>()?;
     new_batch(batches[0].schema_ref(), arrays, places.len())
+}
+
+/// For arrays without NULLs. A run is far larger than the processor's cache, so values are asked for ahead.
+fn interleave_numbers<T: ArrowPrimitiveType>(arrays: &[&dyn Array], places: &[(usize, usize)]) -> ArrayRef {
+    const AHEAD_ROWS: usize = 48;
+    let values = Vec::from_iter(arrays.iter().map(|array| &array.as_primitive::<T>().values()[..]));
+    let picked = places.iter().enumerate().map(|(at, &(batch, row))| {
+        let (later_batch, later_row) = places[(at + AHEAD_ROWS).min(places.len() - 1)];
+        vectors::prefetch(values[later_batch], later_row);
+        values[batch][row]
+    });
+    Arc::new(
+        PrimitiveArray::<T>::new(Vec::from_iter(picked).into(), None).with_data_type(arrays[0].data_type().clone()),
+    )
 }
