@@ -79,6 +79,7 @@ impl Effect {
 impl Binder<'_> {
     /// Also gives the scan.
     pub fn target(&mut self, table: Arc<Table>, alias: &Option<String>) -> (Target, Logical) {
+        let alias = self.written_alias(alias);
         let label = alias.clone().unwrap_or_else(|| table.name.clone());
         let row = self.row_of(&table, &label);
         self.need_select_to_name(&table, &row);
@@ -86,7 +87,7 @@ impl Binder<'_> {
             ["row_write", "row_number"].map(|name| self.builder.names.column(format!("{label}.{name}"), Type::BigInt));
         let columns = row.iter().copied().chain(id).enumerate().collect();
         let scan = Logical::Scan { source: Source::Table(table.clone()), alias: label, columns };
-        (Target { table, alias: alias.clone(), row, id }, scan)
+        (Target { table, alias, row, id }, scan)
     }
 
     /// A condition for above an outer join, which holds where that has found no row of `scan`. It does not look at the row's
@@ -136,6 +137,9 @@ impl Binder<'_> {
                 },
             );
         }
+        let deletes = effects.iter().any(|(_, effect)| matches!(effect, Effect::Delete));
+        let updates = |columns: &[usize]| effects.iter().any(|(_, effect)| effect.updates_any(columns, &target));
+        self.check_no_action_follows(table, deletes, updates)?;
         let value = |at: usize| {
             by_effect(&effects, |it| it.new_row().map_or_else(|| target.deleted_value(at), |new| new[at].clone()))
         };
