@@ -34,6 +34,10 @@ The cold start made most of the slowest queries without reuse, so the two are ab
 They took 4 to 33 s. Jobs were quick again only from the 125th second. So tables raise the rate that a cluster can keep up, but hardly the rate at which it survives a change of all shapes within the aims.
 For that, urgent builds would have to go before queries. The catalog's leader also changed once in that run, which was not traced.
 
+**A worse run.** The final build was run once on the 36 nodes, with all 949 answers checked and right. The machine's load was 430, against 180 for the old build, and its disk stalled meanwhile, so the cluster was overloaded.
+The slowest 1% were 4.3, 6.7 and 11 s, against 0.8, 1.3 and 1.4. Tables were ordered after about as many statements as before, but builds took up to 28 s, and recurring queries moved 0.57 MB with upkeep, against 0.46.
+How much of that is the pace cannot be told. Under overload it does start builds later than the old rule did, and the two were not compared there on a quiet machine.
+
 ## A wrong guess: the live workload
 
 Its slowest 1% had been 3.7 s with reuse and 0.38 without. But the first run had followed the load, and the second had followed the first. From a fresh start of 16 nodes with 11 GB, for 25 s:
