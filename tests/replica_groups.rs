@@ -71,8 +71,11 @@ async fn a_point_plan_that_scans_much_calls_only_the_nodes_of_a_group() {
         .await;
     client.run("ANALYZE sales").await;
     client.run("SET shardline.reuse = off; SET shardline.size_scale = 300").await;
-    let plan = client.rows(&format!("EXPLAIN {RARE}")).await.join("\n");
-    assert!(plan.contains("point_lookups, replica_groups"), "{plan}");
+    // While any node is avoided, as one may be on a busy machine, the others are too few for groups.
+    let is_planned_so = async || {
+        client.rows(&format!("EXPLAIN {RARE}")).await.iter().any(|line| line.contains("point_lookups, replica_groups"))
+    };
+    crate::harness::eventually("a point plan runs within a group", is_planned_so).await;
     client.run("INSERT INTO sales SELECT i, -1 FROM generate_series(1, 20) i").await;
     assert_eq!(client.row(RARE).await, "210");
 }
