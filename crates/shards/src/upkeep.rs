@@ -10,12 +10,19 @@ use std::{
 use futures::TryStreamExt;
 use memory::TheNode;
 use model::{Error, Result, TableId, Version};
+use storage::PathDigest;
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
 use crate::{Shards, damage, node::StorageNode, place::FileId, throttle::Pace};
 
 /// A sweep costs a call to the catalog's leader, which 1,000 nodes then make 33 times a second.
 pub(crate) const SWEEP_EVERY: Duration = Duration::from_secs(30);
+
+/// The caches are told of so many deleted files together.
+const FORGOTTEN_AT_ONCE: usize = 8192;
+
+/// At least. Decoding a page again after so long costs next to nothing.
+const UNUSED_PAGES_STAY: Duration = Duration::from_secs(120);
 
 /// How long the filling of caches rests after it has failed. Meanwhile scans fetch what they need.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -39,6 +46,7 @@ pub struct Policy {
 
 pub(crate) fn start(node: &Arc<StorageNode>) {
     memory::spawn(TheNode, fill_caches(Arc::downgrade(node), node.catalog.changes()));
+    memory::spawn(TheNode, forget_unused_pages(Arc::downgrade(node)));
     let node = Arc::downgrade(node);
     memory::spawn(TheNode, async move {
         loop {
@@ -50,6 +58,14 @@ pub(crate) fn start(node: &Arc<StorageNode>) {
             }
         }
     });
+}
+
+async fn forget_unused_pages(node: Weak<StorageNode>) {
+    loop {
+        sleep(UNUSED_PAGES_STAY).await;
+        let Some(scanner) = node.upgrade().map(|node| node.scanner.clone()) else { return };
+        let _ = memory::spawn_blocking(TheNode, move || scanner.forget_unused_pages()).await;
+    }
 }
 
 /// Fetches replicated tables' segments as their commits arrive, so that a query finds them there.
@@ -115,15 +131,22 @@ impl Shards {
         // A file that is written after this has an intent or a generation that the answer does not know, and so stays.
         let (needed, disk) = (self.0.catalog.needed().await?, self.0.disk.clone());
         let is_needless = move |file: &FileId| !file.is_among(&needed);
+        let scanner = self.0.scanner.clone();
         let delete = move || {
-            let files = disk.files()?;
+            let (files, mut deleted) = (disk.files()?, Vec::new());
             damage::noted(&disk).into_iter().filter(&is_needless).for_each(|file| damage::forget(&disk, file));
-            let delete_one = |(folder, name): (String, String)| {
+            let mut delete_one = |(folder, name): (String, String)| {
                 let needless = FileId::parse(&folder, &name).filter(&is_needless);
+                deleted.extend(needless.map(|file| PathDigest::of(&file.path(&disk))));
+                if deleted.len() == FORGOTTEN_AT_ONCE {
+                    scanner.forget(deleted.drain(..));
+                }
                 needless.map_or(Ok(()), |_| disk.remove(&folder, &name))
             };
             // One file that will not go must not keep all the others.
-            Ok(files.map(|found| found.and_then(delete_one)).fold(Ok(()), std::io::Result::and)?)
+            let outcome = files.map(|found| found.and_then(&mut delete_one)).fold(Ok(()), std::io::Result::and);
+            scanner.forget(deleted);
+            Ok(outcome?)
         };
         memory::spawn_blocking(TheNode, delete).await.map_err(Error::internal)?
     }

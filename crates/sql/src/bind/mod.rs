@@ -21,6 +21,7 @@ mod effects;
 mod enums;
 mod expr;
 mod files;
+mod foreign_keys;
 mod formulas;
 mod from;
 mod function;
@@ -38,8 +39,12 @@ mod naming;
 mod ordered_set;
 mod origins;
 mod parameters;
+mod partition_bounds;
+mod partition_writes;
+mod partitions;
 mod pg_catalog;
 mod policies;
+mod policy_writes;
 mod query;
 mod recursion;
 mod relations;
@@ -69,9 +74,14 @@ pub use definition::definition;
 pub use derived::follow_recipe;
 pub use expr::signed_number;
 use expression::Environment;
+pub use foreign_keys::{action_text, referenced_by};
 pub use formulas::default_as_written_now;
-use model::{Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, logical::Logical};
+use model::{
+    Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, acl::Privileges,
+    logical::Logical, role::Actor,
+};
 pub use naming::column_name;
+pub use partition_bounds::bound_text;
 use row_order::RowOrder;
 pub use sequences::Found as FoundSequence;
 pub use window::NAMES as WINDOW_FUNCTIONS;
@@ -92,10 +102,18 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         .retain(|name| schema.has_schema(name) && rights::may_use(schema, name) || is_built_in(name));
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
-        let statement = binder.statement(parsed.syntax());
+        let mut statement = binder.statement(parsed.syntax());
+        // A write that names a column must pass the policies for SELECT too. Only binding it shows whether it does.
+        if statement.is_ok() && binder.policed.is_some() && binder.rights.names_written_column {
+            binder = Binder::new(schema, environment, parameters);
+            binder.rights.names_written_column = true;
+            statement = binder.statement(parsed.syntax());
+        }
         let mut statement = binder.unless_draws_are_left(statement)?;
         binder.check_populated()?;
+        binder.refuse_only(parsed)?;
         binder.needs_of(&mut statement)?;
+        let statement = binder.with_consequences(statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
     })
 }
@@ -131,6 +149,11 @@ struct Binder<'a> {
     catalog: pg_catalog::State<'a>,
     materialized: materialized::State,
     rights: rights::State,
+    /// If the statement writes to a table through one of its partitions.
+    written_partition: Option<partitions::Partition>,
+    has_found_partitioned: std::cell::Cell<bool>,
+    /// The role and the kind of a write whose plan applies its table's row policies.
+    policed: Option<(Actor, Privileges)>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
@@ -167,6 +190,9 @@ impl<'a> Binder<'a> {
             catalog: Default::default(),
             materialized: Default::default(),
             rights: Default::default(),
+            written_partition: None,
+            has_found_partitioned: false.into(),
+            policed: None,
             deferred: HashMap::new(),
             written_out_bytes: 0,
         }

@@ -76,6 +76,9 @@ impl Binder<'_> {
             return pg_catalog::relation(name).map(Named::Catalog).or_else(of_cluster);
         }
         let found = self.schema.table(name).map(Named::Table).or_else(|| self.schema.view(name).map(Named::View));
+        if matches!(&found, Some(Named::Table(table)) if table.properties.partitioned.is_some()) {
+            self.has_found_partitioned.set(true);
+        }
         found.inspect(|named| self.note_enums(named.columns()))
     }
 
@@ -152,6 +155,9 @@ impl Binder<'_> {
                 fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))
             }
             Some((_, Named::Table(table))) => Ok(table),
+            Some((_, Named::View(view))) if view.properties.partition_bound.is_some() => {
+                Err(only_of_parent(&name.name))
+            }
             Some((_, Named::View(_))) => Err(Error::unsupported(format!("changing the view \"{name}\""))),
             Some((full, Named::System(_) | Named::Catalog(_))) => permission_denied(&full.schema),
             None => Err(no_such_relation(name)),
@@ -177,6 +183,11 @@ impl Binder<'_> {
             false => fail(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist")),
         }
     }
+}
+
+pub fn only_of_parent(partition: &str) -> Error {
+    Error::unsupported(format!("this statement on the partition \"{partition}\""))
+        .with_hint("A partition has only what its parent has. Name the parent.")
 }
 
 pub fn permission_denied<T>(schema: &str) -> Result<T> {

@@ -33,6 +33,9 @@ impl Binder<'_> {
         let ViewDefinition { columns: listed, query, text, .. } = definition;
         let (name, or_replace) = (self.new_name(&definition.name)?, definition.or_replace);
         self.check_permanent_schema(&name.schema, "a view in")?;
+        if or_replace && self.schema.view(&name).is_some_and(|old| old.properties.partition_bound.is_some()) {
+            return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a view", name.name));
+        }
         let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
         binder.defined_view = Some((name.clone(), Vec::new()));
         binder.is_outlining = is_outlining;
@@ -43,6 +46,7 @@ impl Binder<'_> {
         let (now, time_zone, literal_clock) = (clock.now, clock.time_zone, Some(clock.clone()));
         binder.environment = Environment { now, statement_start: now, time_zone, literal_clock, ..binder.environment };
         let mut rows = binder.query(query)?;
+        self.has_found_partitioned.set(binder.has_found_partitioned.get());
         rename_outputs(&mut rows, listed)?;
         let scales = rows.outputs.iter().map(|(_, output)| binder.scale_of(output)).collect_vec();
         let fields = binder.fields(rows)?.1;
