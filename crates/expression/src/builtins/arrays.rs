@@ -96,8 +96,18 @@ fn lengths(call: &Call) -> Result<ArrayRef> {
 
 fn first_positions(call: &Call) -> Result<ArrayRef> {
     let (arrays, wanted) = (Input::<List>::new(&call.args[0]), Input::<One>::new(&call.args[1]));
-    let (positions, nulls) = numbers(call, |row| positions(arrays.optional(row)?, wanted.optional(row)?).next())?;
+    let (positions, nulls) = numbers(call, |row| first_position(arrays.optional(row)?, wanted.optional(row)?))?;
     Ok(Arc::new(Int32Array::new(positions.into(), nulls)))
+}
+
+/// Unlike the first of `positions`, it is inlined.
+#[inline(always)]
+fn first_position(array: &[u8], wanted: Item) -> Option<i32> {
+    let (mut keys, mut position) = (keys(array), 1);
+    while !keys.next()?.equals(wanted) {
+        position += 1;
+    }
+    Some(position)
 }
 
 fn any_elements(call: &Call) -> Result<ArrayRef> {
