@@ -189,6 +189,41 @@ async fn two_refreshes_cannot_both_commit_and_neither_holds_up_a_writer() {
 }
 
 #[tokio::test]
+async fn a_drop_that_comes_second_succeeds_and_a_rebuild_does_not() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (paused(&cluster).await, connect(&cluster, 1).await);
+    first.run("BEGIN; DROP DERIVED TABLE IF EXISTS totals").await;
+    second.run("TRUNCATE lines").await;
+    let create = format!("CREATE DERIVED TABLE totals AS {TOTALS}");
+    eventually("the cluster drops it", async || second.simple_query(&create).await.is_ok()).await;
+    second.run("DROP DERIVED TABLE totals").await;
+    first.run("COMMIT").await;
+
+    second.run(&create).await;
+    first.run("BEGIN; REBUILD DERIVED TABLE totals").await;
+    second.run("DROP DERIVED TABLE totals").await;
+    assert!(first.simple_query("COMMIT").await.is_err());
+    assert_eq!(second.row("SELECT count(*) FROM shardline.derived").await, "0");
+}
+
+#[tokio::test]
+async fn a_layout_names_outputs_wherever_they_stand_and_however_many_are_one_key() {
+    let cluster = Cluster::start(2).await;
+    let client = connect(&cluster, 1).await;
+    client.run(TABLES).await;
+    let groups =
+        "SELECT count(*) AS n, o.id, l.id AS same, store FROM orders o JOIN lines l ON l.id = o.id GROUP BY 2, 3, 4";
+    assert_eq!(client.state(&format!("CREATE DERIVED TABLE d AS {groups} DISTRIBUTED BY (n)")).await, "42P16");
+    for (key, column) in [("same", "id"), ("store", "store")] {
+        client.run(&format!("CREATE DERIVED TABLE d AS {groups} DISTRIBUTED BY ({key}) CLUSTER BY (store)")).await;
+        let one = format!("SELECT count(*) FROM orders JOIN lines USING (id) WHERE {column} = 3");
+        let plan = client.rows(&format!("EXPLAIN {one}")).await.join("\n");
+        assert!(is_derived(&client, &one).await && plan.contains(" 1 of "), "{plan}");
+        client.run("DROP DERIVED TABLE d").await;
+    }
+}
+
+#[tokio::test]
 async fn a_derived_table_ends_with_what_it_reads_and_outlasts_other_changes() {
     let cluster = Cluster::start(1).await;
     let client = paused(&cluster).await;
@@ -291,7 +326,8 @@ async fn a_rollup_that_is_far_larger_than_its_estimate_is_built_again_with_all_o
     client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1450) n").await;
     let pairs = "FROM t a JOIN t b ON a.n + b.n > 0 AND a.n * b.n > 0 AND a.n - b.n < 9999 AND a.n / b.n < 9999";
     client.run(&format!("CREATE DERIVED TABLE pairs AS SELECT a.n, b.n, count(*) {pairs} GROUP BY 1, 2")).await;
-    assert_eq!(client.row("SELECT attempts FROM shardline.queries WHERE query LIKE 'CREATE DERIVED%'").await, "2");
+    // Computing and storing are an attempt each while it is believed to be small.
+    assert_eq!(client.row("SELECT attempts FROM shardline.queries WHERE query LIKE 'CREATE DERIVED%'").await, "3");
     assert!(is_derived(&client, &format!("SELECT a.n, count(*) {pairs} GROUP BY 1")).await);
 }
 
@@ -369,13 +405,22 @@ async fn the_adviser_builds_one_rollup_for_a_costly_shape_that_recurs_on_several
     clients[0].run(&format!("CREATE TABLE facts AS {facts} DISTRIBUTED BY (id)")).await;
     let query =
         |day: usize| format!("SELECT store, sum(ascii(md5(note))) FROM facts WHERE day >= {day} GROUP BY store");
-    let mut asked = 0;
+    let (mut asked, mut gave_way) = (0, false);
     let is_built = async || {
         asked += 1;
         clients[asked % 2].run(&query(asked % 10)).await;
-        clients[0].row("SELECT count(*) FROM shardline.derived WHERE saved_seconds > 0").await == "1"
+        gave_way |=
+            clients[0].row("SELECT count(*) FROM shardline.queries WHERE username = '(background)'").await != "0";
+        clients[0].row("SELECT count(*) FROM shardline.derived WHERE saved_seconds > 0").await == "1" && gave_way
     };
-    eventually("a table is built, and saves time", is_built).await;
+    eventually("a table is built in the background, and saves time", is_built).await;
     assert_eq!(clients[1].row("SELECT rows, reason LIKE '% statements %' FROM shardline.derived").await, "350|t");
     assert!(reads_derived(&clients[1], &query(33)).await && is_derived(&clients[1], &query(33)).await);
+
+    clients[0].run("UPDATE facts SET store = 9 WHERE id % 1000 = 33").await;
+    let is_refreshed = async || {
+        assert!(is_derived(&clients[1], &query(33)).await);
+        clients[1].row("SELECT lag_rows FROM shardline.derived").await == "0"
+    };
+    eventually("it is refreshed", is_refreshed).await;
 }
