@@ -6,6 +6,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use coordinator::{LEAST_COST_SECONDS, Reason};
+use itertools::Itertools;
+use model::TableId;
 
 /// The shape that was seen longest ago makes room for a new one.
 const MOST_SHAPES: usize = 128;
@@ -36,6 +38,8 @@ pub struct Shapes<Sample>(BTreeMap<u64, Shape<Sample>>);
 
 struct Shape<Sample> {
     samples: Vec<Sample>,
+    /// What each of those cost.
+    latest_seconds: Vec<f64>,
     seen: Duration,
     /// These three are since it last had a table.
     statements: u64,
@@ -47,6 +51,8 @@ struct Shape<Sample> {
     /// Definitions that could not be built.
     refused: Vec<u64>,
     is_building: bool,
+    /// The latest table that was found to serve it.
+    table: Option<TableId>,
     /// Until a review shows otherwise.
     is_promising: bool,
 }
@@ -79,6 +85,7 @@ impl<Sample> Shapes<Sample> {
         }
         let shape = self.0.entry(key).or_insert_with(|| Shape {
             samples: Vec::new(),
+            latest_seconds: Vec::new(),
             seen: now,
             statements: 0,
             spent_seconds: 0.0,
@@ -87,6 +94,7 @@ impl<Sample> Shapes<Sample> {
             price_times: 1.0,
             refused: Vec::new(),
             is_building: false,
+            table: None,
             is_promising: true,
         });
         shape.forgone_seconds *= 0.5_f64.powf((now - shape.seen).div_duration_f64(HALF_LIFE));
@@ -95,8 +103,10 @@ impl<Sample> Shapes<Sample> {
             (now, shape.statements + 1, shape.spent_seconds + seconds);
         if shape.samples.len() == MOST_SAMPLES {
             shape.samples.remove(0);
+            shape.latest_seconds.remove(0);
         }
         shape.samples.push(sample);
+        shape.latest_seconds.push(seconds);
     }
 
     /// The costliest of those that may have paid for a table by now. Answer with `served` or `choose`.
@@ -114,9 +124,14 @@ impl<Sample> Shapes<Sample> {
         self.0.get(&key).is_some_and(|shape| shape.is_promising)
     }
 
-    /// A table that exists serves the shape.
-    pub fn served(&mut self, key: u64) {
+    pub fn table(&self, key: u64) -> Option<TableId> {
+        self.0.get(&key)?.table
+    }
+
+    /// It starts to pay from nothing, since this table serves it, or a build has failed.
+    pub fn served(&mut self, key: u64, table: Option<TableId>) {
         if let Some(shape) = self.0.get_mut(&key) {
+            shape.table = table.or(shape.table);
             (shape.statements, shape.spent_seconds, shape.forgone_seconds) = (0, 0.0, 0.0);
             (shape.review_at_seconds, shape.is_building) = (LEAST_BUILD_SECONDS, false);
         }
@@ -125,7 +140,10 @@ impl<Sample> Shapes<Sample> {
     /// The position of the candidate that is to be built now, if the best is paid for. Then say `building` or `put_off`.
     pub fn choose(&mut self, key: u64, candidates: &[Candidate]) -> Option<(usize, Reason)> {
         let shape = self.0.get_mut(&key)?;
-        let seconds_each = shape.spent_seconds / shape.statements as f64;
+        // A shape's first statements meet cold caches, and build indexes. No table would save later ones that.
+        let middle =
+            shape.latest_seconds.iter().copied().sorted_by(f64::total_cmp).nth(shape.latest_seconds.len() / 2)?;
+        let seconds_each = middle.min(shape.spent_seconds / shape.statements as f64);
         let possible = candidates.iter().enumerate().filter(|(_, it)| !shape.refused.contains(&it.digest));
         let net = possible.map(|(at, it)| (at, it.saved_share - (it.lag_seconds / seconds_each).min(it.lag_share)));
         let best = net.filter(|&(_, share)| share >= LEAST_SHARE).min_by(|one, other| other.1.total_cmp(&one.1));
@@ -207,9 +225,9 @@ mod tests {
         let mut shapes = Shapes::default();
         until_built(&mut shapes, 0, 1.0);
         shapes.refuse(7, ROLLUP.digest);
-        shapes.served(7);
+        shapes.served(7, None);
         assert_eq!(until_built(&mut shapes, 0, 1.0), Some((21, 1)));
-        shapes.served(7);
+        shapes.served(7, None);
         shapes.raise_price(7);
         assert_eq!(until_built(&mut shapes, 0, 1.0), Some((82, 1)));
     }
@@ -220,6 +238,13 @@ mod tests {
         (0..100).for_each(|_| shapes.hear(Duration::ZERO, 7, (), 1.0, 1.0));
         assert_eq!(shapes.choose(7, &[lagging, COPY]).unwrap().0, 1);
         assert!(shapes.choose(7, &[lagging]).is_none() && !shapes.is_promising(7));
+    }
+
+    #[test]
+    fn a_shape_that_was_costly_only_while_caches_were_cold_gets_no_table_that_lags() {
+        let (mut shapes, lagging) = (Shapes::default(), Candidate { lag_seconds: 0.05, ..ROLLUP });
+        [[1.0; 20], [0.05; 20]].concat().into_iter().for_each(|it| shapes.hear(Duration::ZERO, 7, (), it, 1.0));
+        assert!(shapes.choose(7, &[lagging]).is_none());
     }
 
     #[test]
