@@ -15,3 +15,5 @@ These are the twin clusters of [1700](1700-where-the-cpu-of-a-wide-cluster-goes.
 
 **Choice.** The launcher does it when it starts 64 nodes or more. The pages belong to the file, so the machine holds them once, and no node's budget counts them. Nodes have no new code.
 A kernel that cannot collapse a file's pages refuses, and nothing changes. Nodes that are started by other means gain nothing.
+
+**It does not work everywhere.** On the Xeon, with Linux 7.3 and ext4, a new node maps 52 to 54 MB so. On the quiet EPYC nodes mapped none, and we did not find out why. That may also be why 1362 saw no gain there.
