@@ -23,7 +23,7 @@ The caches of pages, indexes and live rows dropped nothing until they were full,
 Both ran side by side with 1 GB and 25 joins a second. Other work starved them, so that they reached only 9 of 15 commits a second. No checked answer was wrong.
 
 **A wrong guess** was that the first cause was the only one. The growth that was left, 5 MB a minute on each node, fits the pages of a wide column that each UPDATE of an old order reads. That led to the second change.
-**The ten minutes were not run again with it.**
+On one node, 100 MB of pages fell to 2 MB four minutes after the last lookup. **The ten minutes were not run again with it.**
 
 In that run the files stayed between 11,600 and 14,800 from the second minute on. So small segments and vectors do not pile up at that rate. A new vector is now applied on top of the live rows that the others left, instead of all being read again. That was not measured by itself.
 
