@@ -28,4 +28,7 @@ from `schedstat`. It shows which change frees the work, and is no speedup.
 | waking themselves alone | 2.5, 2.8 | 5.1, 5.5 | 6.6, 6.6 |
 | **both** | **5.9, 5.7** | **9.5, 7.1** | 7.3, 7.3 |
 
+**What it costs.** On a node of 512 MiB and 16 threads, we wrote four tables, from narrow ones to 1,200 columns and values of a megabyte, once each way. They got as many segments as before. The widest took the node's peak from 277 to 314 MiB,
+and its files grew by 8%, probably because groups that end by their bytes are now an eighth shorter. With all four at once, the peak was 392 MiB before, and 314 now.
+
 **What is left.** The aim of five times from 4 threads to 32 is not shown by this. Replicated tables, `UPDATE` and `DELETE` still have one writer on each node.

@@ -16,6 +16,10 @@
 **A guess that this does not support.** We had taken the failure for voters' syncs that wait behind 400 nodes' writes. No sync of that kind took over half a second, even in the run with 13 verdicts.
 The failure did not recur, so its cause is unknown, and nothing was changed for it. The fourth run shows what [1040](1040-a-verdict-is-advice.md) is for: the overload cost half a minute and no statement.
 
+**A load that failed.** On a machine that was also compiling and testing, with 250 threads ready to run and a saturated disk, a load of only 1 GB into 400 nodes ended with 58000, "this node is unwell: its disk hangs".
+Fifteen seconds earlier, many nodes' file threads had been called stuck within the same moment, 71 in all. So the one disk had probably stalled for all of them, though nothing measured it from outside.
+A coordinator gives up after 16 seconds of that, as it must for a disk that really hangs. An overload from outside the cluster can therefore still fail a load. It was not run again.
+
 **Backups and restores**, by the nodes, through a folder on the same disk, one run each:
 
 | 400 nodes of 128 MiB | Backup | Restore into 400 new nodes | Largest node | Checked |
