@@ -134,7 +134,7 @@ mod tests {
     fn a_block_is_used_again_and_cleared_if_asked_and_no_more_than_the_limit_stays() {
         let layout = Layout::array::<u8>(64 << 10).unwrap();
         keep_at_most(4 * layout.size());
-        let first = std::hint::black_box(vec![7_u8; 60_000]);
+        let first = std::hint::black_box(vec![7_u8; 62_000]);
         let address = first.as_ptr();
         drop(first);
         let again = std::hint::black_box(vec![0_u8; 65_000]);
