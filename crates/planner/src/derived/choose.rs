@@ -1,6 +1,9 @@
 //! Which derived tables a query reads. Each rewrite is planned in full, with its difference, and is kept if it costs less.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use itertools::Itertools;
 use model::{
@@ -35,6 +38,10 @@ const NEGLIGIBLE_COST: f64 = 10_000.0;
 /// same scans. A difference has many more (journal 1501).
 const SCAN_COST: f64 = 800.0;
 
+/// A difference of more than a few scans takes long to plan, and seldom gains if they alone cost this share of the query (journal 1781).
+const FEW_SCANS: usize = 4;
+const MOST_SCANS_SHARE: f64 = 0.2;
+
 /// The derived tables that a plan reads.
 #[derive(Clone, Default)]
 pub struct Reuse {
@@ -42,6 +49,8 @@ pub struct Reuse {
     pub saved_share: f64,
     /// For EXPLAIN.
     pub lines: Vec<String>,
+    /// The plan that has won, so that the first stage need not search for it again.
+    pub searched: Option<Arc<Candidate>>,
 }
 
 /// One of a query's trees, and then one input at each level.
@@ -97,7 +106,7 @@ pub fn cheapest(query: Query, goal: Goal, mut context: Context) -> Result<Planne
         }
     };
     let saved_share = contest.written_cost.map_or(0.0, |written| (1.0 - cost / written).max(0.0));
-    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables, saved_share };
+    planner.reuse = Reuse { lines: tables.iter().map(line).collect(), tables, saved_share, ..planner.reuse };
     Ok(planner)
 }
 
@@ -114,7 +123,8 @@ impl Contest<'_> {
     fn is_won_by(&mut self, query: &Query, reads_copy: bool, insists: bool) -> Result<bool> {
         let least_cost = self.cost_of_more_scans(query);
         let is_doubtful = reads_copy || least_cost > 0.0 || self.best.is_some();
-        if !insists && is_doubtful && self.cost_to_beat()? < least_cost + NEGLIGIBLE_COST {
+        let most_share = if self.more_scans(query) > FEW_SCANS { MOST_SCANS_SHARE } else { 1.0 };
+        if !insists && is_doubtful && self.cost_to_beat()? < least_cost / most_share + NEGLIGIBLE_COST {
             return Ok(false);
         }
         let trial = self.planned(query)?;
@@ -134,13 +144,20 @@ impl Contest<'_> {
     }
 
     fn planned(&self, query: &Query) -> Result<(f64, Planner)> {
-        let planner = Planner::as_written(query.clone(), self.goal.clone(), self.context.clone())?;
-        Ok((whole_cost(&planner.search()) + self.cost_of_more_scans(query), planner))
+        let mut planner = Planner::as_written(query.clone(), self.goal.clone(), self.context.clone())?;
+        let plan = planner.search();
+        let cost = whole_cost(&plan) + self.cost_of_more_scans(query);
+        planner.reuse.searched = Some(plan);
+        Ok((cost, planner))
     }
 
     fn cost_of_more_scans(&self, query: &Query) -> f64 {
+        SCAN_COST * (self.more_scans(query) * self.context.assignment.owners().len()) as f64
+    }
+
+    fn more_scans(&self, query: &Query) -> usize {
         let scans = |query: &Query| query.shared.iter().chain([&query.root]).flat_map(tables).count();
-        SCAN_COST * (scans(query).saturating_sub(scans(self.written)) * self.context.assignment.owners().len()) as f64
+        scans(query).saturating_sub(scans(self.written))
     }
 }
 
