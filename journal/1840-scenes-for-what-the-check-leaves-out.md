@@ -36,7 +36,7 @@ About 3,700 queries agreed. So did 24,500 more of `reuse_fuzz.py`. With a fault 
 |---|---|
 | On 420 nodes that shared seven busy cores, growth and one pause were followed by 10,000 new connections a second. Nearly every statement failed until the run was ended. With the mend of the link probes that set each other off, the same seed had no such storm | The brief's scene under faults |
 | `DELETE FROM ONLY` and `TRUNCATE ONLY` emptied a partitioned table. It was mended before any release | By hand, beside PostgreSQL |
-| With a default partition, a write to a partition and its `DROP` both commit, and the row is then in the default one | Pairs of 14 statements, against both serial orders |
+| With a default partition, a write to a partition and its `DROP` both committed, and the row was then in the default one. They now conflict | Pairs of 14 statements, against both serial orders |
 
 Even without the storm, those nodes held 15 terms of elections in five minutes. Three writes got 58000, and so did `shardline cluster drain`, which ended the run. No row was wrong. It has not been repeated on a quiet machine.
 
