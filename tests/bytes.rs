@@ -39,7 +39,6 @@ async fn freight_on(nodes: usize) -> (Cluster, Client) {
 }
 
 /// After a change that is meant to move other bytes, run this with `UPDATE_BYTES=1` and review the file's diff.
-/// A figure is that of the dearest plan that the query is known to get, so lower one only if its plan is gone.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_larkspur_query_moves_a_fifth_more_than_it_did() {
     let cluster = Cluster::start_with(NODES, "--memory 128MiB --threads 1").await;
@@ -67,7 +66,7 @@ async fn no_larkspur_query_moves_a_fifth_more_than_it_did() {
         runs.sort_by(f64::total_cmp);
         println!("{name}: {runs:?}");
         let (bytes, before) = (runs[SAMPLES - 2], recorded.get(name.as_str()).copied().unwrap_or(0.0));
-        writeln!(now, "{name} {}", runs[SAMPLES - 1]).unwrap();
+        writeln!(now, "{name} {}", runs[SAMPLES / 2]).unwrap();
         grown.extend((bytes > 1.2 * before).then(|| format!("{name}: {before} -> {bytes}")));
     }
     match std::env::var_os("UPDATE_BYTES") {

@@ -8,8 +8,8 @@ That happened in 2 of 35 samples. The test allows one of its seven, so it would 
 | Option | |
 |---|---|
 | Record today's medians | Worse. Queries 6 and 13 also have two plans, 27% and 46% apart, which their stale figures had hidden. |
-| Ask for four deviations where the correction is under 1.5 times (8df34b71) | Probably the cure, since the same data would get the same plan. It moves other estimates too, and was removed unmeasured. |
-| **Record the dearest plan that each query is known to get** | Chosen. |
+| **Ask for four deviations where the correction is under 1.5 times** | Chosen, so that the same data gets the same plan. It moves other estimates by less than half. What that costs was not measured by itself. |
+| Record the dearest plan that each query is known to get (ba83c292) | It loosens the test for query 17 by 22%, and leaves the plan to chance. |
 
-So the test is now looser for query 17's usual plan, by 22%. Queries 6, 11, 13 and 22 keep their older and higher figures, since 35 samples cannot show that those plans are gone.
+Query 17 keeps its recorded figure. Queries 6, 11, 13 and 22 keep their older and higher figures, since 35 samples cannot show that those plans are gone.
 Query 1 had grown by 16%, or 500 bytes, which was not traced.

@@ -139,6 +139,8 @@ mod tests {
         };
         let task = memory::spawn_on(home.handle(), TheNode, roam([first.handle().id(), second.handle().id()], work));
         assert_eq!(seen.blocking_recv().unwrap(), "second");
+        // That runtime has one thread, so after another task has run there, the work is waiting.
+        home.block_on(memory::spawn_on(second.handle(), TheNode, async {})).unwrap();
         let ((free, is_free), (hand_back, handed_back)) = (std::sync::mpsc::sync_channel::<()>(0), oneshot::channel());
         memory::spawn_on(first.handle(), TheNode, async move {
             tell.try_send(()).unwrap();

@@ -24,6 +24,9 @@ const UNKNOWN_SHARE: f64 = 1.0 / 3.0;
 /// With fewer hits in the sample than this, the sample gives only a bound.
 const TRUSTED_HITS: f64 = 8.0;
 
+/// An estimate that is off by less than this factor tips only choices that are close.
+const SMALL_ERROR: f64 = 1.5;
+
 /// Rows that were picked for being close in one column are close in another if they take up less than this share of its
 /// span. By chance, `TRUSTED_HITS` rows do so about once in 10,000 times.
 const CLOSE_SHARE: f64 = 0.25;
@@ -51,14 +54,20 @@ pub fn scan(stats: Option<&TableStats>, columns: &[(usize, Column)], filter: &[E
     };
     let (hits, tried) = (passed.len() as f64, sample.num_rows() as f64);
     let share = match hits >= TRUSTED_HITS || tried >= rows {
-        // Rules have no noise, so they stand unless the sample is two standard deviations away.
-        true if tried < rows && (by_rules * tried - hits).powi(2) < 4.0 * hits * (1.0 - hits / tried) => by_rules,
+        true if tried < rows && may_be_chance(by_rules * tried, hits, tried) => by_rules,
         true => hits / tried,
         false => by_rules.clamp(hits / 2.0 / tried, (hits + 1.0) / tried),
     };
     let mut result = rules.apply(filter, (share * scale).min(1.0));
     narrow_spans(&mut result, &sample, passed, filter);
     result
+}
+
+/// Rules have no noise, so they stand unless the sample is two standard deviations away. One sample in twenty is, by chance.
+/// So where rules would be only a little wrong, it takes four: the same data should get the same plan.
+fn may_be_chance(expected: f64, hits: f64, tried: f64) -> bool {
+    let deviations = if expected.max(hits) < SMALL_ERROR * expected.min(hits) { 4.0 } else { 2.0 };
+    (expected - hits).abs() < deviations * (hits * (1.0 - hits / tried)).sqrt()
 }
 
 /// The sample also sees that recent orders have high ids, and that the days of one year have keys in a row.
@@ -303,4 +312,15 @@ fn bounds(conditions: &[Expr], column: Column) -> (i64, i64) {
         _ => None,
     };
     conditions.iter().filter_map(of_one).fold((i64::MIN, i64::MAX), |a, b| (a.0.max(b.0), a.1.min(b.1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::may_be_chance;
+
+    #[test]
+    fn a_sample_must_be_surer_to_make_a_small_correction() {
+        assert!(may_be_chance(70.0, 92.0, 1000.0));
+        assert!(!may_be_chance(1.0, 9.0, 1000.0) && !may_be_chance(500.0, 600.0, 1000.0));
+    }
 }
