@@ -343,3 +343,46 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 **Checks of reuse, keys and rights**
 - [1680](1680-checking-derived-tables-and-keys-from-outside.md) Checking derived tables and keys from outside
+
+**The CPU of a wide cluster**
+- [1700](1700-where-the-cpu-of-a-wide-cluster-goes.md) Where the CPU of a wide cluster goes
+- [1701](1701-the-code-in-huge-pages.md) The code in huge pages, at the third try
+
+**The CPU of a row**
+- [1720](1720-a-flat-profile.md) The CPU of a row: what a flat profile still gave
+- [1721](1721-a-worker-keeps-its-buffers.md) A worker keeps its buffers
+- [1722](1722-a-join-by-ranks.md) A join by ranks
+- [1723](1723-dense-groups-stay-dense.md) Dense groups stay dense
+- [1724](1724-scales-of-quotients-by-vectors.md) The scales of quotients, a vector at a time
+
+**Where plans lose**
+- [1740](1740-where-plans-still-lose.md) Where plans still lose
+- [1741](1741-filters-that-seem-to-drop-nothing.md) Filters that seem to drop nothing, and plans that flee from measurements
+- [1742](1742-work-that-was-done-twice.md) Work that was done twice, or too late
+
+**The tail of dashboards**
+- [1760](1760-a-dashboard-that-counted-as-heavy.md) A dashboard that counted as heavy
+- [1761](1761-cheaper-lookups-among-inlined-rows.md) Cheaper lookups among inlined rows
+- [1762](1762-what-grew-under-a-stream-of-commits.md) What grew under a stream of commits
+- [1763](1763-faults-under-the-live-workload.md) Faults under the live workload
+
+**The pace of upkeep**
+- [1780](1780-upkeep-waits-until-waiting-has-cost-as-much.md) Upkeep waits until waiting has cost as much
+- [1781](1781-what-builds-and-differences-cost.md) What builds and differences cost
+- [1783](1783-planted-bugs-of-staleness.md) Planted bugs of staleness
+
+**Large loads and restores**
+- [1800](1800-row-groups-on-every-core.md) Row groups on every core
+- [1801](1801-the-files-of-one-load.md) The files of one load
+- [1802](1802-loads-and-restores-on-400-nodes.md) Loads and restores on 400 nodes
+
+**The package, partitions and foreign keys**
+- [1820](1820-a-second-program-for-tests.md) A second program for tests
+- [1821](1821-partitions-as-views-of-one-table.md) Partitions as views of one table
+- [1822](1822-foreign-keys-that-say-they-are-not-enforced.md) Foreign keys that say they are not enforced
+- [1823](1823-prepare-and-execute.md) PREPARE and EXECUTE
+- [1824](1824-five-slow-functions.md) Five slow functions, and the percentiles
+- [1825](1825-row-policies-for-writes.md) Row policies for writes
+
+**Checks of every mechanism under faults**
+- [1840](1840-scenes-for-what-the-check-leaves-out.md) Scenes for what the check leaves out

@@ -448,3 +448,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [1661](1661-a-full-node-refused-small-writes.md) A full node refused its clients' small writes
 - [1663](1663-a-large-message-near-the-ceiling.md) A large message near the ceiling
 - [1666](1666-caches-of-sleeping-threads.md) The caches of sleeping threads
+- [1700](1700-a-probe-that-set-off-probes-for-ever.md) One probe of a link set off probes on all nodes, for ever
+- [1743](1743-a-test-of-bytes-that-failed-by-chance.md) A test of bytes that failed by chance
+- [1782](1782-two-refusals-on-derived-tables.md) Two statements on derived tables were refused without reason
+- [1860](1860-replicas-that-restart-in-turn-were-taken-for-an-outage.md) Replicas that restart in turn were taken for an outage
+- [1861](1861-short-statements-used-up-the-tries-alone.md) Short statements used up a query's tries alone
