@@ -4,7 +4,7 @@
 
 | option | |
 |---|---|
-| Let jemalloc's caches hold 256 KiB, and collect them seldom | Its share stayed at 8.9%, as in [1564](1564-link-time-optimisation-gains-too-little.md). A likely reason is that a thread flushes its cache before it sleeps, once it has moved a few megabytes, which is a few batches. |
+| Let jemalloc's caches hold 256 KiB, and collect them seldom | Its share stayed at 8.9%, as in [1564](1564-link-time-optimisation.md). A likely reason is that a thread flushes its cache before it sleeps, once it has moved a few megabytes, which is a few batches. |
 | Give each operator buffers of its own | Not built. Arrow's arrays own theirs, and are freed far from where they were made. |
 | **Lists of freed blocks in front of jemalloc, for workers only** | Chosen: `shardline/src/allocator/recent_blocks.rs`. |
 
