@@ -386,3 +386,6 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 **Checks of every mechanism under faults**
 - [1840](1840-scenes-for-what-the-check-leaves-out.md) Scenes for what the check leaves out
+
+**Where it stands**
+- [1860](1860-where-it-stands.md) Where it stands
