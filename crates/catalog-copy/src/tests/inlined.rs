@@ -1,7 +1,7 @@
 //! Inlined commits in the state and in the feed, the log of commits, and intents that are opened ahead.
 
 use catalog_state::{
-    Deleted, Inlined, KeyHash, KeyRows, Page, Premise, Wanted,
+    Deleted, Inlined, KeyClaim, KeyHash, KeyRows, NewKeys, Page, Premise, Wanted,
     samples::vector,
     state::{inlined, objects::Overlay},
 };
@@ -147,6 +147,26 @@ fn inlined_deletions_are_compared_with_each_other_and_with_vectors_both_ways_als
     bench.write(|intent| vec![deletion(intent, 15, now)]).unwrap();
     bench.collect();
     assert_eq!(refusal(bench.write(|intent| vec![deletion(intent, 5, read)])), SqlState::SNAPSHOT_TOO_OLD);
+}
+
+#[test]
+fn a_trimmed_history_is_not_taken_for_one_without_conflicts() {
+    let mut bench = Bench::inlining(1);
+    bench.write(|_| vec![Change::CreateSchema("gone".into())]).unwrap();
+    let since = bench.state.records.version;
+    let keys = NewKeys::Listed(vec![[1; 4]]);
+    let claim = Change::ClaimKeys(KeyClaim { table: ORDERS, keys, checked: since, turn_millis: 0, waited_millis: 0 });
+    bench.write(|intent| vec![claim.clone(), insertion(intent, ORDERS, &[0])]).unwrap();
+    bench.write(|_| vec![Change::DropSchema("gone".into())]).unwrap();
+    bench.collect();
+    let require = |premise| Change::Require { premise, since };
+    let bookmark = Change::Bookmark { name: "then".into(), old: None, new: Some(since) };
+    let premises = [Premise::SameSchema("gone".into()), Premise::SameView(model::FullName::public("unknown"))];
+    for change in premises.map(require).into_iter().chain([claim, bookmark]) {
+        assert_eq!(refusal(bench.write(|_| vec![change])), SqlState::SNAPSHOT_TOO_OLD);
+    }
+    assert_eq!(refusal(bench.write(|_| vec![require(Premise::NotWritten(ORDERS))])), SqlState::SERIALIZATION_FAILURE);
+    bench.write(|intent| vec![require(Premise::NotRenamed(ORDERS)), insertion(intent, ORDERS, &[0])]).unwrap();
 }
 
 #[test]

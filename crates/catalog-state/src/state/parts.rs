@@ -4,13 +4,13 @@
 use std::{io, mem};
 
 use itertools::Itertools;
-use model::Error;
+use model::{Error, Version};
 
 use super::{
     Changes, Command, Fault, Part, State,
     rows::{ReadRows, Rows, Space},
 };
-use crate::{Change, IntentId, Limits, Segment};
+use crate::{Change, IntentId, Limits, Premise, Segment};
 
 /// A definition or a table's statistics take the room of one segment for each this many bytes.
 const SEGMENT_BYTES: usize = 800;
@@ -18,7 +18,11 @@ const SEGMENT_BYTES: usize = 800;
 /// The commands that commit these changes. Each must be applied before the next is sent, and any may be repeated.
 pub fn commands(intent: IntentId, changes: Vec<Change>, limits: &Limits) -> Vec<Command> {
     let (draw, mut commands) = (rand::random(), Vec::new());
-    let (mut part, mut segments) = (Vec::new(), 0);
+    // Below the GC watermark, the log and the objects' history are trimmed, and would look free of conflicts. A deletion
+    // of no rows makes every build's state machine refuse such a commit with 72000.
+    let oldest = changes.iter().filter_map(needs_history_since).min();
+    let mut part = Vec::from_iter(oldest.map(|checked| Change::DeleteRows { vectors: Vec::new(), checked }));
+    let mut segments = 0;
     for (change, size) in changes.into_iter().flat_map(|change| divide(change, limits)) {
         if segments > 0 && segments + size > limits.part_segments {
             let (index, changes) = (commands.len() as u64, mem::take(&mut part));
@@ -31,6 +35,20 @@ pub fn commands(intent: IntentId, changes: Vec<Change>, limits: &Limits) -> Vec<
     let changes = Changes { draw, earlier_parts: commands.len() as u64, last_part: part };
     commands.push(Command::Commit { intent, changes });
     commands
+}
+
+/// The version from which on the check of this change must know every commit.
+fn needs_history_since(change: &Change) -> Option<Version> {
+    match change {
+        // These are broken by a table's newest entries, which are never trimmed.
+        Change::Require {
+            premise: Premise::NotWritten(_) | Premise::NotTruncated(_) | Premise::NotRenamed(_), ..
+        } => None,
+        Change::Require { since, .. } => Some(*since),
+        Change::ClaimKeys(claim) => Some(claim.checked),
+        Change::Bookmark { new, .. } => *new,
+        _ => None,
+    }
 }
 
 /// Changes that each fit a part and together mean the same, with the room that each takes.
