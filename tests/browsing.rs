@@ -106,8 +106,14 @@ async fn the_catalog_joins_with_tables_and_cannot_be_changed() {
     assert!(listed[0].ends_with("|pg_x|1"), "{listed:?}");
     assert_eq!(cluster.connect(2).await.rows(oids).await, listed);
 
-    // A user's table hides the catalog's from new statements, but not from any view.
+    // A user's table hides the catalog's only if the path says so, and from no view.
     client.run("CREATE TABLE pg_class (k int)").await;
     let counts = format!("SELECT count(*), (SELECT count(*) FROM v), ({TABLES}) FROM pg_class");
+    assert_eq!(client.row(&counts).await, "4|4|4");
+    assert_eq!(
+        client.row("SELECT 'public.pg_class'::regclass, 'pg_class'::regclass::oid").await,
+        "public.pg_class|1259"
+    );
+    client.run("SET search_path = public, pg_catalog").await;
     assert_eq!(client.row(&counts).await, "0|4|4");
 }

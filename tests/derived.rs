@@ -424,3 +424,24 @@ async fn the_adviser_builds_one_rollup_for_a_costly_shape_that_recurs_on_several
     };
     eventually("it is refreshed", is_refreshed).await;
 }
+
+#[tokio::test]
+async fn a_rollup_takes_in_no_null_that_it_does_not_count() {
+    let cluster = Cluster::start(1).await;
+    let client = connect(&cluster, 1).await;
+    client.run(TABLES).await;
+    client.run("ALTER TABLE lines ALTER amount SET NOT NULL, ALTER id SET NOT NULL").await;
+    let keys = "SELECT spare, sum(lines.id) FROM orders JOIN lines USING (id) GROUP BY spare";
+    client.run(&format!("PAUSE DERIVED TABLES; CREATE DERIVED TABLE totals AS {TOTALS}")).await;
+    client.run(&format!("CREATE DERIVED TABLE keys AS {keys}")).await;
+    assert!(is_derived(&client, keys).await && is_derived(&client, TOTALS).await);
+    client.run("ALTER TABLE lines ALTER amount DROP NOT NULL; INSERT INTO orders VALUES (-1, 9)").await;
+    for write in ["INSERT INTO lines VALUES (-1, NULL, 0)", "UPDATE lines SET amount = 0 WHERE id = -1"] {
+        client.run(write).await;
+        // It is unfit, or has been dropped for that.
+        let state = client.state("REFRESH DERIVED TABLE totals").await;
+        assert!(["55000", "42P01"].contains(&state.as_str()), "{state}");
+    }
+    client.run("ALTER TABLE lines ALTER amount SET NOT NULL").await;
+    assert_eq!(client.row(&format!("SELECT sum FROM ({TOTALS}) q WHERE store = 9")).await, "0");
+}

@@ -265,3 +265,20 @@ async fn lookups_among_many_small_commits_see_exactly_their_snapshots() {
         check(reader, ids).await;
     }
 }
+
+#[tokio::test]
+async fn a_key_that_hashes_as_null_does_is_looked_up_beside_one() {
+    let (cluster, client) = shop(5).await;
+    let key = 0x9e37_79b9_7f4a_7c15_u64 as i64;
+    client.run(&format!("INSERT INTO orders (id, note) VALUES ({key}, 'found')")).await;
+    client
+        .run(&format!(
+            "CREATE TABLE refunds AS SELECT 1 AS batch, unnest('{{NULL,{key},NULL}}'::bigint[]) AS id; ANALYZE"
+        ))
+        .await;
+    let sql = "SELECT max(note) FROM refunds LEFT JOIN orders USING (id) WHERE batch = 1";
+    for number in 1..=5 {
+        let client = cluster.connect(number).await;
+        assert_eq!(client.row(&format!("SET shardline.join_strategy = lookup; {sql}")).await, "found");
+    }
+}

@@ -96,3 +96,32 @@ async fn a_maximum_of_a_dimension_lets_the_facts_be_summed_up_first() {
         assert_eq!(client.rows(&sql).await, rows);
     }
 }
+
+#[tokio::test]
+async fn a_table_that_one_star_joins_twice_is_shared_once() {
+    let (_cluster, client) = shop().await;
+    let once = "(SELECT sum(units) FROM sales s JOIN hours a USING (hour) WHERE a.day = 0)";
+    let twice = "(SELECT sum(units) FROM sales s JOIN hours a ON a.hour = s.hour JOIN hours b ON b.hour = s.hour
+        WHERE a.day = 0 AND b.day = 0)";
+    for pair in [[once, twice], [twice, once], [twice, twice]] {
+        let sql = format!("SELECT {} + 0, {}", pair[0].replace("sum(units)", "count(*)"), pair[1]);
+        let (shared, plan) = (client.row(&sql).await, explain(&client, &sql).await);
+        assert_eq!(plan.matches("Scan sales").count(), 1, "{plan}");
+        assert_eq!(shared, client.row(&format!("SET LOCAL shardline.adaptive = off; {sql}")).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn summing_up_early_overflows_only_on_a_row_that_has_a_partner() {
+    let (_cluster, client) = shop().await;
+    let sql = "SELECT sum(total) FROM (
+        SELECT sum(units * units) AS total FROM sales s JOIN buyers b ON b.buyer = s.shop GROUP BY b.buyer) q";
+    client.run("SET shardline.join_strategy = shuffle").await;
+    let (total, plan) = (client.row(sql).await, explain(&client, sql).await);
+    assert!(plan.contains("early_aggregation"), "{plan}");
+    client.run("INSERT INTO sales (id, shop, units) VALUES (0, -1, 100000)").await;
+    assert_eq!(client.row(sql).await, total);
+    assert_eq!(client.row(&format!("CREATE TABLE totals AS {sql}; TABLE totals")).await, total);
+    client.run("INSERT INTO buyers VALUES (-1, 0)").await;
+    assert_eq!(client.state(sql).await, "22003");
+}

@@ -376,3 +376,14 @@ def test_ingest_fills_in_defaults_and_meets_constraints(cursor):
     assert cursor.connection.adbc_get_table_schema("t").names == ["id", "x", "note"]
     with pytest.raises(Error, match="t_x_check"):
         cursor.adbc_ingest("t", pa.table({"x": [0]}), mode="append")
+
+
+def test_a_value_that_arrow_cannot_hold_fails_its_statement_and_saves_nothing(cluster):
+    with by_flight(cluster.nodes[0], autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.executescript("CREATE TABLE shifts (ends time, hours numeric(30, 0))")
+        for value in ["ends", "ARRAY[ends]", "hours / 0.7"]:
+            with pytest.raises(Error, match="does not fit"):
+                cursor.execute(f"INSERT INTO shifts VALUES ('24:00', 1e29) RETURNING {value}")
+                cursor.fetchall()
+            cursor.execute("SELECT count(*), time '23:59:59.999999' FROM shifts")
+            assert cursor.fetchall() == [(0, time.max)]

@@ -167,6 +167,5 @@ def test_a_key_of_a_rollup_may_have_a_parameter(connection, outputs, keys, rows)
     assert rolled_up(connection, outputs, keys, 1) == rows
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SyntaxError, reason="a known bug: only FROM may follow SELECT")
 def test_an_empty_select_list_may_stand_before_where(connection: psycopg.Connection) -> None:
     assert connection.execute("SELECT EXISTS (SELECT WHERE 1 = 1)").fetchone() == (True,)

@@ -86,6 +86,11 @@ impl Run {
                     (has_left_point_plan, self.has_tried_a_group) = (true, had_tried_a_group);
                     self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
                 }
+                // If the row counts, it overflows again after the joins.
+                Err(Setback::Failed(_)) if std::mem::take(&mut self.doubts_overflow) && work.can_start_again() => {
+                    self.scope.settings.without = self.scope.settings.without.with(Technique::EarlyAggregation);
+                    clocks.attempt.restart();
+                }
                 // All nodes together have three times the room of a replica group.
                 Err(Setback::Failed(error))
                     if self.has_tried_a_group != had_tried_a_group

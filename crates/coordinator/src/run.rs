@@ -35,6 +35,8 @@ pub struct Run {
     /// This node has failed an attempt, because it could not get a file that it lacks.
     pub(crate) lacks_files: bool,
     pub(crate) has_tried_a_group: bool,
+    /// The latest attempt has overflowed, perhaps on a row that is no part of the answer.
+    pub(crate) doubts_overflow: bool,
     pub(crate) derived: crate::reuse::Offered,
     /// How many attempts it has dropped to go around a slow node.
     pub(crate) stragglers_avoided: usize,
@@ -63,6 +65,7 @@ impl Run {
             account,
             lacks_files: false,
             has_tried_a_group: false,
+            doubts_overflow: false,
             derived: Default::default(),
             stragglers_avoided: 0,
         }

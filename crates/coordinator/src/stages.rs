@@ -8,7 +8,7 @@ use std::{
 use catalog::Class;
 use executor::{Attempt, Ended, Finished, Judge, Terms};
 use model::{
-    Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, Table, TableId,
+    Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, SqlState, Table, TableId,
     alarm::{Alarm, Reading},
     logical::Query,
     plan::{Measurement, Operator, Plan, Profile, Stage},
@@ -100,7 +100,9 @@ impl Run {
                 part::restrict(&mut stage, part, self.view.snapshot.shard_map());
             }
             self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
-            let mut finished = match attempt.run_judged(&stage, &mut Watching(&mut planner, &self.scope)).await? {
+            let ended = attempt.run_judged(&stage, &mut Watching(&mut planner, &self.scope)).await;
+            self.doubts_overflow = ended.as_ref().is_err_and(is_overflow) && planner.sums_up_early();
+            let mut finished = match ended? {
                 Ended::Finished(finished) => *finished,
                 Ended::Stopped((), profile) => {
                     self.stage_ends(&[], &profile, true);
@@ -197,4 +199,9 @@ impl Run {
         };
         Planner::new(query, goal, context)
     }
+}
+
+/// The only errors of the expressions that the planner computes below joins.
+fn is_overflow(error: &Error) -> bool {
+    [SqlState::NUMERIC_OUT_OF_RANGE, SqlState::DATETIME_OVERFLOW].contains(&error.state)
 }

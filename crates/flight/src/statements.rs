@@ -7,7 +7,8 @@ use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePrepar
 use bytes::Bytes;
 use formats::columns;
 use futures::{StreamExt, TryStreamExt};
-use model::{Error, Result, SqlState, Type, Value};
+use memory::Spool;
+use model::{Batches, Error, Result, SqlState, Type, Value};
 use parking_lot::Mutex;
 use session::{Description, Held, Outcome, Session, StatementMemory, TransactionStatus};
 use sql::{Parsed, SessionCommand};
@@ -271,8 +272,12 @@ impl<'a> Call<'a> {
             session.start_batch();
             ran = match session.execute(&statement, parameters).await? {
                 Outcome::Done { rows, .. } => Ran::Changed(rows.map_or(-1, |rows| rows as i64)),
-                Outcome::Rows { columns, batches } if statement.copy_to().is_none() => {
+                Outcome::Rows { columns, mut batches } if statement.copy_to().is_none() => {
                     let types: Arc<[_]> = columns.iter().map(|&(_, ty)| ty).collect();
+                    if (session.batch_writes() || statement.writes()) && types.iter().copied().any(columns::may_not_fit)
+                    {
+                        batches = self.checked(batches, &types).await?;
+                    }
                     let pieces = move |batch| futures::stream::iter(columns::for_client(batch, types.clone()));
                     let batches = batches.map_ok(pieces).try_flatten().boxed();
                     let answer = Answer { schema: columns::schema(columns).into(), batches, own_bytes: 0 };
@@ -282,6 +287,21 @@ impl<'a> Call<'a> {
             };
         }
         Ok(ran)
+    }
+
+    /// A value that Arrow cannot hold must fail a write before its commit, and not when the client fetches the rows.
+    async fn checked(self, mut batches: Batches, types: &Arc<[Type]>) -> Result<Batches> {
+        let account = self.client.memory.account();
+        let fill = async {
+            let mut spool = Spool::new(account);
+            while let Some(batch) = batches.try_next().await? {
+                columns::for_client(batch.clone(), types.clone()).try_for_each(|piece| piece.map(drop))?;
+                spool.push(batch)?;
+                tokio::task::consume_budget().await;
+            }
+            Ok(spool.finish().read())
+        };
+        self.client.unless_abandoned(account.governor().account().watch().over(fill)).await
     }
 
     /// The reservation is for as long as the statements are kept.

@@ -6,6 +6,7 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, RecordBatch, StringArray, UInt32Array},
     compute::{CastOptions, cast_with_options, take},
     datatypes::*,
+    temporal_conversions::MICROSECONDS_IN_DAY,
 };
 use model::{Error, Result, SqlState, Type};
 
@@ -55,6 +56,11 @@ pub fn is_sent_as_text(ty: Type) -> bool {
     matches!(ty, Type::LongNumeric | Type::Jsonb | Type::Reg(_) | Type::Enum(_)) || ty.is_padded()
 }
 
+/// Whether a column of a result may have a value that its Arrow type cannot hold.
+pub fn may_not_fit(ty: Type) -> bool {
+    matches!(ty.scalar().unrounded(), Type::Numeric(_) | Type::Time)
+}
+
 /// The batch in the layout that `field` promises. Padding can make it far larger, so it comes in pieces.
 pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item = Result<RecordBatch>> {
     let mut rest = Some(model::form::flatten_batch(batch));
@@ -65,13 +71,27 @@ pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item 
         let batch = rest.take()?;
         let rows = most_rows.min(batch.num_rows());
         rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
-        let (piece, mut types) = (batch.slice(0, rows), types.iter());
-        Some(Ok(model::form::map_columns(&piece, |array| match types.next() {
+        let mut each_type = types.iter();
+        let piece = model::form::map_columns(&batch.slice(0, rows), |array| match each_type.next() {
             Some(&ty) if is_sent_as_text(ty) => as_text(array, ty),
             Some(Type::Array(element)) => lists::for_client(array, element.ty()),
             _ => array.clone(),
-        })))
+        });
+        let mut times = piece.columns().iter().zip(&*types).filter(|(_, ty)| ty.scalar().unrounded() == Type::Time);
+        if times.any(|(array, _)| has_end_of_day(array)) {
+            let error = Error::new(SqlState::DATETIME_OVERFLOW, "the time 24:00:00 does not fit in an Arrow time");
+            return Some(Err(error.with_hint("Cast it to interval or text.")));
+        }
+        Some(Ok(piece))
     })
+}
+
+/// Arrow's times end before 24:00, and its readers would take that for the midnight at which the day starts.
+fn has_end_of_day(times: &ArrayRef) -> bool {
+    match times.as_list_opt::<i32>() {
+        Some(lists) => has_end_of_day(lists.values()),
+        None => arrow::compute::max(times.as_primitive::<Int64Type>()) >= Some(MICROSECONDS_IN_DAY),
+    }
 }
 
 /// The narrowest of our types that holds every value of the field's.

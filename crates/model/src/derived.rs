@@ -10,8 +10,8 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregate, Column, ColumnId, Distribution, Expr, FullName, Table, TableColumn, TableId, Type, Value, Version,
-    logical::JoinKind,
+    Aggregate, Column, ColumnId, Comparison, Distribution, Expr, FullName, Function, Table, TableColumn, TableId, Type,
+    Value, Version, logical::JoinKind,
 };
 
 /// What a derived table holds, and where. The planner makes them in one spelling, so that equal ones compare equal.
@@ -139,15 +139,31 @@ impl Definition {
         joins.chain(&self.conditions).chain(&self.keys).chain(self.measures.iter().flat_map(|it| &it.argument))
     }
 
-    /// Whether all of its base tables still exist, with every column that it reads.
+    /// Whether all of its base tables still exist, with every column that it reads, and every NOT NULL that it relies on.
     pub fn fits(&self, table: impl Fn(TableId) -> Option<Arc<Table>>) -> bool {
         let Some(tables) = self.relations.iter().map(|it| table(it.table)).collect::<Option<Vec<_>>>() else {
             return false;
         };
+        let never_null = self.never_null();
         self.exprs().flat_map(Expr::columns).all(|column| {
             let (relation, position) = Self::place(column);
-            tables[relation].visible().any(|(at, own)| at == position && own.ty == column.ty)
+            let fits = |own: &TableColumn| own.ty == column.ty && (own.not_null || !never_null.contains(&column));
+            tables[relation].visible().any(|(at, own)| at == position && fits(own))
         })
+    }
+
+    /// The columns that must be NOT NULL. A sum without a count of its own takes every row to have a value, and could not
+    /// tell NULL from 0. A column that a condition compares has a value in every row that passes.
+    fn never_null(&self) -> Vec<Column> {
+        let is_counted =
+            |it: &Measure| self.measures.contains(&Measure { argument: it.argument.clone(), ..Measure::ROWS });
+        let is_compared = |column: Column| {
+            self.conditions.iter().any(|it| {
+                matches!(it, Expr::Call { function: Function::Compare(Comparison::Equal), args, .. } if args.contains(&column.into()))
+            })
+        };
+        let sums = self.measures.iter().filter(|it| it.is_subtractable() && !is_counted(it));
+        sums.flat_map(|it| &it.argument).flat_map(Expr::columns).filter(|&it| !is_compared(it)).collect()
     }
 
     /// The table that stores it: the keys, the measures or else the base row's id, and the part if it has any.

@@ -3,8 +3,8 @@
 use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
-    CounterId, Distribution, Error, Formula, FullName, Generated, IndexHint, IndexOrder, KeyKind, PUBLIC, Properties,
-    Result, Sequence, SqlState, Table, TableColumn, Type, UniqueKey, Value, View, ViewClock, ViewSource,
+    CounterId, Distribution, Error, Formula, FullName, Generated, IndexHint, IndexOrder, KeyKind, Properties, Result,
+    Sequence, SqlState, Table, TableColumn, Type, UniqueKey, Value, View, ViewClock, ViewSource,
     foreign_keys::ForeignKey, partitions::PartitionStrategy,
 };
 
@@ -320,7 +320,7 @@ pub fn distribution_text(table: &Table) -> String {
 pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, Vec<String>)>) -> String {
     let listed = |(written, source): (_, &ViewSource)| {
         let ((name, columns), source) = (now(source)?, source.called(written));
-        let is_found = source.is_qualified || name.schema == PUBLIC;
+        let is_found = source.is_qualified || crate::pg_catalog::needs_no_schema(&name);
         let written = match source.is_qualified {
             true => quote_full_name(&source.name),
             false => format!("{} IN {}", quote(&source.name.name), quote(&source.name.schema)),

@@ -20,7 +20,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, strea
 pub use late::LateNodes;
 use memory::Reservation;
 use model::{
-    AttemptId, BATCH_BYTES, BATCH_ROWS, Batches, Column, Error, NodeId, Result, RunId, SplitId, Type,
+    AttemptId, BATCH_BYTES, BATCH_ROWS, Batches, Column, Error, NodeId, Result, RunId, SplitId, Type, Value,
     plan::{Fetch, Job, Nodes, Plan, Sink, Stage},
     schema_of,
 };
@@ -225,9 +225,9 @@ fn joined_if_small(batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>> {
 
 /// Each value once, and in order, so that they travel as differences.
 fn encode_keys(Keys { ty, values, .. }: Keys) -> Result<Bytes> {
-    let (hashes, mut seen) =
-        (model::hash::key_hashes(std::slice::from_ref(&values), values.len()), hashbrown::HashSet::new());
-    let firsts = UInt32Array::from_iter_values((0..).zip(hashes).filter(|&(_, hash)| seen.insert(hash)).map(|it| it.0));
+    let mut seen = hashbrown::HashSet::new();
+    let is_first = |&row: &u32| seen.insert(Value::from_array(&values, row as usize));
+    let firsts = UInt32Array::from_iter_values((0..values.len() as u32).filter(is_first));
     let distinct = take_record_batch(&RecordBatch::try_new(schema_of([ty]), vec![values])?, &firsts)?;
     exchange::encode_in_any_order(&distinct)
 }

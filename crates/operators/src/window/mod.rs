@@ -7,6 +7,7 @@
 mod call;
 mod frame;
 mod shares;
+mod side_by_side;
 mod sliding;
 mod tape;
 
@@ -35,24 +36,23 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
     let (columns, own_window) = (plan.inputs[0].columns.clone(), window.clone());
     let made: Vec<Column> = columns.iter().copied().chain(window.calls.iter().map(|call| call.output)).collect();
     let projection = Projection::new(&made, &plan.columns)?;
-    let compute = move |input, other_rows, limits: &Limits| {
-        on_one_tape(columns.clone(), own_window.clone(), projection.clone(), input, other_rows, limits.clone())
+    let compute = move |input, limits: &Limits| {
+        on_one_tape(columns.clone(), own_window.clone(), projection.clone(), input, limits.clone())
     };
     // The text of one frame may need all the memory that there is.
     let joins_texts = window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg));
     match limits.workers == 1 || window.partition.is_empty() || joins_texts {
-        true => Ok(vec![compute(input, 0, limits)?]),
+        true => Ok(vec![compute(input, limits)?]),
         false => shares::run(&plan.inputs[0].columns, &window.partition, input, limits, compute),
     }
 }
 
-/// `input` has whole partitions, and the node has `other_rows` beside them.
+/// `input` has whole partitions.
 fn on_one_tape(
     columns: Vec<Column>,
     window: Window,
     projection: Projection,
     input: Vec<Batches>,
-    other_rows: usize,
     limits: Limits,
 ) -> Result<Batches> {
     let by_partition = window.partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
@@ -62,8 +62,7 @@ fn on_one_tape(
     let keys = positions(&columns, &of_peers.iter().map(|key| key.column).collect::<Vec<_>>())?;
 
     Ok(Box::pin(try_stream! {
-        let mut tape = Tape::record(sorted, &columns, &keys, window.partition.len(), &for_blocks(&window, &limits)).await?;
-        tape.other_rows = other_rows as u64;
+        let tape = Tape::record(sorted, &columns, &keys, window.partition.len(), &for_blocks(&window, &limits)).await?;
         let calls = window.calls.iter().map(|call| Call::new(call, &window, &columns, &tape));
         let mut calls = calls.collect::<Result<Vec<_>>>()?;
         let results_bytes = calls.iter().fold(1_usize, |bytes, call| bytes.saturating_add(call.most_result_bytes));

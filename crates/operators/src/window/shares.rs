@@ -26,7 +26,7 @@ pub fn run(
     keys: &[Column],
     input: Vec<Batches>,
     limits: &Limits,
-    compute: impl Fn(Vec<Batches>, usize, &Limits) -> Result<Batches> + Send + Sync + 'static,
+    compute: impl Fn(Vec<Batches>, &Limits) -> Result<Batches> + Send + Sync + 'static,
 ) -> Result<Vec<Batches>> {
     let shares = Shares {
         keys: positions(columns, keys)?,
@@ -50,7 +50,7 @@ pub fn run(
                 let all_rows = shares.rows.load(Relaxed);
                 let workers = (shares.limits.workers * rows / all_rows).clamp(1, rows.div_ceil(shares.limits.batch_rows));
                 let limits = Limits { workers, ..shares.limits.clone() };
-                let mut output = compute(spread(vec![share], limits.workers), all_rows - rows, &limits)?;
+                let mut output = compute(spread(vec![share], limits.workers), &limits)?;
                 while let Some(batch) = output.next().await {
                     yield batch?;
                 }

@@ -5,12 +5,16 @@ use std::{collections::VecDeque, ops::Range};
 use arrow::{
     array::{ArrayRef, BinaryBuilder},
     compute::interleave,
+    datatypes::{Float32Type, Float64Type},
 };
 use futures::{FutureExt, future::BoxFuture};
 use memory::Reservation;
 use model::{Aggregate, Error, Result, SqlState, Type};
 
-use super::tape::{Cursor, Tape};
+use super::{
+    side_by_side,
+    tape::{Cursor, Tape},
+};
 use crate::{
     accumulator::{self, Accumulator, WithAccumulator},
     cells::Cells,
@@ -18,12 +22,6 @@ use crate::{
 };
 
 const ROWS_PER_CHECK: u64 = 1 << 16;
-
-/// Up to this length, adding each frame of floats anew costs less than sorting the rows did (journal 1323).
-const MOST_ROWS_IN_ORDER: u64 = 128;
-
-/// Longer frames are added anew too, if that takes no more additions than this for all rows: about a seventh of a second.
-const MOST_ADDITIONS: u64 = 1 << 26;
 
 /// A frame's text may always be this long, and may never be longer than PostgreSQL's values.
 const TEXT_BYTES: Range<usize> = 4 << 20..1 << 30;
@@ -46,7 +44,15 @@ pub fn aggregate(
 
         fn with<A: Accumulator>(self) -> Self::Made {
             let Self(tape, column, ty, adds_floats, start_moves) = self;
-            let stacks = TwoStacks::<A> {
+            if adds_floats {
+                let in_order = InOrder::<A> { ty, singles: Singles::new(tape, column), last: Default::default() };
+                return if start_moves {
+                    Box::new(FloatSums { in_order, terms: Cursor::new(tape, column) })
+                } else {
+                    Box::new(in_order)
+                };
+            }
+            Box::new(TwoStacks::<A> {
                 ty,
                 front: Singles::new(tape, column),
                 back: Singles::new(tape, column),
@@ -56,40 +62,34 @@ pub fn aggregate(
                 middle: 0,
                 tail: A::default(),
                 end: 0,
-            };
-            if !adds_floats {
-                return Box::new(stacks);
-            }
-            let in_order = InOrder::<A> { ty, singles: Singles::new(tape, column), last: Default::default() };
-            if start_moves { Box::new(FloatSums { in_order, stacks }) } else { Box::new(in_order) }
+            })
         }
     }
     let adds_floats = function == Aggregate::Sum && matches!(ty, Type::Real | Type::Double);
     accumulator::choose(function, ty, Maker(tape, column, ty, adds_floats, start_moves))
 }
 
-/// Adding every frame from its first row on takes the rows times the frame's length. So only short frames are.
+/// Frames that share a start go on from one another. All others are added side by side.
 struct FloatSums<'a, A> {
     in_order: InOrder<'a, A>,
-    stacks: TwoStacks<'a, A>,
+    terms: Cursor<'a>,
 }
 
 impl<A: Accumulator> Sliding for FloatSums<'_, A> {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
         let work = async move {
-            let tape = self.in_order.singles.cursor.tape;
-            let most_rows = MOST_ROWS_IN_ORDER.max(MOST_ADDITIONS / (tape.rows() + tape.other_rows).max(1));
             let (mut parts, mut places) = ([Vec::new(), Vec::new()], Vec::with_capacity(frames.len()));
-            for frame in frames {
-                let part = usize::from(frame.end - frame.start > most_rows);
-                places.push((part, parts[part].len()));
-                parts[part].push(frame.clone());
+            for run in frames.chunk_by(|a, b| a.start == b.start) {
+                let part = usize::from(run.len() == 1 && run[0].start != self.in_order.last.0.start);
+                places.extend((parts[part].len()..).take(run.len()).map(|at| (part, at)));
+                parts[part].extend_from_slice(run);
             }
-            match self.stacks.over(&parts[1]).await {
-                // A part of a sum may overflow where the sum in order does not.
-                Err(error) if error.state == SqlState::NUMERIC_OUT_OF_RANGE => self.in_order.over(frames).await,
-                long => Ok(interleave(&[&self.in_order.over(&parts[0]).await?, &long?], &places)?),
-            }
+            let apart = match self.in_order.ty {
+                Type::Real => side_by_side::sums::<Float32Type>(&mut self.terms, &parts[1]).await?,
+                _ => side_by_side::sums::<Float64Type>(&mut self.terms, &parts[1]).await?,
+            };
+            let Some(apart) = apart else { return self.in_order.over(frames).await };
+            Ok(interleave(&[&self.in_order.over(&parts[0]).await?, &apart], &places)?)
         };
         work.boxed()
     }

@@ -36,8 +36,6 @@ pub struct Tape {
     /// The widest value of each of the input's columns.
     pub most_bytes: Vec<usize>,
     pub longest_partition_rows: u64,
-    /// Those of the same window and node that are on other tapes.
-    pub other_rows: u64,
 }
 
 struct Recent {
@@ -83,7 +81,7 @@ impl Tape {
         }
         let recent = Mutex::new(Recent { blocks: VecDeque::new(), reservation: limits.account.reservation() });
         let (spool, limits) = (spool.finish(), limits.clone());
-        Ok(Self { spool, recent, starts, types, limits, most_bytes, longest_partition_rows, other_rows: 0 })
+        Ok(Self { spool, recent, starts, types, limits, most_bytes, longest_partition_rows })
     }
 
     pub fn rows(&self) -> u64 {

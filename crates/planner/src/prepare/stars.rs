@@ -85,7 +85,8 @@ impl Lowering<'_> {
             let same_center = |it: &mut (Star, _)| same_rows(&it.0.center.scan, &first.center.scan).is_some();
             let others = stars.extract_if(.., same_center).collect_vec();
             let is_common = |spoke: &&Spoke| others.iter().all(|(star, _)| star.twin_of(&first, spoke).is_some());
-            let common = first.spokes.iter().filter(is_common).collect_vec();
+            let all = others.iter().map(|it| &it.0).chain([&first]);
+            let common = first.common_spokes(&all.clone().collect_vec());
             let varied = first.spokes.iter().filter(|it| !is_common(it));
             let varied =
                 varied.filter_map(|spoke| Varied::new(&first, spoke, others.iter().map(|it| &it.0))).collect_vec();
@@ -97,7 +98,6 @@ impl Lowering<'_> {
             let scanned = |spokes: &mut dyn Iterator<Item = &Spoke>| {
                 spokes.filter(|it| !is_varied(it)).map(|it| it.range_share).fold(1.0, f64::min)
             };
-            let all = others.iter().map(|it| &it.0).chain([&first]);
             let apart: f64 = all.map(|star| scanned(&mut star.spokes.iter())).sum();
             let center = &first.center.estimate;
             let fits = center.rows * share * center.row_bytes() < context.memory_bytes as f64 * owners;
@@ -139,6 +139,18 @@ impl Lowering<'_> {
 }
 
 impl Star {
+    /// Those of its spokes that each have a twin of their own in every reader. A second join with the same rows repeats a
+    /// row once more for each further row of its key, so two spokes cannot stand for one.
+    fn common_spokes(&self, readers: &[&Star]) -> Vec<&Spoke> {
+        let mut taken = HashSet::new();
+        let has_own_twins = |spoke: &&Spoke| {
+            let twins = readers.iter().map(|star| Some(std::ptr::from_ref(star.twin_of(self, spoke)?.0)));
+            let twins = twins.collect::<Option<HashSet<_>>>().filter(|twins| twins.is_disjoint(&taken));
+            twins.map(|twins| taken.extend(twins)).is_some()
+        };
+        self.spokes.iter().filter(has_own_twins).collect()
+    }
+
     /// Its spoke that is the same as this one of `other`, and what each column of that and of its center is there.
     fn twin_of(&self, other: &Star, spoke: &Spoke) -> Option<(&Spoke, Vec<(Column, Expr)>)> {
         self.alike(other, spoke, |it| &it.scan)

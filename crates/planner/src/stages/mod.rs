@@ -1,6 +1,7 @@
 //! The planner's loop: plan, hold what must be measured, learn, and plan the rest again.
 
 mod dropped;
+mod enough;
 pub mod held;
 pub mod learned;
 mod needs;
@@ -278,6 +279,11 @@ impl Planner {
     /// Lets EXPLAIN name a technique that the caller has applied.
     pub fn note(&mut self, technique: Technique) {
         self.techniques = self.techniques.with(technique);
+    }
+
+    /// Whether its plans so far compute a part of an aggregation on rows that a join may yet drop.
+    pub fn sums_up_early(&self) -> bool {
+        self.rounds.iter().any(|round| round.plan.any(&|it| it.summarized.is_some()))
     }
 
     /// Held results that no stage from now on will read.

@@ -1,21 +1,24 @@
 //! A recursive query is planned in *parts*, each by a planner of its own that starts from what the earlier ones held.
 //!
-//! A part is one round of a recursion, a merge of earlier rounds, or a shared result that comes before a recursion.
-//! The last part is the rest of the query. So each round is planned for the number of rows that it really starts from.
+//! A part is one round of a recursion, a merge of earlier rounds, a count of what a round gives a LIMIT, or a shared result that
+//! comes before a recursion. The last part is the rest of the query. So each round is planned for the number of rows that it really starts from.
 
 use std::collections::BTreeMap;
 
 use itertools::{Itertools, izip};
 use model::{
     Column, Error, Expr, HeldId, Result, SqlState, Type, Value,
-    logical::{Logical, Names, Query},
+    logical::{Logical, Names, Query, Recursion},
     plan::Measurement,
 };
 
 use crate::{
     Context, Goal, Planner,
     search::candidate::Origin,
-    stages::held::{Held, Pending},
+    stages::{
+        enough::{Lack, lacks},
+        held::{Held, Pending},
+    },
 };
 
 /// Each round is at least a stage, and an attempt keeps a little of each of its stages until it ends.
@@ -38,6 +41,8 @@ pub struct Parts {
     current: Part,
     /// Of the current recursion. The first is 0.
     round: i64,
+    /// Of the current recursion's readers, unless one needs all of its rows.
+    lacks: Option<Vec<Lack>>,
     /// The index that the current part's planner has for its result.
     target: usize,
     /// How many rows that result has, once it is held.
@@ -50,11 +55,13 @@ pub struct Parts {
     ended: Vec<String>,
 }
 
-/// Each has the index of the shared result that it adds to.
+/// The first two have the index of the shared result that they add to.
 #[derive(Clone, Copy)]
 enum Part {
     Compute(usize),
     Merge(usize),
+    /// For the one of `lacks` at this position.
+    Count(usize),
     Rest,
 }
 
@@ -68,11 +75,25 @@ struct Piece {
 
 impl Parts {
     pub fn first_planner(mut query: Query, goal: Goal, context: Context) -> Result<Planner> {
-        let (pieces, round, target, rows, earlier_holds, retired, ended) = Default::default();
+        let (pieces, round, lacks, target, rows, earlier_holds, retired, ended) = Default::default();
         let current = Part::Compute(0);
         let columns = query.shared.iter().map(|plan| twins(&plan.columns(), &mut query.names)).collect();
-        Self { query, goal, context, pieces, columns, current, round, target, rows, earlier_holds, retired, ended }
-            .planner()
+        Self {
+            query,
+            goal,
+            context,
+            pieces,
+            columns,
+            current,
+            round,
+            lacks,
+            target,
+            rows,
+            earlier_holds,
+            retired,
+            ended,
+        }
+        .planner()
     }
 
     /// Hears of a stage that has run.
@@ -94,7 +115,14 @@ impl Parts {
 
     /// Takes in the result of the current part, and chooses the next.
     fn advance(&mut self, held: Held, rows: u64) -> Result<Part> {
-        let (Part::Compute(index) | Part::Merge(index)) = self.current else { return Ok(Part::Rest) };
+        let index = match self.current {
+            Part::Compute(index) | Part::Merge(index) => index,
+            Part::Count(at) => {
+                self.lacks.iter_mut().for_each(|lacks| lacks[at].rows = lacks[at].rows.saturating_sub(rows));
+                return self.after_round(at + 1);
+            }
+            Part::Rest => return Ok(Part::Rest),
+        };
         let piece = Piece { held, columns: self.columns[index].clone(), rounds: 1, rows };
         if let Part::Merge(_) = self.current {
             let pieces = self.pieces.entry(index).or_default();
@@ -106,24 +134,48 @@ impl Parts {
             self.pieces.insert(index, vec![piece]);
             return Ok(Part::Compute(index + 1));
         };
-        let (name, is_empty) = (&recursion.name, piece.rows == 0);
+        let is_empty = piece.rows == 0;
         self.pieces.insert(recursion.latest, vec![piece.clone()]);
         let all = self.pieces.entry(recursion.all).or_default();
         all.extend((!is_empty || all.is_empty()).then_some(piece));
         if is_empty {
-            let (rounds, rows) = (std::mem::take(&mut self.round), all.iter().map(|it| it.rows).sum::<u64>());
-            self.ended.push(format!("Recursive query {name}: {rows} rows in {rounds} rounds"));
-            let is_last = self.ended.len() == self.query.recursions.len();
-            return Ok(if is_last { Part::Rest } else { Part::Compute(recursion.all + 1) });
+            return Ok(self.end_recursion());
+        }
+        if self.round == 0 {
+            self.lacks = lacks(&self.query, recursion);
+        }
+        for lack in self.lacks.iter_mut().flatten().filter(|it| it.added.is_none()) {
+            lack.rows = lack.rows.saturating_sub(rows);
         }
         self.round += 1;
+        self.after_round(0)
+    }
+
+    /// So many of `lacks` have heard of the latest round.
+    fn after_round(&mut self, counted: usize) -> Result<Part> {
+        if let Some(lacks) = &self.lacks {
+            if let Some(at) = (counted..lacks.len()).find(|&at| lacks[at].rows > 0 && lacks[at].added.is_some()) {
+                return Ok(Part::Count(at));
+            } else if lacks.iter().all(|it| it.rows == 0) {
+                return Ok(self.end_recursion());
+            }
+        }
+        let recursion = &self.query.recursions[self.ended.len()];
+        let (name, all) = (&recursion.name, &self.pieces[&recursion.all]);
         if self.round > MAX_ROUNDS || self.earlier_holds > MAX_HOLDS {
             let message = format!("recursive query \"{name}\" has not ended after {} rounds", self.round - 1);
-            let hint = "End it by a condition in its recursive term. A LIMIT of the query that reads it does not.";
+            let hint = "End it by a condition in its recursive term.";
             return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message).with_hint(hint));
         }
         let merges = all.last_chunk::<MERGED_PIECES>().is_some_and(|last| last.iter().map(|it| it.rounds).all_equal());
         Ok(if merges { Part::Merge(recursion.all) } else { Part::Compute(recursion.all) })
+    }
+
+    fn end_recursion(&mut self) -> Part {
+        let Recursion { name, all, .. } = &self.query.recursions[self.ended.len()];
+        let (rounds, rows) = (std::mem::take(&mut self.round), self.pieces[all].iter().map(|it| it.rows).sum::<u64>());
+        self.ended.push(format!("Recursive query {name}: {rows} rows in {rounds} rounds"));
+        if self.ended.len() == self.query.recursions.len() { Part::Rest } else { Part::Compute(all + 1) }
     }
 
     /// The current part as a query without recursions, whose first shared results stand for the pieces.
@@ -137,22 +189,28 @@ impl Parts {
                     let number = names.column("round", Type::BigInt);
                     *own.last_mut().expect("a round has a number") = number;
                     let exprs = vec![(number, Expr::Literal(Value::Int(self.round), Type::BigInt))];
-                    Some((index, vec![(Logical::Map { input: Box::new(plan), exprs }, own)]))
+                    Some((self.columns[index].clone(), vec![(Logical::Map { input: Box::new(plan), exprs }, own)]))
                 } else {
-                    Some((index, vec![(plan, own)]))
+                    Some((self.columns[index].clone(), vec![(plan, own)]))
                 }
             }
             Part::Merge(index) => {
                 let mut readers = self.readers(index, &self.query.shared[index].columns(), &mut names);
-                Some((index, readers.split_off(readers.len() - MERGED_PIECES)))
+                Some((self.columns[index].clone(), readers.split_off(readers.len() - MERGED_PIECES)))
             }
+            Part::Count(at) => self.lacks.as_ref().and_then(|lacks| {
+                let (mut plan, round) = lacks[at].added.clone()?;
+                self.redirect(&mut plan, &mut names);
+                let limit =
+                    Logical::Limit { input: Box::new(plan), order: vec![], offset: 0, count: Some(lacks[at].rows) };
+                Some((twins(&[round], &mut names), vec![(limit, vec![round])]))
+            }),
             Part::Rest => None,
         };
         let pieces = self.pieces.values().flatten();
         shared.splice(..0, pieces.clone().map(|piece| Logical::Input { columns: piece.columns.clone() }));
         let mut goal = self.goal.clone();
-        if let Some((index, inputs)) = result {
-            let columns = self.columns[index].clone();
+        if let Some((columns, inputs)) = result {
             (output, order, goal) = (twins(&columns, &mut names), vec![], Goal::Answer);
             root = Logical::Shared { index: shared.len(), columns: izip!(columns.clone(), output.clone()).collect() };
             self.target = shared.len();

@@ -161,8 +161,8 @@ impl Connection {
         };
         let with_oid = |(at, ty): (usize, Type)| match declared.get(at) {
             Some(Some(declared)) => (type_oids[at], *declared),
-            // The label of an enum type, which is read like a quoted literal.
-            _ if ty == Type::Unknown => (oids::oid(ty), ty),
+            // Labels are read like a quoted literal, which only binding can turn into values of their enum type.
+            _ if matches!(ty.scalar(), Type::Enum(_)) => (oids::oid(ty), Type::Unknown),
             // A parameter has no length or scale: `price = $1` must not round `$1` to the price's cents.
             _ => (oids::oid(ty), oids::without_modifier(ty)),
         };
@@ -226,11 +226,11 @@ impl Connection {
         let mut memory = vec![self.hold(&statement.text, bytes, "another portal")?];
 
         let (environment, mut parameters) = (self.session.environment(), Vec::with_capacity(supplied));
-        let mut parse = |(at, (bytes, &(_, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
+        let mut parse = |(at, (bytes, &(oid, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
             memory::check()?;
             let value = match bytes {
                 None => Ok(Value::Null),
-                Some(bytes) => types::parameter(bytes, given.is_binary(at), ty, &environment),
+                Some(bytes) => types::parameter(bytes, given.is_binary(at), (oid, ty), &environment),
             };
             let value = value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?;
             // An exponent makes kilobytes of a numeric of a few characters.

@@ -21,7 +21,12 @@ pub fn declared(oid: u32) -> Result<Option<Type>> {
     }
 }
 
-pub fn parameter(bytes: &[u8], is_binary: bool, ty: Type, environment: &Environment) -> Result<Value> {
+/// The client knows its type by `oid`.
+pub fn parameter(bytes: &[u8], is_binary: bool, (oid, ty): (u32, Type), environment: &Environment) -> Result<Value> {
+    if is_binary && (oid, ty) == (oids::oid(Type::TEXTS), Type::Unknown) {
+        let labels = Value::to_array(Type::TEXTS, [&expression::parse_binary(bytes, Type::TEXTS)?]);
+        return Ok(Value::from_array(&expression::to_text(&labels, Type::TEXTS, environment.time_zone), 0));
+    }
     if is_binary { expression::parse_binary(bytes, ty) } else { expression::parse_text(bytes, ty, environment) }
 }
 

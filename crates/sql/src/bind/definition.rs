@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use expression::Environment;
 use itertools::Itertools;
-use model::{FullName, PUBLIC, Result, View, ViewSource};
+use model::{FullName, Result, View, ViewSource};
 use sqlparser::{
     ast::{self, Spanned},
     tokenizer::Span,
@@ -57,7 +57,8 @@ fn today(source: &ViewSource, named: &Named, has_alias: bool, environment: &Envi
     let has_same_columns = named.columns().iter().map(|column| &column.name).eq(&source.columns);
     if has_same_columns
         && name == source.name
-        && (source.is_qualified || name.schema == PUBLIC && environment.search_path.contains(&name.schema))
+        && (source.is_qualified
+            || crate::pg_catalog::needs_no_schema(&name) && environment.search_path.contains(&name.schema))
     {
         return None;
     }

@@ -46,9 +46,7 @@ impl<'a> Inference<'a> {
             let Expr::Call { function: Function::Cast, args, ty } = part else { return None };
             let Some(Expr::Column(column)) = args.first() else { return None };
             // A length or a scale belongs to the place where the value goes, and not to the value.
-            // A label stays like a quoted literal, which only binding can turn into a value of its enum type.
-            let learned = if let Type::Enum(_) = ty.scalar() { Type::Unknown } else { ty.unmodified() };
-            self.types[*self.stand_ins.get(column)?].get_or_insert(learned);
+            self.types[*self.stand_ins.get(column)?].get_or_insert(ty.unmodified());
             Some(tree::null(*ty))
         })
     }

@@ -46,10 +46,7 @@ impl Named {
 impl Binder<'_> {
     pub fn look_up(&self, name: &Name) -> Option<(FullName, Named)> {
         self.check_database(name).ok()?;
-        let mut schemas = self.schemas_for(name);
-        // A user's table may have any name, and then hides the catalog's.
-        schemas.sort_by_key(|schema| *schema == "pg_catalog");
-        schemas.into_iter().find_map(|schema| {
+        self.schemas_for(name).into_iter().find_map(|schema| {
             let full = FullName::new(schema, &name.name);
             self.find(&full).map(|named| (full, named))
         })
@@ -100,7 +97,14 @@ impl Binder<'_> {
             return found.ok_or_else(|| no_such_relation(name));
         }
         let listed = self.listed_sources.iter().find(|listed| is_written(&listed.name, listed.is_qualified));
-        let meant = listed.map_or(name, |listed| &listed.meant);
+        // A backup lists a view's sources unless they are in `public`, even if the catalog has one of that name.
+        let is_in_public = self.defined_view.is_some()
+            && self.schema.is_being_restored()
+            && name.schema.is_none()
+            && self.look_up(name).is_some_and(|(full, _)| full.is_system())
+            && self.find(&FullName::public(&name.name)).is_some();
+        let in_public = is_in_public.then(|| Name { schema: Some(model::PUBLIC.into()), ..name.clone() });
+        let meant = listed.map(|listed| &listed.meant).or(in_public.as_ref()).unwrap_or(name);
         let (full, named) = self.look_up(meant).ok_or_else(|| no_such_relation(meant))?;
         // PostgreSQL would make the view temporary too.
         if self.defined_view.is_some() && temporary::is_temporary(&full.schema) {

@@ -29,6 +29,11 @@ impl RowOrder {
         Self { keys: vec![SortKey { column, descending, nulls_first: false }], shown: 0, stated: 0 }
     }
 
+    /// Of the inputs of a UNION ALL, one after the other. The answer follows it only if one of them is sorted.
+    pub fn of_union(keys: Vec<SortKey>, inputs: &[Self]) -> Self {
+        Self { shown: if inputs.iter().any(|it| it.shown > 0) { keys.len() } else { 0 }, stated: 0, keys }
+    }
+
     /// As the query that reads the relation sees it.
     pub fn inherited(self) -> Self {
         Self { stated: 0, ..self }

@@ -48,7 +48,7 @@ impl Binder<'_> {
             self.scale_of(a).filter(|&own| Some(own) == self.scale_of(b) && a.ty() == b.ty())
         };
         let scales = izip!(&left.outputs, &right.outputs).map(scale).collect();
-        let orders = [left.order.shown_keys(), right.order.shown_keys()];
+        let orders = [left.order.clone(), right.order.clone()];
         let (left, right) = (self.with_types(left, &types)?, self.with_types(right, &types)?);
         let sources = izip!(&left.1, &right.1).map(|(&a, &b)| [a.into(), b.into()]).collect_vec();
         let mut order = RowOrder::default();
@@ -56,9 +56,9 @@ impl Binder<'_> {
             SetOperator::Union => {
                 let columns = izip!(&names, types).map(|(name, ty)| self.builder.names.column(name, ty)).collect_vec();
                 let inputs;
-                (inputs, order) = match all && orders.iter().any(|keys| !keys.is_empty()) {
+                (inputs, order) = match all {
                     true => self.one_after_the_other(is_chain, left, right, orders),
-                    false => ([left, right].into_iter().flat_map(|input| branches(input, all)).collect(), order),
+                    false => ([left, right].into_iter().flat_map(branches).collect(), order),
                 };
                 (Logical::Union { inputs, columns: columns.iter().copied().chain(order.columns()).collect() }, columns)
             }
@@ -87,9 +87,9 @@ impl Binder<'_> {
         is_chain: bool,
         left: Input,
         right: Input,
-        orders: [Vec<SortKey>; 2],
+        orders: [RowOrder; 2],
     ) -> (Vec<Input>, RowOrder) {
-        let [left_order, right_order] = orders;
+        let [left_order, right_order] = orders.each_ref().map(|order| order.breaking_ties_of(&[]));
         let left_keys = left_order.iter().map(|key| key.column).collect_vec();
         let (mut inputs, mut keys) = (Vec::new(), Vec::new());
         match left {
@@ -106,7 +106,7 @@ impl Binder<'_> {
             }
         }
         self.append_sorted(&mut inputs, &mut keys, right, &right_order);
-        (inputs, RowOrder::stated(keys).inherited())
+        (inputs, RowOrder::of_union(keys, &orders))
     }
 
     /// Puts each key of `order` into the next of the union's `keys` that is like it. The others are NULL for this input.
@@ -146,12 +146,14 @@ impl Binder<'_> {
     }
 }
 
-/// A chain of unions is one union, and under one that removes duplicates no input needs to.
-fn branches((plan, wanted): Input, all: bool) -> Vec<Input> {
+/// The inputs of a union that removes duplicates. A chain of unions is one, and no input needs to remove its own.
+fn branches((plan, wanted): Input) -> Vec<Input> {
     match plan {
-        Logical::Union { inputs, columns } if columns == wanted => inputs,
-        Logical::Aggregate { input, keys, calls } if !all && calls.is_empty() && keys == wanted && !keys.is_empty() => {
-            branches((*input, wanted), all)
+        Logical::Union { inputs, columns } if columns.starts_with(&wanted) => {
+            inputs.into_iter().map(|(input, own)| (input, own[..wanted.len()].to_vec())).collect()
+        }
+        Logical::Aggregate { input, keys, calls } if calls.is_empty() && keys == wanted && !keys.is_empty() => {
+            branches((*input, wanted))
         }
         plan => vec![(plan, wanted)],
     }

@@ -108,6 +108,18 @@ impl Dialect for Postgres {
         matches!(keyword, Keyword::CASE | Keyword::CAST | Keyword::NOT | Keyword::EXISTS)
     }
 
+    /// It is asked after the word has been read. A SELECT without FROM may end right before these clauses.
+    fn is_column_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        match keyword {
+            Keyword::ON => !parser.peek_keyword(Keyword::CONFLICT),
+            Keyword::WINDOW => {
+                !(is_any(&parser.peek_nth_token_ref(1).token, &["as"])
+                    && parser.peek_nth_token_ref(2).token == Token::LParen)
+            }
+            _ => BASE.is_column_alias(keyword, parser),
+        }
+    }
+
     /// Saying no lets `a JOIN b JOIN c ON x ON y` nest, but would also nest the joins that follow a NATURAL one.
     fn supports_left_associative_joins_without_parens(&self) -> bool {
         // It is asked at each join, which recurses without any other call to us.

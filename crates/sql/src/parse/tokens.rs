@@ -64,7 +64,6 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
                 || is_any(last, &["as", "union", "intersect", "except", "all", "distinct", "explain"])
         });
         let ends_frame = last.is_some_and(|last| is_any(last, &["row", "preceding", "following"]));
-        let starts_subquery = tokens.iter().nth_back(1).is_some_and(|it| it.token == Token::LParen);
         let is = |word| is_any(&token.token, &[word]);
         if is("distributed") && before(&["by", "replicated", "randomly"]) || is("cluster") && before(&["by"]) {
             // The query of a CREATE TABLE AS must end here, and not take the word for an alias.
@@ -78,9 +77,14 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             continue;
         } else if is("exclude") && ends_frame {
             return Err(Error::unsupported("EXCLUDE in a window frame"));
-        } else if token.token == Token::RParen && last.is_some_and(|last| is_any(last, &["select"])) && starts_subquery
+        } else if is("select")
+            && !last.is_some_and(|last| *last == Token::Period || is_any(last, &["as", "for"]))
+            && raw.as_slice().first().is_none_or(|next| follows_from(&next.token))
         {
-            return Err(Error::unsupported("a subquery with neither columns nor FROM"));
+            // `sqlparser` allows an empty select list only before a FROM.
+            let unit = tokenize(r#"SELECT FROM (SELECT FROM (SELECT 1) one) "select""#)?;
+            tokens.extend(unit.into_iter().map(|it| TokenWithSpan::new(it.token, token.span)));
+            continue;
         } else if matches!(token.token, Token::Lt | Token::Gt) && last.is_some_and(|last| is_any(last, &["using"])) {
             return Err(Error::unsupported("ORDER BY .. USING"));
         } else if is("only") && last.is_some_and(|last| is_any(last, &["from", "join"])) {
@@ -205,8 +209,26 @@ pub fn is_any(token: &Token, words: &[&str]) -> bool {
 
 /// As opposed to what may follow the keys of a GROUP BY.
 fn starts_key(rest: &[TokenWithSpan]) -> bool {
-    let clauses = ["having", "window", "order", "limit", "offset", "fetch", "for", "union", "intersect", "except"];
-    rest.first().is_some_and(|next| next.token != Token::RParen && !is_any(&next.token, &clauses))
+    rest.first().is_some_and(|next| !follows_from(&next.token))
+}
+
+/// Whether it ends a SELECT, or starts one of the clauses after its FROM.
+fn follows_from(token: &Token) -> bool {
+    let clauses = [
+        "where",
+        "group",
+        "having",
+        "window",
+        "order",
+        "limit",
+        "offset",
+        "fetch",
+        "for",
+        "union",
+        "intersect",
+        "except",
+    ];
+    *token == Token::RParen || is_any(token, &clauses)
 }
 
 /// As opposed to what follows a column that is called `table`.

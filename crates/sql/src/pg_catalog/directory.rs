@@ -156,9 +156,12 @@ impl<'a> Directory<'a> {
         temporary::lookup_path(&self.environment.search_path, self.schema.temporary_schema())
     }
 
-    /// Whether its name alone finds it. A user's relation hides one of the catalog.
+    /// Whether its name alone finds it.
     pub(super) fn is_visible(&self, name: &FullName) -> bool {
-        let has_it = |schema: &&str| self.relations.contains_key(&FullName::new(schema, &name.name));
+        let has_it = |schema: &&str| {
+            let name = FullName::new(schema, &name.name);
+            self.relations.contains_key(&name) || super::relation(&name).is_some()
+        };
         self.lookup_path().find(has_it).unwrap_or("pg_catalog") == name.schema
     }
 }

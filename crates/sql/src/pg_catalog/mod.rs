@@ -117,6 +117,11 @@ pub fn functions(name: &str) -> impl Iterator<Item = &'static Function> {
     FUNCTIONS.iter().filter(move |function| function.name == name)
 }
 
+/// Whether a user's relation is found by its name alone, with `public` as the search path. The catalog's come first.
+pub fn needs_no_schema(name: &FullName) -> bool {
+    name.schema == model::PUBLIC && relation(&FullName::new("pg_catalog", &name.name)).is_none()
+}
+
 #[cfg(test)]
 mod tests {
     use expression::Environment;

@@ -1,0 +1,72 @@
+//! A recursion may end early if every reader of it is under a LIMIT that has its rows.
+//!
+//! Between the two may stand only operators that treat each row by itself, and the LIMIT must take earlier rounds first,
+//! or any rows at all. So each round adds to its input, and no later round could change what it keeps.
+
+use model::{
+    Column,
+    logical::{JoinKind, Logical, Query, Recursion},
+};
+
+use crate::prepare::late::gives_the_same_rows_twice;
+
+/// What one LIMIT still lacks.
+pub struct Lack {
+    pub rows: u64,
+    /// What the latest round adds to its input, with the column of the round's number. None if that is one row for each.
+    pub added: Option<(Logical, Column)>,
+}
+
+/// One for each reader. None if some reader needs all rows.
+pub fn lacks(query: &Query, recursion: &Recursion) -> Option<Vec<Lack>> {
+    let mut unvisited = Vec::from_iter(query.shared[recursion.all + 1..].iter().chain([&query.root]));
+    let mut lacks = Vec::new();
+    while let Some(plan) = unvisited.pop() {
+        match plan {
+            Logical::Shared { index, .. } if *index == recursion.all => return None,
+            _ if let Some(lack) = lack(plan, query, recursion) => lacks.push(lack),
+            _ => unvisited.extend(plan.inputs()),
+        }
+    }
+    Some(lacks)
+}
+
+fn lack(limit: &Logical, query: &Query, recursion: &Recursion) -> Option<Lack> {
+    let Logical::Limit { input, order, offset, count: Some(count) } = limit else { return None };
+    (unfinished_reads(input, recursion) == 1).then_some(())?;
+    let mut added = Logical::clone(input);
+    let Logical::Shared { index, columns } = reader(&mut added, recursion.all)? else { return None };
+    let [all, latest] = [recursion.all, recursion.latest].map(|index| query.shared[index].columns());
+    let round = columns.iter().find(|it| Some(&it.0) == all.last())?.1;
+    *index = recursion.latest;
+    for (source, _) in columns {
+        *source = latest[all.iter().position(|it| it == source)?];
+    }
+    let added = (!keeps_each_row(&added)).then_some((added, round));
+    let is_foreseeable = added.as_ref().is_none_or(|it| gives_the_same_rows_twice(&it.0));
+    (is_foreseeable && order.first().is_none_or(|key| key.column == round))
+        .then_some(Lack { rows: count.saturating_add(*offset), added })
+}
+
+/// How often it reads the recursion, or a result that comes after it.
+fn unfinished_reads(plan: &Logical, recursion: &Recursion) -> usize {
+    match plan {
+        Logical::Shared { index, .. } => usize::from(*index >= recursion.latest),
+        _ => plan.inputs().into_iter().map(|input| unfinished_reads(input, recursion)).sum(),
+    }
+}
+
+fn reader(plan: &mut Logical, all: usize) -> Option<&mut Logical> {
+    let sides = match plan {
+        Logical::Shared { index, .. } if *index == all => return Some(plan),
+        Logical::Join { kind: JoinKind::Inner, .. } => 2,
+        Logical::Join { kind: JoinKind::Full, .. } => 0,
+        Logical::Join { .. } | Logical::Filter { .. } | Logical::Map { .. } => 1,
+        _ => 0,
+    };
+    plan.inputs_mut().into_iter().take(sides).find_map(|input| reader(input, all))
+}
+
+fn keeps_each_row(plan: &Logical) -> bool {
+    if let Logical::Map { input, .. } = plan { keeps_each_row(input) } else { plan.inputs().is_empty() }
+}

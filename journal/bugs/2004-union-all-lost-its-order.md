@@ -1,0 +1,11 @@
+# UNION ALL lost the order of its sides
+
+**Found by** an independent test of arrays.
+
+**How it showed.** `ARRAY(SELECT unnest(tags) UNION ALL SELECT 'end')` put the last element first.
+
+**Cause.** The order was carried only if a side had an ORDER BY.
+
+**Fix.** Every UNION ALL carries the number of its input and all keys of that input. The planner drops them unless a value depends on them.
+
+**Test.** `union_order.slt`.
