@@ -99,8 +99,64 @@ ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO analysts
 CREATE SEQUENCE tickets START 7;
 CREATE TYPE size AS ENUM ('small', 'large')
 
-CREATE TABLE keyed (id bigint PRIMARY KEY DEFAULT nextval('tickets'), size size UNIQUE NULLS NOT DISTINCT)
+CREATE TABLE sized (id bigint PRIMARY KEY DEFAULT nextval('tickets'), size size UNIQUE NULLS NOT DISTINCT)
 
-INSERT INTO keyed (size) VALUES ('large'), ('small'), (NULL)
+INSERT INTO sized (size) VALUES ('large'), ('small'), (NULL)
+
+CREATE TABLE nested (
+    id integer, numbers bigint[], words text[], prices numeric(8, 2)[], written json, parsed jsonb, object oid, label name, letter "char"
+) DISTRIBUTED BY (id) CLUSTER BY (id)
+
+INSERT INTO nested VALUES
+    (1, '{1,NULL,3}', '{"a b",""}', '{1.25}', '{"b": 1,  "a": [2]}', '{"b": 1, "a": [2]}', 7, 'ash', 'x'),
+    (2, '{}', NULL, '{}', 'null', 'null', NULL, NULL, NULL)
+
+CREATE TABLE owners (id integer PRIMARY KEY, name text NOT NULL UNIQUE);
+CREATE TABLE pets (id bigint, owner integer REFERENCES owners ON DELETE CASCADE, sitter integer REFERENCES owners);
+CREATE SEQUENCE pet_ids INCREMENT 3 MAXVALUE 1000;
+ALTER SEQUENCE pet_ids OWNED BY pets.id;
+ALTER TABLE pets ALTER id SET DEFAULT nextval('pet_ids');
+ALTER SEQUENCE defined_turn_seq RENAME TO turns;
+CREATE TABLE visits (turn bigint DEFAULT nextval('turns'), owner integer)
+
+INSERT INTO owners VALUES (1, 'first'), (2, 'second');
+INSERT INTO pets (owner, sitter) VALUES (1, 2), (2, NULL);
+INSERT INTO visits (owner) VALUES (1), (2)
+
+CREATE TABLE events (id bigint, day date NOT NULL, body text DEFAULT 'none', PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE TABLE events_2023 PARTITION OF events FOR VALUES FROM ('2023-01-01') TO ('2024-01-01');
+CREATE TABLE events_other PARTITION OF events DEFAULT;
+CREATE TABLE shops (id integer, country text) PARTITION BY LIST (country);
+CREATE TABLE shops_north PARTITION OF shops FOR VALUES IN ('no', 'se', NULL)
+
+INSERT INTO events (id, day) SELECT n, date '2023-12-20' + n::int FROM generate_series(1, 30) n;
+INSERT INTO shops VALUES (1, 'no'), (2, NULL);
+CREATE VIEW late_2023 AS SELECT id, body FROM events_2023 WHERE day > '2023-12-25';
+CREATE VIEW small_ones AS SELECT id FROM sized WHERE size = 'small'::size;
+CREATE VIEW pets_of AS SELECT o.id, o.name, count(*) FROM owners o JOIN pets ON owner = o.id GROUP BY o.id
+
+CREATE MATERIALIZED VIEW by_word AS SELECT word, count(*) FROM every_type GROUP BY 1 DISTRIBUTED BY (word)
+
+CREATE DERIVED TABLE by_flag AS SELECT flag, sum(price) FROM every_type GROUP BY 1
+
+CREATE DERIVED TABLE by_day AS SELECT day, id, price FROM every_type DISTRIBUTED BY (day)
+
+CREATE USER plain PASSWORD 'the password of plain';
+CREATE ROLE first LOGIN PASSWORD 'the password of first' CREATEROLE;
+CREATE SCHEMA own AUTHORIZATION first;
+GRANT SELECT ON owners TO first;
+ALTER TABLE owners ENABLE ROW LEVEL SECURITY;
+CREATE POLICY own ON owners FOR SELECT TO first USING (name = current_user);
+CREATE POLICY few ON owners AS RESTRICTIVE USING (id < 100)
+
+CREATE RESOURCE GROUP dashboards WITH (CPU_WEIGHT = 400, CONCURRENCY = 3)
+
+ALTER ROLE plain RESOURCE GROUP dashboards
+
+CREATE LOCATION lake URL '/srv/lake';
+CREATE LOCATION bucket URL 's3://bucket/sales' (endpoint 'http://127.0.0.1:9', access_key_id 'sample', secret_access_key 'sample');
+GRANT READ ON LOCATION lake TO first
+
+CREATE BOOKMARK sampled
 
 ANALYZE every_type

@@ -21,8 +21,7 @@ HERE = Path(__file__).resolve().parent
 STORED_FORMATS = ("catalog", "segment", "launcher", "backup")
 SYSTEM_VIEWS = (
     "advice", "definitions", "memory", "moves", "nodes", "queries", "replication", "shards", "tables", "transactions",
-    "users",
-    "roles",
+    "users", "roles", "bookmarks", "derived", "history", "locations", "resource_groups",
 )
 
 # A voter cuts its log once it has 2,048 entries, and each commit makes two.
@@ -89,7 +88,8 @@ def rows(client: psycopg.Connection, sql: str) -> list[str]:
 
 def answers(client: psycopg.Connection) -> dict[str, list[str]]:
     """All rows of every table and view, by the query that gives them."""
-    relations = client.execute("SELECT schema, name FROM shardline.definitions WHERE kind <> 'schema'").fetchall()
+    with_rows = "kind IN ('table', 'view', 'materialized view')"
+    relations = client.execute(f"SELECT schema, name FROM shardline.definitions WHERE {with_rows}").fetchall()
     queries = (f"SELECT * FROM {psycopg.sql.Identifier(*name).as_string()}" for name in relations)
     return {query: rows(client, query) for query in queries}
 
@@ -148,11 +148,14 @@ def save_killed(cluster: Cluster, client: psycopg.Connection, release: Path) -> 
 def save_stopped(cluster: Cluster, release: Path) -> None:
     """One node, stopped in good order. The start of the Raft log is only in a snapshot."""
     cluster.launcher("up")
+    with cluster.connect() as client:
+        client.execute("DROP BOOKMARK sampled")  # A drain would wait for it.
     for node in cluster.nodes()[1:]:
         cluster.launcher(f"drain --node {node['name']}")
     with cluster.connect() as client:
         for number in range(COMMITS_TO_TRIM_LOG):
             client.execute(f"CREATE OR REPLACE VIEW replaced AS SELECT {number} AS number")
+        client.execute("CREATE BOOKMARK sampled")
         expected = answers(client)
     cluster.launcher("down")
     pack(cluster.dir, expected, release / "stopped.tar.xz")

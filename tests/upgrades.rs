@@ -100,6 +100,8 @@ async fn use_and_grow(cluster: &Cluster) {
     let client = cluster.connect(1).await;
     check_answers(&client, cluster.dir()).await;
     check_users(cluster).await;
+    // A drain would wait for it.
+    client.run("DROP BOOKMARK IF EXISTS sampled").await;
     rewrite_rows(&client).await;
     let staying = client.rows("SELECT node FROM shardline.nodes WHERE state NOT LIKE 'drain%'").await.len();
     cluster.launcher(&format!("add --nodes {}", 5 - staying)).await;
@@ -153,6 +155,25 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
     eventually("the others have started", async || client.rows(versions).await == all_but_one).await;
     restart(3).await;
     assert_eq!(client.rows(versions).await, ["f", "t"].map(|is_late| format!("{is_late}|{newest}|{newest}")));
+}
+
+#[tokio::test]
+async fn what_has_no_rows_of_its_own_is_kept_too() {
+    let cluster = saved_cluster(&Path::new(RELEASES).join("7cc14ac4/stopped.tar.xz"));
+    cluster.launcher("up").await;
+    let client = cluster.connect(1).await;
+    assert_eq!(client.row("SELECT name FROM shardline.bookmarks").await, "sampled");
+    assert_eq!(client.rows("SELECT name FROM shardline.locations ORDER BY 1").await, ["bucket", "lake"]);
+    assert_eq!(client.rows("SELECT 1 FROM shardline.resource_groups WHERE name = 'dashboards'").await, ["1"]);
+    assert_eq!(client.row("SELECT nextval('turns') > (SELECT max(turn) FROM visits)").await, "t");
+    assert_eq!(client.state("INSERT INTO events VALUES (1, '2023-12-21')").await, "23505");
+    assert_eq!(client.state("INSERT INTO shops VALUES (3, 'it')").await, "23514");
+    for (user, query, answer) in
+        [("first", "SELECT name FROM owners", "first"), ("plain", "SELECT count(*) FROM pets", "2")]
+    {
+        let dsn = format!("postgresql://{user}:the%20password%20of%20{user}@{}/shardline", cluster.node(1).sql);
+        assert_eq!(Client::connect(&dsn).await.unwrap().row(query).await, answer);
+    }
 }
 
 #[tokio::test]
