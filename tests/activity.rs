@@ -187,7 +187,7 @@ async fn hundreds_of_readers_of_full_histories_stay_within_the_budget() {
 async fn the_history_outlasts_a_restart_is_searched_whole_and_keeps_secrets() {
     let cluster = Cluster::start(2).await;
     let client = cluster.connect(2).await;
-    client.run("CREATE USER reader PASSWORD 'swordfish'").await;
+    client.run("CREATE USER reader PASSWORD 'swordfish' RIGHTS read").await;
     assert_eq!(client.state("SELECT 'needle', 1 / (g - 5) FROM generate_series(1, 9) g").await, "22012");
     // More than one reading gathers.
     let hay = format!("SELECT '{}';", "hay ".repeat(300)).repeat(200);

@@ -62,7 +62,7 @@ async fn a_new_key_is_advised_only_when_it_saves_more_than_it_spoils() {
     assert_eq!(client.rows(ADVICE).await, [""; 0], "that session teaches nothing");
 
     before += run(&cluster, &[(BY_ORDER, 11)]).await;
-    client.run("CREATE USER ann PASSWORD 'a'").await;
+    client.run("CREATE USER ann PASSWORD 'a' RIGHTS read").await;
     let ann = crate::users::log_in(&cluster, 2, "ann", "a").await.unwrap();
     assert_eq!(ann.rows(ADVICE).await, [""; 0], "it would tell of another user's joins");
     let workload = [(BY_ORDER, 12), (BY_RETURN, 3)];

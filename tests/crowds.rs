@@ -38,7 +38,7 @@ async fn queries_that_each_fit_into_the_spill_quota_all_succeed_together() {
 async fn resource_groups_are_changed_by_admins_in_transactions_and_outlast_a_restart() {
     let cluster = Cluster::start(2).await;
     let admin = cluster.connect(1).await;
-    admin.run("CREATE USER ann PASSWORD 'pw'; CREATE RESOURCE GROUP etl WITH (CONCURRENCY = 2, CPU_WEIGHT = 50)").await;
+    admin.run("CREATE USER ann PASSWORD 'pw' RIGHTS read; CREATE RESOURCE GROUP etl WITH (CONCURRENCY = 2, CPU_WEIGHT = 50)").await;
     admin.run("ALTER ROLE ann RESOURCE GROUP etl; ALTER RESOURCE GROUP etl SET MEMORY_QUOTA 64").await;
     admin.run("BEGIN; ALTER RESOURCE GROUP etl SET CONCURRENCY 9, CPU_WEIGHT 7").await;
     assert_eq!(admin.row(GROUPS).await, "etl|7|9|64|ann");
@@ -70,7 +70,7 @@ async fn a_group_s_limits_hold_for_all_of_its_roles_together() {
     let admin = cluster.connect(1).await;
     admin.run("CREATE RESOURCE GROUP etl WITH (CONCURRENCY = 1, MEMORY_QUOTA = 4)").await;
     for user in ["ann", "bob"] {
-        admin.run(&format!("CREATE USER {user} PASSWORD 'pw'; ALTER USER {user} RESOURCE GROUP etl")).await;
+        admin.run(&format!("CREATE USER {user} PASSWORD 'pw' RIGHTS read; ALTER USER {user} RESOURCE GROUP etl")).await;
     }
     let (ann, bob) = tokio::try_join!(log_in(&cluster, 1, "ann", "pw"), log_in(&cluster, 1, "bob", "pw")).unwrap();
     let groups = "SELECT count(*) FROM (SELECT DISTINCT n::text FROM generate_series(1, 1100000) n) d";

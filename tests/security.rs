@@ -81,7 +81,7 @@ async fn whoever_has_the_secret_makes_the_first_admin_and_replaces_a_lost_passwo
     let too_long = format!("{appoint}{} --secret-file {dir}/own", "a".repeat(61));
     assert!(run(&too_long).await.unwrap_err().contains("at most 63 bytes"));
     let lost = run(&format!("{appoint} --secret-file {dir}/own")).await.unwrap();
-    log_in(&cluster, 1, "ada", &lost).await.unwrap().run("CREATE USER bob PASSWORD 'b'").await;
+    log_in(&cluster, 1, "ada", &lost).await.unwrap().run("CREATE USER bob PASSWORD 'b' RIGHTS read").await;
     let new = run(&format!("{appoint} --secret-file {dir}/own")).await.unwrap();
     assert!(log_in(&cluster, 1, "ada", &lost).await.is_err() && log_in(&cluster, 1, "ada", &new).await.is_ok());
 }
@@ -102,7 +102,7 @@ async fn a_node_without_a_secret_stays_on_loopback_and_trusts_clients_until_it_h
     let anybody = format!("postgresql://anybody@{}", node.sql);
     eventually("it serves", async || Client::connect(&anybody).await.is_ok()).await;
     let client = Client::connect(&anybody).await.unwrap();
-    assert_eq!(client.state("CREATE USER ann PASSWORD 'a'").await, "55000");
+    assert_eq!(client.state("CREATE USER ann PASSWORD 'a' RIGHTS read").await, "55000");
     client.run("CREATE USER ada PASSWORD 'a' RIGHTS admin").await;
     assert_eq!(client.state("SELECT 1").await, "28000");
     assert!(Client::connect(&anybody).await.is_err() && log_in(&cluster, 1, "ada", "a").await.is_ok());
@@ -126,7 +126,7 @@ async fn a_cancel_request_over_tls_is_ended_cleanly() {
 #[tokio::test]
 async fn a_cluster_changes_to_encryption_node_by_node_and_keeps_its_users() {
     let cluster = Cluster::start(3).await;
-    numbers(&cluster, 200_000).await.run("CREATE USER ann PASSWORD 'a'").await;
+    numbers(&cluster, 200_000).await.run("CREATE USER ann PASSWORD 'a' RIGHTS read").await;
     cluster.launcher(&format!("up --encrypt {}", certificate(cluster.dir()))).await;
     for number in 1..=3 {
         cluster.launcher(&format!("restart --node n{number}")).await;

@@ -24,7 +24,7 @@ pub async fn log_in(
 /// Gives an admin's session on the first node.
 async fn with_users(cluster: &Cluster) -> Client {
     let setup = "CREATE USER root PASSWORD 'pw-root' RIGHTS admin; CREATE USER wes WITH RIGHTS write PASSWORD 'pw-wes';
-        CREATE USER ann PASSWORD 'pw-ann'; CREATE TABLE t (a integer); INSERT INTO t VALUES (1)";
+        CREATE USER ann PASSWORD 'pw-ann' RIGHTS read; CREATE TABLE t (a integer); INSERT INTO t VALUES (1)";
     cluster.connect(1).await.run(setup).await;
     log_in(cluster, 1, "root", "pw-root").await.unwrap()
 }
@@ -55,7 +55,7 @@ async fn each_right_allows_what_it_says_and_no_more() {
     }
     let for_admins = [
         "DRAIN NODE n2",
-        "CREATE USER x PASSWORD 'x'",
+        "CREATE USER x PASSWORD 'x' RIGHTS read",
         "ALTER USER wes RIGHTS admin",
         "ALTER USER ann PASSWORD 'x'",
         "DROP USER ann",
@@ -133,7 +133,7 @@ async fn only_its_user_and_admins_see_a_statement() {
         root.run(&format!("ALTER USER wes RIGHTS {rights}")).await;
         assert_eq!(wes.row(seen).await, expected, "{rights}");
     }
-    root.run("DROP USER ann; CREATE USER ann PASSWORD 'pw-ann'").await;
+    root.run("DROP USER ann; CREATE USER ann PASSWORD 'pw-ann' RIGHTS read").await;
     assert_eq!(log_in(2, "ann").await.row(seen).await, nothing);
 }
 
@@ -189,7 +189,7 @@ async fn a_dropped_user_gets_no_more_rows_and_loses_the_session() {
 async fn changes_of_rights_behind_an_open_snapshot_take_no_memory() {
     let cluster = Cluster::start_with(1, REFERENCE).await;
     let (admin, reader) = (cluster.connect(1).await, cluster.connect(1).await);
-    admin.run(&list(100, ";", |at| format!("CREATE USER u{at} PASSWORD 'pw'"))).await;
+    admin.run(&list(100, ";", |at| format!("CREATE USER u{at} PASSWORD 'pw' RIGHTS read"))).await;
     reader.run("BEGIN; SELECT 1").await;
     let churn = async |rounds| {
         for right in ["write", "read"].iter().cycle().take(rounds) {

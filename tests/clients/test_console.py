@@ -186,7 +186,7 @@ def test_a_filter_finds_an_old_query_across_its_line_breaks(cluster, page):
 def test_figures_are_marked_while_they_are_stale_and_come_back(start_cluster, page):
     cluster = start_cluster("--memory", "256MiB", "--threads", "2", nodes=3)
     with psycopg.connect(cluster.dsn, autocommit=True) as db:
-        db.execute("""CREATE USER "team:eve" PASSWORD 'a:b'""")
+        db.execute("""CREATE USER "team:eve" PASSWORD 'a:b' RIGHTS read""")
     page.browser.get(f"http://{cluster.nodes[1]['http']}/#user=team:eve&password=a:b")
     page.shows("#whereabouts", "team:eve")
     page.shows(".verdict.good", "3 / 3")

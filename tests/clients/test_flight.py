@@ -121,7 +121,7 @@ def test_passwords_and_rights(cluster, sql):
 
 
 def test_a_dropped_user_gets_no_rows_for_an_earlier_ticket(cluster, sql):
-    sql("CREATE USER leaver PASSWORD 'pw'")
+    sql("CREATE USER leaver PASSWORD 'pw' RIGHTS read")
     with pa.flight.connect(f"grpc://{cluster.nodes[0]['flight']}") as client:
         options = pa.flight.FlightCallOptions(headers=[client.authenticate_basic_token("leaver", "pw")])
 
@@ -316,7 +316,7 @@ def test_text_views_that_overlap_are_not_all_checked_at_once(cluster, sql):
 
 
 def test_a_user_who_takes_every_connection_and_call_shuts_nobody_else_out(cluster, sql):
-    sql("CREATE USER hog PASSWORD 'hog'")
+    sql("CREATE USER hog PASSWORD 'hog' RIGHTS read")
     hog = [("authorization", "Basic " + base64.b64encode(b"hog:hog").decode())]
     done, channels, calls = threading.Event(), [], []
 

@@ -92,7 +92,7 @@ def flight(password, scheme="grpc+tls"):
 def main():
     password = start()
     admin = psycopg.connect(VERIFIED, user="shardline", password=password, autocommit=True)
-    admin.execute("CREATE USER ann PASSWORD 'old'; CREATE TABLE t AS SELECT 1 AS a")
+    admin.execute("CREATE USER ann PASSWORD 'old' RIGHTS read; CREATE TABLE t AS SELECT 1 AS a")
     postgres(admin, password)
 
     assert console("login", basic("new"), "http") == 400
@@ -153,7 +153,7 @@ def defaults():
     dsn, password = f"postgresql://shardline@{HOST}:8076", os.environ["PGPASSWORD"]
     with pytest.raises(psycopg.OperationalError, match="must use TLS"):
         psycopg.connect(dsn, sslmode="disable")
-    psycopg.connect(dsn, channel_binding="require", autocommit=True).execute(f"CREATE USER ann PASSWORD '{password}'")
+    psycopg.connect(dsn, channel_binding="require", autocommit=True).execute(f"CREATE USER ann PASSWORD '{password}' RIGHTS read")
     # Our tools take the self-signed certificate only where they would have done without TLS.
     shell(f"{BINARY} backup first --dsn {dsn}")
     assert "certificate" in shell(f"! {BINARY} backup second --dsn '{dsn}?sslmode=require' 2>&1")

@@ -141,7 +141,7 @@ async fn a_user_sends_deeply_nested_sql() {
 async fn thousands_of_idle_connections_keep_nobody_out() {
     let target = Target::start().await;
     let (cluster, node) = (&target.cluster, target.cluster.node(1));
-    cluster.connect(1).await.run("CREATE USER hog PASSWORD 'hog'").await;
+    cluster.connect(1).await.run("CREATE USER hog PASSWORD 'hog' RIGHTS read").await;
     let mut hogs: Vec<Client> = Vec::new();
     let turned_away = loop {
         match log_in(cluster, 1, "hog", "hog").await {

@@ -16,7 +16,7 @@ use crate::{
 
 /// Starts `sql` in so many sessions of a new user on the first node. Dropping them ends it.
 async fn hog(cluster: &Cluster, user: &str, sessions: usize, sql: &str) -> Vec<Client> {
-    cluster.connect(1).await.run(&format!("CREATE USER {user} PASSWORD 'pw'")).await;
+    cluster.connect(1).await.run(&format!("CREATE USER {user} PASSWORD 'pw' RIGHTS read")).await;
     let mut clients = Vec::new();
     for _ in 0..sessions {
         clients.push(log_in(cluster, 1, user, "pw").await.unwrap());
@@ -35,7 +35,7 @@ async fn running(admin: &Client, user: &str) -> Vec<String> {
 async fn a_user_who_computes_in_many_sessions_leaves_a_thread_for_others_and_any_number_leave_one_for_admins() {
     let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
     let admin = numbers(&cluster, 1000).await;
-    admin.run("CREATE USER ann PASSWORD 'pw'").await;
+    admin.run("CREATE USER ann PASSWORD 'pw' RIGHTS read").await;
     let _first = hog(&cluster, "first", 6, &endless()).await;
     eventually("it runs", async || !running(&admin, "first").await.is_empty()).await;
     assert_eq!(log_in(&cluster, 1, "ann", "pw").await.unwrap().row("SELECT count(*) FROM t").await, "1000");
@@ -204,7 +204,7 @@ async fn a_canceled_statement_ends_while_another_session_of_its_user_computes() 
 async fn a_canceled_copy_says_so_while_another_session_of_its_user_computes() {
     let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
     let (busy, mut loader) = (cluster.connect(1).await, RawClient::connect(&cluster).await);
-    busy.run("CREATE TABLE t (i int); CREATE USER ann PASSWORD 'pw'").await;
+    busy.run("CREATE TABLE t (i int); CREATE USER ann PASSWORD 'pw' RIGHTS read").await;
     let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
     loader.0.write_all(&framed(b"QCOPY t FROM STDIN\0")).await.unwrap();
     assert_eq!(loader.reply().await.unwrap().0, b'G');
@@ -222,7 +222,7 @@ async fn a_canceled_copy_says_so_while_another_session_of_its_user_computes() {
 async fn a_statement_that_gets_no_thread_hears_its_cancel_request_and_its_timeout() {
     let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
     let (observer, mut canceled) = (cluster.connect(1).await, RawClient::connect(&cluster).await);
-    observer.run("CREATE USER ann PASSWORD 'pw'").await;
+    observer.run("CREATE USER ann PASSWORD 'pw' RIGHTS read").await;
     let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
     let (busy, timed) = (cluster.connect(1).await, cluster.connect(1).await);
     drop(busy.simple_query_raw(&endless()).await.unwrap());

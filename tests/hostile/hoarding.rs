@@ -24,7 +24,7 @@ async fn raw_clients(cluster: &Cluster, count: usize) -> Vec<RawClient> {
 
 /// Another user is served as ever, and can keep something too.
 async fn assert_serves_others(target: &Target) {
-    target.cluster.connect(2).await.run("CREATE USER ann PASSWORD 'a'").await;
+    target.cluster.connect(2).await.run("CREATE USER ann PASSWORD 'a' RIGHTS read").await;
     let ann = log_in(&target.cluster, 1, "ann", "a").await.unwrap();
     let sql = format!("SELECT count(*) FROM t WHERE s <> '{}'", "x".repeat(100_000));
     let statement = patiently(ann.prepare(&sql)).await.unwrap();

@@ -47,7 +47,7 @@ async fn guesses_are_logged_and_wait_for_one_another_across_listeners() {
 #[tokio::test]
 async fn a_user_who_logs_in_again_and_again_logs_out_nobody_else() {
     let cluster = Cluster::start(1).await;
-    cluster.connect(1).await.run("CREATE USER hog PASSWORD 'hog'").await;
+    cluster.connect(1).await.run("CREATE USER hog PASSWORD 'hog' RIGHTS read").await;
     let me = async |token: &str| {
         ask(&cluster.node(1).http, "GET /api/me", &format!("authorization: Bearer {}\r\n", token.trim_matches('"')))
             .await

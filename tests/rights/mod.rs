@@ -1,5 +1,8 @@
 //! Roles, owners and grants.
 
+mod functions;
+mod open_transactions;
+mod other_names;
 mod policies;
 mod policy_writes;
 mod random;
@@ -73,6 +76,15 @@ async fn no_statement_reaches_a_table_that_was_not_granted() {
 }
 
 #[tokio::test]
+async fn a_new_user_has_only_what_is_granted() {
+    let cluster = Cluster::start(1).await;
+    let admin = with_roles(&cluster).await.0;
+    admin.run("CREATE USER plain PASSWORD 'pw'; CREATE USER reader PASSWORD 'pw' RIGHTS read").await;
+    assert_eq!(log_in(&cluster, 1, "plain", "pw").await.unwrap().state("TABLE hr.total").await, "42501");
+    assert_eq!(log_in(&cluster, 1, "reader", "pw").await.unwrap().row("TABLE hr.total").await, "30");
+}
+
+#[tokio::test]
 async fn a_revoke_reaches_prepared_statements_and_open_transactions() {
     let cluster = Cluster::start(2).await;
     let (admin, ann) = with_roles(&cluster).await;
@@ -129,7 +141,7 @@ async fn logins_heed_a_roles_attributes() {
     let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
     assert_eq!(ann.row("CREATE ROLE interns; SELECT * FROM total").await, "30");
     for sql in
-        ["CREATE USER x PASSWORD 'x'", "ALTER USER wes PASSWORD 'x'", "GRANT cluster TO ann", "GRANT shardline TO ann"]
+        ["CREATE USER x PASSWORD 'x' RIGHTS read", "ALTER USER wes PASSWORD 'x'", "GRANT cluster TO ann", "GRANT shardline TO ann"]
     {
         assert_eq!(ann.state(sql).await, "42501", "{sql}");
     }

@@ -2,7 +2,7 @@
 
 use crate::{files::tool, harness::Cluster, users::log_in};
 
-const SETUP: &str = "CREATE USER ann PASSWORD 'pw'; CREATE ROLE gone;
+const SETUP: &str = "CREATE USER ann PASSWORD 'pw' RIGHTS read; CREATE ROLE gone;
     CREATE TABLE pay AS SELECT n AS id, CASE n % 10 WHEN 0 THEN 'ann' ELSE 'bob' END AS boss,
         CASE n % 10 WHEN 0 THEN n::text ELSE 'secret' END AS note, n::numeric(9,2) AS amount
     FROM generate_series(1, 50000) n;

@@ -6,30 +6,61 @@ use catalog::Snapshot;
 use model::{
     Result, Right,
     acl::Acl,
-    role::{Actor, denied},
+    role::{Actor, Roles, denied},
 };
-use sql::rights::{Need, Secured};
+use sql::rights::{Need, Newer, Secured, Terms};
 
-pub fn check(needs: &[Need], actor: &Actor) -> Result<()> {
-    needs.iter().try_for_each(|need| check_one(need, actor, || need.acl.clone()))
+/// `actor` is of the newest catalog, and `snapshot_roles` of the statement's snapshot.
+///
+/// The newest catalog must allow the statement, so that a REVOKE does not wait for the end of a transaction. But the
+/// statement is made of its snapshot's definitions. If one of those is outdated, the snapshot must allow it too: a new
+/// member of a group may not read a view as it was before it was narrowed for that group.
+pub fn check(needs: &[Need], actor: &Actor, snapshot_roles: &Arc<Roles>) -> Result<()> {
+    needs.iter().try_for_each(|need| check_one(need, need.newer_terms.as_ref().unwrap_or(&need.terms), actor))?;
+    if needs.iter().all(|need| need.newer_terms.is_none()) {
+        return Ok(());
+    }
+    let actor = actor.among(snapshot_roles);
+    needs.iter().try_for_each(|need| check_one(need, &need.terms, &actor))
 }
 
-/// A REVOKE must not wait for the end of an open transaction. So its statements are checked again by the `latest` catalog,
-/// except on objects that are gone there, or whose grants it has changed itself since its snapshot, `pinned`.
-pub fn check_again(needs: &[Need], actor: &Actor, pinned: &Snapshot, latest: &Snapshot) -> Result<()> {
-    needs.iter().try_for_each(|need| {
-        let is_news = |now: &Arc<Acl>| *now != need.acl && acl_of(pinned, &need.object).as_ref() == Some(&need.acl);
-        check_one(need, actor, || acl_of(latest, &need.object).filter(is_news).unwrap_or_else(|| need.acl.clone()))
-    })
+/// What has become of an object of the snapshot `pinned`, if that is something else. If the transaction has changed the
+/// object too, it cannot commit, so its own grants do not count.
+pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<Newer> {
+    if pinned.version() >= latest.version() {
+        return None;
+    }
+    let (is_same, last, table) = match object {
+        Secured::Table(origin) | Secured::Sequence(origin) => {
+            let is_same = Some(pinned.table_by_origin(*origin)?) == latest.table_by_origin(*origin);
+            let last = if is_same { None } else { latest.last_seen_table(*origin) };
+            (is_same, last.as_ref().map(|it| it.properties.acl()), last)
+        }
+        Secured::View(name) => {
+            let is_same = Some(pinned.view(name)?) == latest.view(name);
+            (is_same, latest.last_seen_view(name).map(|it| it.properties.acl()), None)
+        }
+        Secured::Schema(name) => {
+            let last = latest.last_seen_schema_acl(name);
+            (Some(acl_of(pinned, object)?) == last, last, None)
+        }
+        Secured::Database => (pinned.acl(None) == latest.acl(None), Some(latest.acl(None)), None),
+    };
+    if is_same {
+        return None;
+    }
+    // If its last grants are not known, it has none.
+    let acl = last.or_else(|| Some(Acl::owned_by(acl_of(pinned, object)?.owner).into()))?;
+    Some(Newer { acl, table })
 }
 
-fn check_one(need: &Need, actor: &Actor, acl: impl FnOnce() -> Arc<Acl>) -> Result<()> {
-    let owner_of_view = need.role.map(|id| actor.other(id));
+fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {
+    let owner_of_view = role.map(|id| actor.other(id));
     let (actor, kind, name) = (owner_of_view.as_ref().unwrap_or(actor), need.object.kind_name(), &need.name);
     let (is_met, refusal) = match need.privileges {
-        None => (actor.role.right >= Right::Write || actor.owns(&acl()), "must be owner of"),
+        None => (actor.role.right >= Right::Write || actor.owns(acl), "must be owner of"),
         Some(wanted) => (
-            actor.on_everything().contains(wanted) || actor.privileges(need.object.kind(), &acl()).contains(wanted),
+            actor.on_everything().contains(wanted) || actor.privileges(need.object.kind(), acl).contains(wanted),
             "permission denied for",
         ),
     };

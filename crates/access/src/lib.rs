@@ -13,6 +13,6 @@ mod password;
 mod throttle;
 pub mod users;
 
-pub use check::{check, check_again};
+pub use check::{check, newer};
 pub use login::{Authenticator, Challenge, Login};
 pub use password::{new_verifier, verifier_text};

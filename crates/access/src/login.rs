@@ -222,7 +222,7 @@ impl Login {
                 _ => return Err(denied(format!("permission denied to set role \"{name}\""))),
             };
         }
-        Ok(Identity { actor, session })
+        Ok(Identity { actor, session, is_restoring: false })
     }
 
     /// For a new connection, once its password has been accepted.

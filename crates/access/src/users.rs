@@ -1,14 +1,14 @@
 //! CREATE, ALTER and DROP ROLE, and grants of roles. They commit with their transaction, like any other change.
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::{collections::BTreeSet, num::NonZeroU32, sync::Arc};
 
 use catalog::{Change, Snapshot, User, UserChange, Verifier};
 use model::{
     Error, Result, Right, SqlState,
-    role::{Actor, Attribute, Role, RoleId},
+    role::{Actor, Attribute, Role, RoleId, Roles},
     temporary::is_temporary,
 };
-use sql::rights::{AclCommand, Identity, Password, RoleName, RoleOptions, Secured, UserCommand};
+use sql::rights::{AclCommand, Identity, Password, RoleName, RoleOptions, Secured, UserCommand, is_reserved};
 
 use crate::{check::acl_of, grants, password::new_verifier};
 
@@ -24,7 +24,7 @@ pub fn changes(
     identity: &Identity,
     snapshot: &Arc<Snapshot>,
 ) -> Result<(&'static str, Vec<Change>)> {
-    let mut edit = Edit { identity, actor: &identity.actor, snapshot: snapshot.clone(), changes: Vec::new() };
+    let mut edit = Edit { identity, actor: &identity.actor, snapshot: snapshot.clone(), changes: Vec::new(), relied_on: BTreeSet::new() };
     let tag = match command {
         UserCommand::Create { name, options } => edit.create(&name, &options).map(|()| "CREATE ROLE")?,
         UserCommand::Alter { name, options } => edit.alter(&name, &options).map(|()| "ALTER ROLE")?,
@@ -52,6 +52,7 @@ struct Edit<'a> {
     /// With `changes`.
     snapshot: Arc<Snapshot>,
     changes: Vec<Change>,
+    relied_on: BTreeSet<RoleId>,
 }
 
 impl Edit<'_> {
@@ -70,29 +71,44 @@ impl Edit<'_> {
         }
     }
 
-    /// CREATEROLE must not lead to more than it is, so it does not reach roles with rights in the whole cluster.
-    fn check_may_manage(&self, role: &Role) -> Result<()> {
-        let roles = self.snapshot.roles();
+    /// CREATEROLE must not lead to more than it is, so it does not reach roles with rights in the whole cluster. That
+    /// must hold in the snapshot, in the newest catalog and at the commit.
+    fn check_may_manage(&mut self, role: &Role) -> Result<()> {
         let is_plain = |role: &Role| role.right == Right::None && !role.has(Attribute::BypassRls);
-        let mut reached = roles.containing(role.id).into_iter().filter_map(|id| roles.get(id));
-        match self.actor.role.has(Attribute::CreateRole) && is_plain(role) && reached.all(|it| is_plain(it)) {
-            true => Ok(()),
-            false => self.actor.require(Right::Admin),
+        let reaches_plain =
+            |roles: &Roles| roles.containing(role.id).into_iter().filter_map(|id| roles.get(id)).all(|it| is_plain(it));
+        let is_in_reach = is_plain(role) && reaches_plain(self.snapshot.roles()) && reaches_plain(&self.actor.roles);
+        if !(self.actor.role.has(Attribute::CreateRole) && is_in_reach) {
+            self.actor.require(Right::Admin)?;
         }
+        self.rely_on_right_over(role)
     }
 
-    fn check_may_grant(&self, role: &Role) -> Result<()> {
+    fn check_may_grant(&mut self, role: &Role) -> Result<()> {
         let has_option = role.right != Right::Admin && self.actor.administered().contains(&role.id);
-        if has_option { Ok(()) } else { self.check_may_manage(role) }
+        if has_option { self.rely_on_right_over(role) } else { self.check_may_manage(role) }
+    }
+
+    /// Makes the commit fail if a role that the check has looked at changes first. The session sees to it that an
+    /// admin is still one.
+    fn rely_on_right_over(&mut self, role: &Role) -> Result<()> {
+        if self.identity.session.right == Right::Admin && self.actor.is_admin() {
+            return Ok(());
+        }
+        let (seen, newest) = (self.snapshot.roles().clone(), &self.actor.roles);
+        for id in [role.id, self.actor.role.id, self.identity.session.id].into_iter().flat_map(|id| newest.containing(id)) {
+            if let Some(old) = seen.get(id).filter(|it| !it.is_built_in() && self.relied_on.insert(id)) {
+                self.change(Change::User(UserChange::Redefine { old: old.clone(), new: old.clone(), verifier: None }))?;
+            }
+        }
+        Ok(())
     }
 
     fn create(&mut self, name: &str, options: &RoleOptions) -> Result<()> {
         let role = Arc::new(with_options(Role::new(rand::random::<u64>().max(FIRST_ID), name), options));
         self.check_may_manage(&role)?;
-        let is_special =
-            name.starts_with("pg_") || ["public", "none", "cluster", "current_user", "session_user"].contains(&name);
         // A backup may have a user from before these names meant anything.
-        if is_special && !self.snapshot.is_staged() {
+        if is_reserved(name) && !self.snapshot.is_staged() {
             return Err(reserved(name));
         }
         let none =
@@ -174,7 +190,9 @@ impl Edit<'_> {
         // DROP USER has always left the tables of a user with rights in the whole cluster, who may also be its sender.
         // They pass to the role `cluster`.
         if says_user && role.right != Right::None {
-            let heir = Identity { actor: Actor::trusted("", self.actor.roles.clone()), session: role.clone() };
+            self.check_no_view_opens(&role)?;
+            let actor = Actor::trusted("", self.actor.roles.clone());
+            let heir = Identity { actor, session: role.clone(), is_restoring: false };
             let command = AclCommand::ReassignOwned { from: vec![RoleName::Session], to: RoleName::Current };
             let changes = grants::changes(&command, &Vec::from_iter(self.naming(role.id)), &heir, &self.snapshot)?;
             let changes =
@@ -197,6 +215,31 @@ impl Edit<'_> {
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
         }
         self.change(Change::User(UserChange::Drop { name, id: role.id }))
+    }
+
+    /// A view reads as its owner, so in the hands of `cluster` it would show the rows that policies hide from this role.
+    fn check_no_view_opens(&mut self, role: &Role) -> Result<()> {
+        let (snapshot, owner) = (self.snapshot.clone(), self.actor.other(role.id));
+        let mut read = BTreeSet::new();
+        for view in snapshot.views().inspect(|_| model::interrupt::poll()) {
+            let acl = snapshot.table(&view.name).map_or_else(|| view.properties.acl(), |rows| rows.properties.acl());
+            if acl.owner != role.id || view.properties.partition_bound.is_some() {
+                continue;
+            }
+            let parent = |name| snapshot.view(name).filter(|it| it.properties.partition_bound.is_some())?.sources[0].table;
+            let origins = view.sources.iter().filter_map(|source| source.table.or_else(|| parent(&source.name)));
+            for table in origins.filter(|&it| read.insert(it)).filter_map(|it| snapshot.table_by_origin(it)) {
+                if table.restricts(&owner) {
+                    let message = format!("role \"{}\" cannot be dropped because some objects depend on it", role.name);
+                    return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                        .with_detail(format!("Its view {} reads {} under row policies.", view.name, table.full_name()))
+                        .with_hint("Drop the view, or give it an owner whose rows its readers may see."));
+                }
+                // The table must not get policies before the commit.
+                self.changes.push(Change::Expect(table));
+            }
+        }
+        Ok(())
     }
 
     /// The objects whose owner or grants name the role.

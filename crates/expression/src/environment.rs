@@ -66,6 +66,10 @@ impl LastValues {
         all.push((sequence, value));
     }
 
+    pub fn last_sequence(&self) -> Option<SequenceId> {
+        self.0.lock().expect("nothing panics under it").last().map(|&(sequence, _)| sequence)
+    }
+
     /// Without a sequence, that of any.
     pub fn of(&self, sequence: Option<SequenceId>) -> Option<i64> {
         let all = self.0.lock().expect("nothing panics under it");

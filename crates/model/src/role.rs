@@ -175,6 +175,12 @@ impl Actor {
         Self::new(self.roles.get(id).cloned().unwrap_or_else(|| Arc::new(Role::new(EVERYBODY, ""))), self.roles.clone())
     }
 
+    /// The same role in another state of the catalog.
+    pub fn among(&self, roles: &Arc<Roles>) -> Self {
+        let moved = Self { roles: roles.clone(), ..self.clone() };
+        if self.role.is_built_in() { moved } else { moved.other(self.role.id) }
+    }
+
     pub fn is_admin(&self) -> bool {
         self.role.right == Right::Admin
     }

@@ -38,12 +38,12 @@ impl Request {
     ) -> Result<Description> {
         let Self { engine, caller, .. } = self;
         let view = transaction.work.peek(&engine.coordinator).await?;
-        let identity = self.identity(&view)?;
+        let authority = self.authority(transaction, &view)?;
         let parameters = Parameters::Declared(declared);
         let (bound, _) = system::bind(
             &engine.system,
             caller,
-            (&identity, &|paths| self.locate(&view, paths, Access::Read)),
+            (&authority, &|paths| self.locate(&view, paths, Access::Read)),
             &view,
             parsed,
             parameters,
@@ -65,19 +65,19 @@ impl Request {
         let bound = async {
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
-            let identity = self.identity(&view)?;
-            identity.actor.require(parsed.right())?;
+            let authority = self.authority(transaction, &view)?;
+            authority.identity.actor.require(parsed.right())?;
             let (bound, reading) = system::bind(
                 &engine.system,
                 caller,
-                (&identity, &|paths| self.locate(&view, paths, Access::Read)),
+                (&authority, &|paths| self.locate(&view, paths, Access::Read)),
                 &view,
                 parsed,
                 parameters,
                 &mut ticket,
             )
             .await?;
-            self.authorize(transaction, &identity, parsed, &bound)?;
+            self.authorize(transaction, (&authority.identity, &view), parsed, &bound)?;
             Ok((bound.statement, reading, view, ticket))
         };
         let (statement, reading, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;

@@ -13,7 +13,7 @@ pub struct UserTransaction {
     listing: Option<Listing>,
     /// The most that its statements have needed.
     right: Option<Right>,
-    /// It has changed a table that its role may not read.
+    /// It has changed a table of which its role may not read every row.
     pub has_written_blindly: bool,
 }
 
@@ -58,7 +58,7 @@ impl UserTransaction {
     pub fn teller(&self) -> impl Fn(Error) -> Error + use<> {
         let hides_keys = self.has_written_blindly;
         move |error| match error.state {
-            SqlState::UNIQUE_VIOLATION if hides_keys => Error::new(error.state, &error.message),
+            SqlState::UNIQUE_VIOLATION | SqlState::SERIALIZATION_FAILURE if hides_keys => Error::new(error.state, &error.message),
             _ => error,
         }
     }

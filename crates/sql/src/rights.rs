@@ -45,22 +45,45 @@ impl Secured {
 /// Something without which a statement may not run.
 #[derive(Clone, Debug)]
 pub struct Need {
-    /// The owner of the view that names the object. None is the statement's own role.
-    pub role: Option<RoleId>,
     /// None asks for ownership.
     pub privileges: Option<Privileges>,
     pub object: Secured,
     pub name: String,
-    /// As the statement sees it.
+    /// As the statement's snapshot has them.
+    pub terms: Terms,
+    /// As the newest catalog has them, if the object or the view that names it has changed since.
+    pub newer_terms: Option<Terms>,
+    /// Whether row policies hold for the role.
+    pub is_policed: bool,
+}
+
+/// What decides a need in one state of the catalog.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    /// The owner of the view that names the object. None is the statement's own role.
+    pub role: Option<RoleId>,
     pub acl: Arc<Acl>,
+}
+
+/// An object that another transaction has changed or dropped since the snapshot, as it was last.
+pub struct Newer {
+    pub acl: Arc<Acl>,
+    pub table: Option<Arc<model::Table>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum RoleName {
     Named(String),
+    /// `CREATED ROLE name`, as a backup calls a user whose name has come to mean something else.
+    Created(String),
     Current,
     Session,
     Public,
+}
+
+/// No new role may have such a name. A user from before there were roles can.
+pub fn is_reserved(name: &str) -> bool {
+    name.starts_with("pg_") || ["public", "none", "cluster", "current_user", "session_user"].contains(&name)
 }
 
 /// Who runs a statement.
@@ -69,14 +92,18 @@ pub struct Identity {
     pub actor: Actor,
     /// The role before any SET ROLE.
     pub session: Arc<Role>,
+    /// In a backup, the name of a built-in role never means a user.
+    pub is_restoring: bool,
 }
 
 impl Identity {
     pub fn role(&self, name: &RoleName) -> Result<&Arc<Role>> {
+        let built_in = |name: &str| self.actor.roles.all().iter().find(|it| it.is_built_in() && it.name == name);
         match name {
+            RoleName::Named(name) if self.is_restoring && let Some(role) = built_in(name) => Ok(role),
             // A client that is taken on trust has a name, but no role of its own.
             RoleName::Named(name) if *name == self.session.name => self.actor.roles.named(name).or(Ok(&self.session)),
-            RoleName::Named(name) => self.actor.roles.named(name),
+            RoleName::Named(name) | RoleName::Created(name) => self.actor.roles.named(name),
             RoleName::Current => Ok(&self.actor.role),
             RoleName::Session => Ok(&self.session),
             RoleName::Public => Err(Error::new(SqlState::UNDEFINED_OBJECT, "role \"public\" does not exist")),
@@ -137,8 +164,6 @@ pub struct RoleOptions {
     pub member_of: Vec<RoleName>,
     pub members: Vec<RoleName>,
     pub admins: Vec<RoleName>,
-    /// It was not asked for, but is the default of CREATE USER.
-    pub is_right_implied: bool,
 }
 
 #[derive(Clone)]

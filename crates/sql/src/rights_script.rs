@@ -2,11 +2,12 @@
 
 use itertools::Itertools;
 use model::{
+    Properties,
     acl::{Acl, AclItem},
     role::{Attribute, Role, RoleId, Roles},
 };
 
-use crate::{quote, rights::DATABASE};
+use crate::{quote, rights::{DATABASE, is_reserved}};
 
 /// Without its password, which may be appended.
 pub fn role_definition(role: &Role) -> String {
@@ -23,10 +24,10 @@ pub fn role_definition(role: &Role) -> String {
 
 /// Its memberships and settings, for when all roles exist.
 pub fn role_additions(role: &Role, roles: &Roles) -> String {
-    let name = quote(&role.name);
+    let name = name_of(role);
     let memberships = role.memberships().filter_map(|(granted, has_option)| {
         let option = if has_option { " WITH ADMIN OPTION" } else { "" };
-        Some(format!("GRANT {} TO {name}{option}", quote(&roles.get(granted)?.name)))
+        Some(format!("GRANT {} TO {name}{option}", name_of(roles.get(granted)?)))
     });
     let settings = role.settings().map(|(setting, value)| {
         let listed = crate::names_in_list(value).ok().filter(|names| setting == "search_path" && !names.is_empty());
@@ -38,9 +39,10 @@ pub fn role_additions(role: &Role, roles: &Roles) -> String {
 }
 
 /// `name` is SQL already.
-pub fn relation_rights(name: &str, acl: &Acl, roles: &Roles) -> String {
+pub fn relation_rights(name: &str, properties: &Properties, roles: &Roles) -> String {
+    let (acl, kind) = (&properties.acl(), if properties.is_sequence { "SEQUENCE" } else { "TABLE" });
     let owner = format!("ALTER TABLE {name} OWNER TO {}", role_text(roles, acl.owner));
-    [owner].into_iter().chain(grants(&format!("TABLE {name}"), acl, roles)).join(";\n")
+    [owner].into_iter().chain(grants(&format!("{kind} {name}"), acl, roles)).join(";\n")
 }
 
 /// A policy whose roles have all been dropped, by a race, holds for nobody.
@@ -97,8 +99,13 @@ fn grants(object: &str, acl: &Acl, roles: &Roles) -> Vec<String> {
 
 fn role_text(roles: &Roles, id: RoleId) -> String {
     match roles.get(id) {
-        Some(role) => quote(&role.name),
+        Some(role) => name_of(role),
         None if id == model::role::EVERYBODY => "PUBLIC".into(),
         None => quote(&format!("dropped role {id}")),
     }
+}
+
+fn name_of(role: &Role) -> String {
+    let mark = if is_reserved(&role.name) && !role.is_built_in() { "CREATED ROLE " } else { "" };
+    format!("{mark}{}", quote(&role.name))
 }

@@ -7,7 +7,7 @@ use model::{
     files::{FileRequest, FoundFiles},
 };
 
-use crate::{Parameters, Statement, bind, parse, rights::Identity};
+use crate::{Parameters, Statement, bind, parse, rights::{Identity, Newer, Secured}};
 
 /// What the names in a statement may refer to.
 pub trait Schema {
@@ -53,6 +53,11 @@ pub trait Schema {
     /// That of a schema, or else of the database.
     fn acl(&self, schema: Option<&str>) -> Arc<Acl> {
         Arc::new(Acl::unrecorded(schema))
+    }
+
+    /// None unless the object has changed since the snapshot.
+    fn newer(&self, _object: &Secured) -> Option<Newer> {
+        None
     }
 
     /// False until all nodes' builds can store them.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use catalog::Ticket;
+use catalog::{Snapshot, Ticket};
 use coordinator::View;
 use model::{
     CounterId, Error, FullName, Result, Table, TableId,
@@ -10,7 +10,7 @@ use model::{
 };
 use parking_lot::Mutex;
 use scheduler::Reading;
-use sql::{Bound, Parameters, Parsed, Schema, Surroundings, SystemTable, rights::Identity};
+use sql::{Bound, Parameters, Parsed, Schema, Surroundings, SystemTable, rights::{Identity, Newer, Secured}};
 
 use crate::{
     Caller, System, advice,
@@ -24,20 +24,29 @@ use crate::{
 /// Gives the location through which the user may read these paths.
 pub type Locate<'a> = &'a (dyn Fn(&[String]) -> Result<Arc<DeclaredLocation>> + Sync);
 
+/// What decides a statement's rights.
+pub struct Authority {
+    /// It is of `latest`.
+    pub identity: Identity,
+    /// The transaction's snapshot without its own changes, once it has one.
+    pub pinned: Option<Arc<Snapshot>>,
+    pub latest: Arc<Snapshot>,
+}
+
 /// Some views need word from other nodes. We bind once without it, to find out what to ask for. The
 /// `Reading` is to be kept for as long as the statement is.
 pub async fn bind(
     system: &System,
     caller: &Caller,
-    (identity, locate): (&Identity, Locate<'_>),
+    (authority, locate): (&Authority, Locate<'_>),
     view: &View,
     parsed: &Parsed,
     parameters: Parameters<'_>,
     ticket: &mut Option<Ticket>,
 ) -> Result<(Bound, Option<Reading>)> {
     let (scope, peers) = (&caller.scope, &system.peers);
-    let viewer = caller.viewer(identity);
-    let mut names = Visible { found: Some(Vec::new()), ..Visible::new(view, caller, identity) };
+    let viewer = caller.viewer(&authority.identity);
+    let mut names = Visible { found: Some(Vec::new()), ..Visible::new(view, caller, authority) };
     // The binder cannot wait. So it fails at the first files that have not been listed yet, and starts again once they are.
     let mut bound = loop {
         let bound = scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters));
@@ -110,19 +119,19 @@ struct Visible<'a> {
     caller: &'a Caller,
     /// The views in `shardline` that the binder has asked for.
     named: Mutex<BTreeSet<String>>,
-    identity: &'a Identity,
+    authority: &'a Authority,
     /// The files that have been listed for the statement, unless it is not to be run, and those that it still needs.
     found: Option<Vec<(FileRequest, Arc<FoundFiles>)>>,
     unlisted: Mutex<Option<FileRequest>>,
 }
 
 impl<'a> Visible<'a> {
-    fn new(view: &'a View, caller: &'a Caller, identity: &'a Identity) -> Self {
+    fn new(view: &'a View, caller: &'a Caller, authority: &'a Authority) -> Self {
         Self {
-            facts: Facts { view, actor: &identity.actor, heard: Heard::default() },
+            facts: Facts { view, actor: &authority.identity.actor, heard: Heard::default() },
             caller,
             named: Mutex::default(),
-            identity,
+            authority,
             found: None,
             unlisted: Mutex::default(),
         }
@@ -131,7 +140,11 @@ impl<'a> Visible<'a> {
 
 impl Schema for Visible<'_> {
     fn identity(&self) -> Option<&Identity> {
-        Some(self.identity)
+        Some(&self.authority.identity)
+    }
+
+    fn newer(&self, object: &Secured) -> Option<Newer> {
+        access::newer(object, self.authority.pinned.as_ref()?, &self.authority.latest)
     }
 
     fn acl(&self, schema: Option<&str>) -> Arc<model::acl::Acl> {
@@ -227,11 +240,11 @@ impl Schema for Visible<'_> {
         if name.name == "resource_groups" {
             return Some(crate::views::resource_groups(
                 &self.facts.view.snapshot,
-                Some(self.caller.viewer(self.identity)),
+                Some(self.caller.viewer(&self.authority.identity)),
             ));
         }
         if name.name == "locations" {
-            return Some(crate::views::locations(&self.facts.view.snapshot, &self.identity.actor));
+            return Some(crate::views::locations(&self.facts.view.snapshot, self.facts.actor));
         }
         let table = match name.name.as_str() {
             "derived" => Some(self.facts.derived(&self.caller.scope.node.reuse)),

@@ -24,7 +24,7 @@ mod user_tables;
 mod views;
 mod vitals;
 
-pub use bind::bind;
+pub use bind::{Authority, bind};
 pub use caller::{Caller, Viewer};
 pub use history::History;
 pub use naming::with_node_names;

@@ -1,4 +1,5 @@
 mod derived;
+mod last_seen;
 mod later_replicas;
 mod uncommitted;
 

@@ -19,6 +19,7 @@ pub mod log;
 pub mod manifests;
 mod members;
 pub mod newest;
+pub mod last_seen;
 pub mod objects;
 pub mod parts;
 mod premises;

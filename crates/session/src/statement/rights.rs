@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use access::{grants, locations, users};
-use catalog::Change;
+use catalog::{Change, Snapshot};
 use coordinator::{Outcome, View};
 use model::{
     Error, Result, Right,
-    acl::{Kind, Privileges},
+    acl::Privileges,
     files::{Access, DeclaredLocation},
 };
 use sql::{
     Bound, Parsed, Statement,
     rights::{AclCommand, Identity, Need, Secured, UserCommand},
 };
+use system::Authority;
 
 use super::Request;
 use crate::{
@@ -22,20 +23,30 @@ use crate::{
 };
 
 impl Request {
-    /// Roles go by the latest catalog, with the transaction's own changes. To be asked only once the statement has its
-    /// snapshot: before that, the node may not have heard of a demotion.
+    /// To be asked only once the statement has its snapshot: before that, the node may not have heard of a demotion.
+    pub(super) fn authority(&self, transaction: &UserTransaction, view: &View) -> Result<Authority> {
+        let (pinned, latest) = (transaction.work.pinned().cloned(), self.engine.catalog().latest());
+        Ok(Authority { identity: self.identity_in(&latest, view)?, pinned, latest })
+    }
+
     pub(super) fn identity(&self, view: &View) -> Result<Identity> {
+        self.identity_in(&self.engine.catalog().latest(), view)
+    }
+
+    /// Roles go by the latest catalog, with the transaction's own changes.
+    fn identity_in(&self, latest: &Arc<Snapshot>, view: &View) -> Result<Identity> {
         let own = Vec::from_iter(view.uncommitted.iter().filter(|it| matches!(it, Change::User(_))).cloned());
-        let (latest, environment) = (self.engine.catalog().latest().with_uncommitted(&own)?, &self.caller.environment);
+        let (latest, environment) = (latest.with_uncommitted(&own)?, &self.caller.environment);
         let names = [environment.session_user.as_deref(), environment.role.as_deref()];
-        self.login.identity(self.engine.authenticator(), latest.roles(), names)
+        let identity = self.login.identity(self.engine.authenticator(), latest.roles(), names)?;
+        Ok(Identity { is_restoring: view.snapshot.is_staged(), ..identity })
     }
 
     /// The one check between binding a statement and doing anything with it.
     pub(super) fn authorize(
         &self,
         transaction: &mut UserTransaction,
-        Identity { actor, .. }: &Identity,
+        (Identity { actor, .. }, view): (&Identity, &View),
         parsed: &Parsed,
         Bound { statement, needs, .. }: &Bound,
     ) -> Result<()> {
@@ -47,17 +58,15 @@ impl Request {
         // A user who is demoted before the commit must not commit what took more.
         let held = self.login.role(self.engine.authenticator())?.map_or(Right::Admin, |role| role.right);
         transaction.require(&self.engine, &self.login, relied_on.min(held))?;
-        access::check(needs, actor)?;
+        access::check(needs, actor, view.snapshot.roles())?;
         let is_blind = |need: &Need| {
-            need.privileges == Some(Privileges::UPDATE)
-                && !actor.privileges(Kind::Table, &need.acl).contains(Privileges::SELECT)
+            let to_read = || [Need { privileges: Some(Privileges::SELECT), ..need.clone() }];
+            need.privileges != Some(Privileges::SELECT) && need.is_policed
+                || need.privileges == Some(Privileges::UPDATE)
+                    && access::check(&to_read(), actor, view.snapshot.roles()).is_err()
         };
         transaction.has_written_blindly |= needs.iter().any(is_blind);
-        let latest = self.engine.catalog().latest();
-        match transaction.work.pinned().filter(|pinned| pinned.version() < latest.version()) {
-            Some(pinned) => self.caller.scope.watched(|| access::check_again(needs, actor, pinned, &latest)),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     pub(super) fn locate(&self, view: &View, paths: &[String], access: Access) -> Result<Arc<DeclaredLocation>> {
@@ -78,7 +87,8 @@ impl Request {
             UserCommand::Set { setting: Some(name), value: Some(value), .. } => Settings::default().set(name, value)?,
             _ => {}
         }
-        let identity = self.identity(view)?;
+        // No built-in role can be changed, so here a name means the user who has it.
+        let identity = Identity { is_restoring: false, ..self.identity(view)? };
         let (tag, changes) = self.caller.scope.watched(|| users::changes(command, &identity, &view.snapshot))?;
         changes.into_iter().for_each(|change| transaction.work.change(change));
         Ok(Outcome::done(tag))

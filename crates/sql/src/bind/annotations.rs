@@ -52,7 +52,11 @@ impl Binder<'_> {
 
     pub fn create_index(&mut self, definition: &IndexDefinition) -> Result<Statement> {
         let key = definition.unique.clone().map(|key| Action::AddConstraint(Constraint::Key(key)));
-        if self.partition_named(&definition.table).is_some_and(|it| key.iter().all(|key| it.has_already(key))) {
+        if let Some(partition) =
+            self.partition_named(&definition.table).filter(|it| key.iter().all(|key| it.has_already(key)))
+        {
+            self.need_on_view(&partition.view, None);
+            self.need_to_create_in(&partition.view.name.schema);
             return Ok(Statement::Annotate { tag: "CREATE INDEX", tables: Vec::new() });
         }
         let (tag, old) = ("CREATE INDEX", self.stored_relation(&definition.table)?);

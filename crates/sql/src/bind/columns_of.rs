@@ -72,7 +72,7 @@ impl Binder<'_> {
         let of_container = |schema| container_rights(schema, &self.schema.acl(schema), roles);
         Ok(match kind {
             "rights" => self.look_up(&name).filter(|(full, _)| !full.is_system()).map(|(full, named)| {
-                let grants = relation_rights(&crate::quote_full_name(&full), &named.properties().acl(), roles);
+                let grants = relation_rights(&crate::quote_full_name(&full), &named.properties(), roles);
                 let policies = if let Named::Table(table) = named { policies(&table, roles) } else { Vec::new() };
                 [vec![grants], policies].concat().join(";\n")
             }),

@@ -54,7 +54,11 @@ impl Binder<'_> {
             rest.push(self.expr(arg).and_then(|value| self.cast(value, ty, Coercion::Implicit))?);
         }
         let Found { table, position } = match found {
-            None => return self.recall(None, "lastval").map(Some),
+            None => {
+                let last = self.environment.last_values.last_sequence().and_then(|id| Found::by_id(self.schema, id));
+                last.filter(|it| it.table.properties.is_sequence).inspect(|it| self.need_for_call("currval", &it.table));
+                return self.recall(None, "lastval").map(Some);
+            }
             Some(None) => return Ok(Some(tree::null(Type::BigInt))),
             Some(Some(found)) => found,
         };
@@ -105,8 +109,12 @@ impl Binder<'_> {
         }
     }
 
-    /// A column's sequence has no privileges of its own, and goes by those on its table.
+    /// A column's sequence has no privileges of its own, and goes by those on its table. No grant on that lets a role set it.
     fn need_for_call(&self, function: &str, table: &Table) {
+        let sets_any = self.schema.identity().is_some_and(|it| it.actor.on_everything().contains(Privileges::UPDATE));
+        if function == "setval" && !table.properties.is_sequence && !sets_any {
+            return self.need(table, None);
+        }
         let acl = table.properties.acl();
         let held =
             self.schema.identity().map(|it| it.actor.privileges(model::acl::Kind::Sequence, &acl)).unwrap_or_default();

@@ -78,7 +78,7 @@ pub use foreign_keys::{action_text, referenced_by};
 pub use formulas::default_as_written_now;
 use model::{
     Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, acl::Privileges,
-    logical::Logical, role::Actor,
+    logical::Logical,
 };
 pub use naming::column_name;
 pub use partition_bounds::bound_text;
@@ -152,8 +152,8 @@ struct Binder<'a> {
     /// If the statement writes to a table through one of its partitions.
     written_partition: Option<partitions::Partition>,
     has_found_partitioned: std::cell::Cell<bool>,
-    /// The role and the kind of a write whose plan applies its table's row policies.
-    policed: Option<(Actor, Privileges)>,
+    /// The kind of a write whose plan applies its table's row policies.
+    policed: Option<Privileges>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,

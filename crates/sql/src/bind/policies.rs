@@ -1,6 +1,6 @@
 //! Defining row policies, and applying them to what a statement reads.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use itertools::Itertools;
 use model::{
@@ -16,6 +16,7 @@ use crate::{
     Statement,
     lower::tree,
     parse::{CheckDefinition, Name, PolicyCommand, PolicyDefinition},
+    rights::Secured,
 };
 
 impl Binder<'_> {
@@ -58,9 +59,20 @@ impl Binder<'_> {
         let PolicyDefinition { is_permissive, command, roles, using, with_check, .. } = definition;
         let identity = self.schema.identity().ok_or_else(|| Error::unsupported("CREATE POLICY here"))?;
         let roles = roles.iter().map(|name| identity.grantee(name)).process_results(|ids| ids.unique().collect())?;
-        let [using, with_check] =
-            [using, with_check].map(|it| it.as_ref().map(|it| self.condition_on(table, it)).transpose());
+        let mut stored = |condition: &Formula| match self.condition_on(table, condition) {
+            Err(_) if self.keeps_unusable(definition) => Ok(unusable_condition(table, condition)),
+            bound => bound,
+        };
+        let [using, with_check] = [using, with_check].map(|it| it.as_ref().map(&mut stored).transpose());
         Ok(Policy { is_permissive: *is_permissive, command: *command, roles, using: using?, with_check: with_check? })
+    }
+
+    /// A script goes on after an error, and without a restrictive policy the table would show more rows. So one that
+    /// cannot be applied is kept, and fails the statements that it governs. A dump says that it wants no checks.
+    fn keeps_unusable(&self, definition: &PolicyDefinition) -> bool {
+        let is_off = |(name, value): &(String, String)| name == "check_function_bodies" && value == "off";
+        let is_of_dump = || self.schema.surroundings().settings.iter().any(is_off);
+        self.schema.is_being_restored() || !definition.is_permissive && (definition.has_subquery() || is_of_dump())
     }
 
     /// It may say what a CHECK may, and is stored alike.
@@ -90,22 +102,38 @@ impl Binder<'_> {
         Statement::Annotate { tag: "", tables: tables.filter(names_one).map(without).collect() }
     }
 
-    /// The role that reads or changes the table here, if policies hold for it.
-    pub fn restricted_role(&self, table: &Table) -> Option<Actor> {
-        let own = &table.properties.row_security.as_ref().and(self.schema.identity())?.actor;
-        let actor = self.open_views.last().map_or_else(|| own.clone(), |view| own.other(view.properties.acl().owner));
+    /// The definitions of the table whose policies hold here, each with the role that reads or changes it. Those are the
+    /// newest one and, if that is another, the snapshot's with the snapshot's memberships: see `access::check`.
+    fn policing<'t>(&self, table: &'t Table) -> Vec<(Cow<'t, Table>, Actor)> {
+        let Some((own, roles)) = self.schema.identity().map(|it| &it.actor).zip(self.schema.roles()) else {
+            return Vec::new();
+        };
+        let newer = self.schema.newer(&Secured::of(table)).and_then(|it| it.table);
         let is_restoring = self.schema.is_being_restored() && own.owns(&table.properties.acl());
-        Some(actor).filter(|actor| table.restricts(actor) && !is_restoring)
+        if is_restoring || newer.is_none() && table.properties.row_security.is_none() {
+            return Vec::new();
+        }
+        // A partition is only another name for its parent's rows.
+        let view = self.open_views.iter().rfind(|view| view.properties.partition_bound.is_none());
+        let (owner, newest_owner) = view.map(|view| self.owners_of(view)).unzip();
+        let acting = |owner: Option<RoleId>| owner.map_or_else(|| own.clone(), |id| own.other(id));
+        let seen = (newer.is_some() || owner != newest_owner).then(|| (Cow::Borrowed(table), acting(owner).among(roles)));
+        let newest = (newer.map_or(Cow::Borrowed(table), |it| Cow::Owned(Table::clone(&it))), acting(newest_owner));
+        seen.into_iter().chain([newest]).filter(|(table, actor)| table.restricts(actor)).collect()
+    }
+
+    pub fn is_policed(&self, table: &Table) -> bool {
+        !self.policing(table).is_empty()
     }
 
     /// The rows that the role may see. Each of `columns` comes with its position in the table.
     pub fn visible_rows(&mut self, table: Arc<Table>, alias: String, columns: Vec<(usize, Column)>) -> Result<Logical> {
         let is_run = self.defined_view.is_none() && self.respellings.is_none() && !self.is_outlining;
-        let Some(actor) = self.restricted_role(&table).filter(|_| is_run) else {
+        if !is_run || !self.is_policed(&table) {
             return Ok(Logical::Scan { source: Source::Table(table), alias, columns });
-        };
+        }
         let row = self.row_of(&table, &alias);
-        let is_visible = self.policies_allow(&table, &row, (&actor, Privileges::SELECT), false)?;
+        let is_visible = self.policies_allow(&table, &row, Privileges::SELECT, false)?;
         let scanned = table.visible().map(|(at, _)| (at, row[at])).collect();
         let scan = Logical::Scan { source: Source::Table(table), alias, columns: scanned };
         self.masked(scan, is_visible, columns.into_iter().map(|(at, own)| (own, row[at])).collect())
@@ -116,7 +144,7 @@ impl Binder<'_> {
         &mut self,
         table: &Table,
         row: &[Column],
-        (actor, command): (&Actor, Privileges),
+        command: Privileges,
         is_new: bool,
     ) -> Result<Expr> {
         if self.environment.refuses_policies {
@@ -125,13 +153,23 @@ impl Binder<'_> {
                 table.name
             )));
         }
-        let (mut permissive, mut restrictive) = (vec![Expr::FALSE], Vec::new());
-        for (_, policy) in table.policies().filter(|(_, policy)| policy.governs(actor, command)) {
-            let Some(rule) = policy.with_check.as_ref().filter(|_| is_new).or(policy.using.as_ref()) else { continue };
-            let conditions = if policy.is_permissive { &mut permissive } else { &mut restrictive };
-            conditions.push(self.check(&rule.condition, table, row)?.0);
+        let mut restrictive = Vec::new();
+        for (definition, actor) in self.policing(table) {
+            let mut permissive = vec![Expr::FALSE];
+            for (name, policy) in definition.policies().filter(|(_, policy)| policy.governs(&actor, command)) {
+                let Some(rule) = policy.with_check.as_ref().filter(|_| is_new).or(policy.using.as_ref()) else { continue };
+                let about = format!("policy \"{name}\" of table \"{}\"", table.name);
+                if rule.columns.iter().any(|&at| is_changed(at, table, &definition)) {
+                    let message = format!("{about} names a column that is newer than this transaction");
+                    return fail(SqlState::SERIALIZATION_FAILURE, message);
+                }
+                let bound = self.check(&rule.condition, table, row);
+                let (condition, _) = bound.map_err(|error| error.with_detail(format!("The {about} cannot be applied.")))?;
+                if policy.is_permissive { &mut permissive } else { &mut restrictive }.push(condition);
+            }
+            restrictive.push(tree::any(permissive));
         }
-        Ok(Expr::all(restrictive.into_iter().chain([tree::any(permissive)])))
+        Ok(Expr::all(restrictive))
     }
 
     /// The visible rows of `plan`. The first column of each pair gets the value of the second.
@@ -146,17 +184,28 @@ impl Binder<'_> {
 
     /// For what would reach the table's rows past its policies.
     pub fn check_unrestricted(&self, table: &Table, action: &str) -> Result<()> {
-        match self.restricted_role(table) {
-            None => Ok(()),
-            Some(_) => Err(Error::unsupported(format!("{action} table \"{}\" under its row policies", table.name))),
+        match self.is_policed(table) {
+            false => Ok(()),
+            true => Err(Error::unsupported(format!("{action} table \"{}\" under its row policies", table.name))),
         }
     }
 }
 
+/// It counts as naming every column that its text may name, so that no change of those gives it another meaning.
+fn unusable_condition(table: &Table, condition: &Formula) -> CheckConstraint {
+    let text = condition.sql.to_lowercase();
+    let named = table.visible().filter(|(_, column)| text.contains(&column.name.to_lowercase()));
+    CheckConstraint { condition: condition.clone(), columns: named.map(|(at, _)| at).collect() }
+}
+
+fn is_changed(column: usize, old: &Table, new: &Table) -> bool {
+    let [old, new] = [old, new].map(|table| table.columns.get(column).map(|it| (&it.name, it.ty)));
+    old != new
+}
+
 /// A policy is stored as text, so the columns that it names must stay as they are.
 pub fn check_columns_kept(old: &Table, new: &Table) -> Result<()> {
-    let is_changed =
-        |&at: &usize| (&old.columns[at].name, old.columns[at].ty) != (&new.columns[at].name, new.columns[at].ty);
+    let is_changed = |&at: &usize| is_changed(at, old, new);
     match old.policies().find(|(_, policy)| policy.conditions().flat_map(|it| &it.columns).any(is_changed)) {
         None => Ok(()),
         Some((name, _)) => Err(Error::unsupported("dropping, renaming or retyping a column that a policy names")

@@ -10,7 +10,7 @@ use crate::lower::tree;
 impl Binder<'_> {
     /// From here on, the write heeds the table's policies for this kind of statement.
     pub fn heed_policies(&mut self, table: &Table, command: Privileges) {
-        self.policed = self.restricted_role(table).map(|actor| (actor, command));
+        self.policed = self.is_policed(table).then_some(command);
     }
 
     /// The rows of `scan` that the statement may change. As in a query, it gets other columns than the scan's.
@@ -30,10 +30,10 @@ impl Binder<'_> {
 
     /// None if no policies hold.
     fn write_is_allowed(&mut self, table: &Table, row: &[Column], is_new: bool) -> Result<Option<Expr>> {
-        let Some((actor, command)) = self.policed.clone() else { return Ok(None) };
-        let mut conditions = vec![self.policies_allow(table, row, (&actor, command), is_new)?];
+        let Some(command) = self.policed else { return Ok(None) };
+        let mut conditions = vec![self.policies_allow(table, row, command, is_new)?];
         if self.rights.names_written_column {
-            conditions.push(self.policies_allow(table, row, (&actor, Privileges::SELECT), false)?);
+            conditions.push(self.policies_allow(table, row, Privileges::SELECT, false)?);
         }
         Ok(Some(Expr::all(conditions)))
     }

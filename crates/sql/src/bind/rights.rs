@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Schema, Statement,
     parse::Name,
-    rights::{Need, RoleName, Secured},
+    rights::{Need, RoleName, Secured, Terms},
 };
 
 #[derive(Default)]
@@ -27,13 +27,14 @@ pub struct State {
     pub names_written_column: bool,
 }
 
-/// Whether the statement's role may look names up in the schema.
+/// Whether the statement's role may look names up in the schema, by the newest catalog.
 pub fn may_use(schema: &dyn Schema, name: &str) -> bool {
+    let acl = || schema.newer(&Secured::Schema(name.into())).map_or_else(|| schema.acl(Some(name)), |it| it.acl);
     schema.identity().is_none_or(|it| {
         it.actor.on_everything().contains(Privileges::USAGE)
             || SYSTEM_SCHEMAS.contains(&name)
             || is_temporary(name)
-            || it.actor.privileges(Kind::Schema, &schema.acl(Some(name))).contains(Privileges::USAGE)
+            || it.actor.privileges(Kind::Schema, &acl()).contains(Privileges::USAGE)
     })
 }
 
@@ -50,16 +51,40 @@ impl Binder<'_> {
 
     /// None asks for ownership, here and below.
     fn need_on(&self, object: Secured, name: &str, acl: Arc<Acl>, privileges: Option<Privileges>) {
-        let role = self.open_views.last().map(|view| view.properties.acl().owner);
-        self.rights.needs.borrow_mut().push(Need { role, privileges, object, name: name.into(), acl });
+        self.rights.needs.borrow_mut().push(self.new_need(object, name, acl, privileges));
+    }
+
+    fn new_need(&self, object: Secured, name: &str, acl: Arc<Acl>, privileges: Option<Privileges>) -> Need {
+        let (role, newest_role) = self.open_views.last().map(|view| self.owners_of(view)).unzip();
+        let newer_acl = self.schema.newer(&object).map(|it| it.acl).or((role != newest_role).then(|| acl.clone()));
+        let newer_terms = newer_acl.map(|acl| Terms { role: newest_role, acl });
+        Need { privileges, object, name: name.into(), terms: Terms { role, acl }, newer_terms, is_policed: false }
+    }
+
+    /// In the snapshot, and in the newest catalog.
+    pub fn owners_of(&self, view: &View) -> (RoleId, RoleId) {
+        let rows = view.properties.materialized.and_then(|_| self.schema.table(&view.name));
+        let object = rows.map_or_else(|| Secured::View(view.name.clone()), |table| Secured::of(&table));
+        let owner = view.properties.acl().owner;
+        (owner, self.schema.newer(&object).map_or(owner, |it| it.acl.owner))
+    }
+
+    /// A name was found by the newest USAGE. The snapshot may have to allow that too.
+    fn rely_on_usage(&self, schema: &str) {
+        if self.open_views.is_empty() && !is_temporary(schema) && may_use(self.schema, schema) {
+            self.need_on_schema(schema, Some(Privileges::USAGE));
+        }
     }
 
     pub fn need(&self, table: &Table, privileges: impl Into<Option<Privileges>>) {
-        self.need_on(Secured::of(table), &table.name, table.properties.acl(), privileges.into());
+        let need = self.new_need(Secured::of(table), &table.name, table.properties.acl(), privileges.into());
+        self.rights.needs.borrow_mut().push(Need { is_policed: self.is_policed(table), ..need });
+        self.rely_on_usage(&table.schema);
     }
 
-    fn need_on_view(&self, view: &View, privileges: Option<Privileges>) {
+    pub fn need_on_view(&self, view: &View, privileges: Option<Privileges>) {
         self.need_on(Secured::View(view.name.clone()), &view.name.name, view.properties.acl(), privileges);
+        self.rely_on_usage(&view.name.schema);
     }
 
     fn need_on_schema(&self, name: &str, privileges: Option<Privileges>) {
@@ -133,7 +158,7 @@ impl Binder<'_> {
             Statement::Explain { analyze: false, .. }
                 if self.schema.identity().is_some_and(|it| it.actor.role.right >= model::Right::Read) =>
             {
-                self.rights.needs.borrow_mut().retain(|need| need.role.is_some());
+                self.rights.needs.borrow_mut().retain(|need| need.terms.role.is_some());
             }
             Statement::Explain { statement, .. } | Statement::Load(statement) => self.needs_of(statement)?,
             Statement::Copy { table, .. } => self.need(table, Privileges::INSERT),

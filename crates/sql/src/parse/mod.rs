@@ -165,8 +165,8 @@ impl Parsed {
             Syntax::CreateIndex(index) if index.unique.is_none() => {
                 Some(("NOTICE", "no index is built: it is recorded as a hint"))
             }
-            Syntax::User(UserCommand::Create { options, .. }) if options.is_right_implied => {
-                Some(("NOTICE", "the user may read every table: for one with only what is granted, say RIGHTS none"))
+            Syntax::Policy(_, PolicyCommand::Create(policy)) if policy.has_subquery() => {
+                Some(("WARNING", "a policy cannot have a subquery: every statement that this one governs will fail"))
             }
             Syntax::CreateTable { contents: Contents::Columns(elements), .. } => {
                 elements.iter().find_map(|it| match it {

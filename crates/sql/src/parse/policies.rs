@@ -1,8 +1,11 @@
 //! The grammar of row policies.
 
-use model::{Formula, Result, acl::Privileges};
+use std::ops::ControlFlow;
 
-use super::{Name, reader::Reader};
+use model::{Formula, Result, acl::Privileges};
+use sqlparser::ast::{Expr, visit_expressions};
+
+use super::{Name, expr_in, reader::Reader};
 use crate::rights::RoleName;
 
 #[derive(Debug)]
@@ -21,6 +24,17 @@ pub struct PolicyDefinition {
     pub roles: Vec<RoleName>,
     pub using: Option<Formula>,
     pub with_check: Option<Formula>,
+}
+
+impl PolicyDefinition {
+    pub fn has_subquery(&self) -> bool {
+        let stop_at_query = |part: &Expr| match part {
+            Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        let mut conditions = self.using.iter().chain(&self.with_check).filter_map(|it| expr_in(&it.sql).ok());
+        conditions.any(|condition| visit_expressions(&condition, stop_at_query).is_break())
+    }
 }
 
 impl Reader<'_> {
@@ -44,6 +58,14 @@ impl Reader<'_> {
         Ok(command.filter(|_| self.eat("row level security") && self.at_end()).map(|command| (table, command)))
     }
 
+    /// What is no expression of ours is taken as it stands. The binder decides whether that refuses the policy.
+    fn policy_condition(&mut self) -> Result<Formula> {
+        match self.attempt(|reader| Ok(reader.default_value().ok()))? {
+            Some(condition) => Ok(condition),
+            None => Ok(Formula { sql: self.text_in_parentheses()?, written: None }),
+        }
+    }
+
     fn policy(&mut self, name: String) -> Result<PolicyDefinition> {
         let is_permissive = self.eat_any(&["as permissive", "as restrictive"]) != Some("as restrictive");
         let command = self.eat_any(&["for all", "for select", "for insert", "for update", "for delete"]);
@@ -51,7 +73,7 @@ impl Reader<'_> {
         let roles = if self.eat("to") { self.list(Self::role_name)? } else { vec![RoleName::Public] };
         let mut condition = |phrase, unless: &[Privileges]| {
             let is_given = command.is_none_or(|command| !unless.contains(&command)) && self.eat(phrase);
-            is_given.then(|| self.default_value()).transpose()
+            is_given.then(|| self.policy_condition()).transpose()
         };
         let using = condition("using", &[Privileges::INSERT])?;
         let with_check = condition("with check", &[Privileges::SELECT, Privileges::DELETE])?;

@@ -216,6 +216,21 @@ impl Reader<'_> {
         Ok(self.offsets.text[start..self.offsets.of(self.parser.get_current_token().span.end)].into())
     }
 
+    /// With the parentheses.
+    pub fn text_in_parentheses(&mut self) -> Result<String> {
+        let (start, mut depth) = (self.offsets.of(self.parser.peek_token_ref().span.start), 1);
+        self.expect_token(Token::LParen)?;
+        while depth > 0 {
+            match self.parser.next_token().token {
+                Token::LParen => depth += 1,
+                Token::RParen => depth -= 1,
+                Token::EOF => return Err(self.unexpected()),
+                _ => {}
+            }
+        }
+        Ok(self.offsets.text[start..self.offsets.of(self.parser.get_current_token().span.end)].into())
+    }
+
     fn peek_back(&self, behind: usize) -> &Token {
         &self.parser.token_at(self.parser.index().saturating_sub(behind)).token
     }

@@ -38,6 +38,9 @@ impl Reader<'_> {
     }
 
     pub fn role_name(&mut self) -> Result<RoleName> {
+        if self.eat("created role") {
+            return self.word().map(RoleName::Created);
+        }
         Ok(match self.eat_any(&["current_user", "current_role", "session_user"]) {
             Some("session_user") => RoleName::Session,
             Some(_) => RoleName::Current,
@@ -50,7 +53,7 @@ impl Reader<'_> {
             let name = Some(self.word()?).filter(|name| !name.is_empty()).ok_or_else(|| self.unexpected())?;
             let mut options = self.role_options(true)?;
             if verb == "create user" {
-                options.make_user();
+                options.attributes.insert(0, (Attribute::NoLogin, false));
             }
             return Ok(UserCommand::Create { name, options });
         }
@@ -129,20 +132,6 @@ impl Reader<'_> {
             Some("valid until") if self.option_value()? == "infinity" => Ok(()),
             Some(option) => Err(Error::unsupported(format!("{} of a role", option.to_uppercase()))),
         }
-    }
-}
-
-impl RoleOptions {
-    /// `CREATE USER name PASSWORD 'text'` has always made a reader of everything. With any option that came with roles, it
-    /// means what it does in PostgreSQL.
-    fn make_user(&mut self) {
-        let is_old = |said: &(Attribute, bool)| matches!(said, (Attribute::NoLogin | Attribute::NoPassword, false));
-        self.is_right_implied = self.password.is_some()
-            && (self.right, self.is_superuser) == (None, None)
-            && self.attributes.iter().all(is_old)
-            && [&self.member_of, &self.members, &self.admins].iter().all(|roles| roles.is_empty());
-        self.right = self.right.or(self.is_right_implied.then_some(Right::Read));
-        self.attributes.insert(0, (Attribute::NoLogin, false));
     }
 }
 

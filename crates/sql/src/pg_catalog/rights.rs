@@ -195,6 +195,12 @@ impl Directory<'_> {
         })
     }
 
+    /// For a named sequence, or for those of a table's columns.
+    pub(super) fn may_see_count_of(&self, table: &model::Table) -> bool {
+        let held = self.actor.privileges(crate::rights::Secured::of(table).kind(), &table.properties.acl());
+        !(held & (Privileges::SELECT | Privileges::USAGE)).is_empty() && !table.restricts(&self.actor)
+    }
+
     fn grants(&self, kind: Kind, acl: &Acl) -> String {
         let grantees = acl.items(kind).iter().map(|it| it.grantee).chain([acl.owner]).unique().collect_vec();
         self.bits(kind.privileges().with_options(), grantees.into_iter().map(|id| (id, acl.held_by(kind, id))))

@@ -1,0 +1,28 @@
+//! The privileges that functions take, and as whom they run.
+
+use super::with_roles;
+use crate::harness::Cluster;
+
+#[tokio::test]
+async fn no_grant_on_a_table_lets_a_role_set_its_sequence() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("CREATE TABLE t (id serial); GRANT ALL ON t TO ann; CREATE SEQUENCE s; GRANT UPDATE ON s TO ann").await;
+    let set = "SELECT setval('t_id_seq', 7)";
+    assert_eq!(ann.state(set).await, "42501");
+    assert_eq!(ann.row("INSERT INTO t DEFAULT VALUES; SELECT lastval()").await, "1");
+    assert_eq!(ann.state("SELECT nextval('s'); SELECT lastval()").await, "42501");
+    admin.run("ALTER TABLE t OWNER TO ann").await;
+    assert_eq!(ann.row(set).await, "7");
+}
+
+#[tokio::test]
+async fn a_refresh_reads_the_information_schema_as_the_owner() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("GRANT CREATE ON SCHEMA public TO ann; CREATE SEQUENCE s; SELECT nextval('s')").await;
+    ann.run("CREATE MATERIALIZED VIEW m AS SELECT table_name::text FROM information_schema.tables WHERE table_schema = 'hr'
+        UNION ALL SELECT last_value::text FROM pg_sequences WHERE last_value > 0").await;
+    admin.run("REFRESH MATERIALIZED VIEW m").await;
+    assert_eq!(ann.rows("TABLE m").await, ["total"]);
+}

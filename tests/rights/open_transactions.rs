@@ -1,0 +1,118 @@
+//! What an open transaction may do after others have changed rights. With one node, it has heard of each commit at once.
+
+use super::with_roles;
+use crate::harness::{Client, Cluster};
+
+const BEGIN: &str = "BEGIN; SELECT 1; SAVEPOINT s";
+
+/// The transaction goes on afterwards.
+async fn refused(client: &Client, sql: &str) -> String {
+    let state = client.state(sql).await;
+    client.run("ROLLBACK TO s").await;
+    state
+}
+
+#[tokio::test]
+async fn a_revoke_of_a_schema_holds_for_names_and_the_search_path() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    ann.run(&format!("SET search_path = hr; {BEGIN}; TABLE total")).await;
+    admin.run("REVOKE USAGE ON SCHEMA hr FROM analysts").await;
+    assert_eq!([refused(&ann, "TABLE hr.total").await, refused(&ann, "TABLE total").await], ["42501", "42P01"]);
+    admin.run("DROP SCHEMA hr CASCADE").await;
+    assert_eq!(refused(&ann, "TABLE hr.total").await, "42501");
+}
+
+#[tokio::test]
+async fn a_revoke_outlasts_a_rename_and_a_drop() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    for (read, steps) in [
+        ("t", &["REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"][..]),
+        ("t", &["ALTER TABLE t ALTER a TYPE bigint", "REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"]),
+        ("v", &["REVOKE ALL ON v FROM ann", "DROP VIEW v"]),
+        ("v", &["REVOKE ALL ON v FROM ann; ALTER VIEW v RENAME TO w"]),
+        ("v", &["ALTER VIEW v RENAME TO w", "ALTER VIEW w RENAME TO x", "REVOKE ALL ON x FROM ann"]),
+        ("v", &["ALTER VIEW v OWNER TO bob"]),
+    ] {
+        admin.run("CREATE TABLE t AS SELECT 1 AS a; CREATE VIEW v AS SELECT 1 FROM t; GRANT SELECT ON t, v TO ann").await;
+        ann.run(BEGIN).await;
+        for step in steps {
+            admin.run(step).await;
+        }
+        assert_eq!(refused(&ann, &format!("TABLE {read}")).await, "42501", "{steps:?}");
+        ann.run("ROLLBACK").await;
+        admin.run("DROP TABLE IF EXISTS t CASCADE").await;
+    }
+    ann.run(BEGIN).await;
+    admin.run("DROP SCHEMA hr CASCADE").await;
+    assert_eq!(ann.row("TABLE hr.total").await, "30");
+}
+
+#[tokio::test]
+async fn a_transactions_own_grant_is_no_shelter_from_a_revoke() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("GRANT SELECT ON hr.pay TO ann WITH GRANT OPTION").await;
+    ann.run("BEGIN; GRANT SELECT ON hr.pay TO PUBLIC").await;
+    admin.run("REVOKE SELECT ON hr.pay FROM ann").await;
+    assert_eq!(ann.state("TABLE hr.pay").await, "42501");
+}
+
+#[tokio::test]
+async fn a_new_membership_reaches_no_outdated_definition() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("CREATE ROLE staff; CREATE VIEW wide AS TABLE hr.total; CREATE VIEW above AS TABLE wide").await;
+    admin.run("CREATE TABLE same AS SELECT 1; GRANT SELECT ON hr.pay, above, same TO staff").await;
+    for (read, narrowing) in [
+        ("above", "CREATE OR REPLACE VIEW wide AS SELECT * FROM hr.total WHERE false"),
+        ("hr.pay", "ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON hr.pay TO staff USING (id = 1)"),
+    ] {
+        ann.run(BEGIN).await;
+        admin.run(&format!("{narrowing}; GRANT staff TO ann")).await;
+        assert_eq!([refused(&ann, &format!("TABLE {read}")).await, ann.row("TABLE same").await], ["42501", "1"]);
+        ann.run("ROLLBACK").await;
+        admin.run("REVOKE staff FROM ann").await;
+    }
+}
+
+#[tokio::test]
+async fn a_new_policy_holds_at_once() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("GRANT ALL ON hr.pay TO ann").await;
+    ann.run(BEGIN).await;
+    admin.run("ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON hr.pay USING (id = 1)").await;
+    assert_eq!(ann.rows("TABLE hr.pay").await, ["1|10"]);
+    assert_eq!(ann.rows("DELETE FROM hr.pay RETURNING id").await, ["1"]);
+    assert_eq!(refused(&ann, "INSERT INTO hr.pay VALUES (3, 3)").await, "42501");
+    admin.run("ALTER TABLE hr.pay ADD shown boolean; CREATE POLICY q ON hr.pay AS RESTRICTIVE USING (shown)").await;
+    assert_eq!(refused(&ann, "TABLE hr.pay").await, "40001");
+}
+
+#[tokio::test]
+async fn the_right_to_manage_a_role_must_last_until_the_commit() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("ALTER ROLE ann CREATEROLE; CREATE ROLE team ROLE bob; CREATE ROLE boss SUPERUSER").await;
+    let take = "ALTER ROLE bob PASSWORD 'taken'";
+    for (change, undo) in [
+        ("ALTER ROLE bob SUPERUSER", "ALTER ROLE bob NOSUPERUSER"),
+        ("GRANT boss TO team", "REVOKE boss FROM team"),
+        ("ALTER ROLE ann NOCREATEROLE", "ALTER ROLE ann CREATEROLE"),
+    ] {
+        for (before, after, expected) in [("SELECT 1", take, "42501"), (take, "COMMIT", "40001")] {
+            ann.run(&format!("BEGIN; {before}")).await;
+            admin.run(change).await;
+            assert_eq!(ann.state(after).await, expected, "{change}");
+            ann.run("ROLLBACK").await;
+            admin.run(undo).await;
+        }
+    }
+    ann.run(take).await;
+    admin.run("GRANT boss TO ann").await;
+    ann.run("BEGIN; SET ROLE boss; ALTER ROLE bob SUPERUSER").await;
+    admin.run("REVOKE boss FROM ann").await;
+    assert_eq!(ann.state("COMMIT").await, "40001");
+}

@@ -1,0 +1,76 @@
+//! A table's rows are under its policies however they are reached.
+
+use crate::{
+    harness::{Client, Cluster, refusal},
+    users::log_in,
+};
+
+const SETUP: &str = "CREATE USER ann PASSWORD 'pw' RIGHTS read; GRANT CREATE ON SCHEMA public TO PUBLIC;
+    CREATE TABLE notes (gone int, year int, place int, author text, UNIQUE (year, place, author)) PARTITION BY LIST (year);
+    ALTER TABLE notes DROP gone; CREATE TABLE recent PARTITION OF notes FOR VALUES IN (1);
+    INSERT INTO notes VALUES (1, 1, 'ann'), (1, 1, 'secret'), (1, 2, 'secret');
+    ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes FOR SELECT USING (author = current_user)";
+
+async fn with_notes(cluster: &Cluster) -> (Client, Client) {
+    let admin = cluster.connect(1).await;
+    admin.run(SETUP).await;
+    (admin, log_in(cluster, 1, "ann", "pw").await.unwrap())
+}
+
+#[tokio::test]
+async fn a_partition_shows_what_its_parent_does() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    ann.run("CREATE VIEW mine AS TABLE recent").await;
+    admin.run("CREATE VIEW published AS TABLE recent").await;
+    for (name, count) in [("recent", "1"), ("mine", "1"), ("published", "3")] {
+        assert_eq!(ann.row(&format!("SELECT count(*) FROM {name}")).await, count, "{name}");
+    }
+    assert_eq!(ann.state("CREATE INDEX ON recent (place)").await, "42501");
+}
+
+#[tokio::test]
+async fn a_user_whose_view_reads_under_policies_is_not_dropped() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    for (kind, source) in [("VIEW", "notes"), ("VIEW", "recent"), ("MATERIALIZED VIEW", "notes")] {
+        ann.run(&format!("CREATE {kind} mine AS TABLE {source}")).await;
+        assert_eq!(admin.state("DROP USER ann").await, "2BP01", "{kind} of {source}");
+        ann.run(&format!("DROP {kind} mine")).await;
+    }
+    admin.run("CREATE TABLE plain AS SELECT 1").await;
+    ann.run("CREATE VIEW mine AS TABLE plain").await;
+    assert_eq!(admin.row("DROP USER ann; TABLE mine").await, "1");
+}
+
+#[tokio::test]
+async fn a_doubled_key_of_hidden_rows_is_not_quoted() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    admin.run("CREATE POLICY moves ON notes FOR UPDATE USING (true); ALTER TABLE notes OWNER TO ann").await;
+    admin.run("ALTER TABLE notes FORCE ROW LEVEL SECURITY").await;
+    for sql in ["UPDATE notes SET place = 0", "ALTER TABLE notes ADD UNIQUE (year, author)"] {
+        let doubled = refusal(ann.simple_query(sql).await);
+        assert_eq!((doubled.code().code(), doubled.detail()), ("23505", None));
+    }
+}
+
+#[tokio::test]
+async fn a_restrictive_policy_that_cannot_be_applied_closes_its_table() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    let create = |condition| format!("CREATE POLICY narrow ON notes AS RESTRICTIVE USING ({condition})");
+    assert_eq!(admin.state(&create("is_cleared(place)")).await, "42883");
+    assert_eq!(admin.state("CREATE POLICY wide ON notes USING (place IN (SELECT 2))").await, "0A000");
+    for (checks, condition, expected) in [
+        ("on", "place IN (SELECT 2)", "0A000"),
+        ("false", "is_cleared(place)", "42883"),
+        ("false", "author IS NOT DOCUMENT", "42601"),
+    ] {
+        admin.run(&format!("SET check_function_bodies = {checks}; {}", create(condition))).await;
+        assert_eq!(ann.state("TABLE notes").await, expected);
+        assert_eq!(admin.row("SELECT count(*) FROM notes").await, "3");
+        admin.run("DROP POLICY narrow ON notes").await;
+        assert_eq!(ann.row("SELECT count(*) FROM notes").await, "1");
+    }
+}
