@@ -77,7 +77,7 @@ impl Backup {
         let mut manifest = without_rows(connection, &objects).await?;
         self.without.apply(&mut manifest)?;
         expression::set_value_limit(connection.value_limits_bytes().await?[1]);
-        definitions::check(&manifest)?;
+        definitions::set_broken_views_aside(&mut manifest)?;
         // Rows that were stored while the nodes had more memory are saved too.
         expression::set_value_limit(usize::MAX);
         let progress = row_bar(String::new(), Some(objects.all_rows()));
@@ -135,6 +135,7 @@ async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Mani
         types_and_sequences,
         tables,
         views,
+        broken_views: Vec::new(),
         rights,
         checksum: None,
     };

@@ -92,11 +92,37 @@ pub fn cannot_restore(statement: &str) -> String {
 
 /// Binds every statement as a node would, and gives the tables in their order.
 pub fn check(manifest: &Manifest) -> Result<Vec<Arc<Table>>> {
+    bind_all(manifest, |statement, error| Err(error.context(cannot_restore(statement))))
+}
+
+/// As `check`, but a view that has stopped working must not keep the tables from being saved.
+pub fn set_broken_views_aside(manifest: &mut Manifest) -> Result<()> {
+    let mut broken = BTreeSet::new();
+    bind_all(manifest, |statement, error| {
+        let name = made_by(statement).with_context(|| cannot_restore(statement))?;
+        let effect = "Its text is saved, but a restore will not make it";
+        crate::report(std::io::stderr(), format_args!("warning: the view {name} is broken: {error:#}\n{effect}."));
+        broken.insert(name.to_owned());
+        Ok(())
+    })?;
+    let is_broken = |view: &mut String| made_by(view).is_some_and(|name| broken.contains(name));
+    manifest.broken_views = manifest.views.extract_if(.., is_broken).collect();
+    // The rows of a materialized view come back as a table, with its grants.
+    manifest.tables.iter().for_each(|table| _ = broken.remove(&sql::quote_full_name(&table.full_name())));
+    manifest.rights.iter_mut().for_each(|rights| rights.objects.retain(|it| !broken.contains(&it.relation)));
+    Ok(())
+}
+
+fn bind_all(
+    manifest: &Manifest,
+    mut on_broken_view: impl FnMut(&str, anyhow::Error) -> Result<()>,
+) -> Result<Vec<Arc<Table>>> {
     // Constants are computed when a view is bound, and may read the clock.
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
     let (mut made, environment) =
         (Made::default(), Environment { now, search_path: vec![PUBLIC.into()], ..Default::default() });
-    manifest.statements().try_for_each(|it| made.add(it, &environment).with_context(|| cannot_restore(it)))?;
+    manifest.before_views().try_for_each(|it| made.add(it, &environment).with_context(|| cannot_restore(it)))?;
+    manifest.views.iter().try_for_each(|it| made.add(it, &environment).or_else(|error| on_broken_view(it, error)))?;
     manifest.rights.iter().try_for_each(|rights| rights.check())?;
     made.tables.retain(|table| table.properties.is_of_table());
     Ok(made.tables)

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use files::{FILE_BYTES, Format, Location, WriteOptions};
 use indicatif::{HumanBytes, HumanCount};
+use tokio_postgres::error::SqlState;
 
 use crate::{
     address::Address,
@@ -85,6 +86,19 @@ impl Export {
             return Rows::of_query(connection, source).await;
         }
         let relation = connection.relation(source).await?.with_context(|| format!("there is no table {source}"))?;
-        Rows::of_relation(connection, &relation.name, &Objects::list(connection).await?, self.file_bytes).await
+        let objects = Objects::list(connection).await?;
+        let mut rows = Rows::of_relation(connection, &relation.name, &objects, self.file_bytes).await?;
+        if rows.expected.is_some() && !sees_every_row(connection, &relation.name).await? {
+            rows.expected = None;
+        }
+        Ok(rows)
     }
+}
+
+/// Under row policies, the catalog's count says nothing of how many rows should come.
+async fn sees_every_row(connection: &Connection, table: &model::FullName) -> Result<bool> {
+    let probe = format!("SAVEPOINT probe; SET LOCAL row_security = off; EXPLAIN TABLE {}", sql::quote_full_name(table));
+    let outcome = connection.client.batch_execute(&probe).await;
+    connection.rows::<0>("ROLLBACK TO probe; RELEASE probe").await?;
+    Ok(!outcome.is_err_and(|error| error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE)))
 }

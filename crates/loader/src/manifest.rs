@@ -30,6 +30,9 @@ pub struct Manifest {
     pub types_and_sequences: Vec<String>,
     pub tables: Vec<SavedTable>,
     pub views: Vec<String>,
+    /// The statements of views that could not be made again. They are kept only for people to read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub broken_views: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rights: Option<SavedRights>,
     /// XXH3 of all else, as JSON without white space.
@@ -100,11 +103,14 @@ impl Manifest {
     }
 
     pub fn statements(&self) -> impl Iterator<Item = &String> {
+        self.before_views().chain(&self.views)
+    }
+
+    pub fn before_views(&self) -> impl Iterator<Item = &String> {
         self.schemas
             .iter()
             .chain(&self.types_and_sequences)
             .chain(self.tables.iter().map(|table| &table.statement))
-            .chain(&self.views)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -60,6 +60,10 @@ impl Restore {
         let root = Location::parse(&self.source)?;
         let mut manifest = Manifest::read(&root).await?;
         self.without.apply(&mut manifest)?;
+        for statement in &manifest.broken_views {
+            let warning = "this view was broken when the backup was made, and is left out";
+            crate::report(std::io::stderr(), format_args!("warning: {warning}: {statement}"));
+        }
         if self.check {
             self.check(&root, &manifest).await?;
             println!("Checked {}", manifest.summary());
