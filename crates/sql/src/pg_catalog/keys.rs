@@ -207,8 +207,8 @@ impl Directory<'_> {
                 texts.try_for_each(|(number, text)| add(&format!("{oid} {number}"), &text))
             }),
             "last value" => self.each_sequence(|found, _, oid| match found.state(self.schema) {
-                (value, true) => add(&oid, &value),
-                (_, false) => Ok(()),
+                (value, true) if self.may_see_count_of(&found.table) => add(&oid, &value),
+                _ => Ok(()),
             }),
             "serial sequence" => self.tables_with_parts().try_for_each(|table| {
                 let own = table
