@@ -1,5 +1,6 @@
 //! Roles, owners and grants.
 
+mod backups;
 mod functions;
 mod open_transactions;
 mod other_names;
