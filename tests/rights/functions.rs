@@ -21,8 +21,11 @@ async fn a_refresh_reads_the_information_schema_as_the_owner() {
     let cluster = Cluster::start(1).await;
     let (admin, ann) = with_roles(&cluster).await;
     admin.run("GRANT CREATE ON SCHEMA public TO ann; CREATE SEQUENCE s; SELECT nextval('s')").await;
-    ann.run("CREATE MATERIALIZED VIEW m AS SELECT table_name::text FROM information_schema.tables WHERE table_schema = 'hr'
-        UNION ALL SELECT last_value::text FROM pg_sequences WHERE last_value > 0").await;
+    ann.run(
+        "CREATE MATERIALIZED VIEW m AS SELECT table_name::text FROM information_schema.tables WHERE table_schema = 'hr'
+        UNION ALL SELECT last_value::text FROM pg_sequences WHERE last_value > 0",
+    )
+    .await;
     admin.run("REFRESH MATERIALIZED VIEW m").await;
     assert_eq!(ann.rows("TABLE m").await, ["total"]);
 }

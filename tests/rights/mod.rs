@@ -141,9 +141,12 @@ async fn logins_heed_a_roles_attributes() {
     admin.run("ALTER ROLE ann CREATEROLE; CREATE USER wes PASSWORD 'pw' RIGHTS write").await;
     let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
     assert_eq!(ann.row("CREATE ROLE interns; SELECT * FROM total").await, "30");
-    for sql in
-        ["CREATE USER x PASSWORD 'x' RIGHTS read", "ALTER USER wes PASSWORD 'x'", "GRANT cluster TO ann", "GRANT shardline TO ann"]
-    {
+    for sql in [
+        "CREATE USER x PASSWORD 'x' RIGHTS read",
+        "ALTER USER wes PASSWORD 'x'",
+        "GRANT cluster TO ann",
+        "GRANT shardline TO ann",
+    ] {
         assert_eq!(ann.state(sql).await, "42501", "{sql}");
     }
     assert_eq!(admin.state("ALTER ROLE shardline NOLOGIN").await, "55000");

@@ -35,7 +35,9 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
         ("v", &["ALTER VIEW v RENAME TO w", "ALTER VIEW w RENAME TO x", "REVOKE ALL ON x FROM ann"]),
         ("v", &["ALTER VIEW v OWNER TO bob"]),
     ] {
-        admin.run("CREATE TABLE t AS SELECT 1 AS a; CREATE VIEW v AS SELECT 1 FROM t; GRANT SELECT ON t, v TO ann").await;
+        admin
+            .run("CREATE TABLE t AS SELECT 1 AS a; CREATE VIEW v AS SELECT 1 FROM t; GRANT SELECT ON t, v TO ann")
+            .await;
         ann.run(BEGIN).await;
         for step in steps {
             admin.run(step).await;

@@ -24,7 +24,13 @@ pub fn changes(
     identity: &Identity,
     snapshot: &Arc<Snapshot>,
 ) -> Result<(&'static str, Vec<Change>)> {
-    let mut edit = Edit { identity, actor: &identity.actor, snapshot: snapshot.clone(), changes: Vec::new(), relied_on: BTreeSet::new() };
+    let mut edit = Edit {
+        identity,
+        actor: &identity.actor,
+        snapshot: snapshot.clone(),
+        changes: Vec::new(),
+        relied_on: BTreeSet::new(),
+    };
     let tag = match command {
         UserCommand::Create { name, options } => edit.create(&name, &options).map(|()| "CREATE ROLE")?,
         UserCommand::Alter { name, options } => edit.alter(&name, &options).map(|()| "ALTER ROLE")?,
@@ -96,7 +102,9 @@ impl Edit<'_> {
             return Ok(());
         }
         let (seen, newest) = (self.snapshot.roles().clone(), &self.actor.roles);
-        for id in [role.id, self.actor.role.id, self.identity.session.id].into_iter().flat_map(|id| newest.containing(id)) {
+        for id in
+            [role.id, self.actor.role.id, self.identity.session.id].into_iter().flat_map(|id| newest.containing(id))
+        {
             if let Some(old) = seen.get(id).filter(|it| !it.is_built_in() && self.relied_on.insert(id)) {
                 self.change(Change::User(UserChange::Redefine { old: old.clone(), new: old.clone(), verifier: None }))?;
             }
@@ -226,7 +234,8 @@ impl Edit<'_> {
             if acl.owner != role.id || view.properties.partition_bound.is_some() {
                 continue;
             }
-            let parent = |name| snapshot.view(name).filter(|it| it.properties.partition_bound.is_some())?.sources[0].table;
+            let parent =
+                |name| snapshot.view(name).filter(|it| it.properties.partition_bound.is_some())?.sources[0].table;
             let origins = view.sources.iter().filter_map(|source| source.table.or_else(|| parent(&source.name)));
             for table in origins.filter(|&it| read.insert(it)).filter_map(|it| snapshot.table_by_origin(it)) {
                 if table.restricts(&owner) {

@@ -87,15 +87,15 @@ impl Export {
         }
         let relation = connection.relation(source).await?.with_context(|| format!("there is no table {source}"))?;
         let objects = Objects::list(connection).await?;
-        let mut rows = Rows::of_relation(connection, &relation.name, &objects, self.file_bytes).await?;
+        let rows = Rows::of_relation(connection, &relation.name, &objects, self.file_bytes).await?;
         if rows.expected.is_some() && !sees_every_row(connection, &relation.name).await? {
-            rows.expected = None;
+            return Rows::of_query(connection, &format!("TABLE {}", sql::quote_full_name(&relation.name))).await;
         }
         Ok(rows)
     }
 }
 
-/// Under row policies, the catalog's count says nothing of how many rows should come.
+/// Under row policies, the catalog's count says nothing of how many rows should come, and a table has no parts.
 async fn sees_every_row(connection: &Connection, table: &model::FullName) -> Result<bool> {
     let probe = format!("SAVEPOINT probe; SET LOCAL row_security = off; EXPLAIN TABLE {}", sql::quote_full_name(table));
     let outcome = connection.client.batch_execute(&probe).await;

@@ -107,10 +107,7 @@ impl Manifest {
     }
 
     pub fn before_views(&self) -> impl Iterator<Item = &String> {
-        self.schemas
-            .iter()
-            .chain(&self.types_and_sequences)
-            .chain(self.tables.iter().map(|table| &table.statement))
+        self.schemas.iter().chain(&self.types_and_sequences).chain(self.tables.iter().map(|table| &table.statement))
     }
 
     pub fn bytes(&self) -> u64 {

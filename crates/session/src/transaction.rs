@@ -58,7 +58,9 @@ impl UserTransaction {
     pub fn teller(&self) -> impl Fn(Error) -> Error + use<> {
         let hides_keys = self.has_written_blindly;
         move |error| match error.state {
-            SqlState::UNIQUE_VIOLATION | SqlState::SERIALIZATION_FAILURE if hides_keys => Error::new(error.state, &error.message),
+            SqlState::UNIQUE_VIOLATION | SqlState::SERIALIZATION_FAILURE if hides_keys => {
+                Error::new(error.state, &error.message)
+            }
             _ => error,
         }
     }

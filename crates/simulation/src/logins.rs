@@ -7,7 +7,8 @@ use model::{Result, SqlState};
 use crate::{cluster::Cluster, runner::Runner};
 
 const ROOT: [&str; 2] = ["root", "secret"];
-const CHANGES: &str = "BEGIN; CREATE USER new PASSWORD 'first' RIGHTS read; ALTER USER ann PASSWORD 'later'; DROP USER bob; COMMIT";
+const CHANGES: &str =
+    "BEGIN; CREATE USER new PASSWORD 'first' RIGHTS read; ALTER USER ann PASSWORD 'later'; DROP USER bob; COMMIT";
 const VALID: [[&str; 2]; 2] = [["new", "first"], ["ann", "later"]];
 const OUTDATED: [[&str; 2]; 2] = [["ann", "earlier"], ["bob", "gone"]];
 
@@ -16,7 +17,13 @@ fn with_a_node_behind(seed: u64, root: &Path) -> Cluster {
     let mut cluster = Cluster::found(seed, root, 5);
     let users = "BEGIN; CREATE USER root PASSWORD 'secret' RIGHTS admin; COMMIT";
     cluster.execute(1, users).unwrap();
-    run(&mut cluster, 1, ROOT, "CREATE USER ann PASSWORD 'earlier' RIGHTS read; CREATE USER bob PASSWORD 'gone' RIGHTS read").unwrap();
+    run(
+        &mut cluster,
+        1,
+        ROOT,
+        "CREATE USER ann PASSWORD 'earlier' RIGHTS read; CREATE USER bob PASSWORD 'gone' RIGHTS read",
+    )
+    .unwrap();
     cluster.run_for(Duration::from_secs(2));
     cluster.isolate(&[5]);
     run(&mut cluster, 1, ROOT, CHANGES).unwrap();

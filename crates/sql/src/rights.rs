@@ -100,7 +100,12 @@ impl Identity {
     pub fn role(&self, name: &RoleName) -> Result<&Arc<Role>> {
         let built_in = |name: &str| self.actor.roles.all().iter().find(|it| it.is_built_in() && it.name == name);
         match name {
-            RoleName::Named(name) if self.is_restoring && let Some(role) = built_in(name) => Ok(role),
+            RoleName::Named(name)
+                if self.is_restoring
+                    && let Some(role) = built_in(name) =>
+            {
+                Ok(role)
+            }
             // A client that is taken on trust has a name, but no role of its own.
             RoleName::Named(name) if *name == self.session.name => self.actor.roles.named(name).or(Ok(&self.session)),
             RoleName::Named(name) | RoleName::Created(name) => self.actor.roles.named(name),

@@ -7,7 +7,10 @@ use model::{
     role::{Attribute, Role, RoleId, Roles},
 };
 
-use crate::{quote, rights::{DATABASE, is_reserved}};
+use crate::{
+    quote,
+    rights::{DATABASE, is_reserved},
+};
 
 /// Without its password, which may be appended.
 pub fn role_definition(role: &Role) -> String {

@@ -7,7 +7,10 @@ use model::{
     files::{FileRequest, FoundFiles},
 };
 
-use crate::{Parameters, Statement, bind, parse, rights::{Identity, Newer, Secured}};
+use crate::{
+    Parameters, Statement, bind, parse,
+    rights::{Identity, Newer, Secured},
+};
 
 /// What the names in a statement may refer to.
 pub trait Schema {

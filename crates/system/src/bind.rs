@@ -10,7 +10,10 @@ use model::{
 };
 use parking_lot::Mutex;
 use scheduler::Reading;
-use sql::{Bound, Parameters, Parsed, Schema, Surroundings, SystemTable, rights::{Identity, Newer, Secured}};
+use sql::{
+    Bound, Parameters, Parsed, Schema, Surroundings, SystemTable,
+    rights::{Identity, Newer, Secured},
+};
 
 use crate::{
     Caller, System, advice,

@@ -32,7 +32,8 @@ pub fn view(rows: &impl ReadRows, name: &FullName, now: Version) -> io::Result<O
         }
         let is_same = |other: Option<Arc<View>>| other.zip(view.as_ref()).is_some_and(|(it, view)| it.sql == view.sql);
         let changes = Space::ObjectChange.key([last.0 + 1]);
-        let changed: Vec<_> = rows.scan::<(ObjectKey, Version)>(changes.clone(), &changes)?.collect::<Result<_, _>>()?;
+        let changed: Vec<_> =
+            rows.scan::<(ObjectKey, Version)>(changes.clone(), &changes)?.collect::<Result<_, _>>()?;
         for (_, (key, dropped)) in changed {
             if let ObjectKey::View(other) = key
                 && is_same(view_at(&other, dropped)?)

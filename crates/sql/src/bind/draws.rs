@@ -56,7 +56,8 @@ impl Binder<'_> {
         let Found { table, position } = match found {
             None => {
                 let last = self.environment.last_values.last_sequence().and_then(|id| Found::by_id(self.schema, id));
-                last.filter(|it| it.table.properties.is_sequence).inspect(|it| self.need_for_call("currval", &it.table));
+                last.filter(|it| it.table.properties.is_sequence)
+                    .inspect(|it| self.need_for_call("currval", &it.table));
                 return self.recall(None, "lastval").map(Some);
             }
             Some(None) => return Ok(Some(tree::null(Type::BigInt))),

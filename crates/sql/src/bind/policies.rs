@@ -117,7 +117,8 @@ impl Binder<'_> {
         let view = self.open_views.iter().rfind(|view| view.properties.partition_bound.is_none());
         let (owner, newest_owner) = view.map(|view| self.owners_of(view)).unzip();
         let acting = |owner: Option<RoleId>| owner.map_or_else(|| own.clone(), |id| own.other(id));
-        let seen = (newer.is_some() || owner != newest_owner).then(|| (Cow::Borrowed(table), acting(owner).among(roles)));
+        let seen =
+            (newer.is_some() || owner != newest_owner).then(|| (Cow::Borrowed(table), acting(owner).among(roles)));
         let newest = (newer.map_or(Cow::Borrowed(table), |it| Cow::Owned(Table::clone(&it))), acting(newest_owner));
         seen.into_iter().chain([newest]).filter(|(table, actor)| table.restricts(actor)).collect()
     }
@@ -140,13 +141,7 @@ impl Binder<'_> {
     }
 
     /// Whether the policies for a kind of statement let the role have `row`. For a new row, WITH CHECK counts.
-    pub fn policies_allow(
-        &mut self,
-        table: &Table,
-        row: &[Column],
-        command: Privileges,
-        is_new: bool,
-    ) -> Result<Expr> {
+    pub fn policies_allow(&mut self, table: &Table, row: &[Column], command: Privileges, is_new: bool) -> Result<Expr> {
         if self.environment.refuses_policies {
             return Err(denied(format!(
                 "query would be affected by row-level security policy for table \"{}\"",
@@ -157,14 +152,17 @@ impl Binder<'_> {
         for (definition, actor) in self.policing(table) {
             let mut permissive = vec![Expr::FALSE];
             for (name, policy) in definition.policies().filter(|(_, policy)| policy.governs(&actor, command)) {
-                let Some(rule) = policy.with_check.as_ref().filter(|_| is_new).or(policy.using.as_ref()) else { continue };
+                let Some(rule) = policy.with_check.as_ref().filter(|_| is_new).or(policy.using.as_ref()) else {
+                    continue;
+                };
                 let about = format!("policy \"{name}\" of table \"{}\"", table.name);
                 if rule.columns.iter().any(|&at| is_changed(at, table, &definition)) {
                     let message = format!("{about} names a column that is newer than this transaction");
                     return fail(SqlState::SERIALIZATION_FAILURE, message);
                 }
                 let bound = self.check(&rule.condition, table, row);
-                let (condition, _) = bound.map_err(|error| error.with_detail(format!("The {about} cannot be applied.")))?;
+                let (condition, _) =
+                    bound.map_err(|error| error.with_detail(format!("The {about} cannot be applied.")))?;
                 if policy.is_permissive { &mut permissive } else { &mut restrictive }.push(condition);
             }
             restrictive.push(tree::any(permissive));

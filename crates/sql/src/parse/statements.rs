@@ -201,7 +201,9 @@ impl Reader<'_> {
             let owner = owner.or(is_owners_name.then(|| name.clone()));
             self.refuse(&["create", "grant"], "CREATE SCHEMA")?;
             match name {
-                RoleName::Named(name) | RoleName::Created(name) => Ok(Syntax::CreateSchema { name, if_not_exists, owner }),
+                RoleName::Named(name) | RoleName::Created(name) => {
+                    Ok(Syntax::CreateSchema { name, if_not_exists, owner })
+                }
                 RoleName::Public => Ok(Syntax::CreateSchema { name: model::PUBLIC.into(), if_not_exists, owner }),
                 RoleName::Current | RoleName::Session => Err(Error::unsupported("a schema with no name of its own")),
             }

@@ -67,8 +67,12 @@ impl<'a> Directory<'a> {
         }
         let nobody = || Actor::trusted(&environment.user, Arc::new(Roles::new([])));
         let known = schema.identity().zip(schema.roles());
-        let actor =
-            known.map_or_else(nobody, |(identity, roles)| Actor::new(identity.actor.role.clone(), roles.clone()));
+        let actor = known.map_or_else(nobody, |(identity, roles)| {
+            // During a REFRESH, the current role is the view's owner.
+            let other = environment.role.as_ref().filter(|name| **name != identity.actor.role.name);
+            let role = other.and_then(|name| roles.named(name).ok()).unwrap_or(&identity.actor.role);
+            Actor::new(role.clone(), roles.clone())
+        });
         let mut oid_of = |role: &Role| if role.is_built_in() { role.id as u32 } else { free_oid('u', &role.name) };
         let mut roles = BTreeMap::from_iter(actor.roles.all().iter().map(|role| (oid_of(role), role.clone())));
         let role_oids = roles.iter().map(|(&oid, role)| (role.id, oid)).collect();

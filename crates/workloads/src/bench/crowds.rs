@@ -102,7 +102,8 @@ impl Trial {
 
     async fn hog(&self, phase: Duration) -> Result<()> {
         let (hogs, password) = (self.clients(HOGS).await?, RandomState::new().hash_one(0));
-        let create = format!("DROP USER IF EXISTS {OTHER_USER}; CREATE USER {OTHER_USER} PASSWORD '{password:x}' RIGHTS read");
+        let create =
+            format!("DROP USER IF EXISTS {OTHER_USER}; CREATE USER {OTHER_USER} PASSWORD '{password:x}' RIGHTS read");
         hogs[0].batch_execute(&create).await?;
         let dsn = &self.bench.dsns[0];
         let dsn = format!("{dsn}{}user={OTHER_USER}&password={password:x}", if dsn.contains('?') { '&' } else { '?' });
