@@ -9,11 +9,17 @@ use std::{fmt::LowerExp, str::FromStr};
 use expression::{Environment, TimeZone};
 use model::{Error, Numeric, Result, SqlState, Type};
 
+use crate::spelling::DateOrder;
+
 /// The precisions of the numerics that `--create` gives. Any other was declared, and is rounded to.
 const GUESSED_PRECISIONS: [u8; 2] = [18, 38];
 
 const LOST_NANOSECONDS: &str = "would be rounded to microseconds";
 const ROUNDED: &str = "would be rounded";
+const LOST_START: &str = "would lose its leading 0 or +";
+const CUT: &str = "would be cut";
+
+const MICROSECOND_PLACES: u8 = 6;
 
 /// How values become those of their columns.
 #[derive(Clone, Copy, Default)]
@@ -21,6 +27,10 @@ pub struct Conversion {
     pub time_zone: TimeZone,
     /// Values may be changed, as by an INSERT.
     pub coerces: bool,
+    /// The types are those of some other files, so no precision or length is the user's choice.
+    pub types_are_guessed: bool,
+    pub date_order: Option<DateOrder>,
+    pub decimal_comma: bool,
 }
 
 /// The numeric that `--create` gives to so many digits. None if they are too many.
@@ -34,9 +44,10 @@ impl Conversion {
     pub fn checks(self, ty: Type) -> bool {
         match ty {
             _ if self.coerces => false,
-            Type::Numeric(numeric) => GUESSED_PRECISIONS.contains(&numeric.precision),
+            Type::Varchar(Some(_)) | Type::Char(_) | Type::Name | Type::LongNumeric => self.types_are_guessed,
+            Type::Numeric(numeric) => self.types_are_guessed || GUESSED_PRECISIONS.contains(&numeric.precision),
             Type::SmallInt | Type::Integer | Type::BigInt | Type::Real | Type::Double => true,
-            Type::Date | Type::Timestamp | Type::TimestampTz | Type::Time => true,
+            Type::Date | Type::Timestamp | Type::TimestampTz | Type::Time | Type::Interval | Type::Rounded(..) => true,
             _ => false,
         }
     }
@@ -44,11 +55,20 @@ impl Conversion {
     /// Fails if the type would not keep what the text says. A text that it cannot read at all may pass.
     #[inline]
     pub fn check(self, text: &[u8], ty: Type) -> Result<()> {
-        let text = text.trim_ascii();
+        let loss = self.loss(text, ty);
+        loss.map_or(Ok(()), |loss| Err(changed(&String::from_utf8_lossy(text.trim_ascii()), loss, ty)))
+    }
+
+    #[inline]
+    fn loss(self, written: &[u8], ty: Type) -> Option<&'static str> {
+        let (text, letters) = (written.trim_ascii(), || String::from_utf8_lossy(written).chars().count());
         let is_code =
             || matches!(text, [b'0' | b'+', rest @ ..] if !rest.is_empty() && rest.iter().all(u8::is_ascii_digit));
-        let loss = match ty {
-            Type::BigInt | Type::Numeric(_) | Type::Double if is_code() => Some("would lose its leading 0 or +"),
+        match ty {
+            Type::BigInt | Type::Numeric(_) | Type::Double if is_code() => Some(LOST_START),
+            Type::SmallInt | Type::Integer | Type::LongNumeric | Type::Real if self.types_are_guessed && is_code() => {
+                Some(LOST_START)
+            }
             Type::SmallInt | Type::Integer | Type::BigInt => has_more_places(text, 0).then_some(ROUNDED),
             Type::Numeric(Numeric { scale, .. }) => has_more_places(text, scale).then_some(ROUNDED),
             Type::Real => (!float_keeps::<f32>(text, f32::DIGITS)).then_some(ROUNDED),
@@ -67,18 +87,29 @@ impl Conversion {
                 }
                 _ => self.loss_of_time(text, ty),
             },
+            Type::Interval => has_finer_seconds(clock_in(text)?.0, MICROSECOND_PLACES).then_some(LOST_NANOSECONDS),
+            Type::Rounded(_, places) if self.types_are_guessed && has_finer_seconds(clock_in(text)?.0, places) => {
+                Some(ROUNDED)
+            }
+            Type::Rounded(..) => self.loss(text, ty.unrounded()).filter(|&loss| loss != LOST_NANOSECONDS),
+            Type::Varchar(Some(most)) => (letters() > most as usize).then_some(CUT),
+            Type::Name => (written.len() > sql::MAX_NAME_BYTES).then_some(CUT),
+            Type::Char(length) => (letters() != length as usize).then_some("would get another length"),
             _ => None,
-        };
-        loss.map_or(Ok(()), |loss| Err(changed(&String::from_utf8_lossy(text), loss, ty)))
+        }
     }
 
     fn loss_of_time(self, text: &[u8], ty: Type) -> Option<&'static str> {
-        let (clock, after) = split_clock(&text[text.iter().position(|&byte| byte == b':')?..]);
-        if has_nanoseconds(clock) {
-            return Some(LOST_NANOSECONDS);
-        } else if clock.get(3..6) == Some(b":60") {
+        let (clock, after) = clock_in(text)?;
+        if clock.get(3..6) == Some(b":60") {
             return Some("would lose its leap second");
         }
+        let nanoseconds = has_finer_seconds(clock, MICROSECOND_PLACES).then_some(LOST_NANOSECONDS);
+        self.loss_of_zone_or_clock(text, after, ty).or(nanoseconds)
+    }
+
+    /// `after` is what follows the text's time of day.
+    fn loss_of_zone_or_clock(self, text: &[u8], after: &[u8], ty: Type) -> Option<&'static str> {
         let is_utc = self.time_zone == TimeZone::default();
         let is_local = after.is_empty() || is_utc && matches!(after, b"Z" | b"+00" | b"+00:00");
         if ty == Type::TimestampTz || ty == Type::Timestamp && is_local {
@@ -122,8 +153,13 @@ pub fn split_clock(text: &[u8]) -> (&[u8], &[u8]) {
     text.split_at(text.iter().take_while(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.')).count())
 }
 
-fn has_nanoseconds(clock: &[u8]) -> bool {
-    clock.iter().skip_while(|&&byte| byte != b'.').skip(".000000".len()).any(|&digit| digit != b'0')
+/// As `split_clock`, from the text's first colon on.
+fn clock_in(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    Some(split_clock(&text[text.iter().position(|&byte| byte == b':')?..]))
+}
+
+fn has_finer_seconds(clock: &[u8], places: u8) -> bool {
+    clock.iter().skip_while(|&&byte| byte != b'.').skip(1 + usize::from(places)).any(|&digit| digit != b'0')
 }
 
 #[inline]
@@ -183,7 +219,7 @@ mod tests {
             ),
             (Type::TimestampTz, "2024-03-01 10:00+02", "2024-03-01 10:00:00.000000001Z"),
         ];
-        let conversion = Conversion { time_zone: TimeZone::parse("UTC").unwrap(), coerces: false };
+        let conversion = Conversion { time_zone: TimeZone::parse("UTC").unwrap(), ..Default::default() };
         for (ty, kept, changed) in cases {
             for (values, is_kept) in [(kept, true), (changed, false)] {
                 for value in values.split('|') {
@@ -191,7 +227,7 @@ mod tests {
                 }
             }
         }
-        let oslo = Conversion { time_zone: TimeZone::parse("Europe/Oslo").unwrap(), coerces: false };
+        let oslo = Conversion { time_zone: TimeZone::parse("Europe/Oslo").unwrap(), ..Default::default() };
         oslo.check(b"2024-03-01 1:00 PM", Type::Timestamp).unwrap();
         oslo.check(b"2024-03-01 10:00Z", Type::Timestamp).unwrap_err();
     }

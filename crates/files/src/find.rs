@@ -12,7 +12,7 @@ use model::{
 use tokio::sync::Semaphore;
 
 use crate::{
-    File, Format, Inference, LISTING, Location, OpenFile, Piece, ReadOptions,
+    File, Format, Inference, LISTING, Location, OpenFile, Piece, ReadOptions, Warn,
     blocking::{blocking, blocking_on, own_runtime, wait},
     errors::for_sql,
     new_table::folder_columns,
@@ -39,24 +39,31 @@ const MOST_CSV_SPLITS: u64 = 8;
 /// Each statement that looks for its files takes a few threads meanwhile.
 static SEARCHES: Semaphore = Semaphore::const_new(16);
 
-/// `pool_bytes` is the node's memory for work.
+/// `pool_bytes` is the node's memory for work. `warn` is None if the client cannot be warned.
 pub async fn find(
     location: Arc<DeclaredLocation>,
     request: FileRequest,
     pool_bytes: usize,
+    warn: Option<Warn>,
 ) -> model::Result<FoundFiles> {
     let turn = SEARCHES.acquire().await.map_err(Error::internal)?;
     let search = blocking_on(own_runtime()?, move || {
         let _turn = turn;
-        search(&location, request, pool_bytes / LISTED_FILE_BYTES)
+        search(&location, request, pool_bytes / LISTED_FILE_BYTES, warn)
     });
     search.await.map_err(for_sql)
 }
 
-fn search(location: &DeclaredLocation, request: FileRequest, most_files: usize) -> Result<FoundFiles> {
+fn search(
+    location: &DeclaredLocation,
+    request: FileRequest,
+    most_files: usize,
+    warn: Option<Warn>,
+) -> Result<FoundFiles> {
     let options = ReadOptions::parse(&request.options)?;
-    let files = Location::declared(location, most_files)
-        .and_then(|root| wait(sources::list(&request.paths, |path| root.named(location, path), &options, |_| ())));
+    let files = Location::declared(location, most_files).and_then(|root| {
+        wait(sources::list(&request.paths, |path| root.named(location, path), &options, warn.clone()))
+    });
     if let Some(expected) = request.options.get(LISTING)
         && !files.as_ref().is_ok_and(|files| sources::digest(files) == *expected)
     {
@@ -66,7 +73,7 @@ fn search(location: &DeclaredLocation, request: FileRequest, most_files: usize) 
     let sample = sample(&files);
     let shape = match request.shape {
         Some(shape) => shape,
-        None => own_shape(&files, &sample, &options)?,
+        None => own_shape(&files, &sample, &options, warn.unwrap_or(Arc::new(|_| ())))?,
     };
     let (mut shape, all) = (Arc::new(shape), |shape: &Shape| Vec::from_iter(0..shape.columns.len()));
     let look = |file: &(File, Format)| {
@@ -120,10 +127,9 @@ fn sample(files: &[(File, Format)]) -> Vec<(File, Format)> {
 }
 
 /// The columns of the sampled files, and then those that only folders have.
-fn own_shape(files: &[(File, Format)], sample: &[(File, Format)], options: &ReadOptions) -> Result<Shape> {
+fn own_shape(files: &[(File, Format)], sample: &[(File, Format)], options: &ReadOptions, warn: Warn) -> Result<Shape> {
     let progress = ProgressBar::hidden();
-    let inference =
-        Inference { options: options.clone(), jobs: 1, most_blocks: SAMPLED_BLOCKS, progress, warn: |_| () };
+    let inference = Inference { options: options.clone(), jobs: 1, most_blocks: SAMPLED_BLOCKS, progress, warn };
     let mut columns = wait(inference.stored_columns(sample))?;
     let stored = columns.len();
     columns.extend(folder_columns(files, &columns)?);

@@ -26,8 +26,10 @@ mod room;
 mod s3_client;
 mod scan;
 mod sources;
+mod spelling;
 mod store;
 mod table_formats;
+mod values;
 mod writer;
 
 pub use blocking::blocking;

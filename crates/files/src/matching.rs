@@ -1,8 +1,7 @@
 //! Where each column that is wanted of a file comes from.
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::array::{ArrayRef, new_null_array};
-use expression::ColumnBuilder;
+use arrow::array::ArrayRef;
 use model::{
     TableColumn,
     files::{OtherColumns, Shape},
@@ -10,9 +9,10 @@ use model::{
 
 use crate::{
     File,
-    exact::{self, Conversion},
+    exact::Conversion,
     explained,
     folders::{self, FolderValue},
+    values::{Numbers, Target},
 };
 
 #[derive(Clone)]
@@ -51,7 +51,7 @@ pub fn by_position(file: &File, shape: &Shape, conversion: Conversion) -> Result
     with_folders(file, origins, shape, conversion)
 }
 
-/// The values that folders give to the columns in `Shape::from_folders`, which hold whatever is in the file.
+/// The values that folders give to the columns in `Shape::from_folders`. They hold unless the file has such a column.
 pub fn known_unopened(file: &File, shape: &Shape, conversion: Conversion) -> Result<Vec<(usize, ArrayRef)>> {
     let folders = if shape.from_folders.is_empty() { Vec::new() } else { folders::values(file)? };
     let known = |&at: &usize| Some(value_of(file, &folders, &shape.columns[at], conversion)?.map(|value| (at, value)));
@@ -67,9 +67,7 @@ fn with_folders(file: &File, mut origins: Vec<Origin>, shape: &Shape, conversion
     }
     for (at, (origin, column)) in origins.iter_mut().zip(&shape.columns).enumerate() {
         let is_absent = matches!(origin, Origin::Absent);
-        if (is_absent || shape.from_folders.contains(&at))
-            && let Some(value) = value_of(file, &folders, column, conversion)
-        {
+        if is_absent && let Some(value) = value_of(file, &folders, column, conversion) {
             *origin = Origin::Folder(value?);
         } else if is_absent {
             check_unwritten_folders(file, column)?;
@@ -112,24 +110,11 @@ fn value_of(
     conversion: Conversion,
 ) -> Option<Result<ArrayRef>> {
     let FolderValue { value, .. } = folders.iter().find(|folder| folder.column == to.name.to_lowercase())?;
-    let read = || {
-        // DuckDB writes NULL as it stands, and Hive an empty text as nothing.
-        let Some(text) = value.as_deref().filter(|text| to.ty.is_string() || !matches!(*text, "NULL" | "")) else {
-            return if to.not_null { Err(exact::unexpected_null()) } else { Ok(new_null_array(&to.ty.arrow(), 1)) };
-        };
-        let mut builder = ColumnBuilder::new(to.ty, conversion.time_zone);
-        builder.append_text(text.as_bytes())?;
-        if conversion.checks(to.ty) {
-            conversion.check(text.as_bytes(), to.ty)?;
-        }
-        Ok(builder.finish())
-    };
-    let is_date = matches!(to.ty.unrounded(), model::Type::Date | model::Type::Timestamp | model::Type::TimestampTz);
-    let read = match value {
-        Some(text) if is_date && crate::csv::needs_date_order(text) => {
-            Err(anyhow::anyhow!("the date {text} does not begin with its year. Read the column as text"))
-        }
-        _ => read().map_err(explained),
-    };
+    // DuckDB writes NULL as it stands, and Hive an empty text as nothing.
+    let text = value.as_deref().filter(|text| to.ty.is_string() || !matches!(*text, "NULL" | ""));
+    // One folder's date says nothing of the order in the others.
+    let target = Target::new(to.clone(), conversion, Box::new(|| Ok(None)));
+    let mut builder = target.builder();
+    let read = builder.append(text.map(str::as_bytes), Numbers::Unsure).map(|()| builder.finish()).map_err(explained);
     Some(read.with_context(|| format!("{}, column {} in its folder's name", file.location, to.name)))
 }

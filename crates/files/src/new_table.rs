@@ -1,6 +1,9 @@
 //! The columns that files have, for `load --create` and for a query that lists none.
 
-use std::collections::{HashSet, VecDeque};
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,6 +17,7 @@ use crate::{
         CsvFile,
         infer::{Guess, Survey, guess, survey},
         json_lines,
+        totals::{TotalRows, Totals},
     },
     exact::guessed_numeric,
     folders, names,
@@ -125,9 +129,10 @@ fn infer_csv(file: &File, inference: Inference) -> Result<Guesses> {
     let (width, mut judging) = (layout.names.len(), VecDeque::new());
     let mut all = vec![Survey::default(); width];
     let mut add = |found: Vec<Survey>| all.iter_mut().zip(found).for_each(|(known, later)| known.add(later));
+    let totals = Arc::new(Totals::new(file, reading, layout.quotes_are_rare));
     for block in blocks.take(most_blocks) {
-        let (block, reading) = (block?, reading.clone());
-        judging.push_back(blocking(move || survey(block, width, &reading, conversion)));
+        let (block, reading, totals) = (block?, reading.clone(), totals.clone());
+        judging.push_back(blocking(move || Ok(survey(&totals.data_of(block)?, width, &reading, conversion))));
         if judging.len() >= jobs {
             add(wait(judging.pop_front().expect("one was just added"))?);
         }
@@ -137,14 +142,20 @@ fn infer_csv(file: &File, inference: Inference) -> Result<Guesses> {
     }
     while all.len() > layout.named && all.pop_if(|last| last.guess == Guess::OnlyNulls).is_some() {}
     let described = |(name, survey): (String, Survey)| {
-        let warning = why_text(file, layout.delimiter, &name, &survey)?;
+        let warning = why_text(file, layout.delimiter, reading.totals, &name, &survey)?;
         Ok((name, survey.guess, warning))
     };
     names::folded(&layout.names).into_iter().zip(all).map(described).collect()
 }
 
 /// Explains a column that becomes text although it seems meant as something else. It fails where the cause is all but sure.
-fn why_text(file: &File, delimiter: u8, name: &str, survey: &Survey) -> Result<Option<String>> {
+fn why_text(
+    file: &File,
+    delimiter: u8,
+    totals: Option<TotalRows>,
+    name: &str,
+    survey: &Survey,
+) -> Result<Option<String>> {
     let Some((line, text)) = survey.first_text.as_ref().filter(|_| survey.guess.ty() == Type::Text) else {
         return Ok(None);
     };
@@ -156,7 +167,7 @@ fn why_text(file: &File, delimiter: u8, name: &str, survey: &Survey) -> Result<O
     );
     let is_total = ["total", "totals", "grand total", "sum"].contains(&text.to_lowercase().trim_end_matches(':'));
     ensure!(
-        !(is_total && survey.texts == 1 && survey.others > 0),
+        !(is_total && survey.texts == 1 && survey.others > 0) || totals == Some(TotalRows::Keep),
         "{cause}. If that is a row of totals, remove it, or sums would count everything twice. {otherwise}"
     );
     let is_mark = |letter| ",()%$€£¥−".contains(letter);
@@ -172,16 +183,17 @@ async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
     let (mut files, mut spellings) = (stream::iter(files).map(open).buffered(FOOTERS_AHEAD), Vec::new());
     let mut told_apart_by_case = HashSet::new();
     while let Some(parquet) = files.try_next().await? {
-        (0..parquet.columns.len()).try_for_each(|own| parquet.stored(own).map(drop))?;
+        let stored = (0..parquet.columns.len()).map(|own| parquet.stored(own)).collect::<Result<Vec<_>>>()?;
         let ParquetFile { file, columns: found, .. } = parquet;
         let mut in_this_file = HashSet::new();
-        for TableColumn { name, ty, .. } in found {
+        for (TableColumn { name, ty, .. }, stored) in found.into_iter().zip(stored) {
+            let ty = Evidence { ty, has_values: !stored.seems_all_null };
             told_apart_by_case.extend(in_this_file.replace(name.to_lowercase()));
             let known = column(&mut spellings, name.clone(), ty);
-            let [a, b] = [*known, ty].map(sql::declaration);
+            let [a, b] = [*known, ty].map(|it| sql::declaration(it.ty));
             let differs =
                 || format!("column {name} is {b} in {}, but {a} before. Create the table first", file.location);
-            *known = wider(*known, ty).with_context(differs)?;
+            *known = known.and(ty).with_context(differs)?;
         }
     }
     let mut seen = HashSet::new();
@@ -189,12 +201,32 @@ async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
     let (merged, mut columns) = (&respelled - &told_apart_by_case, Vec::new());
     for (name, ty) in spellings {
         let known = column(&mut columns, merged.get(&name.to_lowercase()).unwrap_or(&name).clone(), ty);
-        let [a, b] = [*known, ty].map(sql::declaration);
+        let [a, b] = [*known, ty].map(|it| sql::declaration(it.ty));
         let differs =
             || format!("column {name} is {b}, but {a} where its name has another case. Create the table first");
-        *known = wider(*known, ty).with_context(differs)?;
+        *known = known.and(ty).with_context(differs)?;
     }
-    Ok(columns)
+    Ok(columns.into_iter().map(|(name, found)| (name, found.ty)).collect())
+}
+
+/// The type that some Parquet files give to a column.
+#[derive(Clone, Copy)]
+struct Evidence {
+    ty: Type,
+    has_values: bool,
+}
+
+impl Evidence {
+    /// A file that has only NULLs in the column has no say beside one that has values. None if no type holds those of both.
+    fn and(self, other: Self) -> Option<Self> {
+        let both = wider(self.ty, other.ty).map(|ty| Self { ty, ..self });
+        match (self.has_values, other.has_values) {
+            (true, true) => both,
+            (true, false) => Some(self),
+            (false, true) => Some(other),
+            (false, false) => both.or(Some(self)),
+        }
+    }
 }
 
 /// A type for the values of both. A double lacks some bigints, and a load refuses those.
@@ -212,6 +244,9 @@ fn wider(a: Type, b: Type) -> Option<Type> {
             let ((whole, places), (other_whole, other_places)) = digits(wide).zip(digits(narrow))?;
             Some(guessed_numeric(whole.max(other_whole), places.max(other_places)).unwrap_or(Type::LongNumeric))
         }
+        (Type::Array(wide), Type::Array(narrow)) => wider(wide.ty(), narrow.ty())?.array(),
+        (Type::Rounded(kind, places), Type::Rounded(other, fewer)) => (kind == other && places > fewer).then_some(wide),
+        (Type::Varchar(Some(most)), Type::Varchar(Some(fewer))) => (most > fewer).then_some(wide),
         (Type::Real | Type::Double, Type::SmallInt | Type::Integer | Type::BigInt) => Some(Type::Double),
         _ => narrow.widens_to(wide).then_some(wide),
     };

@@ -3,7 +3,10 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
 use expression::TimeZone;
-use model::{Error, SqlState, files::FileOptions};
+use model::{
+    Error, SqlState,
+    files::{FileOptions, OtherColumns, Shape},
+};
 
 use crate::{
     Format,
@@ -12,9 +15,9 @@ use crate::{
 };
 
 #[rustfmt::skip]
-pub const NAMES: [&str; 13] = [
+pub const NAMES: [&str; 15] = [
     "format", "plain_files", "time_zone", "coerce", "delimiter", "null", "header", "encoding", "skip", "quoting",
-    "empty_rows", "date_order", "decimal_comma",
+    "empty_rows", "date_order", "decimal_comma", "totals", "skip_hidden",
 ];
 
 /// An export repeats it for every NULL of a batch.
@@ -34,6 +37,10 @@ pub struct ReadOptions {
     /// Load Parquet that is written as the files of Iceberg, Hudi or Delta Lake are, if it is in no table that can be seen
     #[arg(long)]
     pub plain_files: bool,
+    // There is no gain to measure. Off because such a file may be data. Turn it on once you know that none is (journal 2202).
+    /// Pass over names that start with _ or . without a word
+    #[arg(long)]
+    pub skip_hidden: bool,
     /// The time zone of timestamps that name none [default: UTC]
     #[arg(long, value_name = "ZONE")]
     pub time_zone: Option<String>,
@@ -54,6 +61,8 @@ impl ReadOptions {
             match name {
                 "format" => options.format = Some(choice(value)?),
                 "plain_files" => options.plain_files = switch(value)?,
+                "skip_hidden" => options.skip_hidden = switch(value)?,
+                "totals" => reading.totals = Some(choice(value)?),
                 "time_zone" => options.time_zone = Some(TimeZone::parse(value).map(|_| value.into())?),
                 "coerce" => options.coerce = switch(value)?,
                 "encoding" => reading.encoding = Some(csv::encoding(value)?),
@@ -72,11 +81,13 @@ impl ReadOptions {
 
     /// What `parse` reads back.
     pub fn for_sql(&self) -> FileOptions {
-        let Self { format, plain_files, time_zone, coerce, reading } = self;
+        let Self { format, plain_files, skip_hidden, time_zone, coerce, reading } = self;
         let on = |is_on: bool| is_on.then(|| "true".to_owned());
         let own = [
             ("format", format.and_then(name_of)),
             ("plain_files", on(*plain_files)),
+            ("skip_hidden", on(*skip_hidden)),
+            ("totals", reading.totals.and_then(name_of)),
             ("time_zone", time_zone.clone()),
             ("coerce", on(*coerce)),
             ("encoding", reading.encoding.map(|it| it.name().into())),
@@ -91,7 +102,12 @@ impl ReadOptions {
 
     pub(crate) fn conversion(&self) -> Result<Conversion> {
         let time_zone = self.time_zone.as_deref().map(TimeZone::parse).transpose()?.unwrap_or_default();
-        Ok(Conversion { time_zone, coerces: self.coerce })
+        let Reading { date_order, decimal_comma, .. } = self.reading;
+        Ok(Conversion { time_zone, coerces: self.coerce, types_are_guessed: false, date_order, decimal_comma })
+    }
+
+    pub(crate) fn conversion_to(&self, shape: &Shape) -> Result<Conversion> {
+        Ok(Conversion { types_are_guessed: shape.others == OtherColumns::Unforeseen, ..self.conversion()? })
     }
 
     pub(crate) fn format_of(&self, name: &str) -> Result<Format> {

@@ -7,12 +7,12 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::{
-    array::{ArrayRef, UInt32Array, new_null_array},
+    array::{ArrayRef, AsArray, UInt32Array, new_null_array},
     compute::{FilterPredicate, take},
 };
 use indicatif::ProgressBar;
 use model::{
-    Error, TableColumn,
+    Error, TableColumn, Type,
     files::{OtherColumns, Shape},
 };
 
@@ -22,11 +22,15 @@ use crate::{
         Block, CsvFile,
         convert::CsvConverter,
         json_lines::{self, JsonConverter},
+        totals::Totals,
     },
+    errors::for_sql,
     exact, explained, folders,
     matching::{self, Origin},
     parquet::{Group, ParquetColumn, ParquetFile},
+    spelling::{Date, DateOrder},
     table_formats,
+    values::Target,
 };
 
 /// A block of lines with its fields, and what a node reads ahead of it.
@@ -92,10 +96,11 @@ impl OpenFile {
         options: &ReadOptions,
         progress: ProgressBar,
     ) -> Result<Option<(Arc<Self>, Pieces)>> {
+        let source = Arc::new(Source { file: (file.clone(), *format), shape: shape.clone(), options: options.clone() });
         let opened = match format {
-            Format::Csv => open_csv(file, &shape, &wanted, options, progress)?,
-            Format::Json => open_json(file, &shape, &wanted, options, progress)?,
-            Format::Parquet => Some(open_parquet(file, &shape, &wanted, options)?),
+            Format::Csv => open_csv(&source, &wanted, progress)?,
+            Format::Json => open_json(&source, &wanted, progress)?,
+            Format::Parquet => Some(open_parquet(&source, &wanted)?),
         };
         let name = file.location.to_string().into();
         Ok(opened.map(|(origins, decoder, pieces)| (Arc::new(Self { name, shape, origins, wanted, decoder }), pieces)))
@@ -109,6 +114,10 @@ impl OpenFile {
     /// Whether neither the file nor its folders have the column at this position.
     pub fn lacks(&self, position: usize) -> bool {
         matches!(self.origins[position], Origin::Absent)
+    }
+
+    pub(crate) fn has_own(&self, position: usize) -> bool {
+        matches!(self.origins[position], Origin::File(_))
     }
 
     pub(crate) fn is_in_folder(&self, position: usize) -> bool {
@@ -184,7 +193,7 @@ impl Rows {
             Ok::<_, Error>((at, picked.map_or(Ok(self.arrays[at].clone()), |it| it.filter(&self.arrays[at]))?))
         };
         match &file.decoder {
-            Decoder::Csv(converter) => Ok(pick(converter.wanted().binary_search_by_key(own, |it| it.0))?.1),
+            Decoder::Csv(converter) => Ok(pick(converter.columns.binary_search_by_key(own, |it| it.0))?.1),
             Decoder::Json(converter) => Ok(pick(converter.columns.binary_search_by_key(own, |it| it.0))?.1),
             Decoder::Parquet { columns, .. } => {
                 let (at, array) = pick(columns.binary_search_by_key(own, |it| it.0))?;
@@ -233,13 +242,48 @@ fn within(place: &str, error: Error) -> anyhow::Error {
     explained(error.with_context(place))
 }
 
-/// The file's own positions of the wanted columns, in order, each with the column that it becomes.
-fn read_from_file<'a>(origins: &[Origin], shape: &'a Shape, wanted: &[usize]) -> Vec<(usize, &'a TableColumn)> {
-    let own = |&at: &usize| if let Origin::File(own) = origins[at] { Some((own, &shape.columns[at])) } else { None };
-    let mut columns: Vec<_> = wanted.iter().filter_map(own).collect();
-    columns.sort_by_key(|it| it.0);
-    columns.dedup_by_key(|it| it.0);
-    columns
+/// What it takes to open a file, and to open it again.
+struct Source {
+    file: (File, Format),
+    shape: Arc<Shape>,
+    options: ReadOptions,
+}
+
+impl Source {
+    /// The file's own positions of the wanted columns, in order, each with the column that it becomes.
+    fn targets(self: &Arc<Self>, origins: &[Origin], wanted: &[usize]) -> Result<Vec<(usize, Target)>> {
+        let conversion = self.options.conversion_to(&self.shape)?;
+        let target = |&at: &usize| {
+            let (Origin::File(own), source) = (&origins[at], self.clone()) else { return None };
+            let find_order = Box::new(move || source.shown_order(at).map_err(for_sql));
+            Some((*own, Target::new(self.shape.columns[at].clone(), conversion, find_order)))
+        };
+        let mut columns: Vec<_> = wanted.iter().filter_map(target).collect();
+        columns.sort_by_key(|it| it.0);
+        columns.dedup_by_key(|it| it.0);
+        Ok(columns)
+    }
+
+    /// Reads a column as text, as far as its first date that shows the order of day and month.
+    fn shown_order(&self, position: usize) -> Result<Option<DateOrder>> {
+        let mut shape = Shape::clone(&self.shape);
+        let is_array = shape.columns[position].ty.is_array();
+        shape.columns[position].ty = if is_array { Type::TEXTS } else { Type::Text };
+        let opened = OpenFile::open(&self.file, shape.into(), vec![position], &self.options, ProgressBar::hidden())?;
+        let Some((file, pieces)) = opened else { return Ok(None) };
+        for piece in pieces {
+            for rows in file.clone().decode(piece?, model::BATCH_BYTES)? {
+                crate::blocking::check()?;
+                let texts = rows?.columns()?.remove(0);
+                let texts = if is_array { expression::array::to_elements(&texts, Type::Text).0 } else { texts };
+                let shown = |text: &str| Date::needing_order(text.as_bytes())?.shown_order();
+                if let Some(order) = texts.as_string::<i32>().iter().flatten().find_map(shown) {
+                    return Ok(Some(order));
+                }
+            }
+        }
+        Ok(None)
+    }
 }
 
 /// Of a batch. A column takes its full width even if the file has nothing for it.
@@ -250,31 +294,27 @@ fn most_rows(shape: &Shape, wanted: &[usize]) -> usize {
 
 type Opened = (Vec<Origin>, Decoder, Pieces);
 
-fn open_parquet(file: &File, shape: &Shape, wanted: &[usize], options: &ReadOptions) -> Result<Opened> {
-    let (parquet, conversion) = (ParquetFile::open(file.clone())?, options.conversion()?);
+fn open_parquet(source: &Arc<Source>, wanted: &[usize]) -> Result<Opened> {
+    let Source { file: (file, _), shape, options } = &**source;
+    let (parquet, conversion) = (ParquetFile::open(file.clone())?, options.conversion_to(shape)?);
     if !options.plain_files && parquet.may_belong_to_table() {
         return table_formats::refuse_by_footer(&file.location);
     }
     let names: Vec<_> = parquet.columns.iter().map(|column| column.name.clone()).collect();
     let origins = matching::by_name(file, &names, shape, conversion)?;
-    let column = |(own, to): (usize, &TableColumn)| {
-        let column = ParquetColumn::new(parquet.stored(own)?, parquet.columns[own].ty, to, conversion);
+    let column = |(own, to): (usize, Target)| {
+        let column = ParquetColumn::new(parquet.stored(own)?, parquet.columns[own].ty, to);
         Ok((own, column.map_err(|error| within(&file.location.shown, error))?))
     };
-    let columns = read_from_file(&origins, shape, wanted).into_iter().map(column).collect::<Result<_>>()?;
+    let columns = source.targets(&origins, wanted)?.into_iter().map(column).collect::<Result<_>>()?;
     let pieces = Box::new(parquet.groups().into_iter().map(|group| Ok(Piece::Group(group))));
     Ok((origins, Decoder::Parquet { file: Box::new(parquet), columns, coerces: options.coerce }, pieces))
 }
 
-fn open_csv(
-    file: &File,
-    shape: &Shape,
-    wanted: &[usize],
-    options: &ReadOptions,
-    progress: ProgressBar,
-) -> Result<Option<Opened>> {
+fn open_csv(source: &Arc<Source>, wanted: &[usize], progress: ProgressBar) -> Result<Option<Opened>> {
+    let Source { file: (file, _), shape, options } = &**source;
     let in_file = shape.columns.len() - shape.from_folders.len();
-    let (reading, conversion) = (options.reading.for_columns(in_file), options.conversion()?);
+    let (reading, conversion) = (options.reading.for_columns(in_file), options.conversion_to(shape)?);
     let Some(CsvFile { mut layout, mut blocks }) = CsvFile::open(file, &reading, progress)? else { return Ok(None) };
     blocks.most_lines = most_rows(shape, wanted);
     let (width, origins) = if reading.dialect.no_header {
@@ -296,21 +336,17 @@ fn open_csv(
             layout.names[*own].clone_from(&column.name);
         }
     }
-    let columns = read_from_file(&origins, shape, wanted).into_iter().map(|(own, to)| (own, to.clone())).collect();
-    let converter = CsvConverter::new(file.clone(), reading, conversion, layout.names, columns, width);
+    let (columns, totals) = (source.targets(&origins, wanted)?, Totals::new(file, &reading, layout.quotes_are_rare));
+    let converter =
+        CsvConverter { file_name: file.location.to_string(), reading, names: layout.names, columns, width, totals };
     Ok(Some((origins, Decoder::Csv(Box::new(converter)), Box::new(blocks.map(|block| block.map(Piece::Lines))))))
 }
 
 /// An object may leave any key out. So the file is taken to have every column, but for those that have a default or a folder
 /// and are in none of its first lines.
-fn open_json(
-    file: &File,
-    shape: &Shape,
-    wanted: &[usize],
-    options: &ReadOptions,
-    progress: ProgressBar,
-) -> Result<Option<Opened>> {
-    let (mut blocks, conversion) = (json_lines::open(file, &options.reading, progress)?, options.conversion()?);
+fn open_json(source: &Arc<Source>, wanted: &[usize], progress: ProgressBar) -> Result<Option<Opened>> {
+    let Source { file: (file, _), shape, options } = &**source;
+    let (mut blocks, conversion) = (json_lines::open(file, &options.reading, progress)?, options.conversion_to(shape)?);
     blocks.most_lines = most_rows(shape, &Vec::from_iter(0..shape.columns.len()));
     let Some(first) = blocks.next().transpose()? else { return Ok(None) };
     let (seen, folders) = (json_lines::survey(&first)?, folders::values(file)?);
@@ -323,8 +359,7 @@ fn open_json(
     }
     names.extend(seen);
     let origins = matching::by_name(file, &names, shape, conversion)?;
-    let columns: Vec<_> =
-        read_from_file(&origins, shape, wanted).into_iter().map(|(own, to)| (own, to.clone())).collect();
+    let columns = source.targets(&origins, wanted)?;
     let places = || names.iter().enumerate().map(|(own, name)| (name, columns.iter().position(|it| it.0 == own)));
     let keys =
         places().map(|(name, at)| (name.to_lowercase(), at)).chain(places().map(|(name, at)| (name.clone(), at)));
@@ -333,8 +368,6 @@ fn open_json(
         keys: keys.collect(),
         refused: (shape.others == OtherColumns::Ignored).then_some(left_out),
         columns,
-        conversion,
-        date_order: options.reading.date_order,
     };
     let pieces = std::iter::once(Ok(first)).chain(blocks).map(|block| block.map(Piece::Lines));
     Ok(Some((origins, Decoder::Json(Box::new(converter)), Box::new(pieces))))

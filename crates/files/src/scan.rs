@@ -12,14 +12,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use memory::{Account, Reservation};
 use model::{
-    BATCH_BYTES, Batches, Error, SplitId,
-    files::{DeclaredLocation, FileSet, Shape},
+    BATCH_BYTES, Batches, Error, SplitId, SqlState,
+    files::{DeclaredLocation, FileSet, OtherColumns, Shape},
 };
 use parking_lot::Mutex;
 use storage::{Extremes, Groups, ScanRequest};
 
 use crate::{
-    File, Location, OpenFile, Piece, ReadOptions, blocking,
+    File, Format, Location, OpenFile, Piece, ReadOptions, blocking,
     errors::for_sql,
     matching,
     reader::{Decoded, Pieces},
@@ -265,13 +265,15 @@ impl Scan {
     fn open(&self, job: &Job, account: &Account) -> Result<Option<Box<Open>>> {
         let listed = &self.set.files[job.file];
         let file = File::listed(&Location::declared(&self.location, 0)?, listed)?;
-        let known = matching::known_unopened(&file, &self.shape, self.options.conversion()?)?;
+        let known = matching::known_unopened(&file, &self.shape, self.options.conversion_to(&self.shape)?)?;
         let value = |position| known.iter().find(|it| it.0 == position).map(|it| it.1.clone());
-        if !self.request.may_match_constants(value) {
+        let format = self.options.format_of(&file.location.shown)?;
+        let file = (file, format);
+        if !self.request.may_match_constants(value) && !self.overrides_folders(&file)? {
             return Ok(None);
         }
-        let (format, hidden) = (self.options.format_of(&file.location.shown)?, ProgressBar::hidden());
-        let opened = OpenFile::open(&(file, format), self.shape.clone(), self.wanted.clone(), &self.options, hidden)?;
+        let opened =
+            OpenFile::open(&file, self.shape.clone(), self.wanted.clone(), &self.options, ProgressBar::hidden())?;
         let Some((file, pieces)) = opened else { return Ok(None) };
         for position in &self.shape.defaulted {
             ensure!(
@@ -285,6 +287,19 @@ impl Scan {
         let mut footer = account.reservation();
         footer.resize(self.wanted.iter().find_map(|&it| file.stored(it)).map_or(0, |(file, ..)| file.memory_bytes()));
         Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), _footer: footer })))
+    }
+
+    /// Whether the file has a column that others get from their folders. One that is not in its format has no columns.
+    fn overrides_folders(&self, file: &(File, Format)) -> Result<bool> {
+        let Shape { columns, from_folders, .. } = &*self.shape;
+        let columns = Vec::from_iter(from_folders.iter().map(|&at| columns[at].clone()));
+        let (all, others) = (0..columns.len(), OtherColumns::Ignored);
+        let shape = Arc::new(Shape { columns, defaulted: Vec::new(), from_folders: all.clone().collect(), others });
+        match OpenFile::open(file, shape, Vec::new(), &self.options, ProgressBar::hidden()).map_err(for_sql) {
+            Ok(opened) => Ok(opened.is_some_and(|(file, _)| all.into_iter().any(|at| file.has_own(at)))),
+            Err(error) if error.state == SqlState::BAD_COPY_FORMAT => Ok(false),
+            Err(error) => Err(crate::explained(error)),
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! From the files, folders and patterns that a user names to the files that are read.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use model::{Error, SqlState};
@@ -13,16 +13,16 @@ use crate::{
 };
 
 /// Tells the user of something that does not stop the work.
-pub type Warn = fn(&str);
+pub type Warn = Arc<dyn Fn(&str) + Send + Sync>;
 
-/// `locate` says where a path without wildcards leads.
+/// `locate` says where a path without wildcards leads. Without `warn`, it fails rather than pass over a file that may be data.
 pub async fn list(
     sources: &[String],
     locate: impl Fn(&str) -> Result<Location>,
     options: &ReadOptions,
-    warn: Warn,
+    warn: Option<Warn>,
 ) -> Result<Vec<(File, Format)>> {
-    let (mut all, mut ancestors) = (Vec::new(), Ancestors::new(warn));
+    let (mut all, mut ancestors) = (Vec::new(), Ancestors::new(warn.clone().unwrap_or(Arc::new(|_| ()))));
     for source in sources {
         let location = locate(source)?;
         // A file may have a wildcard in its name.
@@ -32,7 +32,10 @@ pub async fn list(
         };
         let (location, pattern) = pattern.map_or((location, None), |(folder, pattern)| (folder, Some(pattern)));
         ancestors.check(&location).await?;
-        let files = data_files(&location, pattern.as_ref(), warn).await?;
+        let (files, hidden) = data_files(&location, pattern.as_ref(), options.format).await?;
+        if !options.skip_hidden {
+            tell_of_hidden(&location, &hidden, warn.as_ref())?;
+        }
         if files.is_empty() {
             bail!(Error::new(SqlState::UNDEFINED_FILE, format!("there are no files at {source}")));
         }
@@ -70,12 +73,33 @@ pub fn digest(files: &[(File, Format)]) -> String {
     format!("{:032x}", digest.digest128())
 }
 
+fn tell_of_hidden(location: &Location, hidden: &[String], warn: Option<&Warn>) -> Result<()> {
+    let Some(first) = hidden.iter().min() else { return Ok(()) };
+    let others = if hidden.len() > 1 { format!(" and {} more", hidden.len() - 1) } else { String::new() };
+    let what = format!("{location}/{first}{others}. A name that starts with _ or . is loaded only if you name it.");
+    let Some(warn) = warn else { bail!("this would pass over {what}\nSay --skip-hidden if that is right.") };
+    warn(&format!("passed over {what}"));
+    Ok(())
+}
+
+/// Whether it is what a writer or a file manager leaves beside the data.
+fn is_bookkeeping(name: &str) -> bool {
+    let starts = ["_SUCCESS", "_manifest.json", "_metadata", "_common_metadata", "_started_", "_committed_"];
+    let more = [".shardline-", ".DS_Store", "._", ".git", ".keep", ".~lock.", ".nfs"];
+    name.ends_with(".crc") || starts.iter().chain(&more).any(|start| name.starts_with(start))
+}
+
 /// The file itself, or those in the folder and below it in the order of their names. Names that start with `_` or
-/// `.` are by custom not data. A folder with a table of Delta Lake or the like in it is refused.
-async fn data_files(location: &Location, pattern: Option<&Pattern>, warn: Warn) -> Result<Vec<File>> {
+/// `.` are by custom not data: those that may be all the same come second.
+/// A folder with a table of Delta Lake or the like in it is refused.
+async fn data_files(
+    location: &Location,
+    pattern: Option<&Pattern>,
+    format: Option<Format>,
+) -> Result<(Vec<File>, Vec<String>)> {
     let mut hidden = Vec::new();
     let mut files = location.all_files(&mut hidden).await?;
-    let matches = |below: &str| pattern.is_none_or(|Pattern(pattern)| pattern.is_match(below));
+    let matches = |below: &str| pattern.is_none_or(|pattern| pattern.files.is_match(below));
     let reaches = |folder: &str| files.iter().any(|file| file.below.starts_with(folder) && matches(&file.below));
     table_formats::check_listed(location, files.iter().map(|file| &*file.below), reaches)?;
     for File { below, location, .. } in &files {
@@ -88,22 +112,28 @@ async fn data_files(location: &Location, pattern: Option<&Pattern>, warn: Warn) 
     let is_marker = |file: &File| file.bytes == 0 && !file.below.is_empty() && Format::of(&file.below).is_none();
     files.retain(|file| !is_marker(file) && matches(&file.below));
     hidden.extend(files.extract_if(.., |file| file.below.split('/').any(local::is_hidden)).map(|file| file.below));
-    // Markers and checksums, such as `_SUCCESS` or `_manifest.json`, are not worth a word.
-    hidden.retain(|below| {
-        (below.ends_with('/') || Format::of(below).is_some()) && !below.ends_with(".json") && matches(below)
+    // Among files of another format, one of JSON is a description of them.
+    let has_json = files.iter().any(|file| format.or(Format::of(&file.below)) == Some(Format::Json));
+    let may_be_data = |name: &str| match Format::of(name) {
+        Some(Format::Json) => has_json && !is_bookkeeping(name),
+        Some(_) => !name.starts_with("._"),
+        None => format.is_some() && !is_bookkeeping(name),
+    };
+    hidden.retain(|below| match below.rsplit('/').next().unwrap_or_default() {
+        "" => matches(below) || pattern.is_some_and(|pattern| pattern.folders.is_match(below)),
+        name => matches(below) && may_be_data(name),
     });
-    if let Some(first) = hidden.iter().min() {
-        let others = if hidden.len() > 1 { format!(" and {} more", hidden.len() - 1) } else { String::new() };
-        let why = "A name that starts with _ or . is loaded only if you name it";
-        warn(&format!("passed over {location}/{first}{others}. {why}."));
-    }
     files.sort_by(|a, b| a.below.cmp(&b.below));
-    Ok(files)
+    Ok((files, hidden))
 }
 
 /// `*` and `?` stand for any characters and any one within a name, and `**` for any number of folders. A pattern that
 /// matches a folder takes all below it.
-struct Pattern(Regex);
+struct Pattern {
+    files: Regex,
+    /// Those on the way to such files, with a last `/`.
+    folders: Regex,
+}
 
 impl Pattern {
     /// With the last folder before its first wildcard. None if it has no wildcard.
@@ -116,7 +146,10 @@ impl Pattern {
         };
         let steps =
             String::from_iter(rest.split_inclusive('/').map(step)) + if rest.ends_with('/') { "" } else { "(/|$)" };
-        Ok(Some((if folder.is_empty() { "./" } else { folder }, Self(Regex::new(&format!("^{steps}"))?))))
+        let folders = rest.split_inclusive('/').filter(|name| name.ends_with('/')).map(step);
+        let folders = folders.rfold(String::new(), |below, step| format!("({step}{below})?"));
+        let pattern = Self { files: Regex::new(&format!("^{steps}"))?, folders: Regex::new(&format!("^{folders}$"))? };
+        Ok(Some((if folder.is_empty() { "./" } else { folder }, pattern)))
     }
 }
 
@@ -151,7 +184,7 @@ mod tests {
         ];
         for (written, matched, unmatched) in cases {
             let source = format!("s3://lake/in/{written}");
-            let (folder, Pattern(pattern)) = Pattern::of(&source).unwrap().unwrap();
+            let (folder, Pattern { files: pattern, .. }) = Pattern::of(&source).unwrap().unwrap();
             assert_eq!(folder, "s3://lake/in/");
             matched.split_whitespace().for_each(|path| assert!(pattern.is_match(path), "{written} {path}"));
             unmatched.split_whitespace().for_each(|path| assert!(!pattern.is_match(path), "{written} {path}"));

@@ -10,7 +10,7 @@ use sql::CopyOptions;
 
 use crate::{
     Format, Location, WriteOptions,
-    csv::BYTE_ORDER_MARK,
+    csv::{BYTE_ORDER_MARK, totals},
     new_file::NewFile,
     parquet::{EncodedGroup, GroupEncoder, ParquetLayout, ParquetWriter},
 };
@@ -105,7 +105,9 @@ impl Encoder {
         self.rows += batch.num_rows() as u64;
         self.plain_bytes += memory::batch_bytes(batch);
         if let Encoding::Csv { options, columns, .. } = &*self.encoding {
-            let encoder = formats::Encoder::new(options, columns)?;
+            let mut encoder = formats::Encoder::new(options, columns)?;
+            // The quotes tell a load that the row is data.
+            encoder.also_quoted = Some(|value| totals::as_label(value).is_some());
             let writer = |(array, &(_, ty)): (_, &(String, Type))| ColumnWriter::new(array, ty, TimeZone::default());
             let writers: Vec<_> = batch.columns().iter().zip(columns).map(writer).collect();
             for row in 0..batch.num_rows() {

@@ -9,6 +9,8 @@ pub struct Encoder<'a> {
     options: &'a CopyOptions,
     /// For each column.
     always_quoted: Vec<bool>,
+    /// In CSV, the values that get quotes although they need none.
+    pub also_quoted: Option<fn(&[u8]) -> bool>,
     /// The bytes that make a value need escapes or quotes.
     special: [bool; 256],
     /// Whether the binary format's header has been written. It travels with the first row.
@@ -27,7 +29,7 @@ impl<'a> Encoder<'a> {
         let others: &[u8] =
             if options.format == CopyFormat::Csv { &[options.quote, b'\n', b'\r'] } else { b"\\\x08\t\n\x0b\x0c\r" };
         let special = std::array::from_fn(|byte| byte as u8 == options.delimiter || others.contains(&(byte as u8)));
-        Ok(Self { options, always_quoted, special, signed: false })
+        Ok(Self { options, always_quoted, also_quoted: None, special, signed: false })
     }
 
     /// Ends the binary format.
@@ -76,7 +78,8 @@ impl<'a> Encoder<'a> {
         let has_special = value.iter().any(|&byte| self.special[usize::from(byte)]);
         if format == CopyFormat::Csv {
             let ends_the_data = self.always_quoted.len() == 1 && value == b"\\.";
-            if always_quoted || has_special || ends_the_data || value == null.as_bytes() {
+            let is_chosen = always_quoted || self.also_quoted.is_some_and(|test| test(value));
+            if is_chosen || has_special || ends_the_data || value == null.as_bytes() {
                 let value = out.split_off(start);
                 out.push(quote);
                 for byte in value {

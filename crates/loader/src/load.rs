@@ -59,7 +59,7 @@ impl Load {
     #[tokio::main]
     pub async fn run(self) -> Result<()> {
         let (started, files) =
-            (Instant::now(), files::list(&self.sources, Location::parse, &self.options, warn).await?);
+            (Instant::now(), files::list(&self.sources, Location::parse, &self.options, Some(Arc::new(warn))).await?);
         if self.dry_run {
             println!("{};", self.definition(&files).await?);
             return Ok(());
@@ -130,7 +130,7 @@ impl Load {
             jobs: self.jobs.into(),
             most_blocks: usize::MAX,
             progress,
-            warn,
+            warn: Arc::new(warn),
         };
         let columns = inference.columns(files).await?;
         let distribution = match &self.distributed_by {

@@ -148,8 +148,8 @@ pub struct Shape {
     pub columns: Vec<TableColumn>,
     /// The positions of those that have a default or a sequence.
     pub defaulted: Vec<usize>,
-    /// Those for which a folder such as `month=3` decides, whatever the file holds. So a filter on them can rule a
-    /// file out unopened.
+    /// Those that come from a folder such as `month=3`, unless a file has them itself. So a filter on them can rule a
+    /// file out by its header or footer.
     pub from_folders: Vec<usize>,
     pub others: OtherColumns,
 }

@@ -49,6 +49,8 @@ pub struct Session {
     last_values: expression::LastValues,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
     pub backend_pid: i32,
+    /// Gets the warnings of its statements, if its frontend can pass them on.
+    pub warn: Option<system::Warn>,
 }
 
 /// What ends the transaction.
@@ -98,6 +100,7 @@ impl Session {
             has_committed_early: false,
             last_values: Default::default(),
             backend_pid: 0,
+            warn: None,
         }
     }
 
@@ -398,6 +401,7 @@ impl Session {
                 is_hidden: self.is_hidden,
                 settings: Box::new(move || settings.all().map(|(name, value)| (name.into(), value.into())).collect()),
                 cursors: self.cursors.list(),
+                warn: self.warn.clone(),
             },
         }
     }

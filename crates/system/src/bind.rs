@@ -56,8 +56,13 @@ pub async fn bind(
         let Some(request) = names.unlisted.get_mut().take() else { break bound? };
         // This may take seconds, for which other statements can have the ticket.
         *ticket = None;
-        let found =
-            Box::pin(files::find(locate(&request.paths)?, request.clone(), scope.node.governor.pool_bytes())).await?;
+        let found = Box::pin(files::find(
+            locate(&request.paths)?,
+            request.clone(),
+            scope.node.governor.pool_bytes(),
+            caller.warn.clone(),
+        ))
+        .await?;
         names.found.get_or_insert_default().push((request, Arc::new(found)));
     };
     let named = std::mem::take(names.named.get_mut());

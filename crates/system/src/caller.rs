@@ -13,13 +13,23 @@ pub struct Caller {
     /// What `pg_settings` and `pg_cursors` list. Few statements ask.
     pub settings: Box<dyn Fn() -> Vec<(String, String)> + Send + Sync>,
     pub cursors: Vec<(String, bool)>,
+    /// None if the client's protocol has no warnings.
+    pub warn: Option<files::Warn>,
 }
 
 impl Caller {
     /// For work that no client has asked for. Only admins see it.
     pub fn of_upkeep(scope: Scope, is_hidden: bool) -> Self {
         let environment = Environment { user: scope.user.to_string(), ..Environment::default() };
-        Self { scope, environment, user_id: None, is_hidden, settings: Box::new(Vec::new), cursors: Vec::new() }
+        Self {
+            scope,
+            environment,
+            user_id: None,
+            is_hidden,
+            settings: Box::new(Vec::new),
+            cursors: Vec::new(),
+            warn: Some(std::sync::Arc::new(|_| ())),
+        }
     }
 
     pub fn viewer(&self, identity: &sql::rights::Identity) -> Viewer {

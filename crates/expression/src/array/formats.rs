@@ -32,6 +32,15 @@ impl ArrayReader {
     }
 
     pub fn append_text(&mut self, field: &[u8]) -> Result<()> {
+        self.append_text_with(field, ColumnBuilder::append_text)
+    }
+
+    /// `append` adds each element that is not NULL. If it fails after it has added one, the column is spoiled.
+    pub fn append_text_with(
+        &mut self,
+        field: &[u8],
+        mut append: impl FnMut(&mut ColumnBuilder, &[u8]) -> Result<()>,
+    ) -> Result<()> {
         let malformed = || {
             let message = format!("malformed array literal: \"{}\"", String::from_utf8_lossy(field));
             Error::new(SqlState::INVALID_TEXT, message)
@@ -53,7 +62,7 @@ impl ArrayReader {
             let is_plain = read_element(&mut rest, &mut self.scratch).ok_or_else(malformed)?;
             match is_plain && self.scratch.eq_ignore_ascii_case(b"null") {
                 true => self.elements.append_null(),
-                false => self.elements.append_text(&self.scratch)?,
+                false => append(&mut self.elements, &self.scratch)?,
             }
             self.count_one()?;
         }

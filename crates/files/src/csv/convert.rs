@@ -1,82 +1,63 @@
 //! The fields of a file as the columns of a table.
 
-use std::sync::OnceLock;
-
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use arrow::array::ArrayRef;
-use expression::ColumnBuilder;
-use indicatif::ProgressBar;
-use model::{SqlState, TableColumn, Type};
+use model::SqlState;
 
 use super::{
-    CsvFile, EmptyRows, Reading,
+    EmptyRows, Reading,
     records::{Block, Row},
-    spelling::{Date, DateOrder, with_decimal_point},
+    totals::Totals,
 };
 use crate::{
-    File,
-    exact::{self, Conversion},
     explained,
+    values::{Builder, Numbers, Target},
 };
 
 pub struct CsvConverter {
-    file: File,
-    reading: Reading,
-    conversion: Conversion,
+    pub file_name: String,
+    pub reading: Reading,
     /// Of the fields that every row must have.
-    names: Vec<String>,
+    pub names: Vec<String>,
     /// The fields that are converted, in order, each with the column that it becomes.
-    columns: Vec<(usize, TableColumn)>,
+    pub columns: Vec<(usize, Target)>,
     /// The most fields of a row. Those beyond `names` must be empty.
-    width: usize,
-    /// For each column, what its dates show, once one has needed it.
-    date_orders: Vec<OnceLock<Result<Option<DateOrder>>>>,
+    pub width: usize,
+    pub totals: Totals,
 }
 
 impl CsvConverter {
-    pub fn new(
-        file: File,
-        reading: Reading,
-        conversion: Conversion,
-        names: Vec<String>,
-        columns: Vec<(usize, TableColumn)>,
-        width: usize,
-    ) -> Self {
-        let date_orders = columns.iter().map(|_| OnceLock::new()).collect();
-        Self { file, reading, conversion, names, columns, width, date_orders }
-    }
-
-    pub fn wanted(&self) -> &[(usize, TableColumn)] {
-        &self.columns
-    }
-
     /// Gives the columns, and the line of each row. This blocks.
     pub fn convert(&self, block: Block) -> Result<(Vec<ArrayRef>, Vec<u64>)> {
-        let builder = |(_, column): &(usize, TableColumn)| ColumnBuilder::new(column.ty, self.conversion.time_zone);
-        let mut builders: Vec<_> = self.columns.iter().map(builder).collect();
-        let (records, mut lines, mut respelled) = (block.checked_records()?, Vec::new(), Vec::new());
+        let mut builders: Vec<_> = self.columns.iter().map(|(_, to)| to.builder()).collect();
+        let (records, mut lines) = (self.totals.data_of(block)?, Vec::new());
         for row in records.rows() {
             memory::check()?;
-            let place = || format!("{}, line {}", self.file.location, row.line);
+            let place = || format!("{}, line {}", self.file_name, row.line);
             if !self.is_data(row).map_err(|error| error.context(place()))? {
                 continue;
             }
-            for (at, ((own, column), builder)) in self.columns.iter().zip(&mut builders).enumerate() {
-                let place = || format!("{}, column {}", place(), column.name);
-                match row.field(*own).value(&self.reading) {
-                    None if column.not_null => return Err(explained(exact::unexpected_null()).context(place())),
-                    None => builder.append_null(),
-                    Some(value) => self.append(at, value, builder, &mut respelled).map_err(|error| {
-                        error.context(format!("{}: \"{:.100}\"", place(), String::from_utf8_lossy(value)))
-                    })?,
-                }
+            for ((own, to), builder) in self.columns.iter().zip(&mut builders) {
+                let value = row.field(*own).value(&self.reading);
+                builder.append(value, Numbers::Local).map_err(|mut error| {
+                    if error.state == SqlState::INVALID_ENCODING {
+                        error = error.with_hint("If the file is not in UTF-8, say which is its --encoding.");
+                    }
+                    let shown = value.map(|value| format!(": \"{:.100}\"", String::from_utf8_lossy(value)));
+                    explained(error).context(format!(
+                        "{}, column {}{}",
+                        place(),
+                        to.column.name,
+                        shown.unwrap_or_default()
+                    ))
+                })?;
             }
             lines.push(row.line);
         }
         if let Some(flaw) = &records.flaw {
-            bail!("{}, {flaw}", self.file.location);
+            bail!("{}, {flaw}", self.file_name);
         }
-        Ok((builders.iter_mut().map(ColumnBuilder::finish).collect(), lines))
+        Ok((builders.iter_mut().map(Builder::finish).collect(), lines))
     }
 
     fn is_data(&self, row: Row) -> Result<bool> {
@@ -98,61 +79,5 @@ impl CsvConverter {
         let mut beyond = row.fields().rev().take(row.width() - self.names.len());
         ensure!(row.width() <= self.width && beyond.all(|it| it.is_blank()), "extra data after last expected column");
         Ok(true)
-    }
-
-    #[inline]
-    fn append(&self, at: usize, value: &[u8], builder: &mut ColumnBuilder, respelled: &mut Vec<u8>) -> Result<()> {
-        let ty = self.columns[at].1.ty;
-        let value = match ty {
-            Type::Date | Type::Timestamp | Type::TimestampTz if let Some(date) = Date::needing_order(value) => {
-                date.respell(self.date_order(at, &date)?, respelled)
-            }
-            Type::SmallInt
-            | Type::Integer
-            | Type::BigInt
-            | Type::Numeric(_)
-            | Type::LongNumeric
-            | Type::Real
-            | Type::Double
-                if self.reading.decimal_comma =>
-            {
-                with_decimal_point(value, respelled)
-                    .ok_or_else(|| anyhow!("with --decimal-comma, a point can only stand between thousands"))?
-            }
-            _ => value,
-        };
-        builder.append_text(value).map_err(|error| match error.state == SqlState::INVALID_ENCODING {
-            true => explained(error.with_hint("If the file is not in UTF-8, say which is its --encoding.")),
-            false => explained(error),
-        })?;
-        if self.conversion.checks(ty) { self.conversion.check(value, ty).map_err(explained) } else { Ok(()) }
-    }
-
-    fn date_order(&self, column: usize, date: &Date) -> Result<DateOrder> {
-        if let Some(order) = self.reading.date_order.or(date.is_the_same_in_both_orders().then_some(DateOrder::Mdy)) {
-            return Ok(order);
-        }
-        match self.date_orders[column].get_or_init(|| self.find_date_order(self.columns[column].0)) {
-            Ok(Some(order)) if date.shown_order().is_none_or(|own| own == *order) => Ok(*order),
-            Ok(Some(_)) => bail!("an earlier date of this column has its day and its month in the other order"),
-            Ok(None) => {
-                bail!("the date is ambiguous, as are all of this column. Say --date-order dmy or --date-order mdy")
-            }
-            Err(error) => bail!("the order of its day and month is unknown, since {error:#}"),
-        }
-    }
-
-    /// Reads the file again, as far as the column's first date that shows it.
-    fn find_date_order(&self, column: usize) -> Result<Option<DateOrder>> {
-        let shown = |row: Row| Date::needing_order(row.fields().nth(column)?.value(&self.reading)?)?.shown_order();
-        for block in
-            CsvFile::open(&self.file, &self.reading, ProgressBar::hidden())?.into_iter().flat_map(|it| it.blocks)
-        {
-            crate::blocking::check()?;
-            if let Some(order) = block?.checked_records()?.rows().find_map(shown) {
-                return Ok(Some(order));
-            }
-        }
-        Ok(None)
     }
 }

@@ -5,12 +5,11 @@
 use expression::{ColumnBuilder, TimeZone};
 use model::Type;
 
-use super::{
-    Reading,
-    records::Block,
+use super::{Reading, records::Records};
+use crate::{
+    exact::{self, Conversion},
     spelling::{Date, with_decimal_point},
 };
-use crate::exact::{self, Conversion};
 
 /// After this many texts in a block, the rest of a column is taken for text unseen.
 const MOST_TEXTS_JUDGED: u64 = 16;
@@ -64,10 +63,10 @@ pub struct Digits {
 }
 
 /// A line that is malformed counts as far as it goes. The load will name it.
-pub fn survey(block: Block, columns: usize, reading: &Reading, conversion: Conversion) -> anyhow::Result<Vec<Survey>> {
+pub fn survey(records: &Records, columns: usize, reading: &Reading, conversion: Conversion) -> Vec<Survey> {
     let mut surveys = vec![Survey::default(); columns];
     let mut judge = Judge { has_decimal_commas: reading.decimal_comma, conversion, ..Judge::default() };
-    for row in block.checked_records()?.rows().filter(|row| !row.is_empty()) {
+    for row in records.rows().filter(|row| !row.is_empty()) {
         for (survey, field) in surveys.iter_mut().zip(row.fields()) {
             let Some(value) = field.value(reading) else { continue };
             let is_settled = survey.texts >= MOST_TEXTS_JUDGED && survey.guess == Guess::Text;
@@ -81,7 +80,7 @@ pub fn survey(block: Block, columns: usize, reading: &Reading, conversion: Conve
             }
         }
     }
-    Ok(surveys)
+    surveys
 }
 
 pub fn guess(value: &[u8]) -> Guess {

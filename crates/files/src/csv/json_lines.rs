@@ -5,9 +5,8 @@ use std::{borrow::Cow, collections::HashMap, fmt};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::ArrayRef;
-use expression::ColumnBuilder;
 use indicatif::ProgressBar;
-use model::{TableColumn, Type};
+use model::Type;
 use serde::{
     Deserialize, Deserializer,
     de::{MapAccess, Visitor},
@@ -18,12 +17,10 @@ use super::{
     Block, Reading,
     infer::{Guess, Judge},
     records::{Blocks, Quoting},
-    spelling::{Date, DateOrder},
 };
 use crate::{
-    File,
-    exact::{self, Conversion},
-    explained,
+    File, explained,
+    values::{Builder, Numbers, Target},
 };
 
 /// Far more than a table can have. Objects that are used as maps would otherwise give a column for each key.
@@ -63,27 +60,26 @@ pub struct JsonConverter {
     /// The keys that are an error, in lower case. None if all others are.
     pub refused: Option<Vec<String>>,
     /// In order, each with its position among the file's names.
-    pub columns: Vec<(usize, TableColumn)>,
-    pub conversion: Conversion,
-    pub date_order: Option<DateOrder>,
+    pub columns: Vec<(usize, Target)>,
 }
 
 impl JsonConverter {
     /// Gives the columns, and the line of each row.
     pub fn convert(&self, block: Block) -> Result<(Vec<ArrayRef>, Vec<u64>)> {
-        let builder = |(_, column): &(usize, TableColumn)| ColumnBuilder::new(column.ty, self.conversion.time_zone);
-        let (mut builders, mut lines) = (Vec::from_iter(self.columns.iter().map(builder)), Vec::new());
+        let (mut builders, mut lines) = (Vec::from_iter(self.columns.iter().map(|(_, to)| to.builder())), Vec::new());
         let mut values = vec![None; builders.len()];
         for (number, line) in block.lines().filter(|(_, line)| !line.trim_ascii().is_empty()) {
             let place = || format!("{}, line {number}", self.file_name);
             self.sort_out(line, &mut values).with_context(place)?;
-            for (((_, column), builder), value) in self.columns.iter().zip(&mut builders).zip(&mut values) {
+            for (((_, Target { column, .. }), builder), value) in
+                self.columns.iter().zip(&mut builders).zip(&mut values)
+            {
                 let value = value.take().filter(|value| *value != "null");
-                self.append(value, column, builder).with_context(|| format!("{}, column {}", place(), column.name))?;
+                append(value, column.ty, builder).with_context(|| format!("{}, column {}", place(), column.name))?;
             }
             lines.push(number);
         }
-        Ok((builders.iter_mut().map(ColumnBuilder::finish).collect(), lines))
+        Ok((builders.iter_mut().map(Builder::finish).collect(), lines))
     }
 
     fn sort_out<'a>(&self, line: &'a [u8], values: &mut [Option<&'a str>]) -> Result<()> {
@@ -98,44 +94,28 @@ impl JsonConverter {
         }
         Ok(())
     }
+}
 
-    fn append(&self, value: Option<&str>, column: &TableColumn, builder: &mut ColumnBuilder) -> Result<()> {
-        let text = match (value, column.ty.element()) {
-            (None, _) if column.not_null => return Err(explained(exact::unexpected_null())),
-            (None, _) => {
-                builder.append_null();
-                return Ok(());
-            }
-            (Some(list), Some(element)) if list.starts_with('[') => {
-                let item = |item: &RawValue| match item.get() {
-                    "null" => Ok("NULL".into()),
-                    item => {
-                        Ok(format!("\"{}\"", self.text_of(item, element)?.replace('\\', "\\\\").replace('"', "\\\"")))
-                    }
-                };
-                let items = serde_json::from_str::<Vec<&RawValue>>(list)?.into_iter().map(item);
-                format!("{{{}}}", items.collect::<Result<Vec<String>>>()?.join(",")).into()
-            }
-            (Some(value), _) => self.text_of(value, column.ty)?,
-        };
-        builder.append_text(text.as_bytes()).map_err(explained)
-    }
+fn append(value: Option<&str>, ty: Type, builder: &mut Builder) -> Result<()> {
+    let text = match (value, ty.element()) {
+        (Some(list), Some(element)) if list.starts_with('[') => {
+            let item = |item: &RawValue| match item.get() {
+                "null" => Ok("NULL".into()),
+                item => Ok(format!("\"{}\"", text_of(item, element)?.replace('\\', "\\\\").replace('"', "\\\""))),
+            };
+            let items = serde_json::from_str::<Vec<&RawValue>>(list)?.into_iter().map(item);
+            Some(format!("{{{}}}", items.collect::<Result<Vec<String>>>()?.join(",")).into())
+        }
+        _ => value.map(|value| text_of(value, ty)).transpose()?,
+    };
+    let numbers = if value.is_some_and(|value| value.contains('"')) { Numbers::Local } else { Numbers::Standard };
+    builder.append(text.as_deref().map(str::as_bytes), numbers).map_err(explained)
+}
 
-    /// A value as SQL reads it for this type. It fails if the type would change it.
-    fn text_of<'a>(&self, value: &'a str, ty: Type) -> Result<Cow<'a, str>> {
-        let is_string = value.starts_with('"') && !matches!(ty, Type::Json | Type::Jsonb);
-        let mut text = if is_string { serde_json::from_str::<Text>(value)?.0 } else { value.into() };
-        if matches!(ty.unrounded(), Type::Date | Type::Timestamp | Type::TimestampTz)
-            && let Some(date) = Date::needing_order(text.as_bytes())
-        {
-            let order = self.date_order.context("the date is ambiguous. Say --date-order dmy or --date-order mdy")?;
-            text = String::from_utf8_lossy(date.respell(order, &mut Vec::new())).into_owned().into();
-        }
-        if self.conversion.checks(ty) {
-            self.conversion.check(text.as_bytes(), ty).map_err(explained)?;
-        }
-        Ok(text)
-    }
+/// A string loses its quotes, unless it goes into a document.
+fn text_of(value: &str, ty: Type) -> Result<Cow<'_, str>> {
+    let is_string = value.starts_with('"') && !matches!(ty, Type::Json | Type::Jsonb);
+    Ok(if is_string { serde_json::from_str::<Text>(value)?.0 } else { value.into() })
 }
 
 /// A string, which is copied only if it has escapes.

@@ -23,6 +23,8 @@ pub struct Layout {
     pub names: Vec<String>,
     /// The columns up to the last one that has a name. Any others may be there only because lines end with a delimiter.
     pub named: usize,
+    /// No header shows that the writer puts quotes around every text.
+    pub quotes_are_rare: bool,
     /// What to tell the user, if the line that was taken for the header looks like a title.
     pub doubt: Option<String>,
 }
@@ -74,12 +76,19 @@ impl Layout {
                 written.push(format!("column{}", written.len() + 1));
             }
         }
+        let quotes_are_rare = !has_header || first.fields().any(|field| !field.is_quoted && !field.is_blank());
         if has_header {
             blocks.take_block(1)?;
         }
         let doubt =
             doubt.filter(|_| has_header && reading.skip.is_none()).map(|it| format!("in {}, {it}", blocks.name));
-        Ok(Some(Self { delimiter, named: named.unwrap_or(written.len()), names: names::distinct(&written), doubt }))
+        Ok(Some(Self {
+            delimiter,
+            named: named.unwrap_or(written.len()),
+            names: names::distinct(&written),
+            quotes_are_rare,
+            doubt,
+        }))
     }
 }
 

@@ -8,10 +8,10 @@ pub mod infer;
 pub mod json_lines;
 mod layout;
 mod records;
-mod spelling;
 #[cfg(test)]
 mod tests;
 mod text;
+pub mod totals;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
@@ -20,11 +20,10 @@ use indicatif::ProgressBar;
 pub use layout::Layout;
 pub use records::Block;
 use records::{Blocks, Quoting};
-use spelling::DateOrder;
 use sql::{CopyFormat, CopyOptions};
 pub use text::BYTE_ORDER_MARK;
 
-use crate::{File, Format};
+use crate::{File, Format, spelling::DateOrder};
 
 /// What a load and an export both take.
 #[derive(Args, Clone, Default)]
@@ -79,6 +78,9 @@ pub struct Reading {
     /// What to do with rows of nothing but delimiters [default: refuse them]
     #[arg(long)]
     pub empty_rows: Option<EmptyRows>,
+    /// What to do with rows that are labelled as totals, and have the sum of other rows [default: refuse them]
+    #[arg(long)]
+    pub totals: Option<totals::TotalRows>,
     /// How to read 01/02/2024 [default: as the other dates of its column and file show]
     #[arg(long)]
     pub date_order: Option<DateOrder>,
@@ -102,10 +104,6 @@ pub enum EmptyRows {
     Skip,
     /// Load them as rows of empty fields
     Keep,
-}
-
-pub fn needs_date_order(text: &str) -> bool {
-    spelling::Date::needing_order(text.as_bytes()).is_some()
 }
 
 pub fn encoding(label: &str) -> Result<&'static Encoding> {

@@ -59,7 +59,12 @@ pub struct Field<'a> {
 }
 
 impl Records {
-    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+    /// Keeps the rows whose lines pass the test.
+    pub fn retain(&mut self, test: impl Fn(u64) -> bool) {
+        self.rows.retain(|(line, _)| test(*line));
+    }
+
+    pub fn rows(&self) -> impl DoubleEndedIterator<Item = Row<'_>> {
         self.rows.iter().map(|(line, fields)| Row {
             line: *line,
             text: &self.text,
@@ -109,6 +114,10 @@ pub struct Block {
     /// It ends with a line end.
     text: BytesMut,
     splitter: Splitter,
+    /// It follows the header.
+    pub is_first: bool,
+    /// No more than a few rows follow it.
+    pub is_closing: bool,
 }
 
 impl Block {
@@ -133,7 +142,7 @@ impl Block {
     }
 
     pub fn records(self) -> Records {
-        let Self { mut text, mut splitter } = self;
+        let Self { mut text, mut splitter, .. } = self;
         let (mut fields, mut rows, mut at, mut flaw) = (Vec::with_capacity(text.len() / 8), Vec::new(), 0, None);
         while at < text.len() && flaw.is_none() {
             let (line, first) = (splitter.line, fields.len());
@@ -159,6 +168,7 @@ pub struct Blocks {
     splitter: Splitter,
     /// In one block.
     pub most_lines: usize,
+    has_given_rows: bool,
 }
 
 impl Blocks {
@@ -166,7 +176,14 @@ impl Blocks {
         let delimiter = reading.dialect.options(&name).delimiter;
         let syntax = Syntax { delimiter, is_padded: false, quoting: reading.quoting };
         let splitter = Splitter { syntax, line: 1, saw_enclosing_quotes: false, saw_literal_quotes: false };
-        Self { name, text: Some(text), buffer: BytesMut::new(), splitter, most_lines: BATCH_ROWS }
+        Self {
+            name,
+            text: Some(text),
+            buffer: BytesMut::new(),
+            splitter,
+            most_lines: BATCH_ROWS,
+            has_given_rows: false,
+        }
     }
 
     pub fn syntax(&mut self) -> &mut Syntax {
@@ -189,7 +206,7 @@ impl Blocks {
         let mut splitter =
             Splitter { syntax: Syntax { delimiter, is_padded: delimiter != b' ', quoting }, ..self.splitter };
         let bytes = self.whole_rows(&mut splitter, most_lines)?;
-        Block { text: self.buffer[..bytes].into(), splitter }.checked_records()
+        Block { text: self.buffer[..bytes].into(), splitter, is_first: false, is_closing: false }.checked_records()
     }
 
     pub fn take_block(&mut self, most_lines: usize) -> Result<Option<Block>> {
@@ -197,7 +214,17 @@ impl Blocks {
         let bytes = self.whole_rows(&mut after, most_lines)?;
         let text = self.buffer.split_to(bytes);
         after.line += count_lines(&text);
-        Ok((bytes > 0).then_some(Block { text, splitter: std::mem::replace(&mut self.splitter, after) }))
+        let splitter = std::mem::replace(&mut self.splitter, after);
+        Ok((bytes > 0).then_some(Block { text, splitter, is_first: false, is_closing: false }))
+    }
+
+    /// The next block, which knows its place in the file.
+    fn take_rows(&mut self) -> Result<Option<Block>> {
+        const CLOSING_BYTES: usize = 4 << 10;
+        let Some(block) = self.take_block(self.most_lines)? else { return Ok(None) };
+        self.fill(CLOSING_BYTES).with_context(|| format!("cannot read {}", self.name))?;
+        let is_first = !std::mem::replace(&mut self.has_given_rows, true);
+        Ok(Some(Block { is_first, is_closing: self.buffer.len() < CLOSING_BYTES, ..block }))
     }
 
     /// The bytes of the rows that end within so many lines, or else of the first row. Zero once the file has ended.
@@ -257,7 +284,7 @@ impl Iterator for Blocks {
     type Item = Result<Block>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.take_block(self.most_lines).transpose()
+        self.take_rows().transpose()
     }
 }
 

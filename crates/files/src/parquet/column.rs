@@ -3,41 +3,59 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, AsArray},
+    array::{ArrayRef, AsArray, new_null_array},
     compute::cast,
     datatypes::{ArrowPrimitiveType, DataType, Date32Type, Decimal64Type, Decimal128Type, Int64Type, TimeUnit},
 };
 use expression::{Environment, TimeZone};
 use formats::{Cast, columns, in_column};
-use model::{Error, Result, SqlState, TableColumn, Type};
+use model::{Error, Result, SqlState, Type};
 
 use super::{Stored, nested, spark::Calendar};
-use crate::exact::{self, Conversion};
+use crate::{
+    exact::{self, Conversion},
+    values::{Numbers, Target},
+};
 
 /// The years 1 to 9999, in days since 1970. All of them are valid dates.
 const USUAL_DAYS: RangeInclusive<i32> = -719_162..=2_932_896;
 
 pub struct ParquetColumn {
     from: Stored,
-    to: TableColumn,
-    conversion: Conversion,
-    cast: Cast,
-    /// The cast could change a value, so each is printed and checked as a field of CSV is.
-    is_checked: bool,
-    /// The cast starts from that text, since SQL's cast of a float to a numeric keeps only 15 digits.
-    casts_text: bool,
+    to: Target,
+    route: Route,
     /// Older builds wrote a plain numeric as a decimal of 18 places, and printed it without trailing zeros.
     is_padded: bool,
 }
 
+/// How values get from the file's type to the column's.
+enum Route {
+    /// By SQL's cast. If that could change a value, each is printed and checked first.
+    Cast { cast: Box<Cast>, is_checked: bool },
+    /// Each is read from its text, as a field of CSV is.
+    Text(Numbers),
+    /// The types do not fit, which does no harm as long as all values are NULL.
+    None(Error),
+}
+
 impl ParquetColumn {
     /// `declared` is the type that the file names for the column.
-    pub fn new(mut from: Stored, declared: Type, to: &TableColumn, conversion: Conversion) -> Result<Self> {
-        let Conversion { time_zone, coerces } = conversion;
+    pub fn new(mut from: Stored, declared: Type, to: Target) -> Result<Self> {
         // Some writers do not mark their strings as such. A cast would give them in hexadecimal.
-        if from.ty == Type::Bytea && to.ty.is_string() {
+        if from.ty == Type::Bytea && to.column.ty.is_string() {
             from.ty = Type::Text;
         }
+        let route = match Self::route(from, declared, &to) {
+            Err(error) if from.seems_all_null => Route::None(error),
+            route => route?,
+        };
+        let is_padded = declared == Type::LongNumeric && to.column.ty == declared && from.ty != declared;
+        Ok(Self { from, to, route, is_padded })
+    }
+
+    fn route(from: Stored, declared: Type, Target { column: to, conversion, .. }: &Target) -> Result<Route> {
+        let Conversion { time_zone, coerces, types_are_guessed, .. } = *conversion;
+        let (source, wanted) = (from.ty.scalar(), to.ty.scalar());
         let gets_zone = (from.ty, to.ty.unrounded()) == (Type::Timestamp, Type::TimestampTz);
         if from.is_int96 && gets_zone && time_zone != TimeZone::default() && !coerces {
             let error = Error::new(
@@ -49,31 +67,50 @@ impl ParquetColumn {
                 &to.name,
             ));
         }
+        // As texts, the values would sort and compare otherwise than if this file had been among those that gave the types.
+        if types_are_guessed && wanted.is_string() && !matches!(source, Type::Text | Type::Unknown) && !coerces {
+            let error =
+                Error::new(SqlState::DATATYPE_MISMATCH, format!("it is {declared}, but {} in other files", to.ty));
+            let hint = "List the columns with their types, as in AS t (id bigint, name text).";
+            return Err(in_column(error.with_hint(hint), &to.name));
+        }
+        let is_alike = from.ty.is_array() == to.ty.is_array();
+        match (source, wanted.unrounded()) {
+            (_, Type::Reg(_) | Type::Enum(_)) => {}
+            (Type::Text, _) if is_alike && !wanted.is_string() || !is_alike && to.ty.is_array() => {
+                return Ok(Route::Text(if declared.scalar().is_string() { Numbers::Local } else { Numbers::Standard }));
+            }
+            // SQL's casts would keep only 15 digits, and only the hours of one day.
+            (Type::Real | Type::Double, Type::Numeric(_) | Type::LongNumeric) | (Type::Interval, Type::Time)
+                if is_alike && !coerces =>
+            {
+                return Ok(Route::Text(Numbers::Standard));
+            }
+            _ => {}
+        }
         let is_integer = |ty| matches!(ty, Type::SmallInt | Type::Integer | Type::BigInt);
-        let is_exact = from.ty == Type::Unknown
-            || from.ty.widens_to(to.ty)
-            || gets_zone
-            || is_integer(from.ty) && is_integer(to.ty);
-        let is_checked = conversion.checks(from.ty.element().and(to.ty.element()).unwrap_or(to.ty)) && !is_exact;
-        let casts_text = !coerces && matches!(from.ty, Type::Real | Type::Double) && to.ty.is_numeric();
-        let environment = Environment { time_zone, ..Default::default() };
-        let cast = Cast::new(if casts_text { Type::Text } else { from.ty }, to, &environment)?;
-        let is_padded = declared == Type::LongNumeric && to.ty == declared && from.ty != declared;
-        Ok(Self { from, to: to.clone(), conversion, cast, is_checked, casts_text, is_padded })
+        let is_exact = source == Type::Unknown
+            || source.widens_to(if types_are_guessed { wanted } else { wanted.unrounded() })
+            || (source, wanted) == (Type::Timestamp, Type::TimestampTz)
+            || is_integer(source) && is_integer(wanted);
+        let cast = Box::new(Cast::new(from.ty, to, &Environment { time_zone, ..Default::default() })?);
+        Ok(Route::Cast { cast, is_checked: conversion.checks(wanted) && !is_exact })
     }
 
     /// The result may have any form.
     pub fn convert(&self, array: &ArrayRef) -> Result<ArrayRef> {
-        if let Some(kept) = self.kept(array).filter(|kept| !self.to.not_null || kept.null_count() == 0) {
+        if let Some(kept) = self.kept(array).filter(|kept| !self.to.column.not_null || kept.null_count() == 0) {
             return Ok(kept);
         }
-        self.as_written(array).and_then(|array| self.fitted(&array)).map_err(|error| in_column(error, &self.to.name))
+        self.as_written(array)
+            .and_then(|array| self.fitted(&array))
+            .map_err(|error| in_column(error, &self.to.column.name))
     }
 
     /// Whether the bounds of some values are, once converted, bounds of the converted values. Those of floats leave out NaN.
     pub fn keeps_order(&self) -> bool {
         use Type::*;
-        let keeps = match (self.from.ty, self.to.ty) {
+        let keeps = match (self.from.ty, self.to.column.ty) {
             (SmallInt | Integer | BigInt, SmallInt | Integer | BigInt | Numeric(_)) | (Date, Timestamp) => true,
             (Numeric(from), Numeric(to)) => from.scale <= to.scale,
             (from, to) => from == to && matches!(to, Boolean | Text | Date | Timestamp | TimestampTz),
@@ -83,7 +120,7 @@ impl ParquetColumn {
 
     /// A dictionary or a narrow decimal in its own form, if all of its values are right as they are.
     fn kept(&self, array: &ArrayRef) -> Option<ArrayRef> {
-        match (array.data_type(), self.from.ty, self.to.ty) {
+        match (array.data_type(), self.from.ty, self.to.column.ty) {
             (DataType::Dictionary(..), Type::Text, Type::Text) if array.null_count() < array.len() => {
                 expression::admit(array.as_any_dictionary().values(), Type::Text).is_ok().then(|| array.clone())
             }
@@ -99,7 +136,7 @@ impl ParquetColumn {
 
     fn as_written(&self, array: &ArrayRef) -> Result<ArrayRef> {
         let Stored { ty, calendar, .. } = self.from;
-        if !self.conversion.coerces && nested::any_leaf(array, has_nanoseconds) {
+        if !self.to.conversion.coerces && nested::any_leaf(array, has_nanoseconds) {
             return Err(exact::lost_nanoseconds(ty));
         }
         match array.data_type() {
@@ -120,24 +157,30 @@ impl ParquetColumn {
     }
 
     fn fitted(&self, array: &ArrayRef) -> Result<ArrayRef> {
-        let (values, from, to) = match self.from.ty.element().zip(self.to.ty.element()).filter(|_| self.is_checked) {
-            Some((from, to)) => (expression::array::to_elements(array, from).0, from, to),
-            None => (array.clone(), self.from.ty, self.to.ty),
+        let (from, Target { column: to, conversion, .. }) = (self.from.ty, &self.to);
+        let printed = |values: &ArrayRef, ty| match ty {
+            Type::Text => values.clone(),
+            _ => expression::to_text(values, ty, conversion.time_zone),
         };
-        let texts =
-            (self.is_checked || self.casts_text).then(|| expression::to_text(&values, from, self.conversion.time_zone));
-        if let Some(texts) = texts.as_ref().filter(|_| self.is_checked) {
-            let check = |text: &str| self.conversion.check(text.as_bytes(), to);
-            texts.as_string::<i32>().iter().flatten().try_for_each(check)?;
-        }
-        let array = match (self.from.ty, self.to.ty) {
-            (from, to) if from == to => array.clone(),
-            (Type::Numeric(from), Type::Numeric(to)) if from.scale == to.scale && from.precision <= to.precision => {
-                Arc::new(array.as_primitive::<Decimal128Type>().clone().with_data_type(self.to.ty.arrow()))
+        let array = match (from, to.ty, &self.route) {
+            _ if from == to.ty => array.clone(),
+            (Type::Numeric(from), Type::Numeric(wider), _)
+                if from.scale == wider.scale && from.precision <= wider.precision =>
+            {
+                Arc::new(array.as_primitive::<Decimal128Type>().clone().with_data_type(to.ty.arrow()))
             }
-            _ => self.cast.apply(texts.as_ref().filter(|_| self.casts_text).unwrap_or(array))?,
+            (.., Route::Cast { cast, is_checked: false }) => cast.apply(array)?,
+            (.., Route::Cast { cast, is_checked: true }) => {
+                let values = from.element().map_or(array.clone(), |ty| expression::array::to_elements(array, ty).0);
+                let check = |text: &str| conversion.check(text.as_bytes(), to.ty.scalar());
+                printed(&values, from.scalar()).as_string::<i32>().iter().flatten().try_for_each(check)?;
+                cast.apply(array)?
+            }
+            (.., Route::Text(numbers)) => self.to.read_all(&printed(array, from), *numbers)?,
+            (.., Route::None(_)) if array.null_count() == array.len() => new_null_array(&to.ty.arrow(), array.len()),
+            (.., Route::None(error)) => return Err(error.clone()),
         };
-        if self.to.not_null && array.null_count() > 0 {
+        if to.not_null && array.null_count() > 0 {
             return Err(exact::unexpected_null());
         }
         Ok(if self.is_padded { expression::canonical(&array) } else { array })

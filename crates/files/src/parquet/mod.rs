@@ -82,6 +82,8 @@ pub struct Stored {
     pub ty: Type,
     pub calendar: Calendar,
     pub is_int96: bool,
+    /// By the footer. The type of such a column means little: pandas calls it a double.
+    pub seems_all_null: bool,
 }
 
 impl ParquetFile {
@@ -125,7 +127,8 @@ impl ParquetFile {
                 (Some(LogicalType::Enum), _) | (_, ConvertedType::ENUM) => Ok(Type::Text),
                 _ => columns::sql_type(&field).map_err(|error| format!("column {name}: {error}")),
             };
-            let stored = |ty| Stored { ty, calendar: Calendar::of(footer, ty, is_int96), is_int96 };
+            let stored =
+                |ty| Stored { ty, calendar: Calendar::of(footer, ty, is_int96), is_int96, seems_all_null: false };
             arrays.push(array_type.clone().map(stored));
             let array_type = array_type.unwrap_or(Type::Unknown);
             let ty = match array_type {
@@ -195,7 +198,9 @@ impl ParquetFile {
 
     /// Fails for a column that cannot be read. The file's others still can.
     pub fn stored(&self, own: usize) -> Result<Stored> {
-        self.arrays[own].clone().map_err(|why| anyhow!("cannot read {}: {why}", self.file.location))
+        let stored = self.arrays[own].clone().map_err(|why| anyhow!("cannot read {}: {why}", self.file.location))?;
+        let seems_all_null = (0..self.footer().num_row_groups()).all(|group| !self.may_have_values(group, own));
+        Ok(Stored { seems_all_null, ..stored })
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -18,10 +18,14 @@ impl ParquetFile {
     /// Of the file's column at `own`, once `to` has converted it.
     pub fn extremes(&self, group: usize, own: usize, to: &ParquetColumn) -> Extremes {
         let Some(chunk) = self.chunk(group, own) else { return Extremes::UNKNOWN };
+        let has_nulls = chunk.statistics().and_then(|it| it.null_count_opt()) != Some(0);
+        Extremes { has_nulls, has_values: self.may_have_values(group, own), range: self.range(group, own, to) }
+    }
+
+    pub(super) fn may_have_values(&self, group: usize, own: usize) -> bool {
         let rows = self.footer().row_group(group).num_rows() as u64;
-        let nulls = chunk.statistics().and_then(|it| it.null_count_opt());
-        let has_values = nulls != Some(rows) || chunk.statistics().is_some_and(|it| it.min_bytes_opt().is_some());
-        Extremes { has_nulls: nulls != Some(0), has_values, range: self.range(group, own, to) }
+        let statistics = self.chunk(group, own).and_then(ColumnChunkMetaData::statistics);
+        rows > 0 && statistics.is_none_or(|it| it.null_count_opt() != Some(rows) || it.min_bytes_opt().is_some())
     }
 
     /// None for a nested column.

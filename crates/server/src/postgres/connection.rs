@@ -3,7 +3,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
     PgWireFrontendMessage as Request,
-    response::{self, CommandComplete, EmptyQueryResponse, NoticeResponse, ReadyForQuery},
+    response::{self, CommandComplete, EmptyQueryResponse, ReadyForQuery},
     startup::ParameterStatus,
 };
 use session::{Held, Outcome, Session, StatementMemory, TransactionStatus};
@@ -14,6 +14,7 @@ use super::{
     Admission, copy,
     extended::Prepared,
     interrupts::Interrupts,
+    notices::Notices,
     rows::{Cursor, Formats},
     types,
     wire::Wire,
@@ -44,6 +45,7 @@ pub struct Connection {
     pub(super) session: Session,
     pub(super) prepared: Prepared,
     admission: Admission,
+    notices: Notices,
     /// What the client was last told of each of `REPORTED`.
     reported: [Option<String>; REPORTED.len()],
     /// After an error in the extended protocol, all that the client has sent ahead is void up to its next Sync.
@@ -62,8 +64,9 @@ pub struct Answer {
 }
 
 impl Connection {
-    pub(super) fn new(wire: Wire, session: Session, admission: Admission) -> Self {
+    pub(super) fn new(wire: Wire, mut session: Session, admission: Admission) -> Self {
         Self {
+            notices: Notices::of(&mut session),
             wire,
             session,
             prepared: Prepared::default(),
@@ -317,15 +320,9 @@ impl Connection {
             _ => {}
         }
         let deadline = self.session.times_out_at();
+        self.notices.clear();
         let outcome = self.wire.while_connected(self.session.execute_in_batch(statement, parameters)).await?;
-        if let Some((severity, notice)) = statement.notice()
-            && let least = self.session.show("client_min_messages")?.to_lowercase()
-            && !matches!((least.as_str(), severity), ("error", _) | ("warning", "NOTICE"))
-        {
-            let state = if severity == "NOTICE" { "00000" } else { "01000" };
-            let fields = [(b'S', severity), (b'V', severity), (b'C', state), (b'M', notice)];
-            self.wire.send(NoticeResponse::new(fields.map(|(code, text)| (code, text.into())).into()))?;
-        }
+        self.notices.send(statement, &self.session, &mut self.wire)?;
         let time_zone = self.session.environment().time_zone;
         let tag = match outcome {
             Outcome::Rows { columns, batches } if let Some(options) = statement.copy_to() => {

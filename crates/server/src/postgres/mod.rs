@@ -6,6 +6,7 @@ mod connection;
 mod copy;
 mod extended;
 mod interrupts;
+mod notices;
 mod output;
 mod rows;
 mod scram;

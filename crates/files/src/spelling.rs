@@ -10,6 +10,8 @@ pub enum DateOrder {
 
 /// Three numbers or words at the start of a value, as in `31.01.2024` or `Jan 31, 2024 10:00`.
 pub struct Date<'a> {
+    /// A weekday or a time of day.
+    before: &'a [u8],
     parts: [&'a [u8]; 3],
     mark: u8,
     pub rest: &'a [u8],
@@ -28,7 +30,7 @@ impl<'a> Date<'a> {
         let (first, mark, rest) = part(value)?;
         let (second, _, rest) = part(rest).filter(|&(_, again, _)| again == mark)?;
         let (third, rest) = run(rest, u8::is_ascii_digit);
-        (!third.is_empty()).then_some(Self { parts: [first, second, third], mark, rest })
+        (!third.is_empty()).then_some(Self { before: &[], parts: [first, second, third], mark, rest })
     }
 
     /// One that begins with two short numbers, either of which may be the day.
@@ -38,7 +40,26 @@ impl<'a> Date<'a> {
         if value.first_chunk::<3>()?.iter().all(u8::is_ascii_digit) {
             return None;
         }
-        Self::split(value).filter(|date| date.parts[..2].iter().all(|part| part.len() <= 2 && is_number(part)))
+        // SQL reads the words in any order, with any number of blanks and commas between them.
+        let words = value.split_inclusive(is_gap).take_while(|word| is_beside_date(word));
+        let (before, mut rest) = value.split_at(words.map(<[u8]>::len).sum());
+        let parts = [0, 1, 2].map(|at| {
+            let number;
+            (number, rest) = rest.split_at(rest.iter().take_while(|byte| byte.is_ascii_digit()).count());
+            let mark_bytes = match rest {
+                _ if at == 2 => 0,
+                [b'-' | b'/' | b'.', ..] => 1,
+                _ => rest.iter().take_while(|byte| is_gap(byte)).count(),
+            };
+            rest = &rest[mark_bytes..];
+            number
+        });
+        matches!(parts.map(<[u8]>::len), [1 | 2, 1 | 2, year] if year > 0).then_some(Self {
+            before,
+            parts,
+            mark: b'/',
+            rest,
+        })
     }
 
     /// Whether it is more likely a date than a version or a code, such as `1.2.10` or `12-10-11`.
@@ -72,7 +93,7 @@ impl<'a> Date<'a> {
         let [first, second, year] = self.parts;
         let (month, day) = if order == DateOrder::Mdy { (first, second) } else { (second, first) };
         out.clear();
-        [month, b"/", day, b"/", year, self.rest].iter().for_each(|part| out.extend_from_slice(part));
+        [self.before, month, b"/", day, b"/", year, self.rest].iter().for_each(|part| out.extend_from_slice(part));
         out
     }
 
@@ -83,6 +104,19 @@ impl<'a> Date<'a> {
     fn number(&self, at: usize) -> u8 {
         str::from_utf8(self.parts[at]).ok().and_then(|digits| digits.parse().ok()).unwrap_or(0)
     }
+}
+
+fn is_gap(byte: &u8) -> bool {
+    b" \t\n,".contains(byte)
+}
+
+/// Whether the word is empty, a weekday or a part of the time of day.
+fn is_beside_date(word: &[u8]) -> bool {
+    let starts_with =
+        |start: &&str| word.get(..start.len()).is_some_and(|it| it.eq_ignore_ascii_case(start.as_bytes()));
+    word.iter().all(is_gap)
+        || word.iter().find(|byte| !byte.is_ascii_digit()) == Some(&b':')
+        || ["mon", "tue", "wed", "thu", "fri", "sat", "sun", "am", "pm"].iter().any(starts_with)
 }
 
 fn is_number(text: &[u8]) -> bool {

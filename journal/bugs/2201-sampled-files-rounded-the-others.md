@@ -1,0 +1,11 @@
+# The sampled files of a query rounded the values of the others
+
+**Found by.** An independent test of the tools.
+
+**How it showed.** `read_parquet` of a folder of our exports gave 1.26 for 1.255, and 10:00:01 for 10:00:00.7.
+
+**Cause.** A `numeric(10,2)` or a `timestamp(0)` was taken to be declared by the user, and so allowed to round. Here it came from four other files.
+
+**Fix.** A conversion knows whether its types were guessed, and then checks every precision and length. Numbers are no longer turned into texts because the sampled files had only NULLs. Sampled files that differ in a precision or length now give the larger.
+
+**Test.** `test_the_files_that_were_sampled_change_no_value_of_another` in `tests/clients/test_values.py`.

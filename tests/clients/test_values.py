@@ -1,0 +1,282 @@
+"""Every type, in every format, with every option and by every way of reading: the exact value, or an error."""
+
+import csv
+import datetime as dt
+import itertools
+import json
+import os
+import subprocess
+from decimal import Decimal
+from urllib.parse import quote
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from adbc_driver_flightsql import dbapi
+from conftest import BINARY
+
+DMY, COMMA, COERCE = {"date_order": "dmy"}, {"decimal_comma": "true"}, {"coerce": "true"}
+OSLO = {"time_zone": "Europe/Oslo"}
+UUID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+
+# The type, the file's texts, the options, and the values as they are printed. None stands for a refusal.
+TEXTS = [
+    ("boolean", ["TRUE"], {}, ["true"]),
+    ("smallint", ["1.234,"], {}, None),
+    ("integer", ["-7"], COMMA, ["-7"]),
+    ("bigint", ["007"], {}, None),
+    ("bigint", ["007"], COERCE, ["7"]),
+    ("numeric", ["1,50"], COMMA, ["1.50"]),
+    ("numeric(18,1)", ["19.99"], {}, None),
+    ("numeric(18,1)", ["19.99"], COERCE, ["20.0"]),
+    ("numeric(18,1)", ["1.234,5"], COMMA, ["1234.5"]),
+    ("numeric(9,1)", ["19.99"], {}, ["20.0"]),
+    ("real", ["16777217"], {}, None),
+    ("double precision", ["9007199254740993"], {}, None),
+    ("double precision", ["0,1"], COMMA, ["0.1"]),
+    ("text", ["03/02/2024", "1,5"], DMY | COMMA, ["03/02/2024", "1,5"]),
+    ("varchar(3)", ["abcd"], {}, None),
+    ("char(3)", ["abc"], {}, ["abc"]),
+    ("bytea", ["\\x00ff"], {}, ["\\x00ff"]),
+    ("uuid", [UUID], {}, [UUID]),
+    ("date", ["03/02/2024", "Sat, 03.02.2024", "3  2 2024"], DMY, ["2024-02-03"] * 3),
+    ("date", ["03/02/2024"], {}, None),
+    ("date", ["03/02/2024", "31/12/2024"], {}, ["2024-02-03", "2024-12-31"]),
+    ("date", ["03/02/2024", "12/31/2024"], {}, ["2024-03-02", "2024-12-31"]),
+    ("date", ["2024-02-03 10:00"], {}, None),
+    ("time", ["10:00:00.1234567"], {}, None),
+    ("time(0)", ["10:00+02"], {}, None),
+    ("time(0)", ["10:00:00.7"], {}, ["10:00:01"]),
+    ("timestamp", ["10:00 03/02/24"], DMY, ["2024-02-03 10:00:00"]),
+    ("timestamp(3)", ["03/02/2024 10:00:00.123456789"], DMY, ["2024-02-03 10:00:00.123"]),
+    ("timestamp(3)", ["2024-02-03 10:00:00.123456789+02"], {}, None),
+    ("timestamptz", ["2016-12-31 23:59:60Z"], {}, None),
+    ("timestamptz(0)", ["03/02/2024 10:00"], DMY | OSLO, ["2024-02-03 09:00:00+00"]),
+    ("interval", ["00:00:00.1234567"], {}, None),
+    ("interval", ["1 day 02:00:00.5"], {}, ["1 day 02:00:00.5"]),
+]
+
+NOON = dt.datetime(2024, 2, 3, 12)
+STORED = [
+    ("numeric", 0.1 + 0.2, {}, ["0.30000000000000004"]),
+    ("numeric(18,3)", 1.234, COMMA, ["1.234"]),
+    ("numeric(18,1)", Decimal("19.99"), {}, None),
+    ("bigint", 3.0, {}, ["3"]),
+    ("double precision", 2**53 + 1, {}, None),
+    ("date", NOON, {}, None),
+    ("time(0)", NOON, {}, None),
+    ("time", dt.timedelta(hours=26), {}, None),
+    ("timestamp(3)", NOON.replace(tzinfo=dt.UTC), OSLO, None),
+    ("timestamptz(3)", NOON, OSLO, ["2024-02-03 11:00:00+00"]),
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster):
+    return start_cluster(nodes=1)
+
+
+@pytest.fixture
+def db(cluster, tmp_path):
+    """A connection, with the test's folder as a location."""
+    with psycopg.connect(cluster.dsn, autocommit=True, prepare_threshold=None) as connection:
+        connection.execute(f"DROP LOCATION IF EXISTS here; CREATE LOCATION here URL '{tmp_path}'")
+        yield connection
+
+
+def write(path, **columns):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    rows = list(zip(*columns.values(), strict=True))
+    if path.suffix == ".parquet":
+        pq.write_table(pa.table(columns), path)
+    elif path.suffix == ".json":
+        path.write_text("".join(json.dumps(dict(zip(columns, row, strict=True))) + "\n" for row in rows))
+    else:
+        with path.open("w", newline="") as file:
+            csv.writer(file).writerows([list(columns), *rows])
+    return path
+
+
+def load(cluster, *arguments):
+    environment = {**os.environ, "SHARDLINE_DSN": cluster.dsn}
+    return subprocess.run([BINARY, "load", *arguments], env=environment, capture_output=True, text=True)
+
+
+def outcomes(cluster, db, path, form, columns, value, options):
+    """What each way of reading makes of the files: the values, or None if it refuses their data."""
+
+    def answer(source, before="SELECT 1"):
+        try:
+            db.execute(before)
+            return [text for (text,) in db.execute(f"SELECT {value}::text FROM {source} ORDER BY id")]
+        except psycopg.DataError:
+            return None
+
+    def loaded(*more):
+        flags = [f"--{name.replace('_', '-')}={given}".removesuffix("=true") for name, given in options.items()]
+        done = load(cluster, "t", path, "--truncate", *flags, *more)
+        assert not done.returncode or f"nothing was loaded: {path}" in done.stderr, done.stderr
+        return None if done.returncode else answer("t")
+
+    db.execute(f"DROP TABLE IF EXISTS t; CREATE TABLE t ({columns}) DISTRIBUTED REPLICATED")
+    listed = "".join(f", {name} => '{given}'" for name, given in options.items())
+    return {
+        "query": answer(f"read_{form}('{path}'{listed}) AS f ({columns})"),
+        "COPY": answer("t", f"COPY t FROM '{path}' (FORMAT {form}{listed.replace(' =>', '')})"),
+        "load on the nodes": loaded(),
+        "load through the client": loaded("--through-client"),
+    }
+
+
+def assert_all(found, expected, path):
+    assert found == dict.fromkeys(found, expected), path
+
+
+@pytest.mark.parametrize(("ty", "texts", "options", "expected"), TEXTS)
+def test_a_text_means_the_same_wherever_it_stands(cluster, db, tmp_path, ty, texts, options, expected):
+    ids = list(range(len(texts)))
+    shapes = {"plain": texts, "literal": [f"{{{json.dumps(it)}}}" for it in texts], "list": [[it] for it in texts]}
+    for form, shape in itertools.product(["csv", "json", "parquet"], shapes):
+        if (form, shape) != ("csv", "list"):
+            path = write(tmp_path / f"{shape}.{form}", id=ids, x=shapes[shape])
+            column, value = (ty, "x") if shape == "plain" else (f"{ty}[]", "x[1]")
+            assert_all(outcomes(cluster, db, path, form, f"id int, x {column}", value, options), expected, path)
+    # The name of one folder says nothing of the order of day and month in another.
+    if len(texts) == 1 or options:
+        path = tmp_path / "folders"
+        for at, text in enumerate(texts):
+            write(path / f"x={quote(text, safe='')}" / "a.csv", id=[at])
+        assert_all(outcomes(cluster, db, path, "csv", f"id int, x {ty}", "x", options), expected, path)
+
+
+@pytest.mark.parametrize(("ty", "stored", "options", "expected"), STORED)
+def test_a_value_of_parquet_is_kept_or_refused(cluster, db, tmp_path, ty, stored, options, expected):
+    for column, value, written in (ty, "x", stored), (f"{ty}[]", "x[1]", [stored]):
+        path = write(tmp_path / "a.parquet", id=[1], x=[written])
+        assert_all(outcomes(cluster, db, path, "parquet", f"id int, x {column}", value, options), expected, column)
+
+
+@pytest.mark.parametrize(
+    ("usual", "odd"),
+    [
+        ("1.25::numeric(10,2)", "1.255::numeric(10,3)"),
+        ("ARRAY[1.25]::numeric(10,2)[]", "ARRAY[1.255]::numeric(10,3)[]"),
+        ("'2024-01-01'::timestamp(0)", "'2024-01-01 10:00:00.7'::timestamp(3)"),
+        ("'2024-01-01'::timestamptz(0)", "'2024-01-01 10:00:00.7'::timestamptz"),
+        ("'10:00'::time(0)", "'10:00:00.7'::time(3)"),
+        ("'1 s'::interval(0)", "'1.7 s'::interval"),
+        ("'a'::varchar(1)", "'b  '::varchar(5)"),
+    ],
+)
+def test_the_files_that_were_sampled_change_no_value_of_another(db, tmp_path, usual, odd):
+    for at in range(10):
+        db.execute(f"COPY (SELECT {at} AS id, {odd if at == 5 else usual} AS x) TO '{tmp_path}/{at}.parquet'")
+    query = f"SELECT x::text FROM read_parquet('{tmp_path}') WHERE id = 5"
+    with pytest.raises(psycopg.DataError, match="would"):
+        db.execute(query)
+    (tmp_path / "5.parquet").rename(tmp_path / "last.parquet")
+    assert db.execute(query).fetchall() == db.execute(f"SELECT ({odd})::text").fetchall()
+
+
+def test_numbers_do_not_become_texts_because_the_sampled_files_have_none(db, tmp_path):
+    for at in range(10):
+        write(tmp_path / f"{at}.parquet", x=[9, 10] if at == 5 else [None])
+    with pytest.raises(psycopg.errors.DatatypeMismatch, match="List the columns"):
+        db.execute(f"SELECT max(x) FROM read_parquet('{tmp_path}')")
+
+
+@pytest.mark.parametrize("form", ["csv", "json", "parquet"])
+def test_a_files_own_column_goes_before_its_folder(db, tmp_path, form):
+    for at in range(10):
+        write(tmp_path / f"day={at}" / f"a.{form}", id=[at], **({"day": [99]} if at == 5 else {}))
+    for columns, condition in itertools.product(["", "AS f (id int, day int)"], ["id = 5", "day = 99"]):
+        query = f"SELECT id, day FROM read_{form}('{tmp_path}') {columns} WHERE {condition}"
+        assert db.execute(query).fetchall() == [(5, 99)], query
+
+
+def test_a_column_of_nulls_has_no_say_in_the_type(cluster, db, tmp_path):
+    nulls = pa.nulls(1, pa.float64())
+    write(tmp_path / "a.parquet", id=[1], big=nulls, day=nulls, word=nulls, never=nulls)
+    write(tmp_path / "b.parquet", id=[2], big=[2**53 + 1], day=[NOON.date()], word=["w"], never=nulls)
+    assert '"never" double precision' in load(cluster, "sparse", tmp_path, "--create").stdout
+    for source in "sparse", f"read_parquet('{tmp_path}')":
+        found = db.execute(f"SELECT big, day, word FROM {source} ORDER BY id").fetchall()
+        assert found == [(None, None, None), (2**53 + 1, NOON.date(), "w")]
+
+
+@pytest.mark.parametrize(
+    ("seen", "hidden", "pattern"),
+    [
+        ("a.csv", "_b.csv", ""),
+        ("a.json", "_b.json", ""),
+        ("a.csv", "_late/b.csv", "**/*.csv"),
+        ("x/a.csv", ".late/b.csv", "*/*.csv"),
+        ("a.txt", "_b.txt", ""),
+    ],
+)
+def test_no_statement_passes_over_a_file_in_silence(cluster, db, tmp_path, seen, hidden, pattern):
+    form, said = "json" if seen.endswith("json") else "csv", []
+    db.add_notice_handler(lambda notice: said.append(notice.message_primary))
+    db.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (id int)")
+    for name in seen, "_SUCCESS", "_manifest.json", ".a.csv.crc":
+        write(tmp_path / name, id=[1])
+    query = f"SELECT id FROM read_{form}('{tmp_path}/{pattern}')"
+    db.execute(query)
+    assert said == []
+    write(tmp_path / hidden, id=[2])
+    db.execute(f"COPY t FROM '{tmp_path}/{pattern}' (FORMAT {form})")
+    db.execute(query, prepare=True)
+    assert len(said) == 2 and all(f"passed over {tmp_path}/{hidden.split('/')[0]}" in text for text in said)
+    # Flight has no warnings.
+    address, login = f"grpc://{cluster.nodes[0]['flight']}", {"username": db.info.user, "password": db.info.password}
+    with dbapi.connect(address, db_kwargs=login, autocommit=True) as flight, flight.cursor() as cursor:
+        with pytest.raises(dbapi.Error, match="would pass over"):
+            cursor.execute(query)
+        cursor.execute(query.replace("')", "', skip_hidden => true)"))
+        assert cursor.fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "a,10|b,20|c,30|Total,60",
+        "Total,60|a,10|b,20|c,30",
+        "a,10|b,20|North total,30|c,30|South total,30|Grand Total,60|",
+        "a,10|b,20|c,30|TOTAL 2024:,60|Printed on Monday,",
+        pytest.param("a,0|" * 20_000 + "b,60|Summe,60", id="long"),
+    ],
+)
+def test_a_row_of_totals_is_neither_counted_nor_dropped_unasked(cluster, db, tmp_path, lines):
+    path = tmp_path / "report.csv"
+    path.write_text("id,amount\n" + lines.replace("|", "\n") + "\n")
+    assert "--totals skip" in load(cluster, "t", path, "--create", "--dry-run").stderr
+    everything = sum(int(line.partition(",")[2] or 0) for line in lines.split("|"))
+    for options, expected in ({}, None), ({"totals": "skip"}, "60"), ({"totals": "keep"}, str(everything)):
+        found = outcomes(cluster, db, path, "csv", "id text, amount int", "(sum(amount) OVER ())", options)
+        assert_all({way: sums and sums[0] for way, sums in found.items()}, expected, options)
+
+
+def test_a_firm_may_be_called_total(cluster, db, tmp_path):
+    path = write(tmp_path / "oil.csv", id=["Esso", "Shell", "Total"], amount=[10, 20, 25])
+    found = outcomes(cluster, db, path, "csv", "id text, amount int", "amount", {})
+    assert_all(found, ["10", "20", "25"], path)
+    assert_all(outcomes(cluster, db, path, "csv", "id text, amount int", "amount", {"totals": "skip"}), None, path)
+
+
+@pytest.mark.parametrize(
+    ("name", "rows"),
+    [
+        ("a.csv", [("a", "10"), ("b", "20"), ("Total", "30")]),
+        ("a.csv", [("kg", "EUR"), ("1", "2"), ("3", "4")]),
+    ],
+)
+def test_an_export_loads_back_without_an_option(cluster, db, tmp_path, name, rows):
+    db.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (a text, b text)")
+    values = ", ".join(["(%s, %s)"] * len(rows))
+    psycopg.ClientCursor(db).execute(
+        f"COPY (SELECT * FROM (VALUES {values}) v (a, b)) TO '{tmp_path}/{name}'", list(itertools.chain(*rows))
+    )
+    db.execute(f"COPY t FROM '{tmp_path}/{name}'")
+    assert sorted(db.execute("TABLE t"), key=repr) == sorted(rows, key=repr)
+    assert load(cluster, "t", tmp_path / name, "--create", "--dry-run").returncode == 0
