@@ -117,3 +117,25 @@ async fn the_catalog_joins_with_tables_and_cannot_be_changed() {
     client.run("SET search_path = public, pg_catalog").await;
     assert_eq!(client.row(&counts).await, "0|4|4");
 }
+
+#[tokio::test]
+async fn a_whole_row_in_a_view_follows_its_table_and_so_does_the_view_s_definition() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (a int PRIMARY KEY, b int); INSERT INTO t VALUES (1, 2)").await;
+    let queries = [
+        "SELECT *, to_jsonb(t) FROM t",
+        "SELECT x.*, to_jsonb(x) FROM t x (k)",
+        "SELECT a, b, to_jsonb(t) FROM t GROUP BY a",
+        "SELECT*, to_jsonb(x) FROM t x NATURAL JOIN t WHERE b = (SELECT c FROM t, (SELECT 2 AS c) q)",
+    ];
+    for (at, query) in queries.iter().enumerate() {
+        client.run(&format!("CREATE VIEW v{at} AS {query}")).await;
+    }
+    client.run("ALTER TABLE t ADD c int; ALTER TABLE t RENAME b TO z").await;
+    for at in 0..queries.len() {
+        for sql in [format!("TABLE v{at}"), client.row(&format!("SELECT pg_get_viewdef('v{at}'::regclass)")).await] {
+            assert_eq!(client.row(&sql).await, r#"1|2|{"a": 1, "c": null, "z": 2}"#, "{sql}");
+        }
+    }
+}

@@ -1,24 +1,27 @@
-//! Rare queries whose answers are documented in docs/sql.md to differ from PostgreSQL's.
+//! Rare queries and messages, with PostgreSQL's answers.
 
 use tokio_postgres::SimpleQueryMessage;
 
 use crate::{
     harness::{Client, Cluster, patiently},
+    known_bug,
     raw_client::{BIND, RawClient},
 };
 
-/// Each statement, with the first value or the error that PostgreSQL 15 gives, and then ours.
-const ODDITIES: &[(&str, &str, &str)] = &[
-    ("SELECT variance(1 / n::float8) FROM generate_series(1, 3) n", "0.12037037037037035", "0.12037037037037038"),
-    (
-        "SELECT variance(x) FROM (SELECT 1 / n::float8 AS x FROM generate_series(1, 3) n ORDER BY n) q",
-        "0.12037037037037035",
-        "0.12037037037037038",
-    ),
-    ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY b", "42P10", "1"),
-    ("SELECT count(*) FROM generate_series(1, 3) k GROUP BY k > (SELECT 2) HAVING k > (SELECT 2)", "1", "42803"),
-    ("DECLARE c CURSOR FOR SELECT 1; FETCH c", "1", "25P01"),
-    ("SET LOCAL TIME ZONE 'utc+3'; SHOW timezone", "UTC+3", "<-03>+03"),
+/// Each statement, with the first value or the error that PostgreSQL 15 gives.
+const ODDITIES: &[(&str, &str)] = &[
+    ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY b", "42P10"),
+    ("SELECT DISTINCT ON (a) 1, random() a, random() b ORDER BY random(), b", "1"),
+    ("SELECT count(*) FROM generate_series(1, 3) k GROUP BY k > (SELECT 2) HAVING k > (SELECT 2)", "1"),
+    ("DECLARE c CURSOR FOR SELECT 1; FETCH c", "1"),
+    ("FETCH c", "34000"),
+    ("DECLARE c CURSOR FOR SELECT 1", "25P01"),
+    ("SET LOCAL TIME ZONE 'utc+3'; SHOW timezone", "UTC+3"),
+    (r#"SELECT 'a' COLLATE "C" < 'b' COLLATE "default""#, "42P21"),
+    ("PREPARE p (int) AS SELECT $1; EXECUTE p (true)", "42804"),
+    ("EXECUTE p ('1' || '2')", "42804"),
+    ("EXECUTE p (('12'))", "12"),
+    ("EXECUTE p (1.5)", "2"),
 ];
 
 async fn first_value(client: &Client, sql: &str) -> Option<String> {
@@ -32,33 +35,56 @@ async fn first_value(client: &Client, sql: &str) -> Option<String> {
 }
 
 #[tokio::test]
-async fn rare_queries_give_the_documented_answers() {
+async fn rare_queries_give_postgresql_s_answers() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
-    for (sql, theirs, ours) in ODDITIES {
+    for (sql, expected) in ODDITIES {
         let answer = first_value(&client, sql).await;
-        assert_eq!(answer.as_deref(), Some(*ours), "{sql}, for which PostgreSQL gives {theirs}");
+        assert_eq!(answer.as_deref(), Some(*expected), "{sql}");
     }
 }
 
 #[tokio::test]
-async fn a_simple_query_leaves_the_unnamed_statement() {
+async fn a_variance_of_floats_has_postgresql_s_last_digits() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    for order in ["", "ORDER BY n"] {
+        let sql = format!("SELECT variance(x) FROM (SELECT 1 / n::float8 AS x FROM generate_series(1, 3) n {order}) q");
+        let (ours, theirs) = (client.row(&sql).await.parse::<f64>().unwrap(), 0.120_370_370_370_370_35);
+        assert!((ours - theirs).abs() < 3e-17, "{ours}");
+        known_bug::shows("a variance has PostgreSQL's last digits", ours == theirs);
+    }
+}
+
+#[tokio::test]
+async fn a_parameter_for_a_date_and_a_timestamp_keeps_its_time() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE calls (day date, at timestamp)").await;
+    for write in ["INSERT INTO calls VALUES ($1, coalesce($1, localtimestamp))", "UPDATE calls SET day = $1, at = $1"] {
+        let sql = format!("DEALLOCATE ALL; PREPARE p AS {write} RETURNING *; EXECUTE p ('2020-03-04 10:30')");
+        assert_eq!(client.row(&sql).await, "2020-03-04|2020-03-04 10:30:00");
+    }
+}
+
+#[tokio::test]
+async fn a_simple_query_ends_the_unnamed_statement() {
     let cluster = Cluster::start(1).await;
     let mut client = RawClient::connect(&cluster).await;
     client.ask(&[b"P\0SELECT 1\0\0\0", b"S"]).await;
     client.ask(&[b"QSELECT 2\0"]).await;
-    assert_eq!(client.ask(&[BIND, b"S"]).await, "2 Z:I");
+    assert_eq!(client.ask(&[BIND, b"S"]).await, "E:26000 Z:I");
 }
 
 #[tokio::test]
-async fn a_portal_that_ends_its_transaction_is_closed_at_the_sync() {
+async fn a_portal_that_ends_its_transaction_is_closed_at_once() {
     let cluster = Cluster::start(1).await;
     let mut client = RawClient::connect(&cluster).await;
     let bind: &[u8] = b"Bp\0\0\0\0\0\0\0\0";
     for end in ["COMMIT", "ROLLBACK"] {
         client.ask(&[b"QBEGIN\0"]).await;
         let replies = client.ask(&[format!("P\0{end}\0\0\0").as_bytes(), bind, b"Ep\0\0\0\0\0", bind, b"S"]).await;
-        assert_eq!(replies, format!("1 2 C:{end} E:42P03 Z:I"));
+        assert_eq!(replies, format!("1 2 C:{end} 2 Z:I"));
         assert_eq!(client.ask(&[bind, b"S"]).await, "2 Z:I");
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A mark is a call that gives its first argument. `fold` removes it, so it hides nothing from the planner.
 
-use model::{Column, Expr, Function, Result, Type, Value};
+use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value};
 
 use crate::{
     Coercion, Environment,
@@ -28,17 +28,28 @@ pub fn collated(value: Expr, is_c: bool) -> Expr {
 /// Whether the collation of these operands is C. A text passes its own on to the texts that are made from it, and one
 /// that is stated wins over a column's.
 pub fn is_in_c(operands: &[Expr], column_is_in_c: &impl Fn(&Column) -> bool) -> bool {
-    /// Whether it is stated, and whether it is C.
-    fn collation(operands: &[Expr], of_column: &impl Fn(&Column) -> bool) -> (bool, bool) {
-        let own = |operand: &Expr| match operand {
-            Expr::Call { function, args, .. } if is_mark(*function) => (true, args[1] == text("C")),
-            Expr::Call { args, .. } => collation(args, of_column),
-            Expr::Column(column) => (false, of_column(column)),
-            Expr::Literal(..) => (false, false),
-        };
-        operands.iter().filter(|operand| operand.ty().scalar().is_string()).map(own).max().unwrap_or_default()
-    }
     collation(operands, column_is_in_c).1
+}
+
+/// Whether it is stated, and whether it is C.
+fn collation(operands: &[Expr], of_column: &impl Fn(&Column) -> bool) -> (bool, bool) {
+    let own = |operand: &Expr| match operand {
+        Expr::Call { function, args, .. } if is_mark(*function) => (true, args[1] == text("C")),
+        Expr::Call { args, .. } => collation(args, of_column),
+        Expr::Column(column) => (false, of_column(column)),
+        Expr::Literal(..) => (false, false),
+    };
+    operands.iter().filter(|operand| operand.ty().scalar().is_string()).map(own).max().unwrap_or_default()
+}
+
+/// Fails if one operand states C, and another a collation that is not.
+pub fn check_collations(operands: &[Expr]) -> Result<()> {
+    let states = |is_c| operands.chunks(1).any(|operand| collation(operand, &|_| false) == (true, is_c));
+    if operands.len() > 1 && states(true) && states(false) {
+        let message = "collation mismatch between explicit collations \"C\" and \"default\"";
+        return Err(Error::new(SqlState::COLLATION_MISMATCH, message));
+    }
+    Ok(())
 }
 
 /// As `call`, in the collation of the arguments.

@@ -54,6 +54,12 @@ impl TimeZone {
         })
     }
 
+    /// As SHOW gives it, if it was parsed from `written`. A POSIX zone keeps its abbreviation.
+    pub fn shown(self, written: &str) -> String {
+        let is_posix = written.starts_with(|first: char| first.is_ascii_alphabetic()) && Self::named(written).is_none();
+        if is_posix { written.to_ascii_uppercase() } else { self.to_string() }
+    }
+
     /// Reads a zone inside a timestamp or after `AT TIME ZONE`.
     pub(crate) fn in_value(name: &str) -> Option<Self> {
         if name.eq_ignore_ascii_case("msk") {

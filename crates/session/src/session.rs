@@ -46,6 +46,7 @@ pub struct Session {
     is_hidden: bool,
     /// The latest statement has committed, although its client has yet to get all of its answer.
     has_committed_early: bool,
+    is_in_script: bool,
     last_values: expression::LastValues,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
     pub backend_pid: i32,
@@ -98,6 +99,7 @@ impl Session {
             latest: (Deadline::default(), Instant::now()),
             is_hidden: false,
             has_committed_early: false,
+            is_in_script: false,
             last_values: Default::default(),
             backend_pid: 0,
             warn: None,
@@ -262,8 +264,13 @@ impl Session {
         }
     }
 
+    /// The statements up to `end_batch` come from one text, and so may declare cursors without a BEGIN.
+    pub fn start_script(&mut self) {
+        self.is_in_script = true;
+    }
+
     pub async fn end_batch(&mut self) -> Result<()> {
-        self.has_committed_early = false;
+        (self.has_committed_early, self.is_in_script) = (false, false);
         if let Block::Batch = self.block {
             self.block = Block::Statement;
         }
@@ -323,7 +330,7 @@ impl Session {
         }
         self.check_not_failed()?;
         if let Some(cursor) = parsed.declares() {
-            if !cursor.with_hold && self.transaction_status() == TransactionStatus::Idle {
+            if !cursor.with_hold && !self.is_in_script && self.transaction_status() == TransactionStatus::Idle {
                 return Err(needs_block("DECLARE CURSOR"));
             }
             self.cursors.check_room(&cursor.name)?;

@@ -162,7 +162,7 @@ const SETTINGS: &[Setting] = &[
         expected: "a time zone such as UTC or Europe/Paris",
         apply: |settings, value| {
             settings.time_zone = TimeZone::parse(value).ok()?;
-            Some(settings.time_zone.to_string())
+            Some(settings.time_zone.shown(value))
         },
     },
     Setting {

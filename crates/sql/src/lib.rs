@@ -23,7 +23,7 @@ pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{
     GroupCommand, MAX_NAME_BYTES, Parsed, controls_transaction, declared_type, defaulted_columns, has_begin,
-    identifier, memory_needed, names_in_list, parse, quote_name, sql_type, statements_in,
+    identifier, is_untyped, memory_needed, names_in_list, parse, quote_name, sql_type, statements_in,
 };
 pub use rights_script::{role_additions, role_definition};
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};

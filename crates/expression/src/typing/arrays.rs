@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Environment,
     array::to_elements,
-    builtins::{CAST_ELEMENTS, special},
+    builtins::{self, CAST_ELEMENTS, RETYPED, special},
     fold::fold_call,
 };
 
@@ -84,6 +84,18 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
             Plain(ty) => implicit(arg.clone(), ty, environment),
         };
         let mut passed = pairs().map(pass).collect::<Result<Vec<_>>>()?;
+        if starts_at_zero(&args[0]) {
+            match name {
+                "array_lower" | "array_upper" | "array_position" => {
+                    if let Some(from) = passed.get_mut(2) {
+                        *from = position(&args[0], from.clone(), environment)?;
+                    }
+                    return super::call("-", vec![special(builtin, passed, Integer), integer(1)], environment);
+                }
+                "array_dims" | "array_positions" => return Err(Error::unsupported(format!("{name} of an int2vector"))),
+                _ => {}
+            }
+        }
         passed.extend((name == "array_to_string").then(|| zone_for([array], environment)));
         Ok(special(builtin, passed, result.unwrap_or(array)))
     };
@@ -138,10 +150,7 @@ pub fn subscript(value: Expr, mut positions: Vec<Expr>, environment: &Environmen
         // No array has so many dimensions.
         Type::Array(element) if positions.len() > 1 => Ok(Expr::Literal(Value::Null, element.ty())),
         Type::Array(element) => {
-            let mut at = position(positions.remove(0), environment)?;
-            if value.ty() == Type::VECTOR {
-                at = super::call("+", vec![at, Expr::Literal(Value::Int(1), Type::Integer)], environment)?;
-            }
+            let at = position(&value, positions.remove(0), environment)?;
             Ok(special("subscript", vec![value, at], element.ty()))
         }
         ty => Err(no_subscripts(ty)),
@@ -151,17 +160,26 @@ pub fn subscript(value: Expr, mut positions: Vec<Expr>, environment: &Environmen
 /// `array[from:to]`.
 pub fn slice(array: Expr, from: Option<Expr>, to: Option<Expr>, environment: &Environment) -> Result<Expr> {
     let ty = Some(array.ty()).filter(|ty| ty.is_array()).ok_or_else(|| no_subscripts(array.ty()))?;
-    let [from, to] =
-        [from.unwrap_or(integer(1)), to.unwrap_or(integer(i32::MAX))].map(|end| position(end, environment));
-    Ok(special("slice", vec![array, from?, to?], ty))
+    let end = |(end, open): (Option<Expr>, _)| end.map_or(Ok(integer(open)), |end| position(&array, end, environment));
+    let [from, to] = [(from, 1), (to, i32::MAX)].map(end);
+    Ok(special("slice", vec![array, from?, to?], if ty == Type::VECTOR { ty.unmodified() } else { ty }))
 }
 
 fn no_subscripts(ty: Type) -> Error {
     Error::new(SqlState::DATATYPE_MISMATCH, format!("cannot subscript type {ty} in this way"))
 }
 
-fn position(position: Expr, environment: &Environment) -> Result<Expr> {
-    super::cast(position, Type::Integer, Coercion::Assignment, environment)
+/// A subscript of `array`, counted from one.
+fn position(array: &Expr, subscript: Expr, environment: &Environment) -> Result<Expr> {
+    let subscript = super::cast(subscript, Type::Integer, Coercion::Assignment, environment)?;
+    if starts_at_zero(array) { super::call("+", vec![subscript, integer(1)], environment) } else { Ok(subscript) }
+}
+
+/// The subscripts of the catalog's `int2vector` do, also after a cast to another array.
+pub fn starts_at_zero(array: &Expr) -> bool {
+    array.ty() == Type::VECTOR
+        || matches!(array, Expr::Call { function: Function::Builtin(id), args, .. }
+            if [RETYPED, CAST_ELEMENTS].contains(&builtins::get(*id).name()) && starts_at_zero(&args[0]))
 }
 
 /// `value operator ANY (array)`, or else `ALL`. None if the operator is no comparison.

@@ -107,11 +107,13 @@ pub fn json_record_field(object: Expr, name: &str, ty: Type, environment: &Envir
     let object = special("json_record", vec![cast(object, Type::Json, Coercion::Explicit)?], Type::Json);
     let field = |operator| super::call(operator, vec![object.clone(), text(name)], environment);
     let value = match ty {
-        Type::Json | Type::Jsonb => super::case(
-            vec![(super::call("is not null", vec![field("->>")?], environment)?, field("->")?)],
-            None,
-            environment,
-        )?,
+        Type::Json | Type::Jsonb => {
+            let call = |name, args| super::call(name, args, environment);
+            // As in PostgreSQL, a string is decoded and written anew.
+            let is_string = call("=", vec![call("json_typeof", vec![field("->")?])?, text("string")])?;
+            let string = (is_string, call("to_json", vec![field("->>")?])?);
+            super::case(vec![string, (call("is not null", vec![field("->>")?])?, field("->")?)], None, environment)?
+        }
         Type::Array(_) if matches!(ty.scalar(), Type::Json | Type::Jsonb) => {
             return Err(Error::unsupported(format!("a column of type {ty} in a record")));
         }

@@ -47,9 +47,9 @@ pub fn set_call(name: &str, args: Vec<Expr>, environment: &Environment) -> Resul
                 return Err(unknown_type());
             }
             let length = call("array_length", args[..2].to_vec(), environment).map_err(|_| undefined(name, &types))?;
-            let (first, last) = match array.ty() {
-                Type::VECTOR => (integer(0), call("-", vec![length, integer(1)], environment)?),
-                _ => (integer(1), length),
+            let (first, last) = match super::arrays::starts_at_zero(array) {
+                true => (integer(0), call("-", vec![length, integer(1)], environment)?),
+                false => (integer(1), length),
             };
             let ends = [(first.clone(), last.clone()), (last, first), (integer(1), integer(-1))];
             let end = |(rising, falling)| match rest {

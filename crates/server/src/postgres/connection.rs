@@ -245,12 +245,15 @@ impl Connection {
     /// The statements are one transaction, unless they say otherwise.
     async fn simple_query(&mut self, text: String) -> Result<()> {
         self.send_completed()?;
+        self.prepared.close_unnamed_statement();
         let read = self.read(&text).await;
         let (statements, memory) = read.inspect_err(|error| self.refuse_begin(sql::has_begin(&text), error))?;
         drop(text);
         let (mut statements, mut memory) = (VecDeque::from(statements), Some(memory));
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new())?;
+        } else if statements.len() > 1 {
+            self.session.start_script();
         }
         while let Some(statement) = statements.pop_front() {
             self.send_completed()?;

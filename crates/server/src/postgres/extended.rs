@@ -84,6 +84,11 @@ impl Prepared {
         self.portals.remove("");
     }
 
+    /// In PostgreSQL a simple query takes its place.
+    pub fn close_unnamed_statement(&mut self) {
+        self.statements.remove("");
+    }
+
     /// No name means all named statements.
     pub fn deallocate(&mut self, name: Option<&str>) -> Result<()> {
         match name {
@@ -297,7 +302,10 @@ impl Connection {
         if let Progress::Rows(cursor) = &mut portal.progress {
             self.send_rows(cursor, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0), deadline).await?;
         }
-        self.prepared.portals.insert(name, portal);
+        // It ends with the transaction that it has ended.
+        if !matches!(self.completed.as_deref(), Some("COMMIT" | "ROLLBACK")) {
+            self.prepared.portals.insert(name, portal);
+        }
         Ok(())
     }
 

@@ -185,7 +185,7 @@ impl Binder<'_> {
         let volatile = self.placeholders(&bound).iter().any(|placeholder| {
             matches!(&self.deferred[placeholder].work, Work::Subquery(subquery) if tree::is_volatile(&subquery.plan))
         });
-        if self.block().clause == Clause::Output && !volatile {
+        if matches!(self.block().clause, Clause::Output | Clause::Grouped("HAVING")) && !volatile {
             let mentions = first_mention..self.mentions.len();
             self.block().subqueries.push((expr.clone(), bound.clone(), mentions));
         }

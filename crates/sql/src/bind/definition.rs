@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use expression::Environment;
 use itertools::Itertools;
-use model::{FullName, Result, View, ViewSource};
+use model::{Expr, FullName, Result, View, ViewSource};
 use sqlparser::{
     ast::{self, Spanned},
     tokenizer::Span,
 };
 
-use super::{Binder, relations::Named};
+use super::{Binder, relations::Named, scope::Field};
 use crate::{
     Parameters, Schema,
     limits::on_large_stack,
@@ -22,56 +22,118 @@ pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environme
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, Parameters::NONE);
         let is_unchanged = |(written, source): (_, &ViewSource)| {
-            binder
-                .bound_to(source)
-                .is_some_and(|named| today(&source.called(written), &named, true, environment).is_none())
+            binder.bound_to(source).is_some_and(|named| still_serves(&source.called(written), &named, environment))
         };
         if view.sources_as_written().all(is_unchanged) {
             return Ok(view.sql.clone());
         }
-        binder.respellings = Some(Vec::new());
+        binder.respellings = Some(Respellings::default());
         binder.view(view.clone())?;
-        Ok(respelled(&view.sql, binder.respellings.into_iter().flatten().sorted().dedup()))
+        let Respellings { by_subqueries, by_aliases, has_whole_row } = binder.respellings.unwrap_or_default();
+        let respellings = if has_whole_row { by_aliases } else { by_subqueries };
+        Ok(respelled(&view.sql, respellings.into_iter().sorted().dedup_by(|a, b| a.0 == b.0)))
     })
 }
 
 /// A place in a view's text, and what should stand there.
-pub type Respelling = (Span, String);
+type Respelling = (Span, String);
+
+/// Two ways to give the tables of a view's text the columns that they had.
+#[derive(Default)]
+pub struct Respellings {
+    by_subqueries: Vec<Respelling>,
+    /// This leaves a whole row its present columns, but must write out each `*`.
+    by_aliases: Vec<Respelling>,
+    has_whole_row: bool,
+}
 
 impl Binder<'_> {
+    fn own_respellings(&mut self) -> Option<&mut Respellings> {
+        self.respellings.as_mut().filter(|_| self.open_views.len() == 1)
+    }
+
+    pub fn note_whole_row(&mut self) {
+        self.own_respellings().into_iter().for_each(|it| it.has_whole_row = true);
+    }
+
     /// For each table or view that FROM names.
-    pub fn respell(&mut self, written: &ast::ObjectName, has_alias: bool, source: &ViewSource, named: &Named) {
-        if let (Some(respellings), 1) = (&mut self.respellings, self.open_views.len()) {
-            respellings.extend(today(source, named, has_alias, &self.environment).map(|new| (written.span(), new)));
+    pub fn respell(
+        &mut self,
+        written: &ast::ObjectName,
+        alias: Option<&ast::TableAlias>,
+        source: &ViewSource,
+        named: &Named,
+    ) {
+        if self.respellings.is_none() || still_serves(source, named, &self.environment) {
+            return;
         }
+        let Some(Respellings { by_subqueries, by_aliases, .. }) = self.own_respellings() else { return };
+        let (FullName { schema, name }, visible) = (present_name(source, named), named.visible_columns());
+        let table = format!("{}.{}", quote_name(&schema), quote_name(&name));
+        let needs_alias = alias.is_none() && (!has_same_columns(source, named) || name != source.name.name);
+        let label = if needs_alias { format!(" AS {}", quote_name(&source.name.name)) } else { String::new() };
+        if has_same_columns(source, named) {
+            return [by_subqueries, by_aliases]
+                .into_iter()
+                .for_each(|all| all.push((written.span(), format!("{table}{label}"))));
+        }
+        let selected = |&(at, new): &(usize, &model::TableColumn)| match source.columns.get(at)? {
+            old if *old == new.name => Some(quote_name(old)),
+            old => Some(format!("{} AS {}", quote_name(&new.name), quote_name(old))),
+        };
+        let list = visible.iter().filter_map(selected).join(", ");
+        by_subqueries.push((written.span(), format!("(SELECT {list} FROM {table}){label}")));
+
+        // No name in the text may come to mean a new column.
+        let number = by_subqueries.len();
+        let old_name = |&(at, _): &(usize, _)| {
+            source.columns.get(at).cloned().unwrap_or_else(|| format!("added {number}.{}", at + 1))
+        };
+        let listed = alias.map_or(&[][..], |alias| &alias.columns);
+        let mut rest = visible.iter().skip(listed.len()).map(|column| quote_name(&old_name(column)));
+        match (alias, listed.last()) {
+            (None, _) => return by_aliases.push((written.span(), format!("{table}{label} ({})", rest.join(", ")))),
+            (Some(ast::TableAlias { name, .. }), None) => {
+                by_aliases.push((name.span, format!("{name} ({})", rest.join(", "))))
+            }
+            (_, Some(last)) => {
+                by_aliases.push((last.name.span, [last.name.to_string()].into_iter().chain(rest).join(", ")))
+            }
+        }
+        by_aliases.push((written.span(), table));
+    }
+
+    /// For each `*` of a select list, with what it stands for.
+    pub fn respell_star(&mut self, star: &ast::SelectItem, outputs: &[(String, Expr)]) {
+        if self.respellings.is_none() {
+            return;
+        }
+        let items = &self.block().scope.tables;
+        let spelled = |(name, output): &(String, Expr)| {
+            let is_it = |field: &Field| field.name == *name && *output == field.column.into();
+            let item = items.iter().find(|item| item.fields.iter().any(is_it));
+            item.map(|item| &item.name).into_iter().chain([name]).map(|part| quote_name(part)).join(".")
+        };
+        let list = outputs.iter().map(spelled).join(", ");
+        self.own_respellings().into_iter().for_each(|it| it.by_aliases.push((star.span(), format!(" {list} "))));
     }
 }
 
-/// None if the name that was written still serves.
-fn today(source: &ViewSource, named: &Named, has_alias: bool, environment: &Environment) -> Option<String> {
-    let name = match named {
+/// Whether the name that was written means what it did.
+fn still_serves(source: &ViewSource, named: &Named, environment: &Environment) -> bool {
+    let name = present_name(source, named);
+    let is_found = || crate::pg_catalog::needs_no_schema(&name) && environment.search_path.contains(&name.schema);
+    has_same_columns(source, named) && name == source.name && (source.is_qualified || is_found())
+}
+
+fn has_same_columns(source: &ViewSource, named: &Named) -> bool {
+    named.columns().iter().map(|column| &column.name).eq(&source.columns)
+}
+
+fn present_name(source: &ViewSource, named: &Named) -> FullName {
+    match named {
         Named::Table(table) => table.full_name(),
         Named::View(view) => view.name.clone(),
         Named::System(_) | Named::Catalog(_) => source.name.clone(),
-    };
-    let has_same_columns = named.columns().iter().map(|column| &column.name).eq(&source.columns);
-    if has_same_columns
-        && name == source.name
-        && (source.is_qualified
-            || crate::pg_catalog::needs_no_schema(&name) && environment.search_path.contains(&name.schema))
-    {
-        return None;
     }
-    let FullName { schema, name } = name;
-    let mut item = format!("{}.{}", quote_name(&schema), quote_name(&name));
-    if !has_same_columns {
-        let column = |(old, new): (&String, &model::TableColumn)| match *old == new.name {
-            true => quote_name(old),
-            false => format!("{} AS {}", quote_name(&new.name), quote_name(old)),
-        };
-        let known = named.visible_columns().into_iter().filter_map(|(at, new)| Some((source.columns.get(at)?, new)));
-        item = format!("(SELECT {} FROM {item})", known.map(column).join(", "));
-    }
-    let needs_alias = !has_alias && (!has_same_columns || name != source.name.name);
-    Some(if needs_alias { format!("{item} AS {}", quote_name(&source.name.name)) } else { item })
 }

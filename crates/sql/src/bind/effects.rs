@@ -108,7 +108,9 @@ impl Binder<'_> {
             if is_dropped { tree::null(column.ty) } else { column.into() }
         };
         let mut new = row.iter().enumerate().map(kept).collect_vec();
-        for (position, (_, cell)) in izip!(targets(table, Some(&names))?, assignments) {
+        let cells = izip!(assignments.iter().map(|(_, cell)| cell), targets(table, Some(&names))?);
+        self.widen_for_row(table, cells.clone());
+        for (cell, position) in cells {
             let generated = table.properties.sequences.get(&position).map(|sequence| sequence.generated);
             if generated == Some(Generated::Always) && !matches!(cell, Cell::Default) {
                 return Err(generated_always("cannot update", &table.columns[position].name));

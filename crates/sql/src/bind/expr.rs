@@ -176,6 +176,8 @@ impl Binder<'_> {
     }
 
     pub fn call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+        expression::marks::check_collations(&args)
+            .or_else(|error| if self.is_in_stored_text() { Ok(()) } else { Err(error) })?;
         self.mark_constants(name, &mut args);
         let is_in_c = |column: &_| self.builder.in_c.contains(column);
         Ok(self.parameters.learn(expression::marks::collated_call(name, args, &is_in_c, &self.environment)?))

@@ -117,13 +117,17 @@ impl Binder<'_> {
         let (source, named) = self.source_or_sequence(name)?;
         self.need_to_read(&named);
         self.note_source(&named);
-        self.respell(written, alias.is_some(), &source, &named);
+        self.respell(written, alias.as_ref(), &source, &named);
+        let visible = named.visible_columns();
+        let known = visible.iter().filter(|(at, _)| *at < source.columns.len()).count();
+        let names = Vec::from_iter(visible.iter().map(|(_, own)| own.name.clone()));
         let mut fields_for = |columns: &[model::TableColumn]| -> Vec<_> {
             let field = |(name, own): (&String, &model::TableColumn)| Field {
                 name: name.clone(),
                 column: self.builder.names.column(format!("{label}.{name}"), own.ty),
             };
-            izip!(&source.columns, columns).map(field).collect()
+            let added = columns.iter().skip(source.columns.len()).map(|own| &own.name);
+            izip!(source.columns.iter().chain(added), columns).map(field).collect()
         };
         let primary_key = named
             .properties()
@@ -149,8 +153,7 @@ impl Binder<'_> {
                 self.labelled(Logical::Values { columns, rows: table.rows }, fields, label, alias)?
             }
             Named::Catalog(relation) => {
-                let mut rows = self.catalog_relation(relation)?;
-                rows.outputs.truncate(source.columns.len());
+                let rows = self.catalog_relation(relation)?;
                 self.relation(rows, &name.name, alias).map(|bound| self.with_tableoid(bound, relation))?
             }
             Named::View(view) if self.is_outlining => {
@@ -159,11 +162,13 @@ impl Binder<'_> {
                 self.labelled(Logical::Values { columns, rows: Vec::new() }, fields, label, alias)?
             }
             Named::View(view) => {
-                let mut rows = self.view(view)?;
-                rows.outputs.truncate(source.columns.len());
+                let rows = self.view(view)?;
                 self.relation(rows, &name.name, alias)?
             }
         };
+        let Scope { fields, tables } = &mut relation.scope;
+        tables[0].row = izip!(names, &*fields).map(|(name, field)| Field { name, ..*field }).collect();
+        [fields, &mut tables[0].fields].into_iter().for_each(|fields| fields.truncate(known));
         relation.scope.tables[0].schema = alias.is_none().then_some(source.name.schema);
         if let (Some(key), Logical::Scan { columns, .. }) = (primary_key, &relation.plan) {
             let column = |at: &usize| columns.iter().find(|(own, _)| own == at).map(|&(_, column)| column);

@@ -108,7 +108,7 @@ impl Binder<'_> {
     pub fn add_determined_keys<'e>(&mut self, by: &mut GroupBy, read: impl Iterator<Item = &'e Expr>) {
         let is_grouped = |key: &Vec<Column>| key.iter().all(|&column| by.keys.contains(&column.into()));
         let items = self.block().scope.tables.iter().filter(|item| item.primary_key.as_ref().is_some_and(is_grouped));
-        let determined: Columns = items.flat_map(|item| &item.fields).map(|field| field.column).collect();
+        let determined: Columns = items.flat_map(|item| &item.row).map(|field| field.column).collect();
         let ([set], false) = (&mut by.sets[..], determined.is_empty()) else { return };
         for column in read.flat_map(|expr| self.reads(expr)).filter(|column| determined.contains(column)) {
             if !by.keys.contains(&column.into()) {

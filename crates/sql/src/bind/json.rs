@@ -50,7 +50,8 @@ impl Binder<'_> {
         let (fields, presence) = if let Some(items) = row_items(expr) {
             let field = |(item, number)| Ok((format!("f{number}"), self.row_or_value(item)?));
             (items.into_iter().zip(1..).map(field).collect::<Result<_>>()?, Presence::Always)
-        } else if let Some(Item { fields, presence, .. }) = self.whole_row(expr).cloned() {
+        } else if let Some(Item { row: fields, presence, .. }) = self.whole_row(expr).cloned() {
+            self.note_whole_row();
             self.mentions.extend(fields.iter().map(|field| field.column));
             self.note_use(fields.iter().map(|field| field.column));
             (fields.into_iter().map(|field| (field.name, field.column.into())).collect(), presence)

@@ -137,7 +137,7 @@ struct Binder<'a> {
     /// The view whose definition this is, and what its own text has named so far.
     defined_view: Option<(FullName, Vec<ViewSource>)>,
     /// If a view is being bound for its `definition`.
-    respellings: Option<Vec<definition::Respelling>>,
+    respellings: Option<definition::Respellings>,
     /// If a view is being bound to learn whether it depends on a column.
     column_uses: Option<column_uses::ColumnUses>,
     /// What its definition says that names in that text mean.

@@ -1,17 +1,28 @@
 //! `$1` and its kin: values when a statement is run, and stand-ins that learn their types when it is described.
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::ControlFlow,
+};
 
-use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value};
+use model::{Column, Error, Expr, Function, Result, SqlState, Table, Type, Value};
+use sqlparser::ast;
 
-use super::{Binder, fail};
-use crate::{Parameters, limits::MAX_PARAMETERS, lower::tree};
+use super::{Binder, draws::calls_a_sequence, expr::unnested, fail};
+use crate::{
+    Parameters,
+    limits::MAX_PARAMETERS,
+    lower::{Columns, tree},
+    parse::Cell,
+};
 
 pub struct Inference<'a> {
     given: Parameters<'a>,
     types: Vec<Option<Type>>,
     /// Each stand-in, with the position of its parameter.
     stand_ins: HashMap<Column, usize>,
+    /// The stand-ins that have told their types.
+    answered: Columns,
 }
 
 impl<'a> Inference<'a> {
@@ -20,7 +31,7 @@ impl<'a> Inference<'a> {
             Parameters::Declared(types) => types.iter().map(|ty| ty.filter(|ty| *ty != Type::Unknown)).collect(),
             Parameters::Values(values) => values.iter().map(|(_, ty)| Some(*ty)).collect(),
         };
-        Self { given, types, stand_ins: HashMap::new() }
+        Self { given, types, stand_ins: HashMap::new(), answered: Columns::new() }
     }
 
     /// Whether the values are still to come, so that nothing may be concluded from a NULL.
@@ -46,7 +57,11 @@ impl<'a> Inference<'a> {
             let Expr::Call { function: Function::Cast, args, ty } = part else { return None };
             let Some(Expr::Column(column)) = args.first() else { return None };
             // A length or a scale belongs to the place where the value goes, and not to the value.
-            self.types[*self.stand_ins.get(column)?].get_or_insert(ty.unmodified());
+            let (at, asked) = (*self.stand_ins.get(column)?, ty.unmodified());
+            let is_another_mention = self.answered.insert(*column);
+            if self.types[at].is_none_or(|known| is_another_mention && would_cut(known, asked)) {
+                self.types[at] = Some(asked);
+            }
             Some(tree::null(*ty))
         })
     }
@@ -64,9 +79,71 @@ impl<'a> Inference<'a> {
     }
 }
 
+/// The positions of the parameters in it.
+fn mentioned(expr: &ast::Expr) -> BTreeSet<usize> {
+    let mut positions = BTreeSet::new();
+    let _: ControlFlow<()> = ast::visit_expressions(expr, |part| {
+        if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = part {
+            positions.extend(number_of(name).and_then(|number| number.checked_sub(1)));
+        }
+        ControlFlow::Continue(())
+    });
+    positions
+}
+
+fn number_of(name: &str) -> Option<usize> {
+    name.strip_prefix('$')?.parse().ok()
+}
+
+/// Whether reading a value of `wide` as one of `narrow` drops a part of it without an error. If two mentions of a
+/// parameter ask for both at once, PostgreSQL gives up. Here the wider serves both.
+fn would_cut(narrow: Type, wide: Type) -> bool {
+    use Type::{Date, Double, LongNumeric, Real, Time, Timestamp, TimestampTz};
+    matches!(
+        (narrow.scalar(), wide.scalar()),
+        (Date | Time, Timestamp)
+            | (Date | Time | Timestamp, TimestampTz)
+            | (Real, Double)
+            | (Real | Double, LongNumeric)
+    )
+}
+
 impl Binder<'_> {
+    /// The cells of a row ask for their types at once. So a parameter that is a whole cell takes the type of that column
+    /// only if this cuts nothing off its value in a later cell.
+    pub fn widen_for_row<'c>(&mut self, table: &Table, cells: impl Iterator<Item = (&'c Cell, usize)>) {
+        if self.parameters.will_run() {
+            return;
+        }
+        let exprs =
+            cells.filter_map(|(cell, at)| if let Cell::Expr(expr) = cell { Some((&**expr, cell, at)) } else { None });
+        // For each parameter, the widest type so far, if it came first as a whole cell.
+        let mut firsts = HashMap::<usize, Option<Type>>::new();
+        let mut widened = HashMap::new();
+        for (expr, cell, at) in exprs {
+            for parameter in mentioned(expr) {
+                let is_open = self.parameters.types.get(parameter).is_none_or(Option::is_none);
+                let Some(&first) = firsts.get(&parameter) else {
+                    let is_whole = matches!(unnested(expr), ast::Expr::Value(_));
+                    firsts.insert(parameter, (is_open && is_whole).then(|| table.columns[at].ty.unmodified()));
+                    continue;
+                };
+                let Some(narrow) = first.filter(|_| !calls_a_sequence(expr)) else { continue };
+                let known = self.parameters.types.clone();
+                let asked = self.cell(cell, table, at).ok().and_then(|_| *self.parameters.types.get(parameter)?);
+                self.parameters.types.fill(None);
+                self.parameters.types[..known.len()].copy_from_slice(&known);
+                if asked.is_some_and(|asked| would_cut(narrow, asked)) {
+                    firsts.insert(parameter, asked);
+                    widened.insert(parameter, asked);
+                }
+            }
+        }
+        widened.into_iter().for_each(|(parameter, ty)| self.parameters.types[parameter] = ty);
+    }
+
     pub fn parameter(&mut self, name: &str) -> Result<Expr> {
-        let Some(number) = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok()) else {
+        let Some(number) = number_of(name) else {
             return fail(SqlState::SYNTAX_ERROR, format!("syntax error at or near \"{name}\""));
         };
         let missing = || Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"));
@@ -74,7 +151,7 @@ impl Binder<'_> {
         if let Some(arguments) = self.catalog.arguments.last() {
             return arguments.get(at).cloned().ok_or_else(missing);
         }
-        let Inference { given, types, stand_ins } = &mut self.parameters;
+        let Inference { given, types, stand_ins, .. } = &mut self.parameters;
         if let Parameters::Values(values) = given {
             let (value, ty) = values.get(at).ok_or_else(missing)?;
             // A client's `regclass` has a name or an OID, and the other is still to be looked up.

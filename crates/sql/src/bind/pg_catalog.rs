@@ -244,7 +244,7 @@ impl<'a> Binder<'a> {
         self.catalog.expanded =
             Some(element.ok_or_else(|| Error::unsupported("_pg_expandarray of anything but integers"))?);
         // It counts from one, even in a vector.
-        let args = vec![expression::retyped(args[0].clone(), args[0].ty().unmodified())];
+        let args = vec![expression::slice(args[0].clone(), None, None, &self.environment)?];
         let x = self.set_in_select_list("unnest", args.clone(), None)?;
         let n = self.set_in_select_list("generate_subscripts", vec![args[0].clone(), quoted("1")], None)?;
         self.call("concat", vec![quoted("("), x, quoted(","), n, quoted(")")])

@@ -12,7 +12,7 @@ use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::{Binder, RowOrder, Rows, fail, refuse};
 use crate::{
-    lower::{bigint, tree},
+    lower::{bigint, correlated_recursion, tree},
     parse::identifier,
 };
 
@@ -55,17 +55,22 @@ impl Binder<'_> {
         alias: &ast::TableAlias,
     ) -> Result<Rows> {
         let (name, first) = (identifier(&alias.name), self.set_expr(first)?);
-        let (plan, mut fields) = self.fields(first)?;
+        let (mut plan, mut fields) = self.fields(first)?;
         self.apply_column_aliases(&mut fields, alias)?;
         let names = fields.iter().map(|field| field.name.clone()).collect_vec();
         let types = fields.iter().map(|field| field.column.ty.unmodified()).collect_vec();
         types.iter().filter(|_| is_distinct).try_for_each(|&ty| expression::require_order(ty))?;
+        let columns = fields.iter().map(|field| field.column).collect_vec();
+        let (conditions, keys) = self.builder.lift_from_first_round(&mut plan, &columns)?;
+        let mut is_volatile = tree::is_volatile(&plan);
         let [latest_columns, all_columns] = [(); 2].map(|()| {
-            let own = izip!(&names, &types).map(|(name, &ty)| (name.as_str(), ty)).chain([("round", Type::BigInt)]);
+            let own = izip!(&names, &types).map(|(name, &ty)| (name.as_str(), ty));
+            let own = own.chain(keys.iter().map(|key| ("start", key.ty))).chain([("round", Type::BigInt)]);
             own.map(|(name, ty)| self.builder.names.column(name, ty)).collect_vec()
         });
 
-        let (plan, own) = self.round(plan, fields.iter().map(|it| it.column.into()).collect(), &types, is_distinct)?;
+        let (plan, own) =
+            self.round(plan, columns.into_iter().map(Expr::from).collect(), &types, &keys, is_distinct)?;
         let latest = self.builder.next_shared();
         self.builder.share_round(plan, own, latest_columns.clone())?;
         let reader = self.reader(latest, &latest_columns, &names);
@@ -88,16 +93,22 @@ impl Binder<'_> {
                 );
             }
         }
-        let (mut plan, own) = self.round(plan, outputs, &types, is_distinct)?;
+        is_volatile |= tree::is_volatile(&plan);
+        let of_keys = names.len()..names.len() + keys.len();
+        let passed: Option<Vec<_>> = latest_columns[of_keys.clone()].iter().map(|&key| handed_on(&plan, key)).collect();
+        let passed = passed.filter(|_| conditions.is_empty() || !is_volatile).ok_or_else(correlated_recursion)?;
+        let (mut plan, own) = self.round(plan, outputs, &types, &passed, is_distinct)?;
         let all = self.builder.next_shared();
         if is_distinct {
-            let seen = self.reader(all, &all_columns[..names.len()], &names).plan;
+            let seen = self.reader(all, &all_columns[..of_keys.end], &names).plan;
             let on = izip!(&own, seen.columns()).map(|(&new, old)| tree::same(new, old, false)).collect_vec();
             plan = tree::join(JoinKind::Anti, plan, seen, on);
         }
         self.builder.share_round(plan, own, all_columns.clone())?;
         self.builder.add_recursion(Recursion { name, latest, all })?;
-        Ok(self.reader(all, &all_columns, &names))
+        let rows = self.reader(all, &all_columns, &names);
+        let read = izip!(keys, rows.plan.columns().drain(of_keys)).collect();
+        Ok(Rows { plan: tree::filter(rows.plan, conditions.iter().map(|it| tree::renamed(it, &read))), ..rows })
     }
 
     /// The plan of a round with its columns, of which the last stands in for the round's number.
@@ -106,10 +117,12 @@ impl Binder<'_> {
         mut plan: Logical,
         outputs: Vec<Expr>,
         types: &[Type],
+        keys: &[Column],
         is_distinct: bool,
     ) -> Result<(Logical, Vec<Column>)> {
         let exprs = izip!(outputs, types).map(|(expr, &ty)| self.cast(expr, ty, Coercion::Implicit)).try_collect()?;
         let mut columns = self.compute(&mut plan, exprs)?;
+        columns.extend(keys);
         if is_distinct {
             plan = tree::distinct(plan, columns.clone());
         }
@@ -123,7 +136,7 @@ impl Binder<'_> {
         let columns = sources.iter().map(|&source| (source, self.builder.twin(source))).collect_vec();
         let outputs = izip!(names, &columns).map(|(name, &(_, own))| (name.clone(), own.into())).collect();
         let ascending = |&(_, column): &(Column, Column)| SortKey { column, descending: false, nulls_first: false };
-        let order = RowOrder::stated(columns[names.len()..].iter().map(ascending).collect());
+        let order = RowOrder::stated(columns.last().into_iter().map(ascending).collect());
         Rows { plan: Logical::Shared { index, columns }, outputs, order }
     }
 
@@ -144,6 +157,21 @@ impl Binder<'_> {
             }
             _ => self.check_recursive_term(input, latest, name),
         }
+    }
+}
+
+/// What a column of a shared result is in `plan`, if each row of that follows from one row of the result alone.
+fn handed_on(plan: &Logical, source: Column) -> Option<Column> {
+    match plan {
+        Logical::Shared { columns, .. } => columns.iter().find(|it| it.0 == source).map(|it| it.1),
+        Logical::Filter { input, .. } | Logical::Map { input, .. } | Logical::Unnest { input, .. } => {
+            handed_on(input, source)
+        }
+        Logical::Join { kind: JoinKind::Inner, left, right, .. } => {
+            handed_on(left, source).or_else(|| handed_on(right, source))
+        }
+        Logical::Join { left, .. } => handed_on(left, source),
+        _ => None,
     }
 }
 

@@ -50,10 +50,12 @@ pub struct Scope {
 pub struct Item {
     /// Of a table or a view that has no alias.
     pub schema: Option<String>,
-    name: String,
+    pub name: String,
     pub fields: Vec<Field>,
     /// Columns that can be named, but that `*` leaves out.
     pub system_fields: Vec<Field>,
+    /// What its name alone stands for. A table's row has its present columns and names, whatever a view or an alias knows.
+    pub row: Vec<Field>,
     /// It is a function with one column, for which its own name stands too.
     pub is_scalar: bool,
     pub presence: Presence,
@@ -82,6 +84,7 @@ impl Scope {
             tables: vec![Item {
                 schema: None,
                 name,
+                row: fields.clone(),
                 fields,
                 system_fields: Vec::new(),
                 is_scalar: false,
@@ -106,7 +109,7 @@ impl Scope {
     pub fn has(&self, column: Column) -> bool {
         self.fields
             .iter()
-            .chain(self.tables.iter().flat_map(|item| item.fields.iter().chain(&item.system_fields)))
+            .chain(self.tables.iter().flat_map(|item| item.fields.iter().chain(&item.system_fields).chain(&item.row)))
             .any(|field| field.column == column)
     }
 }

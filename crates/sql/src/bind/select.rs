@@ -65,7 +65,7 @@ impl Binder<'_> {
                 }
             }
         }
-        let mut distinct_on = self.distinct(&select.distinct, &outputs, &order)?;
+        let mut distinct_on = self.distinct(&select.distinct, &outputs, order_by, &order)?;
         refuse(&[(
             !self.block().sets.calls.is_empty() && !distinct_on.is_empty(),
             "a set-returning function in a select list with DISTINCT ON",
@@ -164,11 +164,7 @@ impl Binder<'_> {
             if !expression::is_volatile(key) || self.has_series(key) {
                 continue;
             }
-            let name = if let ast::Expr::Identifier(name) = unnested(written) { Some(identifier(name)) } else { None };
-            let position = signed_number(written).and_then(|digits| digits.parse::<usize>().ok());
-            let is_named = |&at: &usize| position == Some(at + 1) || name.as_ref() == Some(&outputs[at].0);
-            let mut alike = outputs.iter().positions(|(_, output)| output == key);
-            let at = alike.clone().find(is_named).or_else(|| alike.next()).unwrap_or(outputs.len());
+            let at = output_of(written, key, outputs);
             *key = match drawn.iter().find(|(earlier, expr, _)| *earlier == at && expr == key) {
                 Some((.., column)) => column.clone(),
                 None => {
@@ -243,6 +239,9 @@ impl Binder<'_> {
                 }
                 other => return fail(SqlState::SYNTAX_ERROR, format!("syntax error in \"{other}\"")),
             }
+            if matches!(item, Wildcard(_) | QualifiedWildcard(..)) {
+                self.respell_star(item, &outputs[scales.len()..]);
+            }
             self.note_use(outputs[scales.len()..].iter().flat_map(|(_, bound)| bound.columns()));
             scales.extend(outputs[scales.len()..].iter().map(|(_, bound)| match item {
                 UnnamedExpr(expr) | ExprWithAlias { expr, .. } => self.written_scale(expr, bound),
@@ -263,6 +262,7 @@ impl Binder<'_> {
         &mut self,
         distinct: &Option<ast::Distinct>,
         outputs: &[(String, Expr)],
+        order_by: &[ast::OrderByExpr],
         order: &[Order],
     ) -> Result<Vec<Expr>> {
         match distinct {
@@ -275,8 +275,15 @@ impl Binder<'_> {
             Some(ast::Distinct::On(items)) => {
                 let keys = items.iter().map(|item| self.output_or_expr(item, outputs, "DISTINCT ON"));
                 let keys = keys.collect::<Result<Vec<_>>>()?;
-                let leading = order.iter().map(|key| &key.expr).take_while(|expr| keys.contains(expr)).collect_vec();
-                if leading.len() < order.len() && !keys.iter().all(|key| leading.contains(&key)) {
+                // Two outputs of one volatile expression are two values.
+                let is_new = !self.is_in_stored_text();
+                let value = |written, key| {
+                    (key, (is_new && expression::is_volatile(key)).then(|| output_of(written, key, outputs)))
+                };
+                let on = items.iter().zip(&keys).map(|(item, key)| value(item, key)).collect_vec();
+                let sorted = order_by.iter().zip(order).map(|(item, key)| value(&item.expr, &key.expr));
+                let leading = sorted.take_while(|key| on.contains(key)).collect_vec();
+                if leading.len() < order.len() && !on.iter().all(|key| leading.contains(key)) {
                     let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
                     return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
                 }
@@ -285,6 +292,15 @@ impl Binder<'_> {
             _ => Ok(Vec::new()),
         }
     }
+}
+
+/// The position of the output that a key names, or else of the first that repeats it, or else one past the last.
+fn output_of(written: &ast::Expr, key: &Expr, outputs: &[(String, Expr)]) -> usize {
+    let name = if let ast::Expr::Identifier(name) = unnested(written) { Some(identifier(name)) } else { None };
+    let position = signed_number(written).and_then(|digits| digits.parse::<usize>().ok());
+    let is_named = |&at: &usize| position == Some(at + 1) || name.as_ref() == Some(&outputs[at].0);
+    let mut alike = outputs.iter().positions(|(_, output)| output == key);
+    alike.clone().find(is_named).or_else(|| alike.next()).unwrap_or(outputs.len())
 }
 
 /// Names every field, so that a clause which a later `sqlparser` adds cannot be ignored unnoticed.

@@ -93,6 +93,11 @@ impl Binder<'_> {
         Ok(Statement::CreateView { view: Arc::new(view), or_replace })
     }
 
+    /// Such a text must bind even if a new one would be refused, since an earlier release has accepted it.
+    pub fn is_in_stored_text(&self) -> bool {
+        !self.open_views.is_empty() || self.is_in_formula || self.schema.is_being_restored()
+    }
+
     pub fn clock(&self) -> ViewClock {
         ViewClock { now: self.environment.now, time_zone: self.environment.time_zone.to_string() }
     }

@@ -151,6 +151,7 @@ impl Binder<'_> {
         let number = is_ordered.then(|| self.builder.names.column("row number", Type::BigInt));
         let bind_row = |binder: &mut Self, (at, row): (u64, &Vec<Cell>)| {
             let cells = || row.iter().zip(targets.iter().copied());
+            binder.widen_for_row(table, cells());
             let flag = |&wanted| Expr::Literal(Value::Boolean(cells().any(|cell| cell == wanted)), Type::Boolean);
             let more = drawing.iter().map(flag).chain(number.map(|_| bigint(at)));
             let value =

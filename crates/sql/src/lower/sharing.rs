@@ -53,17 +53,53 @@ impl Builder {
     /// Adds one of the two shared results of a `Recursion`, in which the columns `own` of `plan` become `columns`.
     pub fn share_round(&mut self, plan: Logical, own: Vec<Column>, columns: Vec<Column>) -> Result<()> {
         if !tree::outer_columns(&plan).is_empty() {
-            return Err(Error::unsupported("a recursive query that reads a column of an outer query"));
+            return Err(correlated_recursion());
         }
         let plan = Logical::Union { inputs: vec![(plan, own)], columns };
         self.shared.push(Shared { plan, never_null: Columns::default(), materialized: true, parameters: Vec::new() });
         Ok(())
     }
 
-    pub fn add_recursion(&mut self, recursion: Recursion) -> Result<()> {
-        if self.recursions.last().is_some_and(|inner| inner.all > recursion.latest) {
-            return Err(Error::unsupported("a recursive query in the recursive term of another"));
+    /// Takes the conditions on outer columns off a recursion's first round, so that it runs once for all outer rows. Gives
+    /// them with the keys that they compare, which every row must hand on to those that follow from it.
+    pub fn lift_from_first_round(&mut self, plan: &mut Logical, own: &[Column]) -> Result<(Vec<Expr>, Vec<Column>)> {
+        let (own, outer) = (own.iter().copied().collect(), tree::outer_columns(plan).into_iter().collect());
+        let (pulled, keys) = self.pull_partitioned(tree::take(plan), &own, &outer).ok_or_else(correlated_recursion)?;
+        *plan = pulled.plan;
+        Ok((pulled.conditions, tree::unique(keys)))
+    }
+
+    /// Lets the recursions within the recursive term of `outer` come before it, unless they depend on its rounds.
+    fn move_behind_inner(&mut self, outer: &mut Recursion) -> Result<()> {
+        let first = outer.latest;
+        let Some(last) = self.recursions.last().map(|inner| inner.all).filter(|&last| last > first) else {
+            return Ok(());
+        };
+        if self.shared[first + 1..=last]
+            .iter()
+            .any(|it| self.reads_shared(&it.plan, first) || tree::is_volatile(&it.plan))
+        {
+            return Err(Error::unsupported("a recursive query that changes with each round of another"));
         }
+        self.shared[first..=last].rotate_left(1);
+        let renumber = |index: &mut usize| match *index {
+            old if old == first => *index = last,
+            old if (first..=last).contains(&old) => *index -= 1,
+            _ => {}
+        };
+        for shared in &mut self.shared[first..] {
+            tree::walk_mut(&mut shared.plan, &mut |operator| {
+                if let Logical::Shared { index, .. } = operator {
+                    renumber(index);
+                }
+            });
+        }
+        self.recursions.iter_mut().chain([outer]).flat_map(|it| [&mut it.latest, &mut it.all]).for_each(renumber);
+        Ok(())
+    }
+
+    pub fn add_recursion(&mut self, mut recursion: Recursion) -> Result<()> {
+        self.move_behind_inner(&mut recursion)?;
         // Put where it is read, it would give other values in every round.
         self.shared[..recursion.latest].iter_mut().for_each(|it| it.materialized |= tree::is_volatile(&it.plan));
         self.recursions.push(recursion);
@@ -152,6 +188,11 @@ impl Builder {
         settle(&mut root, &mut places)?;
         Ok(Query { shared: kept, recursions, root, output, order, names })
     }
+}
+
+pub fn correlated_recursion() -> Error {
+    Error::unsupported("a recursive query that reads a column of an outer query in this way")
+        .with_hint("Only an equality in the WHERE of its first term may.")
 }
 
 /// Whether reading it again costs no more than holding it.

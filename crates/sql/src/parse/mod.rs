@@ -53,6 +53,7 @@ pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use partitions::PartitionCommand;
 pub use policies::{PolicyCommand, PolicyDefinition};
+pub use prepared::is_untyped;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
 pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};

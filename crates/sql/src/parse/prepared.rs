@@ -3,7 +3,12 @@
 use model::{Error, Result};
 use sqlparser::tokenizer::Token;
 
-use super::{modify::WRITES, reader::Reader, sql_type};
+use super::{
+    modify::WRITES,
+    reader::Reader,
+    sql_type,
+    tokens::{is_any, tokenize},
+};
 use crate::SessionCommand;
 
 impl Reader<'_> {
@@ -25,4 +30,23 @@ impl Reader<'_> {
         self.statement()?;
         Ok(Some(SessionCommand::Prepare { name, types, text }))
     }
+}
+
+/// Whether an argument of EXECUTE is a quoted literal or NULL, which takes any type.
+pub fn is_untyped(argument: &str) -> bool {
+    let tokens = tokenize(argument).unwrap_or_default();
+    tokens.iter().all(|it| {
+        use Token::{
+            DollarQuotedString, EscapedStringLiteral, LParen, RParen, SingleQuotedString, UnicodeStringLiteral,
+        };
+        matches!(
+            it.token,
+            LParen
+                | RParen
+                | SingleQuotedString(_)
+                | EscapedStringLiteral(_)
+                | UnicodeStringLiteral(_)
+                | DollarQuotedString(_)
+        ) || is_any(&it.token, &["null"])
+    })
 }

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use expression::quote_ident;
 use itertools::Itertools;
-use model::{Distribution, Error, FullName, Result, temporary};
+use model::{Error, FullName, Result, temporary};
 
 use super::{
     Directory,
@@ -80,7 +80,7 @@ impl Directory<'_> {
             "description" => {
                 self.schema_comments().try_for_each(|(oid, text)| add(&format!("pg_namespace {oid} 0"), &text))?;
                 self.each_relation(|relation| {
-                    let mut texts = descriptions(&relation).into_iter();
+                    let mut texts = relation.properties.comments.iter();
                     texts.try_for_each(|(at, text)| {
                         add(&format!("pg_class {} {}", relation.oid, at.map_or(0, |at| at + 1)), &text)
                     })
@@ -121,30 +121,4 @@ pub(super) fn qualified(name: &FullName) -> String {
 
 pub(super) fn array_text<'a>(names: impl Iterator<Item = &'a str>) -> String {
     format!("{{{}}}", names.map(|name| format!("\"{}\"", name.replace('\\', "\\\\").replace('"', "\\\""))).join(","))
-}
-
-/// Where there is no comment, the place in which psql would show one tells how a table is distributed.
-fn descriptions(
-    Described { table, columns, properties, .. }: &Described,
-) -> std::collections::BTreeMap<Option<usize>, String> {
-    let mut texts = std::collections::BTreeMap::new();
-    match table.filter(|_| !properties.is_sequence).map(|table| &table.distribution) {
-        None => {}
-        Some(Distribution::Replicated) => texts.extend([(None, "distributed replicated".into())]),
-        Some(Distribution::Hashed(key)) if properties.hidden.contains(&key[0]) => {
-            texts.extend([(None, "distributed randomly".into())]);
-        }
-        Some(Distribution::Hashed(key)) => {
-            texts.insert(
-                None,
-                format!("distributed by ({})", key.iter().map(|&at| quote_ident(&columns[at].name)).join(", ")),
-            );
-            texts.extend(key.iter().zip(1..).map(|(&at, place): (_, usize)| match key.len() {
-                1 => (Some(at), "distribution key".into()),
-                count => (Some(at), format!("distribution key, {place} of {count}")),
-            }));
-        }
-    }
-    texts.extend(properties.comments.clone());
-    texts
 }

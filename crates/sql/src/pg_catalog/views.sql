@@ -97,12 +97,21 @@ SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, c
     current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
     CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK' END AS constraint_type,
     'NO' AS is_deferrable, 'NO' AS initially_deferred, CASE WHEN convalidated THEN 'YES' ELSE 'NO' END AS enforced
-FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace;
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace
+UNION ALL
+SELECT current_database(), nspname, conname, current_database(), nspname, relname, 'CHECK', 'NO', 'NO', 'YES' FROM pg_not_null_columns;
+
+CREATE VIEW pg_catalog.pg_not_null_columns AS
+SELECT nspname, relname, attname, (n.oid || '_' || c.oid || '_' || attnum || '_not_null')::name AS conname
+FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
+WHERE attnotnull AND attnum > 0 AND relkind IN ('r', 'p');
 
 CREATE VIEW information_schema.check_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
     '(' || conbin || ')' AS check_clause
-FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace WHERE contype = 'c';
+FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace WHERE contype = 'c'
+UNION ALL
+SELECT current_database(), nspname, conname, attname || ' IS NOT NULL' FROM pg_not_null_columns;
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,

@@ -1,6 +1,6 @@
 //! PREPARE and EXECUTE. As in PostgreSQL, they share their names with the protocol's prepared statements.
 
-use expression::oids;
+use expression::{Coercion, oids};
 use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use model::{Error, Result, SqlState, Type, Value};
 use session::Outcome;
@@ -47,11 +47,32 @@ impl Connection {
         execute.boxed()
     }
 
+    /// CAST takes more than a parameter may: `true` for an integer, say.
+    async fn check_assignable(&mut self, arguments: &[String], statement: &Statement) -> Result<()> {
+        let typed = Vec::from_iter((0..arguments.len()).filter(|&at| !sql::is_untyped(&arguments[at])));
+        if typed.is_empty() {
+            return Ok(());
+        }
+        let list = Vec::from_iter(typed.iter().map(|&at| format!("({})", arguments[at]))).join(", ");
+        let (query, _memory) = self.read(&format!("SELECT {list}")).await?;
+        let described = self.wire.while_connected(self.session.describe(&query[0], &[])).await?;
+        for (at, (_, from)) in typed.into_iter().zip(described.columns.unwrap_or_default()) {
+            let to = oids::without_modifier(statement.parameters[at].1);
+            if expression::least_coercion(from, to).is_none_or(|least| least == Coercion::Explicit) {
+                let message =
+                    format!("parameter ${} of type {from} cannot be coerced to the expected type {to}", at + 1);
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast it."));
+            }
+        }
+        Ok(())
+    }
+
     /// A query computes them, so that each is evaluated once, and within the limits of any statement.
     async fn values_of(&mut self, arguments: &[String], statement: &Statement) -> Result<Vec<(Value, Type)>> {
         if arguments.is_empty() {
             return Ok(Vec::new());
         }
+        self.check_assignable(arguments, statement).await?;
         let cast = |(argument, &(_, ty)): (&String, &(u32, Type))| {
             format!("CAST(({argument}) AS {})", sql::declaration(if ty == Type::Unknown { Type::Text } else { ty }))
         };
