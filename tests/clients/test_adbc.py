@@ -387,3 +387,25 @@ def test_a_value_that_arrow_cannot_hold_fails_its_statement_and_saves_nothing(cl
                 cursor.fetchall()
             cursor.execute("SELECT count(*), time '23:59:59.999999' FROM shifts")
             assert cursor.fetchall() == [(0, time.max)]
+
+
+def test_an_ingest_replaces_no_table_further_along_the_search_path(cursor):
+    for statement in ["CREATE TABLE t AS SELECT 1 AS n", "CREATE SCHEMA other", "SET search_path = other, public"]:
+        cursor.execute(statement)
+    cursor.adbc_ingest("t", pa.table({"n": [2]}), mode="replace")
+    assert rows(cursor, "SELECT a.n, b.n FROM public.t a, other.t b") == [(1, 2)]
+
+
+def test_lists_are_ingested_into_a_new_table(cursor):
+    cursor.adbc_ingest("t", pa.table({"n": [1], "words": [["a", None]]}))
+    assert rows(cursor, "SELECT words FROM t") == [(["a", None],)]
+
+
+def test_a_list_without_a_type_fits_any_array_and_no_member_is_cut(cluster):
+    with by_flight(cluster.nodes[0], autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.executescript("CREATE TABLE lists (numbers int[], codes varchar(2)[])")
+        with pytest.raises(Error, match="too long"):
+            cursor.adbc_ingest("lists", pa.table({"codes": ["{abc}"]}), mode="append")
+        cursor.adbc_ingest("lists", pa.table({"numbers": [[]], "codes": ["{ab}"]}), mode="append")
+        cursor.execute("SELECT * FROM lists WHERE numbers = $1", [[]])
+        assert cursor.fetchall() == [([], ["ab"])]

@@ -19,3 +19,18 @@ def test_arrays_as_parameters_and_results(cluster):
         await connection.close()
 
     asyncio.run(ask())
+
+
+def test_a_cursor_skips_rows_and_a_seed_may_be_a_parameter(cluster):
+    async def ask():
+        connection = await asyncpg.connect(cluster.dsn)
+        await connection.execute("CREATE TABLE numbers AS SELECT generate_series(1, 20000) AS n")
+        async with connection.transaction():
+            cursor = await connection.cursor("SELECT n FROM numbers ORDER BY n")
+            steps = [await cursor.forward(9000), (await cursor.fetchrow())[0], await cursor.forward(20000), await cursor.fetchrow()]
+            assert steps == [9000, 9001, 10999, None]
+        sample = "SELECT sum(n) FROM numbers TABLESAMPLE BERNOULLI (10) REPEATABLE ({})"
+        assert await connection.fetchval(sample.format("$1"), 7) == await connection.fetchval(sample.format(7))
+        await connection.close()
+
+    asyncio.run(ask())

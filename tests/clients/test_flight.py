@@ -342,3 +342,28 @@ def test_guessed_passwords_are_logged(cluster):
     with pa.flight.connect(f"grpc://{cluster.nodes[0]['flight']}") as client, pytest.raises(pa.flight.FlightError):
         client.authenticate_basic_token("mallory", "guess")
     assert 'a login was refused from=127.0.0.1 user="mallory"' in Path(cluster.nodes[0]["log"]).read_text()
+
+
+def test_the_keys_of_tables_are_listed(cluster, sql):
+    sql("CREATE TABLE shelves (aisle int, place int, PRIMARY KEY (place, aisle))")
+    sql("CREATE TABLE boxes (p int, a int, FOREIGN KEY (p, a) REFERENCES shelves ON DELETE CASCADE)")
+    with pa.flight.connect(f"grpc://{cluster.nodes[0]['flight']}") as client:
+        options = pa.flight.FlightCallOptions(headers=[client.authenticate_basic_token(*credentials(cluster.nodes[0]).values())])
+
+        def listed(name, body, *columns):
+            command = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandGet" + name) + field(2, body)
+            info = client.get_flight_info(pa.flight.FlightDescriptor.for_command(command), options)
+            rows = client.do_get(info.endpoints[0].ticket, options).read_all().to_pylist()
+            return [tuple(row[column] for column in columns) for row in rows]
+
+        assert listed(b"PrimaryKeys", field(3, b"shelves"), "column_name", "key_sequence") == [("place", 1), ("aisle", 2)]
+        assert listed(b"PrimaryKeys", field(2, b"other") + field(3, b"shelves")) == []
+        assert listed(b"ImportedKeys", field(3, b"shelves")) == []
+        for name, body in [
+            (b"ImportedKeys", field(3, b"boxes")),
+            (b"ExportedKeys", field(3, b"shelves")),
+            (b"CrossReference", field(3, b"shelves") + field(6, b"boxes")),
+        ]:
+            found = listed(name, body, "fk_column_name", "pk_column_name", "pk_key_name", "delete_rule")
+            assert found == [("p", "place", "shelves_pkey", 0), ("a", "aisle", "shelves_pkey", 0)]
+    sql("DROP TABLE boxes, shelves")

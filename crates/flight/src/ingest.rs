@@ -5,9 +5,10 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use formats::Cast;
+use futures::TryStreamExt;
 use memory::Watch;
-use model::{Error, Result, Type, schema_of};
-use session::{CopyIn, Outcome, TransactionStatus};
+use model::{Error, Result, Type, Value, schema_of};
+use session::{CopyIn, Outcome, Session, TransactionStatus};
 use sql::quote;
 use tokio::time::timeout;
 
@@ -31,9 +32,10 @@ impl Call<'_> {
             session::check_database(name, &self.client.user)?;
         }
         let deadline = turn.times_out_at();
-        let (statements, memory) = self.read(&mut turn, &script(command, &upload.columns)?).await?;
-        let mut last = None;
         turn.start_batch();
+        let schema = self.schema_of(command, &mut turn).await?;
+        let (statements, memory) = self.read(&mut turn, &script(command, schema, &upload.columns)?).await?;
+        let mut last = None;
         for statement in statements {
             last = Some(turn.execute(&statement, &[]).await?);
         }
@@ -77,6 +79,22 @@ impl Call<'_> {
         let rows = turn.finish_copy(copy).await?;
         turn.commit().await.map(|()| rows as i64)
     }
+
+    /// An ingest that may create its table means the one in the current schema, and none further along the search path.
+    async fn schema_of(self, command: &CommandStatementIngest, session: &mut Session) -> Result<Option<String>> {
+        let (named, options) = (command.schema.clone(), command.table_definition_options.unwrap_or_default());
+        let named = named.filter(|name| !name.is_empty());
+        if named.is_some()
+            || (options.if_not_exist(), options.if_exists()) == (TableNotExistOption::Fail, TableExistsOption::Append)
+        {
+            return Ok(named);
+        }
+        let (query, _memory) = self.read(session, "SELECT current_schema()").await?;
+        let Outcome::Rows { batches, .. } = session.execute(&query[0], &[]).await? else { return Ok(None) };
+        let rows: Vec<RecordBatch> = batches.try_collect().await?;
+        let schema = rows.iter().find(|it| it.num_rows() > 0).map(|row| Value::from_array(row.column(0), 0));
+        Ok(if let Some(Value::Text(schema)) = schema { Some(schema) } else { None })
+    }
 }
 
 async fn push(copy: &mut CopyIn, casts: &[Cast], batch: RecordBatch, watch: Watch) -> Result<()> {
@@ -85,7 +103,7 @@ async fn push(copy: &mut CopyIn, casts: &[Cast], batch: RecordBatch, watch: Watc
     copy.push(RecordBatch::try_new(schema_of(copy.columns.iter().map(|column| column.ty)), arrays)?).await
 }
 
-fn script(command: &CommandStatementIngest, columns: &[(String, Type)]) -> Result<String> {
+fn script(command: &CommandStatementIngest, schema: Option<String>, columns: &[(String, Type)]) -> Result<String> {
     if command.temporary {
         return Err(Error::unsupported("a temporary table"));
     } else if let Some(option) = command.options.keys().next() {
@@ -93,8 +111,7 @@ fn script(command: &CommandStatementIngest, columns: &[(String, Type)]) -> Resul
     } else if columns.is_empty() {
         return Err(Error::unsupported("an ingest of no columns"));
     }
-    let schema = command.schema.iter().filter(|name| !name.is_empty());
-    let table = schema.chain([&command.table]).map(|name| quote(name)).collect::<Vec<_>>().join(".");
+    let table = schema.iter().chain([&command.table]).map(|name| quote(name)).collect::<Vec<_>>().join(".");
     let list = |item: fn(&(String, Type)) -> String| columns.iter().map(item).collect::<Vec<_>>().join(", ");
     let definition = format!("{table} ({})", list(|(name, ty)| format!("{} {}", quote(name), sql::declaration(*ty))));
 

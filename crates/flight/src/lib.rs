@@ -11,6 +11,7 @@ mod epochs;
 mod grpc;
 mod ingest;
 mod intake;
+mod keys;
 mod limits;
 mod metadata;
 mod resets;

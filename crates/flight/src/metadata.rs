@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use arrow::{
     array::{AsArray, RecordBatch},
-    datatypes::{DataType, Field, Schema},
+    datatypes::{Field, Schema},
 };
 use arrow_flight::{
     error::FlightError,
@@ -18,7 +18,11 @@ use formats::columns;
 use model::{Error, FullName, Result, TableColumn, Type, interrupt};
 use session::DATABASE;
 
-use crate::{answer::schema_bytes, service::Call};
+use crate::{
+    answer::schema_bytes,
+    keys::{self, Wanted},
+    service::Call,
+};
 
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
@@ -51,14 +55,29 @@ impl Call<'_> {
                 }
                 return self.tables(&snapshot, request, &names).await;
             }
-            // No table has keys, but tools that browse tables ask.
-            Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
-            Command::CommandGetImportedKeys(_)
-            | Command::CommandGetExportedKeys(_)
-            | Command::CommandGetCrossReference(_) => Ok(no_foreign_keys()),
+            Command::CommandGetPrimaryKeys(it) => {
+                let snapshot = self.snapshot().await?;
+                return interrupt::caught(|| keys::primary(&snapshot, Wanted(&it.catalog, &it.db_schema, &it.table)))?;
+            }
+            Command::CommandGetImportedKeys(it) => {
+                return self.foreign_keys(None, Some(Wanted(&it.catalog, &it.db_schema, &it.table))).await;
+            }
+            Command::CommandGetExportedKeys(it) => {
+                return self.foreign_keys(Some(Wanted(&it.catalog, &it.db_schema, &it.table)), None).await;
+            }
+            Command::CommandGetCrossReference(it) => {
+                let referenced = Wanted(&it.pk_catalog, &it.pk_db_schema, &it.pk_table);
+                let owner = Wanted(&it.fk_catalog, &it.fk_db_schema, &it.fk_table);
+                return self.foreign_keys(Some(referenced), Some(owner)).await;
+            }
             other => return Err(Error::unsupported(format!("the command {}", other.type_url()))),
         };
         built.map_err(Error::internal)
+    }
+
+    async fn foreign_keys(self, referenced: Option<Wanted<'_>>, owner: Option<Wanted<'_>>) -> Result<RecordBatch> {
+        let snapshot = self.snapshot().await?;
+        interrupt::caught(|| keys::foreign(&snapshot, referenced, owner))?
     }
 
     async fn tables(self, snapshot: &Snapshot, request: CommandGetTables, names: &RecordBatch) -> Result<RecordBatch> {
@@ -137,23 +156,4 @@ fn sql_info() -> Result<SqlInfoData, FlightError> {
         info.append(no, false);
     }
     info.build()
-}
-
-fn no_primary_keys() -> RecordBatch {
-    let mut fields = Vec::from(place_of_column(""));
-    fields.extend([Field::new("key_name", DataType::Utf8, true), Field::new("key_sequence", DataType::Int32, false)]);
-    RecordBatch::new_empty(Arc::new(Schema::new(fields)))
-}
-
-fn no_foreign_keys() -> RecordBatch {
-    let mut fields = [place_of_column("pk_"), place_of_column("fk_")].concat();
-    fields.push(Field::new("key_sequence", DataType::Int32, false));
-    fields.extend(["fk_key_name", "pk_key_name"].map(|name| Field::new(name, DataType::Utf8, true)));
-    fields.extend(["update_rule", "delete_rule"].map(|name| Field::new(name, DataType::UInt8, false)));
-    RecordBatch::new_empty(Arc::new(Schema::new(fields)))
-}
-
-fn place_of_column(prefix: &str) -> [Field; 4] {
-    [("catalog", true), ("db_schema", true), ("table", false), ("column", false)]
-        .map(|(part, nullable)| Field::new(format!("{prefix}{part}_name"), DataType::Utf8, nullable))
 }

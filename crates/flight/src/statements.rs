@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::{array::RecordBatch, datatypes::Schema};
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    datatypes::Schema,
+};
 use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult};
 use bytes::Bytes;
 use formats::columns;
@@ -353,8 +356,14 @@ fn depends_on_types(error: &Error) -> bool {
         .contains(&error.state)
 }
 
-/// A text is like a quoted literal, so that it can stand for a date or a uuid too.
+/// A text is like a quoted literal, so that it can stand for a date or a uuid too. So is a list whose items have no type.
 fn row(upload: &Upload, batch: &RecordBatch, at: usize) -> Row {
-    let types = upload.columns.iter().map(|(_, ty)| if *ty == Type::Text { Type::Unknown } else { *ty });
-    batch.columns().iter().map(|array| Value::from_array(array, at)).zip(types).collect()
+    let value = |(position, array): (usize, &ArrayRef)| match upload.columns[position].1 {
+        ty if upload.is_untyped_list(position) => {
+            (Value::from_array(&columns::as_text(&array.slice(at, 1), ty), 0), Type::Unknown)
+        }
+        Type::Text => (Value::from_array(array, at), Type::Unknown),
+        ty => (Value::from_array(array, at), ty),
+    };
+    batch.columns().iter().enumerate().map(value).collect()
 }

@@ -74,6 +74,11 @@ impl<'a> Upload<'a> {
         Ok((descriptor.ok_or_else(|| violation("a descriptor is missing"))?, upload))
     }
 
+    pub fn is_untyped_list(&self, position: usize) -> bool {
+        use arrow::datatypes::DataType::{LargeList, List};
+        matches!(self.schema.field(position).data_type(), List(item) | LargeList(item) if item.data_type().is_null())
+    }
+
     /// Waits until `next` has something to go on with. It may be dropped and called again.
     pub async fn has_more(&mut self) -> Result<bool> {
         Ok(self.rest.is_some() || self.incoming.has_more().await?)

@@ -13,9 +13,16 @@ pub struct Cast {
 impl Cast {
     pub fn new(from: Type, to: &TableColumn, environment: &Environment) -> Result<Self> {
         let input = Column { id: ColumnId(0), ty: from };
-        let is_read = from == Type::Text && !to.ty.is_string();
-        let coercion = if is_read { Coercion::Explicit } else { Coercion::Assignment };
-        let compile = || Compiled::new(&expression::cast(input.into(), to.ty, coercion, environment)?, &[input]);
+        // An explicit cast would cut a text to its length.
+        let read_as = match to.ty {
+            ty if from.scalar() != Type::Text || ty.is_string() => from,
+            ty if ty.scalar().is_string() => Type::TEXTS,
+            ty => ty,
+        };
+        let compile = || {
+            let read = expression::cast(input.into(), read_as, Coercion::Explicit, environment)?;
+            Compiled::new(&expression::cast(read, to.ty, Coercion::Assignment, environment)?, &[input])
+        };
         let compiled = (from != Type::Unknown).then(compile).transpose().map_err(|error| in_column(error, &to.name))?;
         Ok(Self { from, to: to.clone(), compiled })
     }

@@ -320,6 +320,9 @@ impl Connection {
             Some(SessionCommand::Execute { name, arguments }) => {
                 return self.execute_by_name(name, arguments, formats, ends_batch).await;
             }
+            Some(command) if let Some(name) = self.prepared.portal_in(command) => {
+                return self.command_portal(name, command).await.map(|()| None);
+            }
             _ => {}
         }
         let deadline = self.session.times_out_at();

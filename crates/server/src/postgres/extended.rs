@@ -1,6 +1,7 @@
 //! The extended protocol: prepared statements, and portals that are bound to them and fetched in parts.
 
 mod by_name;
+mod named_portals;
 
 use std::{collections::HashMap, sync::Arc};
 

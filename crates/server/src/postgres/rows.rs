@@ -33,22 +33,12 @@ impl Cursor {
     pub async fn send(&mut self, wire: &mut Wire, limit: Option<u64>) -> Result<()> {
         let mut sent = 0;
         while limit != Some(sent) {
-            let batch = match self.unsent.take() {
-                Some((batch, _)) => Some(batch),
-                None => self.batches.try_next().await?,
-            };
-            let Some(batch) = batch else {
-                self.batches = stream::empty().boxed();
+            let Some(batch) = self.next(wire, limit.map_or(u64::MAX, |limit| limit - sent)).await? else {
                 let tag =
                     if matches!(self.tag, "SHOW" | "EXPLAIN") { self.tag.into() } else { counted_tag(self.tag, sent) };
                 return wire.send(CommandComplete::new(tag));
             };
-            let rows = limit.map_or(batch.num_rows(), |limit| batch.num_rows().min((limit - sent) as usize));
-            if rows < batch.num_rows() {
-                let held = wire.memory().hold(memory::held_bytes(&batch), "a portal's next rows")?;
-                self.unsent = Some((batch.slice(rows, batch.num_rows() - rows), held));
-            }
-            let (batch, formats) = ({ batch }.slice(0, rows), &self.formats);
+            let (rows, formats) = (batch.num_rows(), &self.formats);
             let encode = |columns: &[ColumnWriter], row, out: &mut Vec<u8>| data_row(columns, formats, row, out);
             send_batch(wire, batch, &self.types, self.time_zone, encode).await?;
             sent += rows as u64;
@@ -61,6 +51,35 @@ impl Cursor {
             }
         }
         wire.send(PortalSuspended::new())
+    }
+
+    /// Passes over up to so many rows, and counts them.
+    pub async fn skip(&mut self, wire: &mut Wire, rows: u64) -> Result<u64> {
+        let mut skipped = 0;
+        while skipped < rows
+            && let Some(batch) = self.next(wire, rows - skipped).await?
+        {
+            skipped += batch.num_rows() as u64;
+            tokio::task::consume_budget().await;
+        }
+        Ok(skipped)
+    }
+
+    async fn next(&mut self, wire: &mut Wire, most_rows: u64) -> Result<Option<RecordBatch>> {
+        let batch = match self.unsent.take() {
+            Some((batch, _)) => Some(batch),
+            None => self.batches.try_next().await?,
+        };
+        let Some(batch) = batch else {
+            self.batches = stream::empty().boxed();
+            return Ok(None);
+        };
+        let rows = most_rows.min(batch.num_rows() as u64) as usize;
+        if rows < batch.num_rows() {
+            let held = wire.memory().hold(memory::held_bytes(&batch), "a portal's next rows")?;
+            self.unsent = Some((batch.slice(rows, batch.num_rows() - rows), held));
+        }
+        Ok(Some(batch.slice(0, rows)))
     }
 }
 

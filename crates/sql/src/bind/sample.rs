@@ -8,9 +8,7 @@ use model::{
 use sqlparser::ast::{self, TableSampleMethod};
 
 use super::{
-    Binder,
-    expr::quoted,
-    fail,
+    Binder, fail,
     from::Relation,
     scope::{Clause, Scope},
 };
@@ -52,7 +50,8 @@ impl Binder<'_> {
             Some(seed) => {
                 let id = ["row_write", "row_number"].map(|name| self.builder.names.column(name, Type::BigInt));
                 columns.extend((table.columns.len()..).zip(id));
-                let seed = self.cast(quoted(&seed.value.to_string()), Type::Double, Coercion::Explicit)?;
+                let seed = self.expr_for(&ast::Expr::Value(seed.value.clone()), Type::Double)?;
+                let seed = self.cast(seed, Type::Double, Coercion::Explicit)?;
                 let key = [seed].into_iter().chain(id.map(Expr::from));
                 (expression::key_bucket(key, BUCKETS), bigint((share * BUCKETS as f64) as u64))
             }

@@ -182,7 +182,16 @@ impl Reader<'_> {
     }
 
     pub fn data_type(&mut self) -> Result<ast::DataType> {
-        self.parser.parse_data_type().map_err(parser_error)
+        let written = self.parser.parse_data_type().map_err(parser_error)?;
+        if !self.eat("array") {
+            return Ok(written);
+        }
+        // As in PostgreSQL, a size means nothing.
+        if self.parser.consume_token(&Token::LBracket) {
+            self.whole_number::<u64>()?;
+            self.expect_token(Token::RBracket)?;
+        }
+        Ok(ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(Box::new(written), None)))
     }
 
     /// Runs `read`, and goes back to where it began if that finds nothing.
