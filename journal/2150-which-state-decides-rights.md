@@ -13,6 +13,7 @@ the object was gone. The mixture allowed what no state had allowed (bugs 2151 an
 
 **Choice.** The newest catalog must allow the statement. If any object that it needs has changed since the snapshot, the snapshot must allow it too, with its own memberships.
 The policies of both then hold together. A dropped object goes by its last definition, which the catalog keeps as long as a snapshot can read it.
+If one commit changes its rights and drops it, no version has those. From cluster version 4 that commit leaves a mark, which is collected like any tombstone, and the object then has no grants.
 A view has no id, so a rename is recognised by its text among the changes of the commit that dropped its name.
 
 **Cost.** Once the catalog is ahead of the snapshot, a few more lookups of cached definitions for each table. Not measured.

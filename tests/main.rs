@@ -32,6 +32,7 @@ mod harness;
 mod hostile;
 mod hung_files;
 mod identity;
+mod impostors;
 mod inlining;
 mod known_answers;
 #[allow(dead_code)]
@@ -58,6 +59,7 @@ mod regret;
 mod released;
 mod repair;
 mod replica_groups;
+mod restored_behaviour;
 mod restores;
 mod rewrites;
 mod rights;

@@ -30,6 +30,8 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
     for (read, steps) in [
         ("t", &["REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"][..]),
         ("t", &["ALTER TABLE t ALTER a TYPE bigint", "REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"]),
+        ("t", &["REVOKE ALL ON t FROM ann; DROP TABLE t CASCADE"]),
+        ("v", &["REVOKE ALL ON v FROM ann; DROP TABLE t CASCADE"]),
         ("v", &["REVOKE ALL ON v FROM ann", "DROP VIEW v"]),
         ("v", &["REVOKE ALL ON v FROM ann; ALTER VIEW v RENAME TO w"]),
         ("v", &["ALTER VIEW v RENAME TO w", "ALTER VIEW w RENAME TO x", "REVOKE ALL ON x FROM ann"]),

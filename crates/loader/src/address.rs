@@ -12,7 +12,7 @@ use clap::Args;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_postgres::{
     Config,
-    config::{Host, SslMode},
+    config::{ChannelBinding, Host, SslMode},
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -23,6 +23,8 @@ const KEEPALIVE_EVERY: Duration = Duration::from_secs(5);
 const KEEPALIVES: u32 = 6;
 
 const DEFAULT_PORT: u16 = 5433;
+
+const UNPROVEN: &str = ", which did not prove over TLS that it knows the password (to trust it anyway: sslmode=prefer)";
 
 /// libpq's variables, and the keys of a DSN that they stand in for.
 const HEEDED: [(&str, &str); 14] = [
@@ -71,7 +73,7 @@ pub struct Address {
 
 impl Address {
     pub async fn connect(&self) -> Result<Connection> {
-        let mut config = self.config()?;
+        let (mut config, needs_proof) = self.config()?;
         config.keepalives_idle(KEEPALIVE_EVERY).keepalives_interval(KEEPALIVE_EVERY).keepalives_retries(KEEPALIVES);
         let mut roots = rustls::RootCertStore::empty();
         if let Some(file) = self.authority().filter(|file| file != Path::new("system")) {
@@ -80,11 +82,24 @@ impl Address {
         } else if config.get_ssl_mode() != SslMode::Disable {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         }
-        let tls = transport::client_tls(roots, config.get_ssl_mode() == SslMode::Require)?;
+        let tls = |insists| transport::client_tls(roots.clone(), insists).map(MakeRustlsConnect::new);
         // An error names the host and not the whole `dsn`, which may hold a password.
-        let unreached = || format!("cannot connect to {}, port {}", host(&config), config.get_ports()[0]);
-        let connected = config.connect(MakeRustlsConnect::new(tls)).await;
-        let (client, connection) = connected.map_err(refusal).with_context(unreached)?;
+        let mut unreached = format!("cannot connect to {}, port {}", host(&config), config.get_ports()[0]);
+        let connected = if needs_proof {
+            // Bound to the channel, SCRAM shows that whoever holds the certificate knows the password too. Behind a proxy
+            // that ends TLS, only an authority can vouch for the certificate.
+            config.ssl_mode(SslMode::Require);
+            match config.clone().channel_binding(ChannelBinding::Require).connect(tls(false)?).await {
+                Err(error) if is_unproven(&error) => {
+                    unreached += UNPROVEN;
+                    config.connect(tls(true)?).await
+                }
+                connected => connected,
+            }
+        } else {
+            config.connect(tls(config.get_ssl_mode() == SslMode::Require)?).await
+        };
+        let (client, connection) = connected.map_err(refusal).context(unreached)?;
         tokio::spawn(connection);
         let has_blocks = client.prepare("COPY shardline.users TO STDOUT (FORMAT columns)").await.is_ok();
         Ok(Connection { client, has_blocks })
@@ -99,7 +114,8 @@ impl Address {
         self.ca.clone().or_else(|| variable("PGSSLROOTCERT").map(PathBuf::from))
     }
 
-    fn config(&self) -> Result<Config> {
+    /// With whether the node must prove itself: it is on another machine, there is a password, and nobody has chosen a mode.
+    fn config(&self) -> Result<(Config, bool)> {
         let (dsn, variables) = (self.dsn.as_deref().unwrap_or_default(), variables()?);
         ensure!(!dsn.contains("sslrootcert="), "name the authority's certificate with --ca, and not in the DSN");
         let port = variables.get_ports().first().unwrap_or(&DEFAULT_PORT).to_string();
@@ -126,8 +142,15 @@ impl Address {
             SslMode::Prefer if stated_mode.is_none() && is_local(&config) => SslMode::Disable,
             mode => mode,
         });
-        Ok(config)
+        let has_password = config.get_password().is_some_and(|it| !it.is_empty());
+        let needs_proof = has_password && stated_mode.is_none() && config.get_ssl_mode() == SslMode::Prefer;
+        Ok((config, needs_proof))
     }
+}
+
+/// Whether it is we who ended the login, and neither the node nor the network.
+fn is_unproven(error: &tokio_postgres::Error) -> bool {
+    error.as_db_error().is_none() && std::error::Error::source(error).is_some_and(|it| !it.is::<std::io::Error>())
 }
 
 fn variable(name: &str) -> Option<String> {

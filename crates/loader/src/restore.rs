@@ -10,7 +10,7 @@ use clap::Args;
 use files::{File, Format, Location, ReadOptions};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use model::{FullName, TableColumn};
+use model::{FullName, TableColumn, Type};
 use tokio_postgres::error::SqlState;
 
 use crate::{
@@ -107,7 +107,12 @@ impl Restore {
         let (tables, files) = (definitions::check(manifest)?, checked_files(root, manifest).await?);
         let progress = byte_bar("reading".into(), manifest.bytes());
         for ((saved, table), files) in manifest.tables.iter().zip(tables).zip(files) {
-            let rows = sender(table.full_name(), table.visible_columns(), &progress).count(files).await;
+            let mut columns = table.visible_columns();
+            // A restore sends labels as text too.
+            for TableColumn { ty, .. } in columns.iter_mut().filter(|it| it.enum_origin().is_some()) {
+                *ty = Type::Text.array().filter(|_| ty.is_array()).unwrap_or(Type::Text);
+            }
+            let rows = sender(table.full_name(), columns, &progress).count(files).await;
             rows.and_then(|rows| check_count(saved, rows)).with_context(|| cannot_restore(&saved.statement))?;
         }
         Ok(())

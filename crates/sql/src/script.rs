@@ -50,11 +50,14 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
             alter(format!("SET DEFAULT {}{}", default.sql, clock_text(&default)));
         }
         elements.push(match (sequence, &default) {
-            (Some(Sequence { generated: Generated::Serial, .. }), _) => {
+            (Some(sequence @ Sequence { generated: Generated::Serial, .. }), _) => {
                 if !column.not_null {
                     alter("DROP NOT NULL".into());
                 }
-                format!("{} serial{}", quote(&column.name), expression::oids::length(column.ty))
+                let options = Some(sequence_options(sequence))
+                    .filter(|it| *it != sequence_options(&Sequence::new(Generated::Serial)));
+                let options = options.map(|it| format!(" SEQUENCE ({it})")).unwrap_or_default();
+                format!("{} serial{}{options}", quote(&column.name), expression::oids::length(column.ty))
             }
             (Some(sequence), _) => format!("{} {}", column_text(column, schema), identity_text(sequence)),
             (_, Some(default)) => {
@@ -98,10 +101,8 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
         let strategy = if scheme.strategy == PartitionStrategy::Range { "RANGE" } else { "LIST" };
         create += &format!(" PARTITION BY {strategy} ({})", column_list(table, &scheme.columns));
     }
-    // Keys that lack the distribution key are accepted only where that is not declared.
-    if properties.enforced_keys().all(|(_, key)| table.keeps_together(&key.columns)) {
-        create += &format!(" DISTRIBUTED {}", distribution_text(table));
-    }
+    let implied = if properties.has_undeclared_distribution { " IMPLIED" } else { "" };
+    create += &format!(" DISTRIBUTED {}{implied}", distribution_text(table));
     if !properties.cluster_by.is_empty() {
         create += &format!(" CLUSTER BY ({})", column_list(table, &properties.cluster_by));
     }

@@ -18,8 +18,8 @@ pub const SELF_SIGNED_NAME: &str = "self-signed.shardline.invalid";
 
 /// Checks a certificate against `roots` and the host's name.
 ///
-/// Unless the client `insists` on TLS, a node's self-signed one passes too. Anybody can forge that, but a forger could as
-/// well offer such a client no TLS at all.
+/// Unless the client `insists` on TLS, a node's self-signed one passes too. Anybody can forge that, so the login
+/// must then prove the node.
 pub fn client_tls(roots: RootCertStore, insists: bool) -> Result<ClientConfig, Error> {
     let provider = crate::crypto_provider();
     let verifier = Arc::new(Verifier { roots, insists, algorithms: provider.signature_verification_algorithms });

@@ -120,6 +120,9 @@ impl<'base> Commit<'base> {
 
     fn add(&mut self, rows: &Rows, change: Change) -> Result<(), Fault> {
         self.last_table = None;
+        if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V4) {
+            super::last_seen::before(&change, rows, &mut self.draft.objects)?;
+        }
         match change {
             Change::CreateSchema(name) => definitions::create_schema(rows, &mut self.draft.objects, name)?,
             Change::DropSchema(name) => definitions::drop_schema(rows, &mut self.draft.objects, name)?,

@@ -5,18 +5,42 @@ use std::{io, sync::Arc};
 use model::{FullName, Table, TableId, Version, View, acl::Acl};
 
 use super::{
-    objects::{ObjectKey, Overlay, entry},
+    objects::{NEWEST, ObjectKey, Overlay, entry},
     rows::{ReadRows, Space},
 };
+use crate::Change;
+
+/// If one commit changes an object's rights and drops it, no version has the last rights. A mark then says so.
+pub(super) fn before(change: &Change, rows: &impl ReadRows, draft: &mut Overlay) -> io::Result<()> {
+    let rights_in = |overlay: &Overlay| {
+        let objects = overlay.over(rows, NEWEST);
+        io::Result::Ok(match change {
+            Change::DropTable(id) => objects
+                .table(*id)?
+                .map(|it| (ObjectKey::TableOrigin(it.origin), it.properties.acl(), it.properties.row_security.clone())),
+            Change::DropView(name) => {
+                objects.view(name)?.map(|it| (ObjectKey::View(name.clone()), it.properties.acl(), None))
+            }
+            Change::DropSchema(name) => Some((ObjectKey::Schema(name.clone()), objects.acl(Some(name))?, None)),
+            _ => None,
+        })
+    };
+    if let Some((committed, last)) = rights_in(&Overlay::default())?.zip(rights_in(draft)?)
+        && committed != last
+    {
+        draft.remove(ObjectKey::RightsEnded(Box::new(last.0)));
+    }
+    Ok(())
+}
 
 pub fn table(rows: &impl ReadRows, origin: TableId, now: Version) -> io::Result<Option<Arc<Table>>> {
-    let Some(last) = last_version_with(rows, &ObjectKey::TableOrigin(origin), now)? else { return Ok(None) };
+    let Some(last) = last_version_with_rights(rows, &ObjectKey::TableOrigin(origin), now)? else { return Ok(None) };
     Overlay::default().over(rows, last).table_by_origin(origin)
 }
 
 pub fn schema_acl(rows: &impl ReadRows, name: &str, now: Version) -> io::Result<Option<Arc<Acl>>> {
     let key = ObjectKey::Schema(name.into());
-    let last = if name == model::PUBLIC { Some(now) } else { last_version_with(rows, &key, now)? };
+    let last = if name == model::PUBLIC { Some(now) } else { last_version_with_rights(rows, &key, now)? };
     last.map(|last| Overlay::default().over(rows, last).acl(Some(name))).transpose()
 }
 
@@ -43,8 +67,15 @@ pub fn view(rows: &impl ReadRows, name: &FullName, now: Version) -> io::Result<O
                 continue 'renames;
             }
         }
-        return Ok(view);
+        return Ok(last_version_with_rights(rows, &ObjectKey::View(name), now)?.and(view));
     }
+}
+
+/// None if no version has the object with its last rights.
+fn last_version_with_rights(rows: &impl ReadRows, key: &ObjectKey, now: Version) -> io::Result<Option<Version>> {
+    let Some(last) = last_version_with(rows, key, now)? else { return Ok(None) };
+    let mark = if last < now { entry(rows, &ObjectKey::RightsEnded(Box::new(key.clone())), now)? } else { None };
+    Ok(mark.is_none_or(|(_, made, _)| made <= last).then_some(last))
 }
 
 fn last_version_with(rows: &impl ReadRows, key: &ObjectKey, mut version: Version) -> io::Result<Option<Version>> {

@@ -46,6 +46,8 @@ pub enum ObjectKey {
     Recipe(TableId),
     /// That of a schema, or else of the database. Tables and views hold their own.
     Acl(Option<String>),
+    /// It never has an object. It has an entry for a commit that changed the rights of this one and dropped it.
+    RightsEnded(Box<Self>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,6 +93,7 @@ pub enum Kind {
     Unflushed = 16,
     Bookmark = 17,
     Acl = 24,
+    RightsEnded = 25,
     Churn = 40,
     Freshness = 41,
     Definition = 42,
@@ -125,6 +128,7 @@ impl ObjectKey {
             Self::Staged(schema, Some(name)) => with_names(Kind::Staged, &[schema, &format!(".{name}")]),
             Self::Stage(stage) => [&[Kind::Stage as u8][..], &stage.0.to_be_bytes()].concat(),
             Self::SchemaComment(name) => with_names(Kind::SchemaComment, &[name]),
+            Self::RightsEnded(key) => [vec![Kind::RightsEnded as u8], key.encoded()].concat(),
             Self::Acl(None) => vec![Kind::Acl as u8, 0],
             Self::Acl(Some(schema)) => with_names(Kind::Acl, &[&format!(".{schema}")]),
             Self::Bookmark(name) => with_names(Kind::Bookmark, &[name]),

@@ -193,6 +193,9 @@ pub fn check_columns(table: &Table) -> Result<()> {
 pub fn distribute(table: &mut Table, distributed: &Distributed) -> Result<()> {
     table.properties.has_undeclared_distribution &= matches!(distributed, Distributed::Unsaid);
     table.distribution = match distributed {
+        Distributed::Implied(said) => {
+            return distribute(table, said).map(|()| table.properties.has_undeclared_distribution = true);
+        }
         Distributed::Unsaid if table.distribution != Distribution::Hashed(Vec::new()) => return Ok(()),
         Distributed::Randomly if table.random_key().is_some() => return Ok(()),
         Distributed::Unsaid | Distributed::Randomly => add_random_key(table),

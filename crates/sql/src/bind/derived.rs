@@ -50,7 +50,7 @@ impl Binder<'_> {
         };
         let positions = |listed: &[String]| listed.iter().unique().map(position).collect::<Result<Vec<_>>>();
         let distribution = match &layout.distributed {
-            Distributed::Unsaid => None,
+            Distributed::Unsaid | Distributed::Implied(_) => None,
             Distributed::By(key) => Some(Distribution::Hashed(positions(key)?)),
             Distributed::Replicated => Some(Distribution::Replicated),
             Distributed::Randomly => return Err(Error::unsupported("a derived table that is DISTRIBUTED RANDOMLY")),

@@ -370,6 +370,8 @@ pub enum Distributed {
     Randomly,
     By(Vec<String>),
     Replicated,
+    /// How a backup gives a distribution that nobody has declared.
+    Implied(Box<Self>),
 }
 
 #[cfg(test)]

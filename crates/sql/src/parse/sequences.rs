@@ -96,11 +96,17 @@ impl Reader<'_> {
 
     /// After GENERATED.
     pub fn identity(&mut self) -> Result<SequenceDefinition> {
-        let (generated, mut options) = (self.generated()?, SequenceOptions::default());
+        let generated = self.generated()?;
         self.expect("as")?;
         if !self.eat("identity") {
             return Err(Error::unsupported("a column that is GENERATED from an expression"));
         }
+        self.sequence_of_column(generated)
+    }
+
+    /// With its options in parentheses, if those come next.
+    pub fn sequence_of_column(&mut self, generated: Generated) -> Result<SequenceDefinition> {
+        let mut options = SequenceOptions::default();
         if self.eat_token(Token::LParen) {
             options = self.sequence_options()?;
             self.expect_token(Token::RParen)?;

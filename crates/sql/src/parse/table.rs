@@ -153,14 +153,16 @@ impl Reader<'_> {
     pub fn distributed(&mut self) -> Result<Distributed> {
         // The tokenizer puts a semicolon before DISTRIBUTED.
         if !self.eat_token(Token::SemiColon) {
-            Ok(Distributed::Unsaid)
-        } else if self.eat("distributed by") {
-            Ok(Distributed::By(self.in_parentheses(Self::word)?))
-        } else if self.eat("distributed replicated") {
-            Ok(Distributed::Replicated)
-        } else {
-            self.expect("distributed randomly").map(|()| Distributed::Randomly)
+            return Ok(Distributed::Unsaid);
         }
+        let said = if self.eat("distributed by") {
+            Distributed::By(self.in_parentheses(Self::word)?)
+        } else if self.eat("distributed replicated") {
+            Distributed::Replicated
+        } else {
+            self.expect("distributed randomly").map(|()| Distributed::Randomly)?
+        };
+        Ok(if self.eat("implied") { Distributed::Implied(Box::new(said)) } else { said })
     }
 
     /// None for Greenplum's `COLUMN name ENCODING (..)` and `DEFAULT COLUMN ENCODING (..)`.
@@ -265,6 +267,8 @@ impl Reader<'_> {
                 sequence = Some(self.identity()?);
             } else if let Some(definition) = sequence.as_mut().filter(|_| self.eat("sequence name")) {
                 definition.name = Some(self.word()?);
+            } else if serial.is_some() && self.eat("sequence") {
+                sequence = Some(self.sequence_of_column(Generated::Serial)?);
             } else if self.eat("encoding") {
                 self.storage_parameters()?;
             } else {

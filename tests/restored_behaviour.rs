@@ -1,0 +1,61 @@
+//! After a restore, later statements must do what they would have done on the original.
+
+use crate::{
+    files::tool,
+    harness::{Client, Cluster},
+};
+
+/// Makes the same state on two clusters, the second from a checked backup of the first.
+async fn twins(setup: &str) -> [Cluster; 2] {
+    let (old, new) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let client = old.connect(1).await;
+    for sql in setup.split(';') {
+        client.run(sql).await;
+    }
+    tool(&old, &["backup", "saved"]).await.unwrap();
+    tool(&old, &["restore", "saved", "--check"]).await.unwrap();
+    tool(&new, &["restore", old.dir().join("saved").to_str().unwrap()]).await.unwrap();
+    [old, new]
+}
+
+/// Its rows, or the state of its error.
+async fn answer(client: &Client, sql: &str) -> String {
+    let value = |message: &_| match message {
+        tokio_postgres::SimpleQueryMessage::Row(row) => Some(row.get(0).unwrap_or("NULL").to_owned()),
+        _ => None,
+    };
+    match client.simple_query(sql).await {
+        Ok(messages) => Vec::from_iter(messages.iter().filter_map(value)).join(" "),
+        Err(error) => error.code().unwrap().code().into(),
+    }
+}
+
+async fn both_answer(setup: &str, expected: &[(&str, &str)]) {
+    for (cluster, name) in twins(setup).await.iter().zip(["original", "restore"]) {
+        let client = cluster.connect(1).await;
+        for (sql, expected) in expected {
+            assert_eq!(answer(&client, sql).await, *expected, "{sql}, on the {name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_serial_keeps_its_step_bounds_and_start() {
+    let setup = "CREATE TABLE t (id serial); ALTER SEQUENCE t_id_seq RENAME TO odd;
+        ALTER SEQUENCE odd INCREMENT -2 MINVALUE 5 MAXVALUE 20 START 9 RESTART; INSERT INTO t DEFAULT VALUES";
+    let draw = "INSERT INTO t DEFAULT VALUES RETURNING id";
+    both_answer(setup, &[(draw, "7"), (draw, "5"), (draw, "2200H"), ("ALTER SEQUENCE odd RESTART", ""), (draw, "9")])
+        .await;
+}
+
+#[tokio::test]
+async fn a_distribution_stays_undeclared() {
+    let setup = "CREATE TABLE free (id int PRIMARY KEY, a int); CREATE TABLE fixed (id int, a int) DISTRIBUTED BY (id)";
+    both_answer(setup, &[("ALTER TABLE free ADD UNIQUE (a)", ""), ("ALTER TABLE fixed ADD UNIQUE (a)", "0A000")]).await;
+}
+
+#[tokio::test]
+async fn values_of_enums_pass_the_check() {
+    let setup = "CREATE TYPE size AS ENUM ('s', 'l'); CREATE TABLE t (one size, many size[]); INSERT INTO t VALUES ('l', '{s}')";
+    both_answer(setup, &[("SELECT one > many[1] FROM t", "t")]).await;
+}
