@@ -1,6 +1,9 @@
 //! Declared partitions and foreign keys among several sessions, and in backups. `sql/` has what one session sees.
 
-use crate::{files::tool, harness::Cluster};
+use crate::{
+    files::{put, tool},
+    harness::Cluster,
+};
 
 const TABLES: &str = "CREATE TABLE t (n integer, shop integer) PARTITION BY RANGE (n);
     CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10)";
@@ -51,4 +54,74 @@ async fn a_backup_keeps_partitions_and_foreign_keys() {
     after.run("DROP TABLE t, z CASCADE").await;
     tool(&new, &["restore", folder.to_str().unwrap(), "--without", "z", "--without", "anything"]).await.unwrap();
     assert_eq!(after.row("SELECT * FROM digits").await, "9");
+}
+
+#[tokio::test]
+async fn loads_and_backups_know_a_partitions_defaults_and_its_order_of_columns() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let tables = "CREATE TABLE t (n integer, state text DEFAULT 'new', note text) PARTITION BY LIST (n);
+        CREATE TABLE one (state text, note text, n integer); ALTER TABLE t ATTACH PARTITION one FOR VALUES IN (1)";
+    client.run(tables).await;
+    put(&cluster, "rows.csv", "n,note\n1,loaded\n");
+    tool(&cluster, &["load", "one", "rows.csv"]).await.unwrap();
+    tool(&cluster, &["backup", "saved"]).await.unwrap();
+    client.run("DROP TABLE t").await;
+    tool(&cluster, &["restore", "saved"]).await.unwrap();
+    client.copy("COPY one FROM STDIN", "old\tcopied\t1\n").await.unwrap();
+    let rows = client.rows("SELECT concat_ws(' ', a, b, c) FROM one AS one (a, b, c) ORDER BY 1").await;
+    assert_eq!(rows, ["new loaded 1", "old copied 1"]);
+}
+
+#[tokio::test]
+async fn a_staged_transaction_tests_its_rows() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let binary = [&b"PGCOPY\n\xff\r\n\0"[..], &[0; 8], &[0, 1, 0, 0, 0, 4, 0, 0, 0, 77, 255, 255]].concat();
+    for (table, format, rows) in [
+        ("(n integer CHECK (n < 10))", "text", b"77\n".to_vec()),
+        ("(n integer CHECK (n < 10 AND now() IS NOT NULL))", "csv", b"77\n".to_vec()),
+        ("(n integer) PARTITION BY LIST (n)", "text", b"77\n".to_vec()),
+        ("(n integer CHECK (abs(n) < 10))", "binary", binary),
+    ] {
+        client.run(&format!("BEGIN STAGED; CREATE TABLE t {table}")).await;
+        let copied = client.copy(&format!("COPY t FROM STDIN (FORMAT {format})"), rows).await;
+        assert_eq!(crate::harness::refusal(copied).code().code(), "23514", "{table}");
+        client.run(&format!("ROLLBACK; BEGIN STAGED; CREATE TABLE t {table}")).await;
+        assert_eq!(client.state("INSERT INTO t VALUES (77)").await, "23514", "{table}");
+        client.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn a_partition_that_is_left_out_takes_its_rows_with_it() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let rest = "CREATE TABLE rest PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 1), (20, 2), (NULL, 4)";
+    client.run(&format!("{TABLES}; {rest}")).await;
+    tool(&cluster, &["backup", "whole"]).await.unwrap();
+    tool(&cluster, &["backup", "part", "--without", "low"]).await.unwrap();
+    for (restore, partition, sums) in
+        [("part", "rest", "6 6"), ("whole --without rest", "low", "1 1"), ("whole --without-views", "low", "7 1")]
+    {
+        client.run("DROP TABLE t").await;
+        tool(&cluster, &Vec::from_iter(format!("restore {restore}").split(' '))).await.unwrap();
+        let sql = format!("SELECT (SELECT sum(shop) FROM t) || ' ' || sum(shop) FROM {partition}");
+        assert_eq!(client.row(&sql).await, sums, "{restore}");
+    }
+}
+
+#[tokio::test]
+async fn a_restore_takes_rows_that_a_check_would_refuse_by_now() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let table = "SET TimeZone = 'Asia/Tokyo'; CREATE TABLE t (at timestamptz CHECK (at = current_timestamp),
+            pid integer CHECK (pid = pg_backend_pid()), noon timestamptz CHECK (extract(hour FROM noon) = 12),
+            rounded timestamptz CHECK (rounded = current_timestamp(3)));
+        INSERT INTO t VALUES (now(), pg_backend_pid(), '2024-01-01 12:00', current_timestamp(3))";
+    client.run(table).await;
+    tool(&cluster, &["backup", "saved"]).await.unwrap();
+    client.run("DROP TABLE t").await;
+    tool(&cluster, &["restore", "saved"]).await.unwrap();
+    assert_eq!(client.row("SELECT count(*) FROM t").await, "1");
 }

@@ -75,7 +75,7 @@ impl Backup {
         connection.run("SET LOCAL row_security = off").await?;
         let objects = Objects::list(connection).await?;
         let mut manifest = without_rows(connection, &objects).await?;
-        self.without.apply(&mut manifest)?;
+        let left_out = self.without.apply(&mut manifest)?;
         expression::set_value_limit(connection.value_limits_bytes().await?[1]);
         definitions::set_broken_views_aside(&mut manifest)?;
         // Rows that were stored while the nodes had more memory are saved too.
@@ -87,7 +87,10 @@ impl Backup {
         for saved in &mut manifest.tables {
             let table = saved.full_name();
             progress.set_message(format!("saving {table}"));
-            let rows = Rows::of_relation(connection, &table, &objects, self.file_bytes).await?;
+            let rows = match left_out.get(&table) {
+                Some(condition) => Rows::of_table_unless(connection, &table, condition).await?,
+                None => Rows::of_relation(connection, &table, &objects, self.file_bytes).await?,
+            };
             // One that has never been refreshed cannot be read.
             if rows.expected == Some(0) && materialized.contains(&table) {
                 continue;

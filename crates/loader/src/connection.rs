@@ -84,10 +84,25 @@ impl Connection {
         for (column, [.., not_null]) in columns.iter_mut().zip(&rows) {
             column.not_null = not_null == "t";
         }
-        let sql = format!("SELECT statement FROM shardline.definition_of({})", literal(&sql::quote_full_name(&name)));
-        let [definition] = self.rows(&sql).await?.pop().unwrap_or_default();
-        let defaulted = sql::defaulted_columns(&definition).map_err(crate::explained)?;
+        let defaulted = self.defaulted_columns(&name, &columns).await?;
         Ok(Some(Relation { name, columns, defaulted }))
+    }
+
+    /// Their places among `columns`. A partition has its parent's defaults, perhaps in another order.
+    async fn defaulted_columns(&self, name: &FullName, columns: &[TableColumn]) -> Result<Vec<usize>> {
+        let definition_of = async |name: &str| {
+            let rows = self.rows(&format!("SELECT statement FROM shardline.definition_of({name})")).await;
+            rows.map(|mut rows| rows.pop().map(|[definition]| definition).unwrap_or_default())
+        };
+        let definition = definition_of(&literal(&sql::quote_full_name(name))).await?;
+        let Some(parent) = sql::partition_of(&definition).map(|(it, _)| literal(&sql::quote_full_name(&it))) else {
+            return sql::defaulted_columns(&definition).map_err(crate::explained);
+        };
+        let defaulted = sql::defaulted_columns(&definition_of(&parent).await?).map_err(crate::explained)?;
+        let names =
+            self.rows::<1>(&format!("SELECT name FROM shardline.columns_of({parent}) ORDER BY position")).await?;
+        let is_defaulted = |own: &String| defaulted.iter().filter_map(|&at| names.get(at)).any(|[name]| name == own);
+        Ok((0..columns.len()).filter(|&at| is_defaulted(&columns[at].name)).collect())
     }
 
     /// Those of a query's answer. It is not run.

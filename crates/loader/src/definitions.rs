@@ -13,7 +13,11 @@ use expression::Environment;
 use model::{FullName, PUBLIC, Table, TableId, View};
 use sql::{Parameters, Schema, Statement, SystemTable};
 
-use crate::{explained, manifest::Manifest};
+use crate::{
+    explained,
+    manifest::Manifest,
+    partitions::{self, LeftOutRows},
+};
 
 #[derive(Args)]
 pub struct Without {
@@ -33,7 +37,8 @@ pub struct Without {
 }
 
 impl Without {
-    pub fn apply(&self, manifest: &mut Manifest) -> Result<()> {
+    pub fn apply(&self, manifest: &mut Manifest) -> Result<LeftOutRows> {
+        let all_partitions = partitions::all_in(manifest);
         for written in &self.names {
             let name = match &sql::names_in_list(&dots_as_commas(written)).map_err(explained)?[..] {
                 [name] => FullName::public(name),
@@ -53,14 +58,16 @@ impl Without {
             );
         }
         if self.without_views {
-            manifest.views.clear();
+            manifest.views.retain(|statement| sql::partition_of(statement).is_some());
         }
         manifest.rights.iter_mut().filter(|_| self.without_views).for_each(|rights| {
-            let tables = BTreeSet::from_iter(manifest.tables.iter().map(|it| sql::quote_full_name(&it.full_name())));
+            let tables = manifest.tables.iter().map(|it| sql::quote_full_name(&it.full_name()));
+            let partitions = manifest.views.iter().filter_map(|statement| made_by(statement)).map(String::from);
+            let tables = BTreeSet::from_iter(tables.chain(partitions));
             rights.objects.retain(|it| it.relation.is_empty() || tables.contains(&it.relation))
         });
         manifest.rights.take_if(|_| self.without_rights);
-        Ok(())
+        partitions::left_out_rows(&all_partitions, manifest)
     }
 }
 

@@ -12,6 +12,7 @@ mod load;
 mod manifest;
 mod on_nodes;
 mod output;
+mod partitions;
 mod restore;
 mod rights;
 mod rows;

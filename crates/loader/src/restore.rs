@@ -59,7 +59,7 @@ impl Restore {
     pub async fn run(self) -> Result<()> {
         let root = Location::parse(&self.source)?;
         let mut manifest = Manifest::read(&root).await?;
-        self.without.apply(&mut manifest)?;
+        let left_out = self.without.apply(&mut manifest)?;
         for statement in &manifest.broken_views {
             let warning = "this view was broken when the backup was made, and is left out";
             crate::report(std::io::stderr(), format_args!("warning: {warning}: {statement}"));
@@ -79,6 +79,10 @@ impl Restore {
             _ => false,
         };
         write(&connection, &root, &manifest, on_nodes).await.context("nothing was restored")?;
+        for (parent, condition) in &left_out {
+            let delete = format!("DELETE FROM {} WHERE {condition}", sql::quote_full_name(parent));
+            connection.run(&delete).await.context("nothing was restored")?;
+        }
         let note = match &manifest.rights {
             Some(rights) => rights.restore(&connection).await.context("nothing was restored")?,
             None => None,

@@ -82,6 +82,12 @@ impl Rows {
         Ok(Self { columns, source: format!("({query}\n)"), parts: (1, 1), expected: None })
     }
 
+    pub async fn of_table_unless(connection: &Connection, name: &FullName, condition: &str) -> Result<Self> {
+        let from = format!("FROM {} WHERE NOT ({condition})", sql::quote_full_name(name));
+        let expected = Some(connection.value(&format!("SELECT count(*) {from}")).await?.parse()?);
+        Ok(Self { expected, ..Self::of_query(connection, &format!("SELECT * {from}")).await? })
+    }
+
     /// A node keeps a whole answer on its disk before it sends any, so a large table is asked for in parts.
     pub async fn of_relation(
         connection: &Connection,

@@ -18,12 +18,12 @@ mod statement;
 mod tests;
 
 pub use bind::follow_recipe;
-pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, signed_number};
+pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, partition_condition, signed_number};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{
     GroupCommand, MAX_NAME_BYTES, Parsed, controls_transaction, declared_type, defaulted_columns, has_begin,
-    identifier, is_untyped, memory_needed, names_in_list, parse, quote_name, sql_type, statements_in,
+    identifier, is_untyped, memory_needed, names_in_list, parse, partition_of, quote_name, sql_type, statements_in,
 };
 pub use rights_script::{role_additions, role_definition};
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};

@@ -214,8 +214,11 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
     if let Some(bound) = &view.properties.partition_bound
         && let Some(parent) = table_of(&view.sources[0])
     {
+        let own = || view.columns.iter().map(|column| quote(&column.name));
+        let is_in_order = own().eq(parent.visible().map(|(_, column)| quote(&column.name)));
+        let order = if is_in_order { String::new() } else { format!(" ({})", own().join(", ")) };
         let [name, parent] = [&view.name, &parent.full_name()].map(quote_full_name);
-        let create = format!("CREATE TABLE {name} PARTITION OF {parent} {}", bound_text(bound));
+        let create = format!("CREATE TABLE {name} PARTITION OF {parent}{order} {}", bound_text(bound));
         return [create].into_iter().chain(comments("TABLE", &name, &view.columns, &view.properties)).join(";\n");
     }
     // The tables' own statements leave their hidden columns out.

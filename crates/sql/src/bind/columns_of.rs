@@ -24,14 +24,17 @@ impl Binder<'_> {
     pub fn columns_of(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
         let mut rows = Vec::new();
         if let Some((found, named)) = self.described("shardline.columns_of", args)? {
+            let partition = self.schema.view(&found).and_then(|view| self.as_partition(view));
             for (at, column) in named.visible_columns() {
+                let of_parent =
+                    partition.as_ref().and_then(|it| it.parent.columns.get(it.parent.position(&column.name)?));
                 rows.push(vec![
                     Value::Text(found.schema.clone()),
                     Value::Text(found.name.clone()),
                     Value::Int(at as i64 + 1),
                     Value::Text(column.name.clone()),
                     Value::Text(crate::declaration(column.ty)),
-                    Value::Boolean(column.not_null),
+                    Value::Boolean(of_parent.unwrap_or(column).not_null),
                 ]);
             }
         }

@@ -8,6 +8,7 @@ use model::{
 use super::{
     Binder, fail,
     keys::{check_keys, distribute_by_key},
+    partitions::positions_in_parent,
     relations::Named,
     statements::{check_unique, rename_outputs},
 };
@@ -132,12 +133,21 @@ impl Binder<'_> {
     ) -> Result<Option<Distribution>> {
         let (named, first) = (self.source(source)?.1, table.columns.len());
         self.need_to_read(&named);
-        let (columns, properties) = (named.visible_columns(), named.properties());
+        let comments =
+            named.visible_columns().into_iter().map(|(at, _)| named.properties().comments.get(&Some(at)).cloned());
+        table.properties.comments.extend(
+            (first..).zip(comments).filter_map(|(new, text)| Some((Some(new), text.filter(|_| including.comments)?))),
+        );
+        let partition = if let Named::View(view) = &named { self.as_partition(view.clone()) } else { None };
+        let named = partition.as_ref().map_or(named, |it| Named::Table(it.parent.clone()));
+        let columns = match &partition {
+            Some(it) => positions_in_parent(&it.view).into_iter().map(|at| (at, &it.parent.columns[at])).collect(),
+            None => named.visible_columns(),
+        };
+        let properties = named.properties();
         let moved = |old: usize| columns.iter().position(|(at, _)| *at == old).map(|index| first + index);
         for (new, (old, column)) in (first..).zip(&columns) {
             table.columns.push(TableColumn::clone(column));
-            let comment = properties.comments.get(&Some(*old)).filter(|_| including.comments);
-            table.properties.comments.extend(comment.map(|text| (Some(new), text.clone())));
             let default = properties.defaults.get(old).filter(|_| including.defaults);
             table.properties.defaults.extend(default.map(|formula| (new, formula.clone())));
             let drawn_from = properties.drawn_from.get(old).filter(|_| including.defaults);

@@ -16,7 +16,7 @@ use super::{
     refuse,
     scope::{Field, Scope},
     statements::check_unique,
-    writes::{Given, targets},
+    writes::Given,
 };
 use crate::{
     Statement,
@@ -118,13 +118,14 @@ impl Binder<'_> {
         paths: &[String],
         options: &FileOptions,
     ) -> Result<Statement> {
-        let (targets, properties) = (targets(&table, listed)?, &table.properties);
+        let (targets, properties) = (self.written_columns(&table, listed)?, &table.properties);
         let columns = targets.iter().map(|&at| super::enums::with_labels(&table.columns[at])).collect();
         let defaulted = targets
             .iter()
             .positions(|at| properties.defaults.contains_key(at) || properties.sequences.contains_key(at));
         let others =
             if listed.is_some() { OtherColumns::Ignored } else { OtherColumns::NotInTable(table.name.clone()) };
+        let is_parquet = options.iter().any(|(name, value)| name == "format" && value == "parquet");
         let (shape, options) = (Some(shape(columns, defaulted.collect(), others)), self.with_time_zone(options));
         let found = self.schema.files(&FileRequest { paths: paths.into(), options, shape })?;
         let found = found.ok_or_else(|| Error::unsupported("COPY from files here"))?;
@@ -135,7 +136,7 @@ impl Binder<'_> {
         let columns = positions.into_iter().zip(columns).collect();
         let plan = Logical::Scan { alias: found.name.clone(), source: Source::Files(found), columns };
         let given = Given { plan, values, order: Vec::new() };
-        let (steps, query) = self.numbered_rows(&self.as_copied(&table), given)?;
+        let (steps, query) = self.numbered_rows(&self.as_copied(&table, is_parquet), given)?;
         let insert =
             crate::Write { tag: "INSERT", table, steps, query, keys: crate::KeyUse::Adds, returning: Vec::new() };
         Ok(Statement::Load(Box::new(Statement::Write(Box::new(insert)))))

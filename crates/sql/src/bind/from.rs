@@ -162,7 +162,9 @@ impl Binder<'_> {
                 self.labelled(Logical::Values { columns, rows: Vec::new() }, fields, label, alias)?
             }
             Named::View(view) => {
-                let rows = self.view(view)?;
+                let mut rows = self.view(view)?;
+                // A partition's columns may have been renamed since this text was written.
+                izip!(&mut rows.outputs, &source.columns).for_each(|((now, _), then)| now.clone_from(then));
                 self.relation(rows, &name.name, alias)?
             }
         };

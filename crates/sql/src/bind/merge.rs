@@ -12,7 +12,7 @@ use super::{
     effects::{Chosen, Effect, Target, is_listed},
     join::Kind,
     scope::{Clause, Scope},
-    writes::{Values, fit, is_default, overridden, targets},
+    writes::{Values, fit, is_default, overridden},
 };
 use crate::{
     Statement,
@@ -115,7 +115,7 @@ impl Binder<'_> {
         overriding: Overriding,
         row: &[Cell],
     ) -> Result<Vec<Expr>> {
-        let (mut targets, mut given) = (targets(table, listed)?, Values::new());
+        let (mut targets, mut given) = (self.written_columns(table, listed)?, Values::new());
         fit(&mut targets, row.len(), listed.is_some())?;
         for (cell, at) in izip!(row, targets).filter(|(cell, _)| !is_default(cell)) {
             let value = self.cell(cell, table, at)?;

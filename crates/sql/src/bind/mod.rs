@@ -48,6 +48,7 @@ mod policy_writes;
 mod query;
 mod recursion;
 mod relations;
+mod restored_rows;
 mod rights;
 mod row_order;
 mod sample;
@@ -82,6 +83,7 @@ use model::{
 };
 pub use naming::column_name;
 pub use partition_bounds::bound_text;
+pub use partition_bounds::condition as partition_condition;
 use row_order::RowOrder;
 pub use sequences::Found as FoundSequence;
 pub use window::NAMES as WINDOW_FUNCTIONS;

@@ -4,13 +4,21 @@ use std::sync::Arc;
 
 use expression::Constraint;
 use itertools::Itertools;
-use model::{Column, Expr, Result, SqlState, Table, acl::Privileges, logical::Logical};
+use model::{Column, Expr, Properties, Result, SqlState, Table, acl::Privileges, logical::Logical};
 
-use super::{Binder, effects::Target, fail, partitions::Partition, refuse};
+use super::{
+    Binder,
+    effects::Target,
+    fail,
+    partitions::{Partition, positions_in_parent},
+    refuse,
+    scope::Scope,
+    writes::targets,
+};
 use crate::{
     Parsed, Statement,
     lower::tree,
-    parse::{Name, Syntax, names_after_only, relation_name},
+    parse::{self, Action, ColumnChange, Name, Syntax, names_after_only, relation_name},
 };
 
 impl Binder<'_> {
@@ -24,24 +32,45 @@ impl Binder<'_> {
     /// In PostgreSQL a partitioned table has no rows of its own. Here it has all of them.
     pub fn refuse_only(&self, parsed: &Parsed) -> Result<()> {
         use Syntax::{Acl, AlterTable, CreateIndex, Policy};
-        let only_defines = matches!(
-            parsed.syntax(),
-            Acl { .. } | AlterTable { .. } | CreateIndex(_) | Policy(..) | Syntax::Partition(_)
-        );
-        let is_partitioned = |text: String| {
+        let only_defines = matches!(parsed.syntax(), Acl { .. } | CreateIndex(_) | Policy(..) | Syntax::Partition(_));
+        let reaches_partitions = |text: String| {
             model::interrupt::poll();
             let found = relation_name(&text).ok().and_then(|name| self.look_up(&name));
-            found.is_some_and(|(_, named)| named.properties().partitioned.is_some())
+            found.is_some_and(|(_, named)| match (&named.properties().partitioned, parsed.syntax()) {
+                (Some(scheme), AlterTable { actions, .. }) => {
+                    !scheme.bounds.is_empty() && actions.iter().any(|it| must_reach_partitions(it, &named.properties()))
+                }
+                (scheme, _) => scheme.is_some(),
+            })
         };
         let may_matter = self.has_found_partitioned.get() && !only_defines;
         refuse(&[(
-            may_matter && names_after_only(parsed.text()).any(is_partitioned),
+            may_matter && names_after_only(parsed.text()).any(reaches_partitions),
             "ONLY before a partitioned table",
         )])
     }
 
     pub fn written_alias(&self, alias: &Option<String>) -> Option<String> {
         alias.clone().or_else(|| Some(self.written_partition.as_ref()?.view.name.name.clone()))
+    }
+
+    /// As `targets`, but without a list, a partition's columns come in its own order.
+    pub fn written_columns(&self, table: &Table, listed: Option<&[String]>) -> Result<Vec<usize>> {
+        match (&self.written_partition, listed) {
+            (Some(partition), None) => Ok(positions_in_parent(&partition.view)),
+            _ => targets(table, listed),
+        }
+    }
+
+    /// Makes `*` do the same, in a scope that begins with the written table.
+    pub fn in_written_order(&self, mut scope: Scope) -> Scope {
+        if let Some(Partition { view, .. }) = &self.written_partition {
+            for fields in [&mut scope.fields, &mut scope.tables[0].fields] {
+                let own = &mut fields[..view.columns.len()];
+                own.sort_by_cached_key(|field| view.columns.iter().position(|column| column.name == field.name));
+            }
+        }
+        scope
     }
 
     /// As `target`, for the table or the partition that a statement names.
@@ -62,8 +91,7 @@ impl Binder<'_> {
                 Some(bound.clone()),
                 format!("new row for relation \"{}\" violates partition constraint", view.name.name),
             ),
-            // A backup that was told to leave out a partition still has its rows.
-            (Some(scheme), None) if !scheme.has_default() && !self.schema.is_being_restored() => {
+            (Some(scheme), None) if !scheme.has_default() => {
                 (None, format!("no partition of relation \"{}\" found for row", table.name))
             }
             _ => return Ok(value),
@@ -124,5 +152,18 @@ impl Binder<'_> {
             0 => statement,
             _ => Statement::Steps { tag, steps: before.into_iter().chain([statement]).chain(after).collect() },
         })
+    }
+}
+
+/// Whether PostgreSQL refuses to do this to `ONLY` a table that has partitions.
+fn must_reach_partitions(action: &Action, table: &Properties) -> bool {
+    match action {
+        Action::AddColumn { .. } | Action::DropColumn { .. } | Action::RenameColumn { .. } => true,
+        Action::AlterColumn { change, .. } => matches!(change, ColumnChange::Type { .. } | ColumnChange::NotNull(_)),
+        Action::AddConstraint(constraint) => matches!(constraint, parse::Constraint::Check(_)),
+        Action::DropConstraint { name, .. } | Action::RenameConstraint { old: name, .. } => {
+            table.checks.contains_key(name)
+        }
+        Action::Rename(_) | Action::SetSchema(_) | Action::Distribute(_) | Action::ClusterBy(_) => false,
     }
 }

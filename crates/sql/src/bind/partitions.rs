@@ -3,13 +3,14 @@
 //! A partitioned table is an ordinary table with all of the rows, so its plans and writes are those of any other. A partition
 //! is a view of the rows within its bound (journal 1821). Each change of the partitions alters the table, so two conflict.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use expression::Constraint;
 use itertools::Itertools;
 use model::{
     Error, Expr, FullName, Properties, Result, SqlState, Table, UniqueKey, View, ViewSource,
     acl::Kind,
+    foreign_keys::ForeignKey,
     interrupt,
     logical::{Logical, Source},
     partitions::{PartitionBound, PartitionScheme, PartitionStrategy},
@@ -36,15 +37,23 @@ pub struct Partition {
     pub bound: PartitionBound,
 }
 
+/// What a partition's view does not take from the parent.
+struct Outline {
+    name: FullName,
+    /// The parent's positions of the columns that come first.
+    order: Vec<usize>,
+    properties: Properties,
+}
+
 impl Binder<'_> {
     pub fn partition_command(&mut self, command: &PartitionCommand) -> Result<Statement> {
         let (tag, steps) = match command {
-            PartitionCommand::Create { name, if_not_exists, parent, bound } => {
+            PartitionCommand::Create { name, if_not_exists, parent, columns, bound } => {
                 let name = self.new_name(name)?;
                 self.check_permanent_schema(&name.schema, "a partition in")?;
                 self.need_to_create_in(&name.schema);
                 let steps = match self.find(&name) {
-                    None => self.create_partition(name, self.table(parent)?, bound)?,
+                    None => self.create_partition(name, self.table(parent)?, columns, bound)?,
                     Some(_) if *if_not_exists => Vec::new(),
                     Some(_) => return fail(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")),
                 };
@@ -79,11 +88,20 @@ impl Binder<'_> {
         views.inspect(|_| interrupt::poll()).filter(belongs).collect()
     }
 
-    fn create_partition(&mut self, name: FullName, old: Arc<Table>, bound: &PartitionBound) -> Result<Vec<Statement>> {
+    fn create_partition(
+        &mut self,
+        name: FullName,
+        old: Arc<Table>,
+        columns: &[String],
+        bound: &PartitionBound,
+    ) -> Result<Vec<Statement>> {
         let acl = self.acl_of_new(Kind::Table, Some(&name.schema), None);
         let validates = scheme_of(&old)?.has_default() && !self.schema.is_being_restored();
-        let (mut steps, partition) =
-            self.add_bound(old, name, bound, Properties { acl, ..Default::default() }, validates)?;
+        // In PostgreSQL the list says nothing of the order.
+        let order = positions(&old, columns, "PARTITION OF")?;
+        let order = if self.schema.is_being_restored() { order } else { Vec::new() };
+        let outline = Outline { name, order, properties: Properties { acl, ..Default::default() } };
+        let (mut steps, partition) = self.add_bound(old, outline, bound, validates)?;
         steps.push(Statement::CreateView { view: partition.view, or_replace: false });
         Ok(steps)
     }
@@ -92,12 +110,13 @@ impl Binder<'_> {
     fn attach_partition(&mut self, name: &Name, old: Arc<Table>, bound: &PartitionBound) -> Result<Vec<Statement>> {
         let table = self.table(name)?;
         scheme_of(&old)?;
-        check_attachable(&table, &old)?;
+        let order = check_attachable(&table, &old)?;
         self.need(&table, None);
         let place = |column: usize| table.visible().position(|(at, _)| at == column);
         let comments = table.properties.comments.iter().map(|(on, text)| (on.and_then(place), text.clone())).collect();
         let kept = Properties { acl: table.properties.acl.clone(), comments, ..Default::default() };
-        let (mut steps, partition) = self.add_bound(old, table.full_name(), bound, kept, true)?;
+        let outline = Outline { name: table.full_name(), order, properties: kept };
+        let (mut steps, partition) = self.add_bound(old, outline, bound, true)?;
         let (view, parent) = (partition.view.clone(), partition.parent.clone());
         let [into, from] = [&parent, &table].map(|it| quote_full_name(&it.full_name()));
         let sql = format!("INSERT INTO {into} OVERRIDING SYSTEM VALUE SELECT * FROM {from}");
@@ -115,15 +134,15 @@ impl Binder<'_> {
     fn add_bound(
         &mut self,
         old: Arc<Table>,
-        name: FullName,
+        mut outline: Outline,
         written: &PartitionBound,
-        properties: Properties,
         validates: bool,
     ) -> Result<(Vec<Statement>, Partition)> {
-        let (bound, mut new) = (self.new_bound(&old, &name.name, written)?, Table::clone(&old));
+        let (bound, mut new) = (self.new_bound(&old, &outline.name.name, written)?, Table::clone(&old));
         new.properties.partitioned.iter_mut().for_each(|scheme| Arc::make_mut(scheme).bounds.push(bound.clone()));
         let rows = if validates { self.none_within(&old, &bound)? } else { OldRows::Keep };
-        let view = view_of(&new, name, Properties { partition_bound: Some(bound.clone().into()), ..properties })?;
+        outline.properties.partition_bound = Some(bound.clone().into());
+        let view = view_of(&new, outline)?;
         let steps = self.repartition(old, new.clone(), rows)?;
         Ok((steps, Partition { view, parent: new.into(), bound }))
     }
@@ -159,7 +178,8 @@ impl Binder<'_> {
         let mut steps = Vec::new();
         for old in self.partitions_of(new) {
             if scheme_of(new)?.bounds.iter().any(|bound| Some(bound) == old.properties.partition_bound.as_deref()) {
-                let view = view_of(new, old.name.clone(), old.properties.clone())?;
+                let (name, properties) = (old.name.clone(), old.properties.clone());
+                let view = view_of(new, Outline { name, order: positions_in_parent(&old), properties })?;
                 steps.extend((view != old).then_some(Statement::CreateView { view, or_replace: true }));
             }
         }
@@ -171,15 +191,17 @@ impl Binder<'_> {
             let message = format!("relation \"{name}\" is not a partition of relation \"{}\"", parent.name);
             return fail(SqlState::UNDEFINED_TABLE, message);
         };
-        let [own, theirs] = [&partition.view.name, &parent.full_name()].map(quote_full_name);
+        let own = quote_full_name(&partition.view.name);
         let like =
-            format!("CREATE TABLE {own} (LIKE {theirs} INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING INDEXES)");
+            format!("CREATE TABLE {own} (LIKE {own} INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING INDEXES)");
         let Statement::CreateTable { mut table, .. } = self.step(&like, |binder, syntax| binder.statement(syntax))?
         else {
             unreachable!("the text makes a table")
         };
         table.properties.acl.clone_from(&partition.view.properties.acl);
         table.properties.comments.clone_from(&partition.view.properties.comments);
+        table.properties.foreign_keys = partition.foreign_keys();
+        let recounts = self.recounted(None, &table);
         let query = self.step(&partition.view.sql, |binder, syntax| {
             let Syntax::Query(query) = syntax else { unreachable!("the text is a query") };
             let rows = binder.query(query)?;
@@ -187,7 +209,13 @@ impl Binder<'_> {
         })?;
         let drop = self.drop(RelationKind::Table, std::slice::from_ref(name), false, false).map_err(has_dependents)?;
         let create = Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None };
-        Ok([vec![drop, create], self.remove_partitions(vec![partition])?].concat())
+        // A key that references the parent changes the parent's count.
+        let recounted_parent = recounts.iter().find_map(|step| match step {
+            Statement::Annotate { tables, .. } => tables.iter().find(|(old, _)| old.origin == parent.origin),
+            _ => None,
+        });
+        let parent = recounted_parent.map_or(partition.parent, |(_, new)| Arc::new(new.clone()));
+        Ok([vec![drop, create], recounts, self.remove_partitions(vec![Partition { parent, ..partition }])?].concat())
     }
 
     /// What must precede a DROP of these views and tables, since a partition takes its rows with it.
@@ -244,6 +272,16 @@ impl Binder<'_> {
 }
 
 impl Partition {
+    /// The parent's, as a table with the partition's columns has them.
+    fn foreign_keys(&self) -> BTreeMap<String, ForeignKey> {
+        let (mut keys, order) = (self.parent.properties.foreign_keys.clone(), positions_in_parent(&self.view));
+        for key in keys.values_mut() {
+            key.table.get_or_insert(self.parent.origin);
+            key.columns = key.columns.iter().filter_map(|at| order.iter().position(|own| own == at)).collect();
+        }
+        keys
+    }
+
     /// Whether the action adds a key that the parent has, as a dump does for each partition.
     pub fn has_already(&self, action: &Action) -> bool {
         let Action::AddConstraint(parse::Constraint::Key(wanted)) = action else { return false };
@@ -254,8 +292,16 @@ impl Partition {
     }
 }
 
-fn view_of(parent: &Table, name: FullName, properties: Properties) -> Result<Arc<View>> {
-    let mut columns = parent.visible_columns();
+/// Where the parent has each column of a partition. An attached table keeps its own order.
+pub fn positions_in_parent(partition: &View) -> Vec<usize> {
+    let known = BTreeMap::from_iter(partition.sources[0].columns.iter().zip(0..));
+    partition.columns.iter().filter_map(|column| known.get(&column.name).copied()).collect()
+}
+
+fn view_of(parent: &Table, Outline { name, order, properties }: Outline) -> Result<Arc<View>> {
+    let order = order.into_iter().chain(0..parent.columns.len()).unique();
+    let shown = order.filter(|at| !parent.properties.hidden.contains(at));
+    let mut columns = shown.map(|at| parent.columns[at].clone()).collect_vec();
     columns.iter_mut().for_each(|column| column.not_null = false);
     let (listed, from) = (columns.iter().map(|it| quote(&it.name)).join(", "), quote_full_name(&parent.full_name()));
     let sql =
@@ -266,13 +312,20 @@ fn view_of(parent: &Table, name: FullName, properties: Properties) -> Result<Arc
     Ok(Arc::new(View { name, sql, columns, sources: vec![source], written: None, properties }))
 }
 
-/// A partition has only what its parent has, so whatever else the table has would be lost.
-fn check_attachable(table: &Table, parent: &Table) -> Result<()> {
-    let pairs = table.visible().zip(parent.visible()).collect_vec();
-    if table.visible_columns() != parent.visible_columns() {
+/// A partition has only what its parent has, so whatever else the table has would be lost. Gives the parent's positions of
+/// the table's columns.
+fn check_attachable(table: &Table, parent: &Table) -> Result<Vec<usize>> {
+    if model::temporary::is_temporary(&table.schema) {
+        let message =
+            format!("cannot attach a temporary relation as partition of permanent relation \"{}\"", parent.name);
+        return fail(SqlState::WRONG_OBJECT_TYPE, message);
+    }
+    let twin = |(at, own)| parent.visible().find(|(_, column)| *column == own).map(|(there, _)| (at, there));
+    let pairs = table.visible().filter_map(twin).collect_vec();
+    if [table, parent].iter().any(|it| it.visible().count() != pairs.len()) {
         let message = format!("table \"{}\" does not have the columns of \"{}\"", table.name, parent.name);
         return Err(Error::new(SqlState::DATATYPE_MISMATCH, message)
-            .with_detail("Their names, order, types and NOT NULL must be the same."));
+            .with_detail("Their names, types and NOT NULL must be the same."));
     }
     let (own, theirs) = (&table.properties, &parent.properties);
     // A dump gives the parent the default of a serial column only later.
@@ -291,13 +344,13 @@ fn check_attachable(table: &Table, parent: &Table) -> Result<()> {
         (own.row_security.is_some(), "row policies"),
         (own.sequences.len() + own.owned_sequences.len() > 0, "a sequence"),
         (own.acting_references > 0 || own.foreign_keys.values().any(|key| key.acts()), "a foreign key's action"),
-        (pairs.iter().any(|&((at, _), (there, _))| has_own_default(at, there)), "a default"),
+        (pairs.iter().any(|&(at, there)| has_own_default(at, there)), "a default"),
         (own.checks.values().any(|check| is_own_check(&check.condition.sql)), "a CHECK"),
         (own.enforced_keys().any(|(_, key)| is_own_key(key)), "a key"),
     ];
     match extras.iter().find(|(is_present, _)| *is_present) {
         Some((_, extra)) => Err(Error::unsupported(format!("a partition with {extra} of its own"))),
-        None => Ok(()),
+        None => Ok(pairs.into_iter().map(|(_, there)| there).collect()),
     }
 }
 

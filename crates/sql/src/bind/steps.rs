@@ -37,7 +37,7 @@ impl Binder<'_> {
         self.note_declared(scope.tables[0].fields.iter().map(|field| field.column));
         // The list must not see what only the other clauses may name, such as `excluded`.
         let enclosing = std::mem::take(&mut self.blocks);
-        let list = self.within(scope, Clause::Plain("RETURNING"), |binder| {
+        let list = self.within(self.in_written_order(scope), Clause::Plain("RETURNING"), |binder| {
             let (outputs, scales) = binder.select_list(items)?;
             let (names, exprs): (Vec<_>, _) = outputs.into_iter().unzip();
             Ok((names, binder.compute(plan, exprs)?, scales))

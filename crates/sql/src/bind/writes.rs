@@ -103,7 +103,7 @@ impl Binder<'_> {
         Insert { columns, overriding, source, .. }: &Insert,
         keeps_order: bool,
     ) -> Result<Given> {
-        let mut targets = targets(table, columns.as_deref())?;
+        let mut targets = self.written_columns(table, columns.as_deref())?;
         let mut given = match source {
             Source::Rows(rows) => {
                 let Ok(width) = rows.iter().map(Vec::len).all_equal_value() else { return unequal_lengths() };
@@ -170,7 +170,7 @@ impl Binder<'_> {
     }
 
     pub fn copy(&mut self, table: Arc<Table>, listed: Option<&[String]>, options: CopyOptions) -> Result<Statement> {
-        let targets = targets(&table, listed)?;
+        let targets = self.written_columns(&table, listed)?;
         let columns = targets.iter().map(|&at| with_labels(&table.columns[at])).collect_vec();
         let mut forced = options.force_null.iter().chain(&options.force_not_null);
         if let Some(name) = forced.find(|name| !columns.iter().any(|column| column.name == **name)) {
@@ -180,18 +180,9 @@ impl Binder<'_> {
         self.add_drawing_defaults(&table, &mut values)?;
         let (drawn, draws): (Vec<_>, _) = std::mem::take(&mut self.draws.pending).into_iter().unzip();
         input.extend(drawn);
-        let query = self.whole_rows(&self.as_copied(&table), Logical::Input { columns: input }, values)?;
+        let copied = self.as_copied(&table, options.format.is_binary());
+        let query = self.whole_rows(&copied, Logical::Input { columns: input }, values)?;
         Ok(Statement::Copy { columns, table, options, query, draws })
-    }
-
-    /// The table with the constraints that a COPY tests.
-    pub fn as_copied(&self, table: &Arc<Table>) -> Arc<Table> {
-        let mut table = table.clone();
-        // These rows met the constraints once. One that reads the clock or the time zone might refuse them now.
-        if self.schema.is_being_restored() {
-            Arc::make_mut(&mut table).properties.checks.clear();
-        }
-        table
     }
 
     /// As `columns_for`, for the rows of a client or a file.

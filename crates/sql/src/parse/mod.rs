@@ -51,7 +51,7 @@ use model::{Error, FullName, NodeId, Result, Right, files::FileOptions, partitio
 pub use modify::{Assignments, Modify};
 pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
-pub use partitions::PartitionCommand;
+pub use partitions::{PartitionCommand, partition_of};
 pub use policies::{PolicyCommand, PolicyDefinition};
 pub use prepared::is_untyped;
 pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};

@@ -1,12 +1,12 @@
 //! The grammar of declared partitions.
 
 use model::{
-    Error, Result,
+    Error, FullName, Result,
     partitions::{PartitionBound, PartitionEnd, PartitionStrategy},
 };
 use sqlparser::{ast, tokenizer::Token};
 
-use super::{Name, identifier, reader::Reader};
+use super::{Name, Syntax, identifier, parse, reader::Reader, statements_in};
 
 #[derive(Debug)]
 pub enum PartitionCommand {
@@ -14,6 +14,8 @@ pub enum PartitionCommand {
         name: Name,
         if_not_exists: bool,
         parent: Name,
+        /// A backup lists them if their order is not the parent's.
+        columns: Vec<String>,
         bound: PartitionBound,
     },
     Attach {
@@ -27,6 +29,17 @@ pub enum PartitionCommand {
     },
     /// A partitioned table's keys and hints cover its partitions already, so this does nothing.
     AttachIndex,
+}
+
+/// The parent and the bound, if a definition from `shardline.definitions` is that of a partition.
+pub fn partition_of(definition: &str) -> Option<(FullName, PartitionBound)> {
+    let create = statements_in(definition).next().filter(|first| first.starts_with("CREATE TABLE"))?;
+    match parse(create).ok()?.first()?.syntax() {
+        Syntax::Partition(command) if let PartitionCommand::Create { parent, bound, .. } = &**command => {
+            Some((FullName::new(parent.schema.as_ref()?, &parent.name), bound.clone()))
+        }
+        _ => None,
+    }
 }
 
 impl Reader<'_> {
@@ -54,13 +67,10 @@ impl Reader<'_> {
             }
             _ if phrase.starts_with("create") && self.eat("partition of") => {
                 let (parent, if_not_exists) = (self.name()?, phrase.ends_with("exists"));
-                if *self.peek(0) == Token::LParen {
-                    return Err(Error::unsupported("a partition with constraints or defaults of its own"));
-                }
-                let bound = self.partition_bound()?;
+                let (columns, bound) = (self.partition_columns()?, self.partition_bound()?);
                 self.refuse(&["partition by", "tablespace"], "a partition")?;
                 self.eat("with").then(|| self.storage_parameters()).transpose()?;
-                PartitionCommand::Create { name: first, if_not_exists, parent, bound }
+                PartitionCommand::Create { name: first, if_not_exists, parent, columns, bound }
             }
             _ => return Ok(None),
         }))
@@ -85,6 +95,14 @@ impl Reader<'_> {
             return Err(Error::unsupported("a list of partitions in CREATE TABLE"));
         }
         Ok(Some((strategy, columns)))
+    }
+
+    fn partition_columns(&mut self) -> Result<Vec<String>> {
+        if *self.peek(0) != Token::LParen {
+            return Ok(Vec::new());
+        }
+        self.in_parentheses(Self::word)
+            .map_err(|_| Error::unsupported("a partition with constraints or defaults of its own"))
     }
 
     fn partition_bound(&mut self) -> Result<PartitionBound> {
