@@ -45,6 +45,9 @@ TEXTS = [
     ("date", ["03/02/2024", "31/12/2024"], {}, ["2024-02-03", "2024-12-31"]),
     ("date", ["03/02/2024", "12/31/2024"], {}, ["2024-03-02", "2024-12-31"]),
     ("date", ["2024-02-03 10:00"], {}, None),
+    ("date", ["030224"], DMY, None),
+    ("timestamp", ["CET 2024-03-01 10:00:00"], {}, None),
+    ("interval", ["1.123456789 seconds"], {}, None),
     ("time", ["10:00:00.1234567"], {}, None),
     ("time(0)", ["10:00+02"], {}, None),
     ("time(0)", ["10:00:00.7"], {}, ["10:00:01"]),
@@ -62,6 +65,7 @@ STORED = [
     ("numeric", 0.1 + 0.2, {}, ["0.30000000000000004"]),
     ("numeric(18,3)", 1.234, COMMA, ["1.234"]),
     ("numeric(18,1)", Decimal("19.99"), {}, None),
+    ("text", b"ab", {}, ["ab"]),
     ("bigint", 3.0, {}, ["3"]),
     ("double precision", 2**53 + 1, {}, None),
     ("date", NOON, {}, None),
@@ -280,3 +284,14 @@ def test_an_export_loads_back_without_an_option(cluster, db, tmp_path, name, row
     db.execute(f"COPY t FROM '{tmp_path}/{name}'")
     assert sorted(db.execute("TABLE t"), key=repr) == sorted(rows, key=repr)
     assert load(cluster, "t", tmp_path / name, "--create", "--dry-run").returncode == 0
+
+
+@pytest.mark.parametrize("use_dictionary", [False, True])
+def test_a_json_column_of_parquet_is_read_if_it_is_utf8(cluster, db, tmp_path, use_dictionary):
+    path, table = tmp_path / "a.parquet", pa.table({"id": [1], "x": pa.array(['{"a": "qqq"}'], pa.json_())})
+    pq.write_table(table, path, use_dictionary=use_dictionary, compression="none")
+    for ty in "text", "json", "jsonb":
+        assert_all(outcomes(cluster, db, path, "parquet", f"id int, x {ty}", "x", {}), ['{"a": "qqq"}'], ty)
+    path.write_bytes(path.read_bytes().replace(b"qqq", b"q\xffq"))
+    with pytest.raises(psycopg.DataError, match=r"UTF-?8"):
+        db.execute(f"SELECT x FROM read_parquet('{path}')")

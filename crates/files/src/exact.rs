@@ -76,7 +76,10 @@ impl Conversion {
             // Nearly all values have one of these two forms.
             Type::Date if matches!(text, [_, _, _, _, b'-', _, _, b'-', _, _]) => None,
             Type::Timestamp | Type::TimestampTz
-                if matches!(text, [.., b'0'..=b'9', b' ' | b'T', _, _, b':', _, _, b':', b'0'..=b'5', _]) =>
+                if matches!(
+                    text,
+                    [_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b'T', _, _, b':', _, _, b':', b'0'..=b'5', _]
+                ) =>
             {
                 None
             }
@@ -87,8 +90,8 @@ impl Conversion {
                 }
                 _ => self.loss_of_time(text, ty),
             },
-            Type::Interval => has_finer_seconds(clock_in(text)?.0, MICROSECOND_PLACES).then_some(LOST_NANOSECONDS),
-            Type::Rounded(_, places) if self.types_are_guessed && has_finer_seconds(clock_in(text)?.0, places) => {
+            Type::Interval => has_finer_seconds(seconds_in(text)?, MICROSECOND_PLACES).then_some(LOST_NANOSECONDS),
+            Type::Rounded(_, places) if self.types_are_guessed && has_finer_seconds(seconds_in(text)?, places) => {
                 Some(ROUNDED)
             }
             Type::Rounded(..) => self.loss(text, ty.unrounded()).filter(|&loss| loss != LOST_NANOSECONDS),
@@ -112,7 +115,9 @@ impl Conversion {
     fn loss_of_zone_or_clock(self, text: &[u8], after: &[u8], ty: Type) -> Option<&'static str> {
         let is_utc = self.time_zone == TimeZone::default();
         let is_local = after.is_empty() || is_utc && matches!(after, b"Z" | b"+00" | b"+00:00");
-        if ty == Type::TimestampTz || ty == Type::Timestamp && is_local {
+        // A zone may also be a word of its own before the time.
+        let is_plain = text.split(|byte| b" ,".contains(byte)).count() + usize::from(text.contains(&b'T')) <= 2;
+        if ty == Type::TimestampTz || ty == Type::Timestamp && is_local && is_plain {
             return None;
         }
         let read =
@@ -156,6 +161,15 @@ pub fn split_clock(text: &[u8]) -> (&[u8], &[u8]) {
 /// As `split_clock`, from the text's first colon on.
 fn clock_in(text: &[u8]) -> Option<(&[u8], &[u8])> {
     Some(split_clock(&text[text.iter().position(|&byte| byte == b':')?..]))
+}
+
+/// The part of a time or an interval that has the fraction of its seconds, as in `10:00:01.5` or `1.5 seconds`.
+fn seconds_in(text: &[u8]) -> Option<&[u8]> {
+    let named = || {
+        let (fraction, unit) = split_clock(&text[text.iter().rposition(|&byte| byte == b'.')?..]);
+        matches!(unit.trim_ascii_start(), [] | [b's' | b'S', ..]).then_some(fraction)
+    };
+    clock_in(text).map(|(clock, _)| clock).or_else(named)
 }
 
 fn has_finer_seconds(clock: &[u8], places: u8) -> bool {

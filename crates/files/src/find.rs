@@ -14,9 +14,11 @@ use tokio::sync::Semaphore;
 use crate::{
     File, Format, Inference, LISTING, Location, OpenFile, Piece, ReadOptions, Warn,
     blocking::{blocking, blocking_on, own_runtime, wait},
+    csv::window_bytes,
     errors::for_sql,
     new_table::folder_columns,
     parquet::Estimator,
+    room::{Kind, Turns},
     sources,
 };
 
@@ -78,7 +80,10 @@ fn search(
     let (mut shape, all) = (Arc::new(shape), |shape: &Shape| Vec::from_iter(0..shape.columns.len()));
     let look = |file: &(File, Format)| {
         let (file, shape, options) = (file.clone(), shape.clone(), options.clone());
-        blocking(move || Look::at(&file, shape.clone(), all(&shape), &options))
+        async move {
+            let _turn = turn_to_look(std::slice::from_ref(&file)).await;
+            blocking(move || Look::at(&file, shape.clone(), all(&shape), &options)).await
+        }
     };
     let looks: Vec<_> = wait(try_join_all(sample.iter().map(look)))?.into_iter().flatten().collect();
     let in_no_file = |at: &usize| !looks.is_empty() && looks.iter().all(|look| look.file.lacks(*at));
@@ -120,6 +125,22 @@ fn search(
     Ok(FoundFiles { name, set: Arc::new(set), stats })
 }
 
+/// Waits until there is memory to open any one of the files.
+async fn turn_to_look(files: &[(File, Format)]) -> Turns {
+    /// A thread and a footer. A text also needs two copies of its first block, or of a line as long as any may be.
+    const LEAST_BYTES: usize = 512 << 10;
+    const TEXT_COPIES: usize = 2;
+    let bytes = |(file, format): &(File, Format)| {
+        let name = &file.location.shown;
+        let text_bytes = if Format::is_compressed(name) { usize::MAX } else { file.bytes as usize };
+        let line_bytes = TEXT_COPIES * text_bytes.min(expression::value_limit_bytes());
+        if *format == Format::Parquet { 0 } else { file.read_ahead_bytes() + window_bytes(name) + line_bytes }
+    };
+    let mut turns = Turns::of(Kind::Look);
+    turns.next(LEAST_BYTES + files.iter().map(bytes).max().unwrap_or(0)).await;
+    turns
+}
+
 fn sample(files: &[(File, Format)]) -> Vec<(File, Format)> {
     let filled: Vec<_> = files.iter().filter(|(file, _)| file.bytes > 0).collect();
     let count = filled.len().min(SAMPLED_FILES);
@@ -130,7 +151,10 @@ fn sample(files: &[(File, Format)]) -> Vec<(File, Format)> {
 fn own_shape(files: &[(File, Format)], sample: &[(File, Format)], options: &ReadOptions, warn: Warn) -> Result<Shape> {
     let progress = ProgressBar::hidden();
     let inference = Inference { options: options.clone(), jobs: 1, most_blocks: SAMPLED_BLOCKS, progress, warn };
-    let mut columns = wait(inference.stored_columns(sample))?;
+    let mut columns = wait(async {
+        let _turn = turn_to_look(sample).await;
+        inference.stored_columns(sample).await
+    })?;
     let stored = columns.len();
     columns.extend(folder_columns(files, &columns)?);
     ensure!(!columns.is_empty(), "the files have no columns");

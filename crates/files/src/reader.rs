@@ -27,7 +27,7 @@ use crate::{
     errors::for_sql,
     exact, explained, folders,
     matching::{self, Origin},
-    parquet::{Group, ParquetColumn, ParquetFile},
+    parquet::{Group, GroupReader, ParquetColumn, ParquetFile},
     spelling::{Date, DateOrder},
     table_formats,
     values::Target,
@@ -51,7 +51,7 @@ enum Decoder {
     Json(Box<JsonConverter>),
     /// `columns` has the file's own positions, in order.
     Parquet {
-        file: Box<ParquetFile>,
+        file: Arc<ParquetFile>,
         columns: Vec<(usize, ParquetColumn)>,
         coerces: bool,
     },
@@ -153,12 +153,11 @@ impl OpenFile {
                     let TableColumn { name, ty, .. } = &file.columns[at];
                     return Err(within(&self.name, formats::in_column(exact::lost_nanoseconds(*ty), name)));
                 }
-                let mut batches = file
-                    .read(group.index, &own, most_rows(&self.shape, &self.wanted), buffer_bytes)
-                    .with_context(|| unread(&self.name))?;
+                let most_rows = most_rows(&self.shape, &self.wanted);
+                let mut batches = GroupReader::new(file.clone(), group.index, own, most_rows, buffer_bytes);
                 let (mut first, end) = (group.first_row + 1, group.first_row + 1 + group.rows);
                 let mut next = move || {
-                    let batch = batches.next().transpose().with_context(|| unread(&self.name))?;
+                    let batch = batches.next_batch().with_context(|| unread(&self.name))?;
                     let rows = batch.as_ref().map_or(0, |batch| batch.num_rows());
                     let span = Span { file: self.name.clone(), unit: "row", first, rows, is_exact: true };
                     first += rows as u64;
@@ -308,7 +307,7 @@ fn open_parquet(source: &Arc<Source>, wanted: &[usize]) -> Result<Opened> {
     };
     let columns = source.targets(&origins, wanted)?.into_iter().map(column).collect::<Result<_>>()?;
     let pieces = Box::new(parquet.groups().into_iter().map(|group| Ok(Piece::Group(group))));
-    Ok((origins, Decoder::Parquet { file: Box::new(parquet), columns, coerces: options.coerce }, pieces))
+    Ok((origins, Decoder::Parquet { file: Arc::new(parquet), columns, coerces: options.coerce }, pieces))
 }
 
 fn open_csv(source: &Arc<Source>, wanted: &[usize], progress: ProgressBar) -> Result<Option<Opened>> {

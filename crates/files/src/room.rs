@@ -1,7 +1,8 @@
 //! How many of a node's readers and writers of files work at once.
 //!
 //! A reader's pages and an encoder's row group cannot spill. So when many statements use files, they take turns: a reader for
-//! one row group or block of lines, and an export for all of its rows (journal 1425).
+//! one row group or block of lines, and an export for all of its rows (journal 1425). So do statements that look into
+//! their files before they are planned, and decoders with a large window (journal 2203).
 
 use std::{
     path::Path,
@@ -17,9 +18,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{blocking::blocking, errors::for_sql, fence};
 
-/// The parts of the node's memory for work that all readers, and all encoders, aim at.
+/// The parts of the node's memory for work that all of one `Kind` aim at.
 const READERS_DIVISOR: usize = 3;
 pub const ENCODERS_DIVISOR: usize = 6;
+const LOOKS_DIVISOR: usize = 4;
+const WINDOWS_DIVISOR: usize = 3;
 
 /// Whoever has a turn may be waiting for rows from somebody who wants one. So when none has been given for this
 /// long, one waiter goes on without turns.
@@ -31,8 +34,8 @@ const BLOCKED_THREADS: usize = 16;
 static ROOM: OnceLock<Room> = OnceLock::new();
 
 struct Room {
-    /// For readers and for encoders.
-    lines: [Line; 2],
+    /// One for each `Kind`.
+    lines: [Line; 4],
     threads: Semaphore,
 }
 
@@ -46,7 +49,8 @@ struct Line {
 /// A node calls this before it reads or writes any file.
 pub fn prepare_node(data_directory: &Path, pool_bytes: usize, threads: usize) {
     fence::keep_out_of(data_directory);
-    let lines = [READERS_DIVISOR, ENCODERS_DIVISOR].map(|divisor| Line::new(pool_bytes / divisor));
+    let lines = [READERS_DIVISOR, ENCODERS_DIVISOR, LOOKS_DIVISOR, WINDOWS_DIVISOR]
+        .map(|divisor| Line::new(pool_bytes / divisor));
     ROOM.get_or_init(|| Room { lines, threads: Semaphore::new(BLOCKED_THREADS * threads) });
 }
 
@@ -74,6 +78,10 @@ impl Line {
 pub enum Kind {
     Reader,
     Encoder,
+    /// At the start or the footer of a file.
+    Look,
+    /// That of a decoder, which lasts from one block of lines to the next.
+    Window,
 }
 
 /// Those of one reader or encoder.

@@ -20,6 +20,7 @@ use storage::{Extremes, Groups, ScanRequest};
 
 use crate::{
     File, Format, Location, OpenFile, Piece, ReadOptions, blocking,
+    csv::window_bytes,
     errors::for_sql,
     matching,
     reader::{Decoded, Pieces},
@@ -56,7 +57,9 @@ pub fn scan(
     let workers = (share_bytes / reader_bytes).clamp(1, most_workers);
     let jobs = jobs(&set, splits, workers);
     let (workers, progress) = (workers.min(jobs.len()), Arc::new(Groups::new(jobs.len())));
+    let window_bytes = jobs.iter().map(|job| window_bytes(&set.files[job.file].path)).max().unwrap_or(0);
     let scan = Arc::new(Scan {
+        window_bytes,
         options: ReadOptions::parse(&set.options).map_err(for_sql)?,
         shape: Arc::new(set.shape.clone()),
         set,
@@ -71,8 +74,17 @@ pub fn scan(
     let stream = |_| {
         let (scan, memory) = (scan.clone(), account.reservation());
         let (turns, piece_bytes) = (Turns::of(Kind::Reader), reader_bytes);
-        let worker =
-            Worker { scan, has_ended: false, is_short: false, job: None, decoded: None, memory, turns, piece_bytes };
+        let worker = Worker {
+            scan,
+            has_ended: false,
+            is_short: false,
+            job: None,
+            decoded: None,
+            memory,
+            turns,
+            window: None,
+            piece_bytes,
+        };
         stream::try_unfold(worker, Worker::next).map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed()
     };
     Ok(((0..workers).map(stream).collect(), progress))
@@ -102,6 +114,7 @@ struct Scan {
     wanted: Vec<usize>,
     /// For each worker.
     buffer_bytes: usize,
+    window_bytes: usize,
     queue: Mutex<Queue>,
     all_jobs: usize,
     progress: Arc<Groups>,
@@ -133,7 +146,8 @@ enum State {
 struct Open {
     file: Arc<OpenFile>,
     pieces: std::iter::Enumerate<Pieces>,
-    _footer: Reservation,
+    /// For its footer, or for what is read ahead and its decoder.
+    _memory: Reservation,
 }
 
 struct Worker {
@@ -145,6 +159,8 @@ struct Worker {
     decoded: Option<Decoded>,
     memory: Reservation,
     turns: Turns,
+    /// Its turn to have a file open whose decoder has a window.
+    window: Option<Turns>,
     /// What its last piece took, and so what the next is expected to.
     piece_bytes: usize,
 }
@@ -155,6 +171,9 @@ impl Worker {
             return Ok(None);
         } else if self.decoded.is_none() {
             self.memory.resize(0);
+            if self.window.is_none() && self.scan.window_bytes > 0 {
+                self.window.insert(Turns::of(Kind::Window)).next(self.scan.window_bytes).await;
+            }
             self.turns.next(self.piece_bytes).await;
         }
         on_spare_thread(move || Ok(Some((self.step()?, self)))).await
@@ -272,6 +291,7 @@ impl Scan {
         if !self.request.may_match_constants(value) && !self.overrides_folders(&file)? {
             return Ok(None);
         }
+        let stream_bytes = file.0.read_ahead_bytes() + window_bytes(&listed.path);
         let opened =
             OpenFile::open(&file, self.shape.clone(), self.wanted.clone(), &self.options, ProgressBar::hidden())?;
         let Some((file, pieces)) = opened else { return Ok(None) };
@@ -284,9 +304,9 @@ impl Scan {
                 file.name
             );
         }
-        let mut footer = account.reservation();
-        footer.resize(self.wanted.iter().find_map(|&it| file.stored(it)).map_or(0, |(file, ..)| file.memory_bytes()));
-        Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), _footer: footer })))
+        let (mut memory, footer) = (account.reservation(), self.wanted.iter().find_map(|&it| file.stored(it)));
+        memory.resize(if file.has_lines() { stream_bytes } else { footer.map_or(0, |(file, ..)| file.memory_bytes()) });
+        Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), _memory: memory })))
     }
 
     /// Whether the file has a column that others get from their folders. One that is not in its format has no columns.

@@ -354,9 +354,16 @@ impl File {
         stream::iter((0..self.bytes).step_by(step as usize)).map(fetch).buffered(REQUESTS).boxed()
     }
 
+    /// The most that `reader` holds.
+    pub(crate) fn read_ahead_bytes(&self) -> usize {
+        (self.request_bytes() * (REQUESTS as u64 + 1)).min(self.bytes) as usize
+    }
+
     /// For a thread that may block.
-    pub(crate) fn reader(&self, progress: ProgressBar) -> impl Read + use<> {
-        progress.wrap_read(Reader { pieces: self.pieces(), piece: Bytes::new() })
+    pub(crate) fn reader(&self, progress: ProgressBar) -> Result<impl Read + use<>> {
+        // Other threads fetch the pieces, and those never ask for room.
+        memory::check_room(self.read_ahead_bytes())?;
+        Ok(progress.wrap_read(Reader { pieces: self.pieces(), piece: Bytes::new() }))
     }
 
     pub async fn checksum(&self, progress: &ProgressBar) -> Result<String> {

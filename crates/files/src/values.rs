@@ -67,6 +67,9 @@ impl Target {
             Date | Timestamp | TimestampTz if let Some(date) = self::Date::needing_order(text) => {
                 Ok(date.respell(self.order_of(&date)?, out))
             }
+            Date | Timestamp | TimestampTz if self.conversion.date_order.is_some() && is_six_digits(text) => {
+                Err(unclear("a date of six digits is ambiguous. If it begins with its year, leave out --date-order"))
+            }
             SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Real | Double
                 if self.conversion.decimal_comma && numbers != Numbers::Standard =>
             {
@@ -97,6 +100,11 @@ impl Target {
             )),
         }
     }
+}
+
+/// Whether it begins with that many, which SQL reads as year, month and day.
+fn is_six_digits(text: &[u8]) -> bool {
+    text.trim_ascii_start().iter().take_while(|byte| byte.is_ascii_digit()).count() == 6
 }
 
 fn unclear(message: &str) -> Error {

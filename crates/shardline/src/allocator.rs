@@ -68,14 +68,31 @@ static OPTIONS: Option<&u8> =
         .first();
 
 pub fn backstop(budget_bytes: usize) -> Option<Backstop> {
+    #[cfg(target_env = "gnu")]
+    restrain_malloc();
     let page_bytes = sysconf(SysconfVar::PAGE_SIZE).ok()??;
     Backstop::for_process(budget_bytes, page_bytes as usize, release_free_pages)
+}
+
+/// Libraries in C, such as Zstandard, use glibc's allocator. Once that has freed a large block, it keeps blocks of that size
+/// for good, in an arena for each thread. Limits that are set stay as they are.
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code, reason = "it only sets numbers, under the allocator's lock")]
+fn restrain_malloc() {
+    for (limit, value) in [(libc::M_ARENA_MAX, 2), (libc::M_MMAP_THRESHOLD, 2 << 20), (libc::M_TRIM_THRESHOLD, 2 << 20)]
+    {
+        unsafe { libc::mallopt(limit, value) };
+    }
 }
 
 #[expect(unsafe_code, reason = "the safe wrapper has no call for this; it reads and writes none of our memory")]
 fn release_free_pages() {
     // Arena 4096 stands for all of them.
     unsafe { tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 /// After a burst, a thread may not reach its limit for minutes. So it gives back even this little after this long.

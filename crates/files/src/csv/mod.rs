@@ -21,7 +21,7 @@ pub use layout::Layout;
 pub use records::Block;
 use records::{Blocks, Quoting};
 use sql::{CopyFormat, CopyOptions};
-pub use text::BYTE_ORDER_MARK;
+pub use text::{BYTE_ORDER_MARK, window_bytes};
 
 use crate::{File, Format, spelling::DateOrder};
 
@@ -132,7 +132,7 @@ impl Blocks {
             "{name} is cut short: even with no rows it would not be empty"
         );
         let text =
-            text::open(file.reader(progress), reading.encoding).with_context(|| format!("cannot read {name}"))?;
+            text::open(file.reader(progress)?, reading.encoding).with_context(|| format!("cannot read {name}"))?;
         Ok(Self::new(name, text, reading))
     }
 }

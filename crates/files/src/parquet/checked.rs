@@ -3,7 +3,7 @@
 //! The library allocates for whatever a page claims to hold, so one damaged byte could take gigabytes. Here each claim is
 //! compared with the page, and the node is asked for room first (journal 1425).
 
-use std::{cell::RefCell, io::Read, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -20,16 +20,13 @@ use parquet::{
 };
 
 use super::{
+    codecs,
     footer::{signed_varint, varint},
     pages::Pages,
 };
 
 /// The most that a decoder keeps for one value, apart from the bytes of a string.
 const VALUE_BYTES: usize = 16;
-
-thread_local! {
-    static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
-}
 
 pub struct CheckedGroup {
     pub pages: Pages,
@@ -47,10 +44,7 @@ impl RowGroups for CheckedGroup {
 
     fn column_chunks(&self, leaf: usize) -> ParquetResult<Box<dyn PageIterator>> {
         let mut chunk = self.footer.row_group(self.group).column(leaf).clone();
-        // The library would decompress the first two to their end, whatever size the header gives. For the last it would keep
-        // a context for each column.
-        let codec = Some(chunk.compression())
-            .filter(|it| matches!(it, Compression::GZIP(_) | Compression::BROTLI(_) | Compression::ZSTD(_)));
+        let codec = Some(chunk.compression()).filter(|&codec| codecs::is_ours(codec));
         if codec.is_some() {
             chunk = chunk.into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
         }
@@ -127,8 +121,8 @@ impl Iterator for Chunk {
 
 impl Chunk {
     fn decompress(&self, page: &mut Page) -> Result<()> {
+        let Some(codec) = self.codec else { return Ok(()) };
         let (buffer, plain_bytes) = match page {
-            _ if self.codec.is_none() => return Ok(()),
             Page::DataPageV2 { is_compressed: false, .. } => return Ok(()),
             Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len, .. } => {
                 (buf, *def_levels_byte_len as usize + *rep_levels_byte_len as usize)
@@ -138,14 +132,8 @@ impl Chunk {
         let (plain, packed) = buffer.split_at_checked(plain_bytes).context(DAMAGED)?;
         let bytes = self.pages.last_page_bytes(self.start).checked_sub(plain_bytes).context(DAMAGED)?;
         let mut values = Vec::with_capacity(plain_bytes + bytes);
-        let mut read = |reader: &mut dyn Read| reader.take(bytes as u64 + 1).read_to_end(&mut values);
-        let found_bytes = match self.codec {
-            _ if bytes == 0 => 0,
-            Some(Compression::GZIP(_)) => read(&mut flate2::bufread::MultiGzDecoder::new(packed))?,
-            Some(Compression::BROTLI(_)) => read(&mut brotli::Decompressor::new(packed, 4 << 10))?,
-            _ => ZSTD.with_borrow_mut(|context| context.decompress_to_buffer(packed, &mut values))?,
-        };
-        ensure!(found_bytes == bytes, DAMAGED);
+        codecs::decompress(codec, packed, bytes, &mut values)?;
+        ensure!(values.len() == bytes, DAMAGED);
         values.splice(..0, plain.iter().copied());
         *buffer = Bytes::from(values);
         Ok(())

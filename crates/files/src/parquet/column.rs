@@ -42,8 +42,8 @@ impl ParquetColumn {
     /// `declared` is the type that the file names for the column.
     pub fn new(mut from: Stored, declared: Type, to: Target) -> Result<Self> {
         // Some writers do not mark their strings as such. A cast would give them in hexadecimal.
-        if from.ty == Type::Bytea && to.column.ty.is_string() {
-            from.ty = Type::Text;
+        if from.ty.scalar() == Type::Bytea && to.column.ty.scalar().is_string() {
+            from.ty = if from.ty.is_array() { Type::TEXTS } else { Type::Text };
         }
         let route = match Self::route(from, declared, &to) {
             Err(error) if from.seems_all_null => Route::None(error),

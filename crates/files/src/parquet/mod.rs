@@ -1,6 +1,8 @@
 //! Parquet files, and our types in them.
 
+mod batches;
 mod checked;
+mod codecs;
 mod column;
 mod footer;
 mod nested;
@@ -14,9 +16,10 @@ use std::{ops::Range, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::{
-    array::{ArrayRef, AsArray, RecordBatch},
+    array::AsArray,
     datatypes::{DataType, Field, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
 };
+pub use batches::GroupReader;
 use checked::CheckedGroup;
 pub use column::ParquetColumn;
 use formats::columns::{self, TYPE_KEY};
@@ -171,9 +174,8 @@ impl ParquetFile {
         if suspects.is_empty() || spark::version(self.footer()).is_some() {
             return Ok(None);
         }
-        let read = |metadata| {
-            self.decoder(metadata, group, &suspects, BATCH_ROWS, buffer_bytes / 2).map(|(batches, _)| batches)
-        };
+        let read =
+            |metadata| self.decoder(metadata, group, &suspects, BATCH_ROWS, buffer_bytes / 2).map(|it| it.batches);
         for (micros, nanos) in read(&self.metadata)?.zip(read(&self.in_nanoseconds)?) {
             for ((micros, nanos), &at) in micros?.columns().iter().zip(nanos?.columns()).zip(&suspects) {
                 let kept =
@@ -224,10 +226,9 @@ impl ParquetFile {
         all.iter().enumerate().map(group).collect()
     }
 
-    /// The columns at `own`, which are in order. The file is fetched about `buffer_bytes` at a time.
-    pub fn read(&self, group: usize, own: &[usize], most_rows: usize, buffer_bytes: usize) -> Result<GroupReader> {
-        let (batches, pages) = self.decoder(&self.metadata, group, own, most_rows, buffer_bytes)?;
-        Ok(GroupReader { batches, pages, slices: Vec::new().into_iter() })
+    fn has_json(&self, own: usize) -> bool {
+        let leaves = &self.metadata.parquet_schema().columns()[self.leaves[own].clone()];
+        leaves.iter().any(|leaf| leaf.converted_type() == ConvertedType::JSON)
     }
 
     fn decoder(
@@ -237,7 +238,7 @@ impl ParquetFile {
         own: &[usize],
         most_rows: usize,
         buffer_bytes: usize,
-    ) -> Result<(ParquetRecordBatchReader, Pages)> {
+    ) -> Result<Decoder> {
         let sizes = self.footer().row_group(group);
         let chunks: Vec<_> = own.iter().flat_map(|&own| &sizes.columns()[self.leaves[own].clone()]).collect();
         let value_bytes = |chunk: &&ColumnChunkMetaData| {
@@ -259,10 +260,8 @@ impl ParquetFile {
             batch_rows: (BATCH_BYTES / row_bytes as usize).clamp(1, most_rows),
             coded_leaves: coded.map(|&own| self.leaves[own].start).collect(),
         };
-        Ok((
-            ParquetRecordBatchReader::try_new_with_row_groups(&levels, &checked, checked.batch_rows, None)?,
-            checked.pages,
-        ))
+        let batches = ParquetRecordBatchReader::try_new_with_row_groups(&levels, &checked, checked.batch_rows, None)?;
+        Ok(Decoder { batches, pages: checked.pages, batch_rows: checked.batch_rows })
     }
 
     fn footer(&self) -> &ParquetMetaData {
@@ -270,30 +269,10 @@ impl ParquetFile {
     }
 }
 
-pub struct GroupReader {
+struct Decoder {
     batches: ParquetRecordBatchReader,
     pages: Pages,
-    slices: std::vec::IntoIter<RecordBatch>,
-}
-
-impl GroupReader {
-    pub fn held_bytes(&self) -> usize {
-        self.pages.held_bytes()
-    }
-}
-
-impl Iterator for GroupReader {
-    type Item = Result<RecordBatch>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        if self.slices.len() == 0 {
-            match self.batches.next()? {
-                Ok(batch) => self.slices = slices(batch).into_iter(),
-                Err(error) => return Some(Err(self.pages.cause_of(error))),
-            }
-        }
-        self.slices.next().map(Ok)
-    }
+    batch_rows: usize,
 }
 
 /// The values that need more than their Arrow type to be read right are refused within a nested column.
@@ -340,49 +319,20 @@ fn smallest_form(read_as: &DataType, footer: &ParquetMetaData, leaf: usize) -> D
                 .dictionary_page_offset()
                 .is_some_and(|start| chunk.data_page_offset() - start <= SMALL_DICTIONARY_BYTES)
     };
+    let column = footer.file_metadata().schema_descr().column(leaf);
     match *read_as {
-        DataType::Decimal128(precision @ ..=18, scale)
-            if footer.file_metadata().schema_descr().column(leaf).physical_type() == Physical::INT64 =>
-        {
+        DataType::Decimal128(precision @ ..=18, scale) if column.physical_type() == Physical::INT64 => {
             DataType::Decimal64(precision, scale)
         }
-        DataType::Utf8View if footer.row_groups().iter().all(|group| has_few_values(group.column(leaf))) => {
+        // The library would give the entries of any other dictionary, such as one of JSON, as bytes.
+        DataType::Utf8View
+            if column.converted_type() == ConvertedType::UTF8
+                && footer.row_groups().iter().all(|group| has_few_values(group.column(leaf))) =>
+        {
             DataType::Dictionary(DataType::UInt32.into(), DataType::Utf8.into())
         }
         _ => read_as.clone(),
     }
-}
-
-/// Cuts a batch that is far larger than its footer suggested into some of the usual size.
-pub fn slices(batch: RecordBatch) -> Vec<RecordBatch> {
-    let long_bytes = |array: &ArrayRef| match array.data_type() {
-        DataType::Utf8View => array.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => array.as_binary_view().total_buffer_bytes_used(),
-        DataType::Dictionary(..) => {
-            let entries = array.as_any_dictionary().values().as_string::<i32>();
-            array.len() * entries.offsets().lengths().max().unwrap_or(0)
-        }
-        other if other.is_nested() => nested::bytes(array, 0..array.len()),
-        _ => 0,
-    };
-    if batch.columns().iter().map(long_bytes).sum::<usize>() <= 2 * BATCH_BYTES {
-        return vec![batch];
-    }
-    let (mut row_bytes, mut slices, mut start, mut bytes) = (vec![0; batch.num_rows()], Vec::new(), 0, 0);
-    for array in batch.columns() {
-        match array.data_type().is_nested() {
-            true => row_bytes.iter_mut().zip(0..).for_each(|(bytes, row)| *bytes += nested::bytes(array, row..row + 1)),
-            false => columns::add_sizes(array, &mut row_bytes),
-        }
-    }
-    for (row, own) in row_bytes.into_iter().enumerate() {
-        bytes += own;
-        if bytes >= BATCH_BYTES || row + 1 == batch.num_rows() {
-            slices.push(batch.slice(start, row + 1 - start));
-            (start, bytes) = (row + 1, 0);
-        }
-    }
-    slices
 }
 
 /// Refuses files that were joined end to end. The last one's footer would be taken to describe the first one's bytes.

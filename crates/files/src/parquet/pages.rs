@@ -3,7 +3,10 @@
 use std::{
     io::{self, Read},
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Result, ensure};
@@ -29,6 +32,18 @@ const LEAST_REQUEST_BYTES: u64 = 64 << 10;
 /// A page's header begins with its kind and its size, which take up to five bytes and a tag each.
 const SIZES_BYTES: usize = 12;
 
+/// A batch has used up more pages than `Pages::begin_batch` allowed.
+#[derive(Debug)]
+pub struct BatchTooLarge;
+
+impl std::fmt::Display for BatchTooLarge {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a batch takes too many pages")
+    }
+}
+
+impl std::error::Error for BatchTooLarge {}
+
 #[derive(Clone)]
 pub struct Pages(Arc<Shared>);
 
@@ -37,6 +52,8 @@ struct Shared {
     /// In the order of the file.
     chunks: Vec<(Range<u64>, Mutex<Window>)>,
     window_bytes: u64,
+    /// What the present batch may still take of whole pages.
+    allowed_bytes: AtomicUsize,
     /// The library keeps only the text of an error, so ours waits here.
     failure: Mutex<Option<anyhow::Error>>,
 }
@@ -51,6 +68,8 @@ struct Window {
     dictionary_bytes: usize,
     page_bytes: usize,
     last_page_bytes: usize,
+    /// Those of its last page of values, if that began within the present batch.
+    begun_bytes: usize,
 }
 
 impl Pages {
@@ -77,6 +96,7 @@ impl Pages {
             file: file.clone(),
             chunks: ranges.into_iter().map(chunk).collect(),
             window_bytes,
+            allowed_bytes: usize::MAX.into(),
             failure: Mutex::default(),
         })))
     }
@@ -85,6 +105,12 @@ impl Pages {
     pub fn held_bytes(&self) -> usize {
         let held = |window: &Window| window.fetched_bytes + 2 * window.dictionary_bytes + window.page_bytes;
         self.0.chunks.iter().map(|(_, window)| held(&window.lock())).sum()
+    }
+
+    /// The pages that lie wholly within the next batch may take `most_bytes`, or it fails with `BatchTooLarge`.
+    pub fn begin_batch(&self, most_bytes: usize) {
+        self.0.allowed_bytes.store(most_bytes, Relaxed);
+        self.0.chunks.iter().for_each(|(_, window)| window.lock().begun_bytes = 0);
     }
 
     /// The size that the last header gave for its page, once decompressed, in the chunk that begins at `start`.
@@ -133,7 +159,9 @@ impl Pages {
         let most = if kind == DICTIONARY_PAGE { &mut window.dictionary_bytes } else { &mut window.page_bytes };
         *most = bytes.max(*most);
         window.last_page_bytes = bytes;
-        Ok(())
+        let ended_bytes = std::mem::replace(&mut window.begun_bytes, if kind == DICTIONARY_PAGE { 0 } else { bytes });
+        let allowed = self.0.allowed_bytes.fetch_update(Relaxed, Relaxed, |bytes| bytes.checked_sub(ended_bytes));
+        allowed.map(drop).map_err(|_| self.fail(BatchTooLarge))
     }
 }
 
