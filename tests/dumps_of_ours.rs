@@ -20,6 +20,8 @@ const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE 
     CREATE TABLE visits (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n serial UNIQUE,
         ticket bigint DEFAULT nextval('tickets'), mood mood DEFAULT 'glad');
     INSERT INTO visits (mood) VALUES ('sad'), (DEFAULT);
+    CREATE VIEW a AS SELECT n, count(*) FROM visits GROUP BY id; CREATE MATERIALIZED VIEW b AS SELECT n FROM visits GROUP BY id;
+    CREATE TABLE sales.notes (visit bigint REFERENCES visits ON DELETE CASCADE); INSERT INTO sales.notes VALUES (99);
     CREATE VIEW z AS SELECT name, "Total" FROM regions, sales.orders -- all of them
     ;
     CREATE MATERIALIZED VIEW y AS SELECT name, sum("Total") FROM z GROUP BY 1;
@@ -48,10 +50,14 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
     for client in [&postgres, &ours] {
         client.run("INSERT INTO visits DEFAULT VALUES").await;
     }
-    let tables =
-        ["every", "visits", "sales.orders", "regions", "z", "y", "x", "w"].map(|name| format!("SELECT * FROM {name}"));
+    let tables = ["every", "visits", "sales.orders", "sales.notes", "regions", "a", "b", "z", "y", "x", "w"]
+        .map(|name| format!("SELECT * FROM {name}"));
     let descriptions = [
         "SELECT enumlabel, rank() OVER (ORDER BY enumsortorder) FROM pg_enum",
+        "SELECT conname, confrelid::regclass, confkey, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'",
+        "SELECT constraint_name, unique_constraint_name, update_rule, delete_rule, position_in_unique_constraint, u.column_name
+            FROM information_schema.referential_constraints JOIN information_schema.key_column_usage USING (constraint_name)
+            JOIN information_schema.constraint_column_usage u USING (constraint_name)",
         "SELECT tablename, policyname, roles, cmd FROM pg_policies",
         "SELECT relname, relkind, pg_get_userbyid(relowner), relchecks, has_table_privilege('analysts', oid, 'SELECT')
             FROM pg_class WHERE relnamespace IN ('public'::regnamespace, 'sales'::regnamespace)",

@@ -22,6 +22,7 @@ mod crowds;
 mod damage;
 mod deadlocks;
 mod definitions;
+mod dependencies;
 mod derived;
 mod dumps_of_ours;
 mod durability;

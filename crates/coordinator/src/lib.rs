@@ -8,6 +8,7 @@
 mod attempts;
 mod canceller;
 mod copy;
+mod dependents;
 mod failover;
 mod keys;
 mod materialized;

@@ -25,3 +25,10 @@ pub fn renaming(snapshot: &Snapshot, old: &Table, new: &Table) -> Vec<Change> {
     let view = Arc::new(View { name: new.full_name(), ..View::clone(&query) });
     vec![Change::ExpectView(query), Change::CreateView { view, replace: false }, Change::DropView(old.full_name())]
 }
+
+/// `replace`, which claims the table's name anew. If a view has that name too, it steps aside meanwhile.
+pub fn rewriting(snapshot: &Snapshot, old: &Table, replace: Change) -> Vec<Change> {
+    let Some(view) = snapshot.view(&old.full_name()) else { return vec![replace] };
+    let (expect, drop) = (Change::ExpectView(view.clone()), Change::DropView(old.full_name()));
+    vec![expect, drop, replace, Change::CreateView { view, replace: false }]
+}

@@ -15,14 +15,39 @@ use arrow::{
 use catalog::Change;
 use futures::{StreamExt, TryStreamExt};
 use model::{Batches, CounterId, Error, Result, Sequence, SequenceId, SqlState, Table, TableId};
+use parking_lot::Mutex;
 use sql::Draw;
 
-use crate::Coordinator;
+use crate::{Coordinator, Scope, Transaction};
 
 /// The counters of the sequences that a transaction has made or restarted, each with its table's origin. Nobody else can
 /// draw from those, so they stay here until the commit, and one that is rolled back leaves nothing in the catalog.
 #[derive(Clone, Default)]
-pub struct NewCounters(BTreeMap<CounterId, (TableId, Arc<AtomicU64>)>);
+pub struct NewCounters(BTreeMap<CounterId, (TableId, Arc<AtomicU64>)>, Restarts);
+
+/// The running statement's calls of `setval` with a value that no count stands for, since the increments pass over it.
+/// Each has the sequence's table, the value, and whether that counts as given out.
+type Restarts = Arc<Mutex<BTreeMap<SequenceId, (Arc<Table>, i64, bool)>>>;
+
+/// At the end of a statement, which gives its `outcome`. Those sequences begin anew, as after ALTER SEQUENCE .. RESTART.
+pub async fn apply_restarts<T>(scope: &Scope, transaction: &mut Transaction, outcome: Result<T>) -> Result<T> {
+    let restarts = std::mem::take(&mut *transaction.counters.1.lock());
+    let (outcome, mut last) = (outcome?, None::<Arc<Table>>);
+    for (SequenceId { origin, position }, (table, value, is_called)) in restarts {
+        // A query has not begun to write yet.
+        Box::pin(transaction.view(&scope.node, &scope.user, true)).await?;
+        let old = last.filter(|it| it.origin == origin).unwrap_or(table);
+        let mut new = Box::new(Table::clone(&old));
+        new.properties.sequences.entry(position).and_modify(|sequence| sequence.restart(Some(value.into())));
+        Box::pin(transaction.counters.supply(&scope.node, &mut new)).await?;
+        let counter = new.properties.sequences[&position].counter.expect("it was supplied");
+        transaction.counters.0[&counter].1.store(is_called.into(), Relaxed);
+        let new = Arc::<Table>::from(new);
+        transaction.annotate(Change::Expect(old), Change::AlterTable(new.clone()));
+        last = Some(new);
+    }
+    Ok(outcome)
+}
 
 impl NewCounters {
     /// Gives a counter to each of the table's sequences that has none.
@@ -48,7 +73,7 @@ impl NewCounters {
         let owners = draws.iter().map(|draw| draw.owner.as_ref().unwrap_or(table));
         let counters = owners.flat_map(|owner| owner.properties.counters());
         let at_hand = counters.filter_map(|id| Some((id, self.0.get(&id)?.1.clone()))).collect();
-        Drawer { node: node.clone(), table: table.clone(), draws, at_hand }
+        Drawer { node: node.clone(), table: table.clone(), draws, at_hand, restarts: self.1.clone() }
     }
 }
 
@@ -59,12 +84,13 @@ pub struct Drawer {
     draws: Vec<Draw>,
     /// The counters whose next values are this statement's already, so that the catalog need not be asked.
     at_hand: BTreeMap<CounterId, Arc<AtomicU64>>,
+    restarts: Restarts,
 }
 
 /// A draw, with its sequence.
 struct Source<'a> {
     draw: &'a Draw,
-    owner: &'a Table,
+    owner: &'a Arc<Table>,
     sequence: &'a Sequence,
     counter: CounterId,
     limits: (i64, i64),
@@ -150,13 +176,16 @@ impl Drawer {
     /// As in PostgreSQL, no rollback undoes it. It is a commit of its own, since a command that is sent twice could set the
     /// count back after others have drawn.
     async fn set(&self, source: &Source<'_>, value: i64, is_called: bool) -> Result<()> {
-        let (counter, drawn, catalog) =
-            (source.counter, source.count_before(value)?.wrapping_add(is_called.into()), &self.node.catalog);
-        match self.at_hand.get(&counter) {
-            Some(count) => count.store(drawn, Relaxed),
-            None => {
+        let (counter, catalog) = (source.counter, &self.node.catalog);
+        let drawn = source.count_before(value)?.map(|count| count.wrapping_add(is_called.into()));
+        match (drawn, self.at_hand.get(&counter)) {
+            (None, _) => drop(self.restarts.lock().insert(source.id(), (source.owner.clone(), value, is_called))),
+            (Some(drawn), Some(count)) => count.store(drawn, Relaxed),
+            (Some(drawn), None) => {
                 let change = Change::CreateCounter { origin: source.owner.origin, counter, drawn };
                 catalog.commit(&catalog.begin_write().await?, vec![change]).await?;
+                // The commit passes over a counter that a restart has replaced. A draw from one fails.
+                catalog.draw(counter, 0).await?;
             }
         }
         if is_called {
@@ -171,8 +200,12 @@ impl Source<'_> {
         self.owner.sequence_name(self.draw.position)
     }
 
+    fn id(&self) -> SequenceId {
+        SequenceId { origin: self.owner.origin, position: self.draw.position }
+    }
+
     fn note(&self, value: i64) {
-        self.draw.session.note(SequenceId { origin: self.owner.origin, position: self.draw.position }, value);
+        self.draw.session.note(self.id(), value);
     }
 
     fn value(&self, drawn: u64) -> Result<i64> {
@@ -185,8 +218,8 @@ impl Source<'_> {
         })
     }
 
-    /// The count at which `value` is the next.
-    fn count_before(&self, value: i64) -> Result<u64> {
+    /// The count at which `value` is the next, unless the increments pass over it.
+    fn count_before(&self, value: i64) -> Result<Option<u64>> {
         let ((min, max), increment) = (self.limits, i128::from(self.sequence.increment));
         if !(min..=max).contains(&value) {
             let message =
@@ -195,10 +228,7 @@ impl Source<'_> {
         }
         let distance = i128::from(value) - self.sequence.first;
         let count = i64::try_from(distance / increment).ok().filter(|_| distance % increment == 0);
-        count.map(|count| count as u64).ok_or_else(|| {
-            Error::unsupported("setval to a value that the sequence's increments pass over")
-                .with_hint("Use ALTER SEQUENCE .. RESTART WITH.")
-        })
+        Ok(count.map(|count| count as u64))
     }
 }
 
@@ -209,23 +239,4 @@ fn count_needed(sources: &[Source], batch: &RecordBatch, counts: &mut BTreeMap<C
             *counts.entry(*counter).or_default() += count as u64;
         }
     }
-}
-
-/// Takes from the other tables each default that draws from a sequence of the `dropped` ones.
-pub fn drop_defaults_that_draw(snapshot: &catalog::Snapshot, dropped: &[Arc<Table>]) -> Vec<Change> {
-    let gone = Vec::from_iter(dropped.iter().filter(|it| !it.properties.sequences.is_empty()).map(|it| it.origin));
-    if gone.is_empty() {
-        return Vec::new();
-    }
-    let draws = |table: &Arc<Table>| {
-        table.properties.drawn_from.values().any(|it| gone.contains(&it.origin)) && !dropped.contains(table)
-    };
-    let changes = |old: Arc<Table>| {
-        let mut new = Table::clone(&old);
-        for (at, _) in new.properties.drawn_from.extract_if(.., |_, it| gone.contains(&it.origin)) {
-            new.properties.defaults.remove(&at);
-        }
-        [Change::Expect(old), Change::AlterTable(Arc::new(new))]
-    };
-    snapshot.tables().filter(draws).flat_map(changes).collect()
 }

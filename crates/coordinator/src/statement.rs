@@ -5,11 +5,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use catalog::{Change, FollowRename, Member, MemberState, TextDigest};
 use futures::StreamExt;
-use model::{Batches, ClusterVersion, Column, Error, NodeId, Result, SqlState, Type, logical::Query};
+use model::{Batches, Column, Error, NodeId, Result, SqlState, Type, logical::Query};
 use planner::Goal;
 use sql::Statement;
 
-use crate::{Outcome, Run, Transaction, materialized, run, tables, text_columns, text_rows, writes};
+use crate::{Outcome, Run, Transaction, dependents, materialized, run, tables, text_columns, text_rows, writes};
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -25,7 +25,7 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
     };
     transaction.note_read(&run.tables);
     transaction.is_interactive |= run.totals.attempts > 0;
-    outcome
+    crate::sequences::apply_restarts(&run.scope, transaction, outcome).await
 }
 
 /// Those of the statement's answer, if it has one.
@@ -139,24 +139,14 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         }
         // A table that has been renamed meanwhile is no longer the one that the client means to drop.
         Statement::Drop { tag, views, tables, dependents, schemas } => {
-            let defaults = crate::sequences::drop_defaults_that_draw(&run.view.snapshot, &tables);
-            let tables = tables.into_iter().flat_map(|it| [Change::ExpectToDrop(it.clone()), Change::DropTable(it.id)]);
-            let views = views.into_iter().map(Change::DropView);
-            let may_pass_over = run.view.snapshot.cluster_version() >= ClusterVersion::V2;
-            let dependents = dependents.into_iter().map(|name| match run.view.snapshot.view(&name) {
-                Some(view) if may_pass_over => Change::DropDependent { name, text: TextDigest::of(&view) },
-                _ => Change::DropView(name),
-            });
-            change_all(
-                views
-                    .chain(defaults)
-                    .chain(tables)
-                    .chain(dependents)
-                    .flat_map(|drop| materialized::with_other_half(&run.view.snapshot, drop))
-                    .chain(schemas.into_iter().map(Change::DropSchema))
-                    .collect(),
-                tag,
-            )
+            let snapshot = &run.view.snapshot;
+            let loses_sources = tables.iter().all(|table| table.properties.labels.is_none());
+            let named =
+                views.into_iter().map(Change::DropView).chain(tables.into_iter().flat_map(dependents::dropping));
+            let mut changes = Vec::from_iter(named.flat_map(|drop| materialized::with_other_half(snapshot, drop)));
+            changes.extend(dependents::changes(snapshot, dependents, loses_sources));
+            changes.extend(schemas.into_iter().map(Change::DropSchema));
+            change_all(changes, tag)
         }
         Statement::Truncate { tables, restarts } => {
             tables::truncate(run, transaction, tables, restarts).await.map(|()| Outcome::done("TRUNCATE TABLE"))

@@ -6,7 +6,7 @@ use catalog::Change;
 use model::{ClusterVersion, Error, Result, Table, logical::Query, temporary::is_temporary};
 use sql::{Alteration, OldRows, OnCommit};
 
-use crate::{Outcome, Run, Transaction, keys, materialized, writes};
+use crate::{Outcome, Run, Transaction, dependents, keys, materialized, writes};
 
 pub async fn create(
     run: &mut Run,
@@ -40,13 +40,13 @@ pub async fn create(
 
 /// A table whose rows change is written anew, beside the old one, which older snapshots go on reading.
 pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alteration) -> Result<()> {
-    let Alteration { old, mut new, rows, dropped_views, .. } = alteration;
+    let Alteration { old, mut new, rows, mut dependents, .. } = alteration;
     transaction.counters.supply(&run.scope.node, &mut new).await?;
     transaction.change(Change::Expect(old.clone()));
-    let drops = dropped_views
-        .into_iter()
-        .flat_map(|view| materialized::with_other_half(&run.view.snapshot, Change::DropView(view)));
-    drops.for_each(|change| transaction.change(change));
+    for sequence in &mut dependents.released {
+        transaction.counters.supply(&run.scope.node, sequence).await?;
+    }
+    dependents::changes(&run.view.snapshot, dependents, false).into_iter().for_each(|it| transaction.change(it));
     match rows {
         OldRows::Keep => {}
         OldRows::Validate(query) => {
@@ -57,11 +57,10 @@ pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alt
         OldRows::Rewrite(steps, query) => {
             let new = Arc::new(Table { id: run.scope.node.catalog.reserve_table_id().await?, ..new });
             let (written, _) = writes::write(run, transaction, &new, steps, query).await?;
-            transaction.change(Change::ReplaceTable {
-                old: old.id,
-                new: new.clone(),
-                read: run.view.snapshot.version(),
-            });
+            let replace = Change::ReplaceTable { old: old.id, new: new.clone(), read: run.view.snapshot.version() };
+            materialized::rewriting(&run.view.snapshot, &old, replace)
+                .into_iter()
+                .for_each(|it| transaction.change(it));
             transaction.add_rows(&run.scope.node, new.clone(), written)?;
             // A change of type can make unequal values equal.
             return Box::pin(keys::validate(run, transaction, &new, |_| true)).await;

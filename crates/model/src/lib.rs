@@ -7,6 +7,7 @@
 pub mod acl;
 pub mod alarm;
 mod cluster_version;
+pub mod dependencies;
 pub mod derived;
 pub mod dictionary;
 mod element;

@@ -11,13 +11,14 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ClusterVersion, FullName, TableId, Type, Version, ViewClock,
     acl::Acl,
+    dependencies::Needed,
     enums::Labels,
     foreign_keys::ForeignKey,
     partitions::{PartitionBound, PartitionScheme},
     policy::RowSecurity,
 };
 
-/// Columns go by their positions, which never change. A view has only comments, `written_names`, `acl` and `partition_bound`.
+/// Columns go by their positions, which never change. A view has only comments, `written_names`, `acl`, `partition_bound` and `needs`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Property>", into = "Vec<Property>")]
 pub struct Properties {
@@ -59,6 +60,8 @@ pub struct Properties {
     pub foreign_keys: BTreeMap<String, ForeignKey>,
     /// At most so many foreign keys of other tables reference this one and have an action. With none, no write looks for them.
     pub acting_references: u32,
+    /// What it needs of other definitions, for the catalog, which reads no SQL. It is empty in those from before cluster version 4.
+    pub needs: BTreeSet<Needed>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -86,6 +89,7 @@ enum Property {
     PartitionBound(Arc<PartitionBound>),
     ForeignKey(String, ForeignKey),
     ActingReferences(u32),
+    Needs(Needed),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -175,6 +179,14 @@ pub struct SequenceId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CounterId(pub u32);
 
+impl CounterId {
+    /// The named sequence that takes it over if its column stops being serial. Counters and tables are numbered together, so
+    /// no other has this id.
+    pub fn heir(self) -> TableId {
+        TableId(self.0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Generated {
     Always,
@@ -212,7 +224,11 @@ impl Properties {
             partition_bound,
             foreign_keys,
             acting_references,
+            needs,
         } = self;
+        if !needs.is_empty() {
+            return ClusterVersion::V4;
+        }
         let names_sequences = *is_sequence || sequence_names.len() + drawn_from.len() + owned_sequences.len() > 0;
         if names_sequences
             || labels.is_some()
@@ -319,6 +335,7 @@ impl From<Vec<Property>> for Properties {
                 Property::PartitionBound(bound) => all.partition_bound = Some(bound),
                 Property::ForeignKey(name, key) => drop(all.foreign_keys.insert(name, key)),
                 Property::ActingReferences(count) => all.acting_references = count,
+                Property::Needs(needed) => drop(all.needs.insert(needed)),
             }
         }
         all
@@ -350,6 +367,7 @@ impl From<Properties> for Vec<Property> {
             partition_bound,
             foreign_keys,
             acting_references,
+            needs,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -374,6 +392,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(partition_bound.map(Property::PartitionBound));
         stored.extend(foreign_keys.into_iter().map(|(name, key)| Property::ForeignKey(name, key)));
         stored.extend((acting_references > 0).then_some(Property::ActingReferences(acting_references)));
+        stored.extend(needs.into_iter().map(Property::Needs));
         stored
     }
 }

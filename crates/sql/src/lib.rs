@@ -32,7 +32,8 @@ pub use script::{
     index_definition, quote, quote_full_name, schema_definition, table_definition, view_definition,
 };
 pub use statement::{
-    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Draw, ForceQuote, Isolation, KeyUse, LocationCommand,
-    Motion, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, Step, TransactionModes, Write,
+    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Dependents, Draw, ForceQuote, Isolation, KeyUse,
+    LocationCommand, Motion, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, Step, TransactionModes,
+    Write,
 };
 pub use statement::{DerivedCommand, NewDerived};

@@ -4,6 +4,7 @@ use expression::Environment;
 use model::{
     CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View,
     acl::Acl,
+    dependencies::Mention,
     files::{FileRequest, FoundFiles},
 };
 
@@ -37,6 +38,16 @@ pub trait Schema {
 
     fn view(&self, name: &FullName) -> Option<Arc<View>> {
         self.views().find(|view| view.name == *name)
+    }
+
+    /// Among those that need another, it also finds other sessions' temporary tables.
+    fn tables_mentioning(&self, mention: Mention) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+        Box::new(self.tables().filter(move |table| table.mentions().contains(&mention)))
+    }
+
+    /// False until all nodes' builds can store `Properties::needs`. Until then `tables_mentioning` reads all tables.
+    fn records_needs(&self) -> bool {
+        false
     }
 
     fn schema_comment(&self, _name: &str) -> Option<String> {

@@ -1,7 +1,7 @@
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use model::{
-    FullName, NodeId, QueryId, Table, TableColumn, Type, Value, View,
+    FullName, NodeId, QueryId, Table, TableColumn, TableId, Type, Value, View,
     acl::Acl,
     files::{Access, DeclaredLocation, FileOptions, StoreSettings},
     logical::Query,
@@ -67,8 +67,7 @@ pub enum Statement {
         tag: &'static str,
         views: Vec<FullName>,
         tables: Vec<Arc<Table>>,
-        /// Each comes after something that it reads.
-        dependents: Vec<FullName>,
+        dependents: Dependents,
         schemas: Vec<String>,
     },
     Truncate {
@@ -156,8 +155,31 @@ pub struct Alteration {
     pub old: Arc<Table>,
     pub new: Table,
     pub rows: OldRows,
-    /// Those that depend on a column that is dropped.
-    pub dropped_views: Vec<FullName>,
+    pub dependents: Dependents,
+}
+
+/// What a DROP or an ALTER TABLE does to other objects than those that it names.
+#[derive(Clone, Debug, Default)]
+pub struct Dependents {
+    /// These are dropped.
+    pub views: Vec<FullName>,
+    /// So are these, with the columns that own them.
+    pub sequences: Vec<Arc<Table>>,
+    /// By origin, before and after.
+    pub tables: BTreeMap<TableId, (Arc<Table>, Table)>,
+    /// The named sequences that take the place of serial columns' own. They have their ids.
+    pub released: Vec<Table>,
+}
+
+impl Dependents {
+    /// What becomes of the table.
+    pub(crate) fn latest<'a>(&'a self, table: &'a Table) -> &'a Table {
+        self.tables.get(&table.origin).map_or(table, |(_, new)| new)
+    }
+
+    pub(crate) fn altering(&mut self, table: Arc<Table>) -> &mut Table {
+        &mut self.tables.entry(table.origin).or_insert_with(|| (table.clone(), Table::clone(&table))).1
+    }
 }
 
 /// What an ALTER TABLE does with the rows that the table has.

@@ -6,6 +6,7 @@ use catalog::{Snapshot, Ticket};
 use coordinator::View;
 use model::{
     CounterId, Error, FullName, Result, Table, TableId,
+    dependencies::Mention,
     files::{DeclaredLocation, FileRequest, FoundFiles},
 };
 use parking_lot::Mutex;
@@ -53,6 +54,12 @@ pub async fn bind(
     // The binder cannot wait. So it fails at the first files that have not been listed yet, and starts again once they are.
     let mut bound = loop {
         let bound = scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters));
+        // Sequences count outside transactions, so one that is read shows more than an old snapshot has.
+        if *names.reads_a_count.get_mut() && names.counts.is_none() && !matches!(parameters, Parameters::Declared(_)) {
+            drop(bound);
+            names.counts = Some(Box::pin(scope.node.catalog.pin()).await?);
+            continue;
+        }
         let Some(request) = names.unlisted.get_mut().take() else { break bound? };
         // This may take seconds, for which other statements can have the ticket.
         *ticket = None;
@@ -131,6 +138,9 @@ struct Visible<'a> {
     /// The files that have been listed for the statement, unless it is not to be run, and those that it still needs.
     found: Option<Vec<(FileRequest, Arc<FoundFiles>)>>,
     unlisted: Mutex<Option<FileRequest>>,
+    /// Whether the binder has asked how far a sequence has counted, and the snapshot that was then taken for that.
+    reads_a_count: Mutex<bool>,
+    counts: Option<catalog::Pin>,
 }
 
 impl<'a> Visible<'a> {
@@ -142,6 +152,8 @@ impl<'a> Visible<'a> {
             authority,
             found: None,
             unlisted: Mutex::default(),
+            reads_a_count: Mutex::default(),
+            counts: None,
         }
     }
 }
@@ -165,6 +177,14 @@ impl Schema for Visible<'_> {
 
     fn records_owners(&self) -> bool {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V3
+    }
+
+    fn records_needs(&self) -> bool {
+        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V4
+    }
+
+    fn tables_mentioning(&self, mention: Mention) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+        Box::new(self.facts.view.snapshot.tables_mentioning(mention))
     }
 
     fn version(&self) -> Option<model::Version> {
@@ -192,7 +212,9 @@ impl Schema for Visible<'_> {
     }
 
     fn drawn(&self, counter: CounterId) -> u64 {
-        self.facts.view.snapshot.drawn(counter)
+        *self.reads_a_count.lock() = true;
+        let now = self.counts.as_ref().and_then(|pin| pin.snapshot().count_of(counter));
+        now.unwrap_or_else(|| self.facts.view.snapshot.drawn(counter))
     }
 
     fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {

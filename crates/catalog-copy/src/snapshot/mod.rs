@@ -1,6 +1,7 @@
 mod derived;
 mod last_seen;
 mod later_replicas;
+mod mentions;
 mod uncommitted;
 
 use std::{
@@ -221,8 +222,13 @@ impl Snapshot {
 
     /// How many values a sequence had given out. That covers all rows of this snapshot.
     pub fn drawn(&self, counter: CounterId) -> u64 {
+        self.count_of(counter).unwrap_or(0)
+    }
+
+    /// None if no sequence has the counter here.
+    pub fn count_of(&self, counter: CounterId) -> Option<u64> {
         let found = self.read(|objects| objects.get(&ObjectKey::Counter(counter)));
-        if let Some(Object::Count(drawn)) = found { drawn } else { 0 }
+        if let Some(Object::Count(drawn)) = found { Some(drawn) } else { None }
     }
 
     /// In the order of their ids.

@@ -58,5 +58,10 @@ pub(super) fn drop_unused(rows: &Rows, draft: &mut Overlay) -> io::Result<()> {
 }
 
 fn has(objects: &Objects<Rows>, origin: TableId, counter: CounterId) -> io::Result<bool> {
-    Ok(objects.table_by_origin(origin)?.is_some_and(|table| table.properties.counters().any(|own| own == counter)))
+    for owner in [origin, counter.heir()] {
+        if objects.table_by_origin(owner)?.is_some_and(|table| table.properties.counters().any(|own| own == counter)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -57,6 +57,9 @@ impl State {
                 return Err(conflict("the transaction was given up because its coordinator fell silent").into());
             }
             definitions::check_views(rows, &check.draft.objects, &check.dropped_views)?;
+            if self.cluster_version() >= model::ClusterVersion::V4 {
+                super::dependencies::check(rows, &check.draft.objects, check.stage.is_some())?;
+            }
             keys::check(rows, intent, &check.claims, |other| self.ledger.intents.open.contains(&other))?;
             rights::check_roles(rows, &self.records, &check.draft, check.stage.is_some())?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)

@@ -6,6 +6,7 @@ pub mod builds;
 mod commit;
 mod counters;
 mod definitions;
+mod dependencies;
 mod derived;
 mod draft;
 pub mod ended;
@@ -19,6 +20,7 @@ pub mod last_seen;
 pub mod log;
 pub mod manifests;
 mod members;
+mod mentions;
 pub mod newest;
 pub mod objects;
 pub mod parts;
@@ -240,6 +242,12 @@ impl State {
         }
         self.raise_cluster_version(&mut draft);
         let version = self.next_version();
+        if draft.cluster_version(&self.records) >= Some(&ClusterVersion::V4) {
+            if self.cluster_version() < ClusterVersion::V4 {
+                mentions::build(rows, version)?;
+            }
+            mentions::follow(rows, &mut draft.objects)?;
+        }
         self.small_commits.note(version, &draft, self.limits);
         removals::record(rows, version, &draft.removals)?;
         log::record(rows, version, &draft.logged)?;

@@ -6,10 +6,14 @@
 //!
 //! Only statistics have no history. They are large and decide no answer, so every version sees the newest.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use model::{CounterId, FullName, PUBLIC, Table, TableId, Version, View};
+use model::{CounterId, FullName, PUBLIC, Table, TableId, Version, View, dependencies::Mention};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space, successor};
@@ -48,6 +52,8 @@ pub enum ObjectKey {
     Acl(Option<String>),
     /// It never has an object. It has an entry for a commit that changed the rights of this one and dropped it.
     RightsEnded(Box<Self>),
+    /// An index: there if the table with this origin has the mention.
+    Mention(Mention, TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,17 +105,13 @@ pub enum Kind {
     Definition = 42,
     DerivingPaused = 43,
     Recipe = 45,
+    Mention = 48,
 }
 
 impl ObjectKey {
     /// Sorts as the ids and names do, and is the prefix of no other key's.
     fn encoded(&self) -> Vec<u8> {
         let with_id = |kind: Kind, id: &TableId| [&[kind as u8][..], &id.0.to_be_bytes()].concat();
-        // UTF-8 has no byte 255, so adding one to each leaves zero free to end a name.
-        let with_names = |kind: Kind, names: &[&String]| -> Vec<u8> {
-            let names = names.iter().flat_map(|name| name.bytes().map(|byte| byte + 1).chain([0]));
-            [kind as u8].into_iter().chain(names).collect()
-        };
         match self {
             Self::Table(id) => with_id(Kind::Table, id),
             Self::Size(id) => with_id(Kind::Size, id),
@@ -131,6 +133,7 @@ impl ObjectKey {
             Self::RightsEnded(key) => [vec![Kind::RightsEnded as u8], key.encoded()].concat(),
             Self::Acl(None) => vec![Kind::Acl as u8, 0],
             Self::Acl(Some(schema)) => with_names(Kind::Acl, &[&format!(".{schema}")]),
+            Self::Mention(mention, origin) => [&mention_prefix(mention)[..], &origin.0.to_be_bytes()].concat(),
             Self::Bookmark(name) => with_names(Kind::Bookmark, &[name]),
             Self::Counter(id) => [&[Kind::Counter as u8][..], &id.0.to_be_bytes()].concat(),
         }
@@ -147,6 +150,20 @@ impl ObjectKey {
 
     fn change_row(&self, version: Version) -> Vec<u8> {
         [Space::ObjectChange.key([version.0]), self.encoded()].concat()
+    }
+}
+
+/// UTF-8 has no byte 255, so adding one to each leaves zero free to end a name.
+fn with_names(kind: Kind, names: &[&String]) -> Vec<u8> {
+    let names = names.iter().flat_map(|name| name.bytes().map(|byte| byte + 1).chain([0]));
+    [kind as u8].into_iter().chain(names).collect()
+}
+
+/// No schema has the empty name, so the two kinds cannot meet.
+fn mention_prefix(mention: &Mention) -> Vec<u8> {
+    match mention {
+        Mention::Part(name) => with_names(Kind::Mention, &[&name.schema, &name.name]),
+        Mention::Other(origin) => [&[Kind::Mention as u8, 0][..], &origin.0.to_be_bytes()].concat(),
     }
 }
 
@@ -333,16 +350,28 @@ impl<R: ReadRows> Objects<'_, R> {
     /// The first object of the kind whose key follows `after`.
     pub fn next(&self, kind: Kind, after: Option<&ObjectKey>) -> io::Result<Option<(ObjectKey, Object)>> {
         let start = after.map_or_else(|| vec![kind as u8], past);
-        let stored = self.next_stored(kind, &start)?;
+        let stored = self.next_stored(&[kind as u8], &start)?;
         let end = stored.as_ref().map_or_else(|| vec![kind as u8 + 1], |(key, _)| key.encoded());
         let added = |(key, object): &(ObjectKey, Option<Object>)| Some((key.clone(), object.clone()?));
         Ok(self.overlay.0.range(start..end).find_map(|(_, change)| added(change)).or(stored))
     }
 
+    /// The origins of the tables that may have the mention: those in the index, and all in the overlay, which that does not cover.
+    pub fn mentioning(&self, mention: &Mention) -> io::Result<BTreeSet<TableId>> {
+        let changed = self.overlay.0.range(vec![Kind::Table as u8]..vec![Kind::Table as u8 + 1]);
+        let mut origins = BTreeSet::from_iter(changed.filter_map(|(_, it)| Some(it.1.clone()?.into_table()?.origin)));
+        let (prefix, mut start) = (mention_prefix(mention), mention_prefix(mention));
+        while let Some((key @ ObjectKey::Mention(_, origin), _)) = self.next_stored(&prefix, &start)? {
+            origins.insert(origin);
+            start = past(&key);
+        }
+        Ok(origins)
+    }
+
     /// Passes over the keys that the overlay has.
-    fn next_stored(&self, kind: Kind, start: &[u8]) -> io::Result<Option<(ObjectKey, Object)>> {
+    fn next_stored(&self, prefix: &[u8], start: &[u8]) -> io::Result<Option<(ObjectKey, Object)>> {
         let space = Space::Object.key([]);
-        let (prefix, mut start) = ([&space[..], &[kind as u8]].concat(), [&space, start].concat());
+        let (prefix, mut start) = ([&space[..], prefix].concat(), [&space, start].concat());
         while let Some(row) = self.rows.scan::<ObjectEntry>(prefix.clone(), &start)?.next() {
             start = match row?.1 {
                 (key, made, _) if made > self.version => key.row(self.version),

@@ -11,6 +11,7 @@ use model::{
 
 use super::{
     Binder,
+    cascade::Removal,
     create_table::{check_columns, cluster, distribute},
     fail,
     formulas::{duplicate_constraint, rename_in_checks},
@@ -19,7 +20,7 @@ use super::{
     writes::{Given, Values, position},
 };
 use crate::{
-    Alteration, OldRows, Statement,
+    Alteration, Dependents, OldRows, Statement,
     lower::tree,
     parse::{self, Action, ColumnChange, Distributed, Name},
 };
@@ -34,7 +35,9 @@ pub struct Altering<'a> {
     pub values: Values,
     /// Whether the segments of `old` would not read as `values`.
     pub rewrites: bool,
-    pub dropped_views: Vec<FullName>,
+    pub dependents: Dependents,
+    /// The columns that are no longer serial, each with the named sequence that takes the place of its own.
+    pub released: Vec<(usize, Table)>,
     /// They are added last, since each may name any new column.
     constraints: Vec<&'a parse::Constraint>,
 }
@@ -68,8 +71,8 @@ impl Binder<'_> {
     pub fn alteration(&mut self, tag: &'static str, old: Arc<Table>, actions: &[Action]) -> Result<Statement> {
         let (new, row) = (Table::clone(&old), self.row_of(&old, &old.name));
         let values = old.visible().map(|(at, _)| (at, row[at].into())).collect();
-        let mut altering =
-            Altering { old, new, row, values, rewrites: false, dropped_views: vec![], constraints: vec![] };
+        let (dependents, released, constraints) = Default::default();
+        let mut altering = Altering { old, new, row, values, rewrites: false, dependents, released, constraints };
         actions.iter().sorted_by_key(|action| pass(action)).try_for_each(|action| self.apply(action, &mut altering))?;
         self.add_constraints(&mut altering.new, &altering.constraints)?;
         let adds_key = altering.constraints.iter().any(|it| matches!(it, parse::Constraint::Key(_)));
@@ -80,22 +83,22 @@ impl Binder<'_> {
         check_keys(&altering.new)?;
         check_columns(&altering.new)?;
         self.keep_sequence_names(&altering.old, &mut altering.new);
-        let cascades = actions.iter().any(|action| matches!(action, Action::DropColumn { cascade: true, .. }));
-        let goes = |at| !cascades && !altering.new.properties.sequences.contains_key(&at);
-        self.check_no_default_draws("a sequence of", std::slice::from_ref(&altering.old), goes)?;
+        self.check_new_place(&altering.old, &altering.new)?;
+        self.settle_sequences(&mut altering)?;
+        self.record_needs(&mut altering.new);
         let only_renames = matches!(actions, [Action::RenameColumn { .. } | Action::RenameConstraint { .. }]);
         let rows = if only_renames { OldRows::Keep } else { self.old_rows(&altering)? };
-        let mut dropped_views = altering.dropped_views.into_iter().unique().collect();
-        if cascades {
-            self.add_dependents(&[], &mut dropped_views);
-        }
-        Ok(Statement::AlterTable(Some(Box::new(Alteration {
-            tag,
-            old: altering.old,
-            new: altering.new,
-            rows,
-            dropped_views,
-        }))))
+        let Altering { old, new, dependents, .. } = altering;
+        Ok(Statement::AlterTable(Some(Box::new(Alteration { tag, old, new, rows, dependents }))))
+    }
+
+    /// After an action that has taken something from the table. `before` is the table as that action found it.
+    pub fn cascade_from(&self, before: Table, altering: &mut Altering, mut removal: Removal) -> Result<()> {
+        let origin = before.origin;
+        removal.tables.insert(origin, (before.into(), Some(altering.new.clone())));
+        self.cascade(&mut removal, &mut altering.dependents)?;
+        altering.new = removal.tables.remove(&origin).and_then(|(_, left)| left).expect("the table stays");
+        Ok(())
     }
 
     fn rename_view(&self, old: Arc<View>, actions: &[Action]) -> Result<Statement> {
@@ -170,14 +173,22 @@ impl Binder<'_> {
             Action::DropColumn { name, if_exists: true, .. } if table.position(name).is_none() => {}
             Action::DropColumn { name, cascade, .. } => {
                 let at = position(table, name)?;
-                self.drop_column(altering, at, *cascade)?;
+                let (before, what) = (table.clone(), format!("column {name} of table {}", table.name));
+                let readers = self.views_using(table, at)?;
+                self.drop_column(altering, at);
+                self.cascade_from(
+                    before,
+                    altering,
+                    Removal { what, cascades: *cascade, readers, ..Removal::default() },
+                )?;
             }
             Action::AlterColumn { name, change } => {
                 let at = position(table, name)?;
                 self.alter_column(altering, at, change)?;
             }
             Action::AddConstraint(constraint) => altering.constraints.push(constraint),
-            Action::DropConstraint { name, if_exists } => {
+            Action::DropConstraint { name, if_exists, cascade } => {
+                let (before, what) = (table.clone(), format!("constraint {name} on table {}", table.name));
                 if table.properties.checks.remove(name).is_none()
                     && take_constraint(table, name).is_none()
                     && table.properties.foreign_keys.remove(name).is_none()
@@ -185,6 +196,7 @@ impl Binder<'_> {
                 {
                     return no_constraint(name, table);
                 }
+                self.cascade_from(before, altering, Removal { what, cascades: *cascade, ..Removal::default() })?;
             }
             Action::Distribute(distributed) => distribute(table, distributed)?,
             Action::ClusterBy(names) => {

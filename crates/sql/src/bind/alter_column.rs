@@ -10,7 +10,7 @@ use sqlparser::ast;
 use super::{
     Binder,
     alter::Altering,
-    drop::depended_on,
+    cascade::Removal,
     expr::is_mismatch,
     fail,
     formulas::{names_in, scope_of},
@@ -20,13 +20,8 @@ use crate::parse::ColumnChange;
 
 impl Binder<'_> {
     /// Segments find columns by position, so the column stays, hidden. New rows have NULL in it.
-    pub fn drop_column(&self, altering: &mut Altering, at: usize, cascade: bool) -> Result<()> {
+    pub fn drop_column(&self, altering: &mut Altering, at: usize) {
         let table = &mut altering.new;
-        let views = self.views_using(table, at)?;
-        if let (Some(view), false) = (views.first(), cascade) {
-            return Err(depended_on("column", &format!("{} of table {}", table.columns[at].name, table.name), view));
-        }
-        altering.dropped_views.extend(views);
         altering.values.remove(&at);
         let (column, properties) = (&mut table.columns[at], &mut table.properties);
         (column.name, column.not_null) = (format!("........pg.dropped.{}........", at + 1), false);
@@ -45,7 +40,6 @@ impl Binder<'_> {
             // As in Greenplum, it ends up distributed randomly, unless the statement gives it another key.
             table.distribution = Distribution::Hashed(Vec::new());
         }
-        Ok(())
     }
 
     pub fn alter_column(&mut self, altering: &mut Altering, at: usize, change: &ColumnChange) -> Result<()> {
@@ -62,7 +56,8 @@ impl Binder<'_> {
                 refuse(SqlState::SYNTAX_ERROR, table, "is an identity column")
             }
             (ColumnChange::Default(default), _) => {
-                table.properties.sequences.remove(&at);
+                self.release_sequence(altering, at);
+                let table = &mut altering.new;
                 table.properties.defaults.remove(&at);
                 table.properties.drawn_from.remove(&at);
                 default.iter().try_for_each(|default| self.set_default(table, at, default))
@@ -86,8 +81,9 @@ impl Binder<'_> {
             }
             (ColumnChange::AddIdentity(definition), _) => self.add_sequence(table, at, definition),
             (ColumnChange::DropIdentity { if_exists }, _) if is_identity || *if_exists => {
+                let (before, what) = (table.clone(), format!("sequence {}", table.sequence_name(at)));
                 table.properties.sequences.retain(|own, _| *own != at || !is_identity);
-                Ok(())
+                self.cascade_from(before, altering, Removal { what, ..Removal::default() })
             }
             (&ColumnChange::Generated(generated), Some(sequence)) if is_identity => {
                 table.properties.sequences.insert(at, Sequence { generated, ..sequence });

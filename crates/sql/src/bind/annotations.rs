@@ -1,18 +1,19 @@
 //! Comments and index hints, which change definitions and no answer.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Error, FullName, IndexHint, KeyKind, Properties, Result, SqlState, Table, View, interrupt};
+use model::{Error, FullName, IndexHint, KeyKind, Properties, Result, SqlState, Table, View};
 
 use super::{
-    Binder, fail,
-    formulas::free_name,
+    Binder,
+    cascade::Removal,
+    fail,
     relations::{Named, permission_denied},
     writes::no_such_column,
 };
 use crate::{
-    Statement,
+    Dependents, Statement,
     parse::{Action, Commented, Constraint, IndexDefinition, Name},
 };
 
@@ -89,63 +90,46 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// For a new hint, key or sequence: the name that was `given`, if it is free, or else one that is made of its columns.
-    pub fn index_name(&self, table: &Table, given: Option<String>, columns: &[usize], label: &str) -> Result<String> {
-        // A restore takes the names as they are. It would otherwise read every table for each hint.
-        let is_new = !self.schema.is_being_restored();
-        let others = is_new.then(|| self.tables_in(&table.schema)).into_iter().flatten();
-        let names = |table: &Table| {
-            let Properties { indexes, keys, sequences, .. } = &table.properties;
-            indexes
-                .keys()
-                .chain(keys.keys())
-                .cloned()
-                .chain(sequences.keys().map(|&at| table.sequence_name(at)))
-                .collect_vec()
-        };
-        let others = others.filter(|other| other.name != table.name);
-        let taken: BTreeSet<_> = others.flat_map(|other| names(&other)).chain(names(table)).collect();
-        let is_taken =
-            |name: &str| taken.contains(name) || is_new && self.find(&FullName::new(&table.schema, name)).is_some();
-        let columns = columns.iter().map(|&at| &table.columns[at].name).join("_");
-        let name = given.unwrap_or_else(|| free_name(&table.name, &columns, label, is_taken));
-        if is_taken(&name) {
-            return fail(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"));
-        }
-        Ok(name)
-    }
-
-    pub fn drop_indexes(&self, names: &[Name], if_exists: bool) -> Result<Statement> {
-        let mut tables: Vec<(Arc<Table>, Table)> = Vec::new();
+    pub fn drop_indexes(&self, names: &[Name], if_exists: bool, cascades: bool) -> Result<Statement> {
+        let mut removal =
+            Removal { what: format!("index {}", names.iter().join(", ")), cascades, ..Removal::default() };
         for name in names {
-            self.check_database(name)?;
-            let mut candidates = self.schemas_for(name).into_iter().flat_map(|schema| self.tables_in(schema));
-            let key = |table: &Table| table.properties.keys.get(&name.name).map(|key| key.kind);
-            match candidates.find(|table| table.properties.indexes.contains_key(&name.name) || key(table).is_some()) {
-                Some(table) if key(&table).is_some_and(|kind| kind != KeyKind::Index) => {
+            match self.table_of_index(name)? {
+                Some(table) if table.properties.keys.get(&name.name).is_some_and(|key| key.kind != KeyKind::Index) => {
                     let message =
                         format!("cannot drop index {name} because a constraint on table {} requires it", table.name);
                     let error = Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message);
                     return Err(error.with_hint("Use ALTER TABLE .. DROP CONSTRAINT."));
                 }
                 Some(old) => {
-                    let earlier = tables.iter().position(|(other, _)| other.id == old.id);
-                    let mut new = earlier.map_or_else(|| Table::clone(&old), |at| tables.swap_remove(at).1);
-                    new.properties.indexes.remove(&name.name);
-                    new.properties.keys.remove(&name.name);
-                    tables.push((old, new));
-                }
-                None if self.look_up(name).is_some() => {
-                    return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not an index"));
+                    self.need(&old, None);
+                    let (old, left) = removal.tables.entry(old.origin).or_insert((old, None));
+                    let properties = &mut left.get_or_insert_with(|| Table::clone(old)).properties;
+                    properties.indexes.remove(&name.name);
+                    properties.keys.remove(&name.name);
                 }
                 None if if_exists => {}
                 None => return fail(SqlState::UNDEFINED_OBJECT, format!("index \"{}\" does not exist", name.name)),
             }
         }
-        Ok(Statement::Annotate { tag: "DROP INDEX", tables })
+        let mut dependents = Dependents::default();
+        self.cascade(&mut removal, &mut dependents)?;
+        let named = removal.tables.into_values().filter_map(|(old, left)| Some((old, left?)));
+        // As a step, it takes no rights on the tables that only lose a foreign key.
+        let step = Statement::Annotate { tag: "", tables: named.chain(dependents.tables.into_values()).collect() };
+        Ok(Statement::Steps { tag: "DROP INDEX", steps: vec![step] })
     }
 
-    pub fn tables_in(&self, schema: &str) -> impl Iterator<Item = Arc<Table>> {
-        self.schema.tables().inspect(|_| interrupt::poll()).filter(move |table| table.schema == schema)
+    fn table_of_index(&self, name: &Name) -> Result<Option<Arc<Table>>> {
+        self.check_database(name)?;
+        let has_it = |it: &Properties| it.indexes.contains_key(&name.name) || it.keys.contains_key(&name.name);
+        for full in self.schemas_for(name).into_iter().map(|schema| FullName::new(schema, &name.name)) {
+            if let Some(table) = self.tables_with_part(&full).find(|table| has_it(&table.properties)) {
+                return Ok(Some(table));
+            } else if self.find(&full).is_some() || self.names_a_part(&full) {
+                return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not an index"));
+            }
+        }
+        Ok(None)
     }
 }

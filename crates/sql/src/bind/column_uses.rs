@@ -24,10 +24,11 @@ impl Binder<'_> {
             let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
             binder.is_outlining = true;
             binder.column_uses = Some(ColumnUses { origin: table.origin, position, scanned: vec![], is_used: false });
-            binder.view(view.clone())?;
+            // An earlier release may have left it without a type or a key. It might use any column.
+            let is_broken = binder.view(view.clone()).is_err();
             let named = std::mem::take(&mut binder.mentions);
             binder.note_use(named);
-            names.extend(binder.column_uses.is_some_and(|uses| uses.is_used).then(|| view.name.clone()));
+            names.extend(binder.column_uses.is_some_and(|uses| uses.is_used || is_broken).then(|| view.name.clone()));
         }
         Ok(names)
     }

@@ -42,6 +42,7 @@ impl Binder<'_> {
         check_keys(&table)?;
         cluster(&mut table, &layout.cluster_by)?;
         check_columns(&table)?;
+        self.record_needs(&mut table);
         let query = query.map(|query| self.finish_new_rows(&table, query)).transpose()?;
         Ok(Statement::CreateTable { table, if_not_exists, query, on_commit })
     }

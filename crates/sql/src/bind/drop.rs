@@ -1,16 +1,18 @@
-//! DROP, and what goes with what is dropped.
+//! DROP of tables, views and schemas.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Error, FullName, PUBLIC, Result, SqlState, Table, View, ViewSource, interrupt};
+use model::{Error, FullName, PUBLIC, Result, SqlState, Table, interrupt};
 
 use super::{
-    Binder, fail,
+    Binder,
+    cascade::{Removal, depended_on},
+    fail,
     relations::{Named, permission_denied},
 };
 use crate::{
-    Statement,
+    Dependents, Statement,
     parse::{Name, RelationKind},
 };
 
@@ -33,19 +35,8 @@ impl Binder<'_> {
                 },
             }
         }
-        let mut tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
-        self.add_owned_sequences(&mut tables);
-        if !cascade {
-            self.check_no_default_draws(kind, &tables, |_| true)?;
-        }
-        views.extend(tables.iter().flat_map(|table| self.partitions_of(table)).map(|view| view.name.clone()));
-        let mut views = views.into_iter().unique().collect_vec();
-        let named = views.len();
-        self.add_dependents(&tables, &mut views);
-        if let (Some(view), false) = (views.get(named), cascade) {
-            return Err(depended_on(kind, &names.iter().join(", "), view));
-        }
-        Ok(Statement::Drop { tag, dependents: views.split_off(named), views, tables, schemas: Vec::new() })
+        let what = format!("{kind} {}", names.iter().join(", "));
+        self.dropping((tag, what), tables, views, Vec::new(), cascade)
     }
 
     pub fn drop_schemas(&self, names: &[String], if_exists: bool, cascade: bool) -> Result<Statement> {
@@ -61,40 +52,27 @@ impl Binder<'_> {
         let tables = self.schema.tables().filter(|table| schemas.contains(&table.schema));
         let tables = tables.inspect(|_| interrupt::poll()).collect_vec();
         let views = self.schema.views().filter(|view| view.is_plain()).map(|view| view.name.clone());
-        let mut views = views.filter(|view| schemas.contains(&view.schema)).collect_vec();
+        let views = views.filter(|view| schemas.contains(&view.schema)).collect_vec();
         if let (Some(name), false) = (tables.first().map(|it| it.full_name()).or(views.first().cloned()), cascade) {
-            return Err(depended_on("schema", &name.schema, &name));
+            return Err(depended_on(&format!("schema {}", name.schema), name));
         }
-        let within = views.len();
-        self.add_dependents(&tables, &mut views);
-        self.check_types_unused(&tables, &views, cascade)?;
-        Ok(Statement::Drop { tag: "DROP SCHEMA", dependents: views.split_off(within), views, tables, schemas })
+        self.dropping(("DROP SCHEMA", format!("schema {}", schemas.join(", "))), tables, views, schemas, cascade)
     }
 
-    /// Adds the views, materialized or not, that read any of these, directly or not.
-    pub fn add_dependents(&self, tables: &[Arc<Table>], views: &mut Vec<FullName>) {
-        loop {
-            let materialized =
-                views.iter().filter_map(|name| self.schema.table(name)).map(|it| it.origin).collect_vec();
-            let goes = |source: &ViewSource| match source.table {
-                Some(origin) => tables.iter().any(|table| table.origin == origin) || materialized.contains(&origin),
-                None => views.contains(&source.name),
-            };
-            // A materialized view may be among the tables already.
-            let is_listed = |name: &FullName| views.contains(name) || tables.iter().any(|table| table.is_called(name));
-            let depends = |view: &Arc<View>| view.sources.iter().any(goes) && !is_listed(&view.name);
-            let more = self.schema.views().filter(depends).map(|view| view.name.clone()).collect_vec();
-            if more.is_empty() {
-                return;
-            }
-            views.extend(more);
-        }
+    /// Every statement that drops relations or types ends here. `what` is how an error names them.
+    pub fn dropping(
+        &self,
+        (tag, what): (&'static str, String),
+        tables: Vec<Arc<Table>>,
+        views: Vec<FullName>,
+        schemas: Vec<String>,
+        cascade: bool,
+    ) -> Result<Statement> {
+        let tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
+        let partitions = tables.iter().flat_map(|table| self.partitions_of(table)).map(|view| view.name.clone());
+        let mut removal = Removal::of(what, cascade, &tables, views.into_iter().chain(partitions).unique().collect());
+        let mut dependents = Dependents::default();
+        self.cascade(&mut removal, &mut dependents)?;
+        Ok(Statement::Drop { tag, views: removal.views, tables, dependents, schemas })
     }
-}
-
-pub fn depended_on(kind: &str, names: &str, dependent: &FullName) -> Error {
-    let message = format!("cannot drop {kind} {names} because other objects depend on it");
-    Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-        .with_detail(format!("{dependent} depends on it."))
-        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
 }

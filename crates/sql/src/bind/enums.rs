@@ -12,7 +12,7 @@ use model::{
 };
 use sqlparser::ast::{ArrayElemTypeDef, DataType};
 
-use super::{Binder, drop::depended_on, fail, refuse, relations::Named};
+use super::{Binder, fail, refuse, relations::Named};
 use crate::{
     Statement,
     parse::{MAX_NAME_BYTES, Name, TypeCommand, sql_type},
@@ -57,45 +57,9 @@ impl Binder<'_> {
             TypeCommand::Drop { names, if_exists, cascade } => {
                 let present = names.iter().filter(|name| !if_exists || self.look_up(name).is_some());
                 let tables: Vec<_> = present.map(|name| self.enum_named(name)).try_collect()?;
-                let tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
-                self.check_types_unused(&tables, &[], *cascade)?;
-                Ok(Statement::Drop {
-                    tag: "DROP TYPE",
-                    views: Vec::new(),
-                    tables,
-                    dependents: Vec::new(),
-                    schemas: Vec::new(),
-                })
+                let what = format!("type {}", names.iter().join(", "));
+                self.dropping(("DROP TYPE", what), tables, Vec::new(), Vec::new(), *cascade)
             }
-        }
-    }
-
-    /// Fails if a column that outlives these tables and views has one of the types that are among them.
-    pub fn check_types_unused(&self, tables: &[Arc<Table>], views: &[FullName], cascade: bool) -> Result<()> {
-        if tables.iter().all(|table| table.properties.labels.is_none()) {
-            return Ok(());
-        }
-        let used = |columns: &[TableColumn]| {
-            let origins = enums_of(columns).map(EnumId::origin).collect_vec();
-            tables.iter().find(|table| origins.contains(&table.origin))
-        };
-        let other_tables =
-            self.schema.tables().filter(|it| !tables.contains(it)).map(|it| (used(&it.columns), it.full_name()));
-        let other_views =
-            self.schema.views().filter(|it| !views.contains(&it.name)).map(|it| (used(&it.columns), it.name.clone()));
-        match other_tables
-            .chain(other_views)
-            .inspect(|_| interrupt::poll())
-            .find_map(|(used, user)| Some((used?, user)))
-        {
-            Some((_, user)) if cascade => {
-                Err(Error::unsupported("dropping a type together with the columns that have it")
-                    .with_detail(format!("{user} has such a column.")))
-            }
-            Some((used, user)) => {
-                Err(depended_on("type", &used.name, &user).with_hint("Drop its columns of that type first."))
-            }
-            None => Ok(()),
         }
     }
 
@@ -130,13 +94,26 @@ impl Binder<'_> {
 
     /// Such a text is bound again under other search paths, and must always mean the same.
     fn enum_in_stored_text(&self, name: &Name) -> Result<Arc<Table>> {
-        let meant = self.schema.table(&FullName::new(name.schema.as_deref().unwrap_or(PUBLIC), &name.name));
-        let meant = meant.filter(|table| table.properties.labels.is_some());
+        let meant = self.stored_enum_named(name);
         if self.open_views.is_empty() && (self.defined_view.is_some() || self.draws.is_defining) {
             let is_other = Some(self.enum_named(name)?) != meant;
             refuse(&[(is_other, "leaving out the schema of a type outside public, in a view, a default or a CHECK,")])?;
         }
         meant.ok_or_else(|| Error::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")))
+    }
+
+    /// The enum type that a stored text means by this, or by its elements.
+    pub fn stored_enum(&self, written: &DataType) -> Option<Arc<Table>> {
+        match written {
+            DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => self.stored_enum(element),
+            DataType::Custom(name, _) if sql_type(written).is_err() => self.stored_enum_named(&Name::new(name).ok()?),
+            _ => None,
+        }
+    }
+
+    fn stored_enum_named(&self, name: &Name) -> Option<Arc<Table>> {
+        let meant = self.schema.table(&FullName::new(name.schema.as_deref().unwrap_or(PUBLIC), &name.name));
+        meant.filter(|table| table.properties.labels.is_some())
     }
 
     /// Makes the labels of these columns' types known to casts.

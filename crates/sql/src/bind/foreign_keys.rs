@@ -1,15 +1,17 @@
 //! Foreign keys. No row is checked against one. They are recorded for what else they mean: a statement that PostgreSQL would
 //! carry over to the referencing rows must not pass as if they did not exist (journal 1822).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use itertools::Itertools;
 use model::{
-    Error, KeyKind, Result, SqlState, Table,
+    Error, FullName, KeyKind, Result, SqlState, Table,
     acl::Privileges,
+    dependencies::{Mention, Needed},
     foreign_keys::{ForeignKey, KeyAction},
-    interrupt,
-    temporary::is_temporary,
+    temporary::{ALIAS, is_temporary},
 };
 
 use super::{
@@ -18,18 +20,15 @@ use super::{
     fail,
     formulas::{duplicate_constraint, free_name},
 };
-use crate::{Schema, Statement, parse::ForeignKeyDefinition};
+use crate::{
+    Dependents, Schema, Statement,
+    parse::{ForeignKeyDefinition, Name},
+};
 
 impl Binder<'_> {
     pub fn add_foreign_key(&self, table: &mut Table, definition: &ForeignKeyDefinition) -> Result<()> {
         let &ForeignKeyDefinition { table: ref written, on_delete, on_update, .. } = definition;
-        let is_itself = match self.look_up(written) {
-            Some((found, _)) => table.is_called(&found),
-            None => {
-                written.name == table.name && written.schema.iter().all(|it| self.resolve_schema(it) == table.schema)
-            }
-        };
-        let other = (!is_itself).then(|| self.table(written)).transpose()?;
+        let other = (!self.names_itself(table, written)).then(|| self.table(written)).transpose()?;
         other.iter().for_each(|other| self.need(other, Privileges::REFERENCES));
         let target = other.as_deref().unwrap_or(table);
         if is_temporary(&target.schema) != is_temporary(&table.schema) {
@@ -61,16 +60,27 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// A table that is being created hides those of its name in later schemas already.
+    fn names_itself(&self, table: &Table, written: &Name) -> bool {
+        let has_it =
+            |schema: &&str| *schema == table.schema || self.find(&FullName::new(schema, &table.name)).is_some();
+        // A session's first temporary table has no schema yet.
+        let is_first = table.schema == ALIAS && written.schema.is_none() && !self.schemas_for(written).contains(&ALIAS);
+        written.name == table.name
+            && (is_first || self.schemas_for(written).into_iter().find(has_it) == Some(&table.schema))
+    }
+
     /// What keeps `Properties::acting_references` true when a table's foreign keys change.
-    pub fn recounted(&self, old: Option<&Table>, new: &Table) -> Vec<Statement> {
+    pub fn recounted(&self, altered: Option<(&Table, &Dependents)>, new: &Table) -> Vec<Statement> {
         let mut changes = BTreeMap::<_, i32>::new();
-        for (table, sign) in old.map(|old| (old, -1)).into_iter().chain([(new, 1)]) {
+        for (table, sign) in altered.map(|(old, _)| (old, -1)).into_iter().chain([(new, 1)]) {
             let acting = table.properties.foreign_keys.values().filter(|key| key.acts());
             acting.filter_map(|key| key.table).for_each(|origin| *changes.entry(origin).or_default() += sign);
         }
         let recount = |(origin, change)| {
             let old = self.schema.table_by_origin(origin).filter(|_| change != 0)?;
-            let mut new = Table::clone(&old);
+            let mut new = altered.map_or(&*old, |(_, dependents)| dependents.latest(&old)).clone();
+            let old = Arc::new(new.clone());
             new.properties.acting_references = old.properties.acting_references.saturating_add_signed(change);
             Some(Statement::Annotate { tag: "", tables: vec![(old, new)] })
         };
@@ -84,8 +94,9 @@ impl Binder<'_> {
         deletes: bool,
         updates: impl Fn(&[usize]) -> bool,
     ) -> Result<()> {
-        let others = (table.properties.acting_references > 0).then(|| self.schema.tables()).into_iter().flatten();
-        for other in [table.clone()].into_iter().chain(others.inspect(|_| interrupt::poll())) {
+        let others = (table.properties.acting_references > 0)
+            .then(|| self.schema.tables_mentioning(Mention::Other(table.origin)));
+        for other in [table.clone()].into_iter().chain(others.into_iter().flatten()) {
             for (name, key) in other.properties.foreign_keys.iter().filter(|(_, key)| self.refers(&other, key, table)) {
                 let on_delete = key.on_delete.filter(|_| deletes).map(|action| action_text("DELETE", action));
                 let on_update = key.on_update.filter(|_| updates(&key.referenced)).map(|it| action_text("UPDATE", it));
@@ -99,19 +110,33 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// For TRUNCATE .. CASCADE.
-    pub fn add_referencing(&self, tables: &mut Vec<Arc<Table>>) {
-        loop {
-            let refers = |other: &Arc<Table>| {
-                let mut pairs = other.properties.foreign_keys.values().cartesian_product(tables.iter());
-                pairs.any(|(key, table)| self.refers(other, key, table)) && !tables.contains(other)
-            };
-            let more = self.schema.tables().inspect(|_| interrupt::poll()).filter(refers).collect_vec();
-            if more.is_empty() {
-                return;
+    /// For a TRUNCATE, which must empty all tables that reference these too. With `cascade` it adds them.
+    pub fn add_referencing(&self, tables: &mut Vec<Arc<Table>>, cascade: bool) -> Result<()> {
+        let (mut next, mut doubtful) = (0, Vec::new());
+        let mut listed = BTreeSet::from_iter(tables.iter().map(|table| table.origin));
+        while let Some(table) = tables.get(next).cloned() {
+            for other in self.schema.tables_mentioning(Mention::Other(table.origin)) {
+                for (name, key) in other.properties.foreign_keys.iter().filter(|it| self.refers(&other, it.1, &table)) {
+                    if !Needed::Key(table.origin, key.referenced.clone()).is_in(&table) {
+                        // An earlier release may have kept it when it was dropped together with its unique key.
+                        doubtful.extend(cascade.then(|| (other.clone(), name.clone())));
+                    } else if listed.insert(other.origin) {
+                        if !cascade {
+                            let message = "cannot truncate a table referenced in a foreign key constraint";
+                            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                                .with_detail(format!("Table \"{}\" references \"{}\".", other.name, table.name))
+                                .with_hint("Truncate that table at the same time, or use TRUNCATE ... CASCADE."));
+                        }
+                        tables.push(other.clone());
+                    }
+                }
             }
-            tables.extend(more);
+            next += 1;
         }
+        let Some((other, name)) = doubtful.iter().find(|it| !listed.contains(&it.0.origin)) else { return Ok(()) };
+        Err(Error::unsupported("TRUNCATE .. CASCADE along a foreign key that references no unique key")
+            .with_detail(format!("That is \"{name}\" of table {}.", other.full_name()))
+            .with_hint("Name that table too, or drop the constraint."))
     }
 
     fn refers(&self, owner: &Table, key: &ForeignKey, table: &Table) -> bool {

@@ -172,9 +172,9 @@ impl Binder<'_> {
         tables[0].row = izip!(names, &*fields).map(|(name, field)| Field { name, ..*field }).collect();
         [fields, &mut tables[0].fields].into_iter().for_each(|fields| fields.truncate(known));
         relation.scope.tables[0].schema = alias.is_none().then_some(source.name.schema);
-        if let (Some(key), Logical::Scan { columns, .. }) = (primary_key, &relation.plan) {
+        if let (Some(key), Some(origin), Logical::Scan { columns, .. }) = (primary_key, source.table, &relation.plan) {
             let column = |at: &usize| columns.iter().find(|(own, _)| own == at).map(|&(_, column)| column);
-            relation.scope.tables[0].primary_key = key.iter().map(column).collect();
+            relation.scope.tables[0].primary_key = Some(origin).zip(key.iter().map(column).collect());
         }
         Ok(relation)
     }

@@ -13,7 +13,7 @@ use model::{
 
 use super::{
     Binder,
-    drop::depended_on,
+    cascade::depended_on,
     fail,
     relations::{Named, permission_denied},
 };
@@ -137,15 +137,16 @@ impl Binder<'_> {
                 _ => views.push(name),
             }
         }
-        let own = views.len();
-        self.add_dependents(&tables, &mut views);
-        if let (Some(name), false) = (foreign.as_ref().or(views.get(own)), cascade) {
-            return Err(depended_on("what", "the role owns", name));
+        let what = "what the role owns";
+        if let (Some(name), false) = (foreign, cascade) {
+            return Err(depended_on(what, name));
         }
-        self.check_types_unused(&tables, &views, cascade)?;
         let (tag, mut steps) = ("DROP OWNED", self.before_dropping(&views, &tables)?);
-        steps.push(self.policies_without(roles, &tables));
-        steps.push(Statement::Drop { tag, dependents: views.split_off(own), views, tables, schemas });
+        let mut drop = self.dropping((tag, what.into()), tables, views, schemas, cascade)?;
+        if let Statement::Drop { tables, dependents, .. } = &mut drop {
+            self.take_from_policies(roles, tables, dependents);
+        }
+        steps.push(drop);
         Ok(Statement::Steps { tag, steps })
     }
 }

@@ -106,14 +106,20 @@ impl Binder<'_> {
 
     /// A table's primary key determines its other columns. So where it is among the keys, those that are `read` may be too.
     pub fn add_determined_keys<'e>(&mut self, by: &mut GroupBy, read: impl Iterator<Item = &'e Expr>) {
-        let is_grouped = |key: &Vec<Column>| key.iter().all(|&column| by.keys.contains(&column.into()));
-        let items = self.block().scope.tables.iter().filter(|item| item.primary_key.as_ref().is_some_and(is_grouped));
-        let determined: Columns = items.flat_map(|item| &item.row).map(|field| field.column).collect();
+        let is_grouped = |key: &[Column]| key.iter().all(|&column| by.keys.contains(&column.into()));
+        let mut determined = std::collections::HashMap::new();
+        for item in &self.block().scope.tables {
+            if let Some((origin, _)) = item.primary_key.as_ref().filter(|(_, key)| is_grouped(key)) {
+                determined.extend(item.row.iter().map(|field| (field.column, *origin)));
+            }
+        }
         let ([set], false) = (&mut by.sets[..], determined.is_empty()) else { return };
-        for column in read.flat_map(|expr| self.reads(expr)).filter(|column| determined.contains(column)) {
-            if !by.keys.contains(&column.into()) {
+        let is_outermost_view = self.open_views.len() + self.defined_view.iter().len() == 1;
+        for column in read.flat_map(|expr| self.reads(expr)).collect_vec() {
+            if let Some(&origin) = determined.get(&column).filter(|_| !by.keys.contains(&column.into())) {
                 set.push(by.keys.len());
                 by.keys.push(column.into());
+                self.grouped_keys.extend(is_outermost_view.then_some(model::dependencies::Needed::PrimaryKey(origin)));
             }
         }
     }

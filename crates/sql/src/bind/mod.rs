@@ -5,6 +5,7 @@ mod alter;
 mod alter_column;
 mod annotations;
 mod arrays;
+mod cascade;
 mod changes;
 mod column_uses;
 mod columns_of;
@@ -14,6 +15,7 @@ mod create_table;
 mod decimals;
 mod deferred;
 mod definition;
+mod dependencies;
 mod derived;
 mod draws;
 mod drop;
@@ -35,9 +37,11 @@ mod marks;
 mod materialized;
 mod merge;
 mod modify;
+mod names;
 mod naming;
 mod ordered_set;
 mod origins;
+mod owned_sequences;
 mod parameters;
 mod partition_bounds;
 mod partition_writes;
@@ -68,10 +72,14 @@ mod views;
 mod window;
 mod writes;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 pub use aggregate::NAMES as AGGREGATES;
 pub use definition::definition;
+pub use dependencies::grouped_keys;
 pub use derived::follow_recipe;
 pub use expr::signed_number;
 use expression::Environment;
@@ -79,7 +87,7 @@ pub use foreign_keys::{action_text, referenced_by};
 pub use formulas::default_as_written_now;
 use model::{
     Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, acl::Privileges,
-    logical::Logical,
+    dependencies::Needed, logical::Logical,
 };
 pub use naming::column_name;
 pub use partition_bounds::bound_text;
@@ -115,6 +123,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         binder.check_populated()?;
         binder.refuse_only(parsed)?;
         binder.needs_of(&mut statement)?;
+        binder.check_new_names(&mut statement)?;
         let statement = binder.with_consequences(statement)?;
         Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
     })
@@ -142,6 +151,10 @@ struct Binder<'a> {
     respellings: Option<definition::Respellings>,
     /// If a view is being bound to learn whether it depends on a column.
     column_uses: Option<column_uses::ColumnUses>,
+    /// The primary keys that the outermost view's own text has relied on in a GROUP BY.
+    grouped_keys: BTreeSet<Needed>,
+    /// Those of the columns that the statement defines. They hide others of their names, but cannot be drawn from yet.
+    new_sequences: Vec<FullName>,
     /// What its definition says that names in that text mean.
     listed_sources: Vec<ListedSource>,
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
@@ -186,6 +199,8 @@ impl<'a> Binder<'a> {
             defined_view: None,
             respellings: None,
             column_uses: None,
+            grouped_keys: BTreeSet::new(),
+            new_sequences: Vec::new(),
             listed_sources: Vec::new(),
             is_outlining: false,
             is_in_formula: false,

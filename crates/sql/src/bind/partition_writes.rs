@@ -105,8 +105,8 @@ impl Binder<'_> {
         let mut tables = self.named_tables(&names, Self::table)?;
         if cascade {
             refuse(&[(!partitions.is_empty(), "TRUNCATE .. CASCADE of a partition")])?;
-            self.add_referencing(&mut tables);
         }
+        self.add_referencing(&mut tables, cascade)?;
         if restarts {
             self.add_owned_sequences(&mut tables);
         }
@@ -144,7 +144,8 @@ impl Binder<'_> {
             Statement::AlterTable(Some(it)) => (
                 it.tag,
                 Vec::new(),
-                [self.partitions_following(&it.new)?, self.recounted(Some(&it.old), &it.new)].concat(),
+                [self.partitions_following(&it.new)?, self.recounted(Some((&it.old, &it.dependents)), &it.new)]
+                    .concat(),
             ),
             _ => return Ok(statement),
         };

@@ -168,7 +168,7 @@ impl Binder<'_> {
     fn repartition(&self, old: Arc<Table>, new: Table, rows: OldRows) -> Result<Vec<Statement>> {
         self.need(&old, None);
         let mut steps = self.partitions_following(&new)?;
-        let alteration = Alteration { tag: "", old, new, rows, dropped_views: Vec::new() };
+        let alteration = Alteration { tag: "", old, new, rows, dependents: Default::default() };
         steps.insert(0, Statement::AlterTable(Some(Box::new(alteration))));
         Ok(steps)
     }

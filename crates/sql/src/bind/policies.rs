@@ -52,6 +52,7 @@ impl Binder<'_> {
         }
         let mut new = Table::clone(&old);
         new.properties.row_security = (security != RowSecurity::default()).then(|| Arc::new(security));
+        self.record_needs(&mut new);
         Ok(Statement::Annotate { tag, tables: vec![(old, new)] })
     }
 
@@ -85,21 +86,19 @@ impl Binder<'_> {
     }
 
     /// For DROP OWNED. It takes the table's owner, or a role could free itself of a restrictive policy.
-    pub fn policies_without(&self, roles: &[RoleId], dropped: &[Arc<Table>]) -> Statement {
+    pub fn take_from_policies(&self, roles: &[RoleId], dropped: &[Arc<Table>], dependents: &mut crate::Dependents) {
         let names_one = |table: &Arc<Table>| {
             table.policies().flat_map(|(_, it)| &it.roles).any(|role| roles.contains(role)) && !dropped.contains(table)
         };
-        let without = |old: Arc<Table>| {
+        for old in self.schema.tables().inspect(|_| model::interrupt::poll()).filter(names_one) {
             self.need(&old, None);
-            let mut new = Table::clone(&old);
+            let new = dependents.altering(old);
             Arc::make_mut(new.properties.row_security.get_or_insert_default()).policies.retain(|_, policy| {
                 policy.roles.retain(|role| !roles.contains(role));
                 !policy.roles.is_empty()
             });
-            (old, new)
-        };
-        let tables = self.schema.tables().inspect(|_| model::interrupt::poll());
-        Statement::Annotate { tag: "", tables: tables.filter(names_one).map(without).collect() }
+            self.record_needs(new);
+        }
     }
 
     /// The definitions of the table whose policies hold here, each with the role that reads or changes it. Those are the

@@ -46,10 +46,12 @@ impl Named {
 impl Binder<'_> {
     pub fn look_up(&self, name: &Name) -> Option<(FullName, Named)> {
         self.check_database(name).ok()?;
-        self.schemas_for(name).into_iter().find_map(|schema| {
-            let full = FullName::new(schema, &name.name);
-            self.find(&full).map(|named| (full, named))
-        })
+        let (schemas, full) = (self.schemas_for(name), |schema: &&str| FullName::new(schema, &name.name));
+        let (at, named) = schemas.iter().enumerate().find_map(|(at, schema)| Some((at, self.find(&full(schema))?)))?;
+        // A key or a column's sequence hides the relations of its name in later schemas.
+        let can_be_hidden = self.schema.records_needs() && named.properties().labels.is_none();
+        let is_hidden = can_be_hidden && schemas[..at].iter().any(|schema| self.names_a_part(&full(schema)));
+        (!is_hidden).then(|| (full(&schemas[at]), named))
     }
 
     /// The one database goes by whatever name the client connected to. A view is read, and restored, under other names.

@@ -59,8 +59,8 @@ pub struct Item {
     /// It is a function with one column, for which its own name stands too.
     pub is_scalar: bool,
     pub presence: Presence,
-    /// Of a table that has one which is enforced.
-    pub primary_key: Option<Vec<Column>>,
+    /// Of a table that has one which is enforced, after that table's origin.
+    pub primary_key: Option<(model::TableId, Vec<Column>)>,
 }
 
 /// How to tell whether an item has a row, or an outer join has put NULLs in its place.

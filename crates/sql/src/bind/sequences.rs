@@ -8,10 +8,10 @@ use std::sync::Arc;
 use itertools::Itertools;
 use model::{
     Distribution, Error, FullName, Generated, Result, Sequence, SequenceId, SqlState, Table, TableColumn, Type, Value,
-    ViewSource, acl::Privileges, interrupt, temporary::is_temporary,
+    ViewSource, acl::Privileges, dependencies::Mention, temporary::is_temporary,
 };
 
-use super::{Binder, drop::depended_on, fail, refuse, relations::Named, writes::position};
+use super::{Binder, fail, refuse, relations::Named, writes::position};
 use crate::{
     Alteration, OldRows, Schema, Statement, SystemTable,
     parse::{Lifetime, Name, SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions},
@@ -88,6 +88,7 @@ impl Binder<'_> {
                 self.check_permanent_schema(&old.schema, "moving a sequence out of")?;
                 self.check_permanent_schema(schema, "moving a sequence into")?;
                 new.schema.clone_from(schema);
+                self.check_new_place(&old, &new)?;
             }
             SequenceAction::Alter(options) => {
                 let before = &old.properties.sequences[&position];
@@ -112,7 +113,7 @@ impl Binder<'_> {
             old,
             new,
             rows: OldRows::Keep,
-            dropped_views: Vec::new(),
+            dependents: Default::default(),
         }))))
     }
 
@@ -127,8 +128,7 @@ impl Binder<'_> {
             return Err(Error::unsupported("OWNED BY in CREATE SEQUENCE").with_hint("Say it with ALTER SEQUENCE."));
         }
         let name = self.new_table_name(name, Lifetime { is_temporary, ..Lifetime::default() })?;
-        let column = TableColumn { name: "last_value".into(), ty: options.ty.unwrap_or(Type::BigInt), not_null: true };
-        let mut table = Table::new(Default::default(), name, vec![column], Distribution::Hashed(vec![0]));
+        let mut table = named_sequence(name, options.ty.unwrap_or(Type::BigInt));
         if let Err(taken) = self.index_name(&table, Some(table.name.clone()), &[], "") {
             return if if_not_exists {
                 Ok(Statement::Annotate { tag: "CREATE SEQUENCE", tables: Vec::new() })
@@ -136,7 +136,6 @@ impl Binder<'_> {
                 Err(taken)
             };
         }
-        table.properties.is_sequence = true;
         self.set_sequence(&mut table, 0, options.new_sequence(Generated::Serial))?;
         Ok(Statement::CreateTable { table, if_not_exists, query: None, on_commit: None })
     }
@@ -145,19 +144,10 @@ impl Binder<'_> {
         let mut tables = Vec::new();
         for name in names {
             self.refuse_sequence_of_column(name, "dropping")?;
-            let found = self.sequence_if_any(name, if_exists)?.map(|found| found.table);
-            tables.extend(found.filter(|table| !tables.contains(table)));
+            tables.extend(self.sequence_if_any(name, if_exists)?.map(|found| found.table));
         }
-        if !cascade {
-            self.check_no_default_draws("sequence", &tables, |_| true)?;
-        }
-        Ok(Statement::Drop {
-            tag: "DROP SEQUENCE",
-            views: Vec::new(),
-            tables,
-            dependents: Vec::new(),
-            schemas: Vec::new(),
-        })
+        let what = format!("sequence {}", names.iter().join(", "));
+        self.dropping(("DROP SEQUENCE", what), tables, Vec::new(), Vec::new(), cascade)
     }
 
     /// Gives the tables that change.
@@ -175,7 +165,8 @@ impl Binder<'_> {
             }
         });
         let (at, owner) = owner.transpose()?.unzip();
-        let former = self.all_tables().filter(|table| table.properties.owned_sequences.contains_key(&sequence.origin));
+        let former = self.schema.tables_mentioning(Mention::Other(sequence.origin));
+        let former = former.filter(|table| table.properties.owned_sequences.contains_key(&sequence.origin));
         let changed = |old: Arc<Table>| {
             let mut new = Table::clone(&old);
             new.properties.owned_sequences.remove(&sequence.origin);
@@ -189,9 +180,14 @@ impl Binder<'_> {
 
     pub fn sequence(&self, name: &Name) -> Result<Found> {
         self.check_database(name)?;
+        let has_part = |schema| self.names_a_part(&FullName::new(schema, &name.name));
         match self.find_sequence(name) {
             Some(found) => Ok(found),
-            None if self.look_up(name).is_some() => {
+            None if self.new_sequences.iter().any(|new| new.name == name.name) => {
+                Err(Error::unsupported("drawing from a sequence that the same statement makes")
+                    .with_hint("Set that default afterwards, with ALTER TABLE."))
+            }
+            None if self.look_up(name).is_some() || self.schemas_for(name).into_iter().any(has_part) => {
                 fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a sequence"))
             }
             None => fail(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")),
@@ -222,18 +218,22 @@ impl Binder<'_> {
         Ok((ViewSource { name, is_qualified: true, table: None, columns }, Named::System(relation)))
     }
 
-    /// For a column's, it reads the definitions of all tables.
+    /// The first schema of the path in which anything but a type has the name decides.
     pub fn find_sequence(&self, name: &Name) -> Option<Found> {
         self.check_database(name).ok()?;
         let within = |table: Arc<Table>| {
             let position = *table.properties.sequences.keys().find(|&&at| table.sequence_name(at) == name.name)?;
             Some(Found { table, position })
         };
-        match self.look_up(name) {
-            Some((_, Named::Table(table))) => within(table),
-            Some(_) => None,
-            None => self.schemas_for(name).into_iter().flat_map(|schema| self.tables_in(schema)).find_map(within),
+        for full in self.schemas_for(name).into_iter().map(|schema| FullName::new(schema, &name.name)) {
+            match self.find(&full).filter(|named| named.properties().labels.is_none()) {
+                Some(Named::Table(table)) => return within(table),
+                None if self.names_a_part(&full) => return self.tables_with_part(&full).find_map(within),
+                None if !self.new_sequences.contains(&full) => {}
+                _ => break,
+            }
         }
+        None
     }
 
     pub fn refuse_sequence_of_column(&self, name: &Name, what: &str) -> Result<()> {
@@ -246,8 +246,9 @@ impl Binder<'_> {
         }
     }
 
-    pub fn add_sequence(&self, table: &mut Table, position: usize, definition: &SequenceDefinition) -> Result<()> {
+    pub fn add_sequence(&mut self, table: &mut Table, position: usize, definition: &SequenceDefinition) -> Result<()> {
         self.name_sequence(table, position, definition.name.clone())?;
+        self.new_sequences.push(FullName::new(&table.schema, &table.sequence_name(position)));
         self.set_sequence(table, position, definition.sequence.clone())
     }
 
@@ -289,29 +290,14 @@ impl Binder<'_> {
         let owned = owned.filter_map(|&origin| self.schema.table_by_origin(origin)).filter(|it| !tables.contains(it));
         tables.extend(owned.collect_vec());
     }
+}
 
-    /// Fails if a default of another table draws from a sequence of these that `goes`, by its position.
-    pub fn check_no_default_draws(
-        &self,
-        kind: &str,
-        tables: &[Arc<Table>],
-        goes: impl Fn(usize) -> bool,
-    ) -> Result<()> {
-        if !tables.iter().flat_map(|table| table.properties.sequences.keys()).any(|&at| goes(at)) {
-            return Ok(());
-        }
-        let owner = |id: &SequenceId| tables.iter().find(|table| table.origin == id.origin && goes(id.position));
-        for other in self.all_tables().filter(|other| tables.iter().all(|table| table.id != other.id)) {
-            if let Some(owner) = other.properties.drawn_from.values().find_map(owner) {
-                return Err(depended_on(kind, &owner.name, &other.full_name()));
-            }
-        }
-        Ok(())
-    }
-
-    fn all_tables(&self) -> impl Iterator<Item = Arc<Table>> {
-        self.schema.tables().inspect(|_| interrupt::poll())
-    }
+/// Its id and its `Sequence` are left to the caller.
+pub fn named_sequence(name: FullName, ty: Type) -> Table {
+    let column = TableColumn { name: "last_value".into(), ty, not_null: true };
+    let mut table = Table::new(Default::default(), name, vec![column], Distribution::Hashed(vec![0]));
+    table.properties.is_sequence = true;
+    table
 }
 
 fn set_sequence_name(table: &mut Table, position: usize, name: String) {

@@ -77,7 +77,7 @@ impl Binder<'_> {
             Syntax::Acl { tag, command, targets } => self.acl_command(tag, command, targets),
             Syntax::DropSchema { names, if_exists, cascade } => self.drop_schemas(names, *if_exists, *cascade),
             Syntax::CreateIndex(definition) => self.create_index(definition),
-            Syntax::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists),
+            Syntax::DropIndex { names, if_exists, cascade } => self.drop_indexes(names, *if_exists, *cascade),
             Syntax::Comment { on, text } => self.comment(on, text),
             Syntax::Truncate { names, restarts, cascade } => self.truncate(names, *restarts, *cascade),
             Syntax::Partition(command) => self.partition_command(command),

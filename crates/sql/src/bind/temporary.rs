@@ -12,7 +12,7 @@ impl Binder<'_> {
     /// Where a new table goes. A session's first temporary table is left in `ALIAS`, since its schema has no name yet.
     pub fn new_table_name(&self, name: &Name, lifetime: Lifetime) -> Result<FullName> {
         let full = match name.schema {
-            None if lifetime.is_temporary => FullName::new(ALIAS, &name.name),
+            None if lifetime.is_temporary => FullName::new(self.resolve_schema(ALIAS), &name.name),
             _ => self.new_name(name)?,
         };
         let refuse = |message| fail(SqlState::INVALID_TABLE_DEFINITION, message);

@@ -81,6 +81,9 @@ impl Binder<'_> {
         let comments = self.schema.view(&name).map(|replaced| replaced.properties.comments.clone()).unwrap_or_default();
         let mut view =
             View { name, sql, columns, sources, written, properties: Properties { comments, ..Default::default() } };
+        if self.schema.records_needs() {
+            view.properties.needs = &self.types_of_query(&view.columns, query) | &binder.grouped_keys;
+        }
         // In a backup, a name in the text may stand for a view that has been renamed.
         for listed in &definition.sources {
             let is_listed = |it: &ViewSource| it.name == listed.name && it.is_qualified == listed.is_qualified;

@@ -15,7 +15,7 @@ pub enum Action {
     DropColumn { name: String, if_exists: bool, cascade: bool },
     AlterColumn { name: String, change: ColumnChange },
     AddConstraint(Constraint),
-    DropConstraint { name: String, if_exists: bool },
+    DropConstraint { name: String, if_exists: bool, cascade: bool },
     Distribute(Distributed),
     ClusterBy(Vec<String>),
 }
@@ -70,10 +70,7 @@ impl Reader<'_> {
             let if_not_exists = self.eat("if not exists");
             Ok(Action::AddColumn { definition: Box::new(self.column_definition("ALTER TABLE")?), if_not_exists })
         } else if self.eat("drop constraint") {
-            let (if_exists, name) = (self.eat("if exists"), self.word()?);
-            // Nothing depends on a constraint.
-            cascade(self);
-            Ok(Action::DropConstraint { name, if_exists })
+            Ok(Action::DropConstraint { if_exists: self.eat("if exists"), name: self.word()?, cascade: cascade(self) })
         } else if self.eat_any(&["drop column", "drop"]).is_some() {
             Ok(Action::DropColumn { if_exists: self.eat("if exists"), name: self.word()?, cascade: cascade(self) })
         } else if self.eat_any(&["alter column", "alter"]).is_some() {

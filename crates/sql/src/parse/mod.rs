@@ -285,7 +285,7 @@ pub enum Syntax {
     CreateSchema { name: String, if_not_exists: bool, owner: Option<RoleName> },
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
     CreateIndex(IndexDefinition),
-    DropIndex { names: Vec<Name>, if_exists: bool },
+    DropIndex { names: Vec<Name>, if_exists: bool, cascade: bool },
     Comment { on: Commented, text: Option<String> },
     Truncate { names: Vec<Name>, restarts: bool, cascade: bool },
     Partition(Box<PartitionCommand>),

@@ -65,13 +65,13 @@ impl Reader<'_> {
             Ok(Syntax::Location(command))
         } else if let Some(command) = self.derived_command()? {
             Ok(Syntax::Derived(command))
-        } else if let Some(syntax) = self.materialized_command()? {
-            Ok(syntax)
         } else if let Some((table, command)) = self.attempt(Self::policy_command)? {
             Ok(Syntax::Policy(table, command))
         } else if let Some(command) = self.attempt(Self::partition_command)? {
             Ok(Syntax::Partition(Box::new(command)))
         } else if let Some(syntax) = self.acl_command()? {
+            Ok(syntax)
+        } else if let Some(syntax) = self.materialized_command()? {
             Ok(syntax)
         } else if let Some(syntax) = self.sequence_command()? {
             Ok(syntax)
@@ -226,9 +226,7 @@ impl Reader<'_> {
         Ok(match kind {
             "index" | "index concurrently" => {
                 let names = self.list(Self::name)?;
-                // Nothing depends on an index.
-                cascade(self);
-                Syntax::DropIndex { names, if_exists }
+                Syntax::DropIndex { names, if_exists, cascade: cascade(self) }
             }
             "schema" => Syntax::DropSchema { names: self.list(Self::word)?, if_exists, cascade: cascade(self) },
             _ => {

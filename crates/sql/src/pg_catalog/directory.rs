@@ -39,6 +39,8 @@ pub struct Directory<'a> {
     pub(super) parts: HashMap<(u32, String), u32>,
     /// The origins of the tables that have keys or sequences.
     pub(super) with_parts: Vec<model::TableId>,
+    /// Of those at either end of a foreign key.
+    pub(super) with_foreign_keys: std::collections::BTreeSet<model::TableId>,
     pub(super) enums: Vec<model::TableId>,
 }
 
@@ -82,6 +84,7 @@ impl<'a> Directory<'a> {
         }
         let (mut relations, mut constraints) = (HashMap::new(), HashMap::new());
         let (mut parts, mut with_parts, mut enums) = (HashMap::new(), Vec::new(), Vec::new());
+        let mut with_foreign_keys = std::collections::BTreeSet::new();
         for table in schema.tables().inspect(|_| model::interrupt::poll()) {
             if table.properties.labels.is_some() {
                 enums.push(table.origin);
@@ -94,9 +97,10 @@ impl<'a> Directory<'a> {
                 relations.entry(FullName::new(&table.schema, &name)).or_insert(own);
                 parts.insert((oid, name), own);
             }
-            let Properties { checks, keys, sequences, owned_sequences, .. } = &table.properties;
+            let Properties { checks, keys, sequences, owned_sequences, foreign_keys, .. } = &table.properties;
             with_parts.extend((keys.len() + sequences.len() + owned_sequences.len() > 0).then_some(table.origin));
-            for name in checks.keys().chain(keys.keys()) {
+            with_foreign_keys.extend(foreign_keys.values().flat_map(|key| key.table.into_iter().chain([table.origin])));
+            for name in checks.keys().chain(keys.keys()).chain(foreign_keys.keys()) {
                 constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));
             }
         }
@@ -116,6 +120,7 @@ impl<'a> Directory<'a> {
             constraints,
             parts,
             with_parts,
+            with_foreign_keys,
             enums,
         }
     }

@@ -11,7 +11,7 @@ use super::{
     Directory,
     directory::{Described, hashed_oid, oid_of_origin},
     maps::qualified,
-    rows::{PG_CLASS, Rows},
+    rows::{NO_VALUE, PG_CLASS, Rows},
 };
 use crate::{
     bind::{FoundSequence, default_as_written_now},
@@ -19,7 +19,7 @@ use crate::{
 };
 
 const PG_ATTRDEF: u32 = 2604;
-const PG_CONSTRAINT: u32 = 2606;
+pub(super) const PG_CONSTRAINT: u32 = 2606;
 
 /// The names of a table's parts.
 pub(super) fn part_names(table: &Table) -> Vec<String> {
@@ -75,7 +75,7 @@ impl Directory<'_> {
         self.with_parts.iter().inspect(|_| model::interrupt::poll()).filter_map(|&it| self.schema.table_by_origin(it))
     }
 
-    fn part_oid(&self, table: &Table, name: &str) -> u32 {
+    pub(super) fn part_oid(&self, table: &Table, name: &str) -> u32 {
         let oid = oid_of_origin(table.origin);
         if table.properties.is_sequence { oid } else { self.parts.get(&(oid, name.into())).copied().unwrap_or(0) }
     }
@@ -122,8 +122,13 @@ impl Directory<'_> {
                 &key.is_enforced,
                 &relation,
                 &index,
+                &0,
+                &' ',
+                &' ',
+                &' ',
                 &true,
                 &numbers(&key.columns),
+                &NO_VALUE,
                 &"",
             ])
         })
@@ -169,10 +174,14 @@ impl Directory<'_> {
         })
     }
 
+    /// With its schema, unless the search path finds it.
+    pub(super) fn spelled(&self, name: &FullName) -> String {
+        if self.is_visible(name) { quote_ident(&name.name).into() } else { qualified(name) }
+    }
+
     /// For `pg_attrdef`.
     pub(super) fn defaults(&self, table: &Table, rows: &mut Rows) -> Result<()> {
-        let spell =
-            |name: &FullName| if self.is_visible(name) { quote_ident(&name.name).into() } else { qualified(name) };
+        let spell = |name: &FullName| self.spelled(name);
         let oid = oid_of_origin(table.origin);
         for at in (0..table.columns.len()).filter(|_| !table.properties.is_sequence) {
             let serial = table.properties.sequences.get(&at).filter(|it| it.generated == Generated::Serial).map(|_| {
@@ -193,7 +202,10 @@ impl Directory<'_> {
         add: &mut dyn FnMut(&dyn Display, &dyn Display) -> Result<()>,
     ) -> Option<Result<()>> {
         Some(match map {
-            "key" => self.each_relation(|Described { oid, columns, properties, .. }| {
+            "key" => self.each_relation(|Described { oid, columns, properties, table, .. }| {
+                table.iter().try_for_each(|table| {
+                    self.references(table).try_for_each(|it| add(&it.oid, &self.foreign_key_definition(table, &it)))
+                })?;
                 constraint_keys(properties).try_for_each(|(name, key)| {
                     add(
                         &self.constraints[&(oid, name.clone())],

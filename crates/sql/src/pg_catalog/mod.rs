@@ -11,6 +11,7 @@
 mod built_in;
 mod directory;
 mod enums;
+mod foreign_keys;
 mod keys;
 mod maps;
 mod rights;

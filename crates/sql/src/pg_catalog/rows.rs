@@ -166,6 +166,8 @@ impl Directory<'_> {
             &kind,
             &columns.len(),
             &checks,
+            // PostgreSQL has triggers for foreign keys, and its tools look for those keys only where it does.
+            &table.is_some_and(|table| self.with_foreign_keys.contains(&table.origin)),
             &properties.row_security.as_ref().is_some_and(|it| it.is_enabled),
             &properties.row_security.as_ref().is_some_and(|it| it.is_forced),
             &is_populated,
@@ -175,18 +177,45 @@ impl Directory<'_> {
     }
 
     fn constraints(&self, relation: Described, rows: &mut Rows) -> Result<()> {
-        relation.table.iter().try_for_each(|table| self.key_constraints(table, self.schema_oid(&relation), rows))?;
+        if let Some(table) = relation.table {
+            self.key_constraints(table, self.schema_oid(&relation), rows)?;
+            self.foreign_key_constraints(table, self.schema_oid(&relation), rows)?;
+        }
         relation.properties.checks.iter().try_for_each(|(name, check)| {
             let (oid, schema) = (self.constraints[&(relation.oid, name.clone())], self.schema_oid(&relation));
             let (numbers, condition) = (super::keys::numbers(&check.columns), format!("({})", check.condition.sql));
-            rows.add(&[&oid, name, &schema, &'c', &true, &relation.oid, &0, &false, &numbers, &condition])
+            rows.add(&[
+                &oid,
+                name,
+                &schema,
+                &'c',
+                &true,
+                &relation.oid,
+                &0,
+                &0,
+                &' ',
+                &' ',
+                &' ',
+                &false,
+                &numbers,
+                &NO_VALUE,
+                &condition,
+            ])
         })
     }
 
     /// A view's rule is part of the view, and depends on what it reads. Tools learn from this what a CASCADE drops.
     fn dependencies(&self, Described { oid, table, view, .. }: Described, rows: &mut Rows) -> Result<()> {
         table.iter().try_for_each(|table| self.part_dependencies(table, rows))?;
+        table.iter().try_for_each(|table| self.foreign_key_dependencies(table, rows))?;
         let Some(view) = view else { return Ok(()) };
+        // From these rows, pg_dump learns to give the view its query only after the keys.
+        for needed in crate::bind::grouped_keys(view, self.schema, &self.environment) {
+            let table = self.schema.table_by_origin(needed.origin());
+            let Some((name, _)) = table.as_ref().and_then(|table| needed.key_in(table)) else { continue };
+            let key = self.constraints[&(oid_of_origin(needed.origin()), name.clone())];
+            rows.add(&[&PG_REWRITE, &oid, &super::keys::PG_CONSTRAINT, &key, &0, &'n'])?;
+        }
         // From this row, pg_dump works out the order in which to refresh them.
         if let Some(schema) = self.schemas.get(&view.name.schema).filter(|_| !view.is_plain()) {
             rows.add(&[&PG_CLASS, &oid, &PG_NAMESPACE, schema, &0, &'n'])?;

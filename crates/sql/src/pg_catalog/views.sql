@@ -2,7 +2,7 @@
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::text AS tablespace,
-    relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, relrowsecurity AS rowsecurity
+    relhasindex AS hasindexes, false AS hasrules, relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
@@ -95,7 +95,8 @@ WHERE relkind IN ('r', 'v') AND _is_shown(c.oid);
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
     current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-    CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK' END AS constraint_type,
+    CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END
+        AS constraint_type,
     'NO' AS is_deferrable, 'NO' AS initially_deferred, CASE WHEN convalidated THEN 'YES' ELSE 'NO' END AS enforced
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace
 UNION ALL
@@ -116,9 +117,11 @@ SELECT current_database(), nspname, conname, attname || ' IS NOT NULL' FROM pg_n
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
     current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
-    array_position(conkey, attnum) AS ordinal_position, NULL::int AS position_in_unique_constraint
+    array_position(conkey, attnum) AS ordinal_position,
+    array_position(unique_key, confkey[array_position(conkey, attnum)]) AS position_in_unique_constraint
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace
     JOIN pg_attribute ON attrelid = conrelid
+    LEFT JOIN (SELECT indexrelid, indkey::int2[] AS unique_key FROM pg_index) i ON indexrelid = conindid
 WHERE contype <> 'c' AND attnum = ANY (conkey);
 
 CREATE VIEW pg_catalog.pg_sequences AS
@@ -137,16 +140,23 @@ FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oi
 WHERE _is_shown(c.oid) AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 1259 AND deptype = 'i');
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
-    current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name
-FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace
-    JOIN pg_attribute ON attrelid = conrelid
-WHERE attnum = ANY (conkey);
+SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname AS table_name, attname AS column_name,
+    current_database() AS constraint_catalog, own.nspname AS constraint_schema, conname AS constraint_name
+FROM pg_constraint JOIN pg_namespace own ON own.oid = connamespace
+    JOIN pg_class c ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
+    JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+WHERE attnum = ANY (coalesce(confkey, conkey));
 
 CREATE VIEW information_schema.referential_constraints AS
-SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS unique_constraint_catalog,
-    '' AS unique_constraint_schema, '' AS unique_constraint_name, '' AS match_option, '' AS update_rule,
-    '' AS delete_rule WHERE false;
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema, f.conname AS constraint_name,
+    CASE WHEN u.conname IS NOT NULL THEN current_database() END AS unique_constraint_catalog,
+    other.nspname AS unique_constraint_schema, u.conname AS unique_constraint_name, 'NONE' AS match_option,
+    split_part('NO ACTION,CASCADE,SET NULL,SET DEFAULT', ',', strpos('acnd', f.confupdtype::text)) AS update_rule,
+    split_part('NO ACTION,CASCADE,SET NULL,SET DEFAULT', ',', strpos('acnd', f.confdeltype::text)) AS delete_rule
+FROM pg_constraint f JOIN pg_namespace n ON n.oid = f.connamespace
+    LEFT JOIN pg_constraint u ON u.conindid = f.conindid AND u.conindid <> 0 AND u.contype <> 'f'
+    LEFT JOIN pg_namespace other ON other.oid = u.connamespace
+WHERE f.contype = 'f';
 
 CREATE VIEW information_schema.routines AS
 SELECT '' AS specific_catalog, '' AS specific_schema, '' AS specific_name, '' AS routine_catalog, '' AS routine_schema,

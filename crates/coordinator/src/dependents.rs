@@ -1,0 +1,33 @@
+//! The changes that a DROP or an ALTER TABLE makes to other objects than those that it names.
+
+use std::sync::Arc;
+
+use catalog::{Change, Snapshot, TextDigest};
+use model::{ClusterVersion, Table};
+use sql::Dependents;
+
+use crate::materialized;
+
+pub fn dropping(table: Arc<Table>) -> [Change; 2] {
+    let id = table.id;
+    [Change::ExpectToDrop(table), Change::DropTable(id)]
+}
+
+/// `loses_sources` says that each of the views has lost something that it reads, by the time that it is dropped.
+pub fn changes(snapshot: &Snapshot, dependents: Dependents, loses_sources: bool) -> Vec<Change> {
+    let Dependents { views, sequences, tables, released } = dependents;
+    let may_pass_over = loses_sources && snapshot.cluster_version() >= ClusterVersion::V2;
+    let views = views.into_iter().map(|name| match snapshot.view(&name) {
+        Some(view) if may_pass_over => Change::DropDependent { name, text: TextDigest::of(&view) },
+        _ => Change::DropView(name),
+    });
+    // The client has not named these tables. So if one is gone by the commit, the statement is worth repeating.
+    let altered =
+        tables.into_values().flat_map(|(old, new)| [Change::ExpectToDrop(old), Change::AlterTable(new.into())]);
+    views
+        .flat_map(|drop| materialized::with_other_half(snapshot, drop))
+        .chain(altered)
+        .chain(sequences.into_iter().flat_map(dropping))
+        .chain(released.into_iter().map(|sequence| Change::CreateTable(sequence.into())))
+        .collect()
+}

@@ -1,0 +1,119 @@
+//! What one definition needs of another. Statements consult it when they are bound, and the catalog again when they commit.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::{FullName, KeyKind, SequenceId, Table, TableId, UniqueKey};
+
+/// Tables and types go by their origins. The relations that a view reads are in `View::sources`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Needed {
+    Type(TableId),
+    Sequence(SequenceId),
+    Columns(TableId, Vec<usize>),
+    /// The key that makes these columns unique.
+    Key(TableId, Vec<usize>),
+    /// A view needs it if it groups by it, and shows other columns of the table.
+    PrimaryKey(TableId),
+}
+
+/// The part of a table's definition that needs something, and that a CASCADE removes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Dependent {
+    Column(usize),
+    Default(usize),
+    Check(String),
+    Policy(String),
+    ForeignKey(String),
+}
+
+/// What the catalog can find a table by, besides its own name and ids.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mention {
+    /// The name of one of its keys, index hints or columns' sequences.
+    Part(FullName),
+    /// The origin of a table or a type that it needs, or of a sequence that it needs or owns.
+    Other(TableId),
+}
+
+impl Needed {
+    pub fn origin(&self) -> TableId {
+        match self {
+            Self::Type(origin) | Self::Columns(origin, _) | Self::Key(origin, _) | Self::PrimaryKey(origin) => *origin,
+            Self::Sequence(id) => id.origin,
+        }
+    }
+
+    /// `table` is the one with its origin.
+    pub fn is_in(&self, table: &Table) -> bool {
+        match self {
+            Self::Type(_) => true,
+            Self::Sequence(id) => table.properties.sequences.contains_key(&id.position),
+            Self::Columns(_, columns) => columns.iter().all(|at| !table.properties.hidden.contains(at)),
+            Self::Key(..) | Self::PrimaryKey(_) => self.key_in(table).is_some(),
+        }
+    }
+
+    /// Whether it goes when `old` becomes `new`, or is dropped. What is missing already holds nothing up.
+    pub fn is_lost(&self, old: &Table, new: Option<&Table>) -> bool {
+        let stays = |new: &Table| match self.key_in(old) {
+            Some((_, key)) => new.properties.keys.values().contains(key),
+            None => self.is_in(new),
+        };
+        self.origin() == old.origin && self.is_in(old) && !new.is_some_and(stays)
+    }
+
+    /// Of several that would serve, the oldest, as in PostgreSQL.
+    pub fn key_in<'a>(&self, table: &'a Table) -> Option<(&'a String, &'a UniqueKey)> {
+        let serves = |(_, key): &(_, &UniqueKey)| match self {
+            Self::Key(_, columns) => key.columns.iter().sorted().eq(columns.iter().sorted()),
+            Self::PrimaryKey(_) => key.kind == KeyKind::Primary,
+            Self::Type(_) | Self::Sequence(_) | Self::Columns(..) => false,
+        };
+        table.properties.keys.iter().filter(serves).min_by_key(|(_, key)| (key.made_at, key.kind))
+    }
+
+    /// All that a view can need of the table without reading it by name.
+    pub fn by_views(table: &Table) -> Self {
+        if table.properties.labels.is_some() { Self::Type(table.origin) } else { Self::PrimaryKey(table.origin) }
+    }
+}
+
+impl Table {
+    /// Without the types that its texts name, which takes a parser to find. Those are in `Properties::needs`.
+    pub fn dependencies(&self) -> impl Iterator<Item = (Dependent, Needed)> {
+        let types =
+            self.visible().filter_map(|(at, it)| Some((Dependent::Column(at), Needed::Type(it.enum_origin()?))));
+        let sequences =
+            self.properties.drawn_from.iter().map(|(&at, &id)| (Dependent::Default(at), Needed::Sequence(id)));
+        let keys = self.properties.foreign_keys.iter().flat_map(|(name, key)| {
+            let (origin, columns) = (key.table.unwrap_or(self.origin), &key.referenced);
+            [Needed::Columns(origin, columns.clone()), Needed::Key(origin, columns.clone())]
+                .map(|needed| (Dependent::ForeignKey(name.clone()), needed))
+        });
+        types.chain(sequences).chain(keys)
+    }
+
+    pub fn needs(&self) -> impl Iterator<Item = Needed> {
+        self.dependencies().map(|(_, needed)| needed).chain(self.properties.needs.iter().cloned())
+    }
+
+    /// A derived table has none, since it must never hold up a user's statement.
+    pub fn mentions(&self) -> BTreeSet<Mention> {
+        if self.full_name().is_system() {
+            return BTreeSet::new();
+        }
+        let parts = self.relation_parts().chain(self.properties.indexes.keys().cloned());
+        let others = self.needs().map(|needed| needed.origin()).chain(self.properties.owned_sequences.keys().copied());
+        let others = others.filter(|origin| *origin != self.origin).map(Mention::Other);
+        parts.map(|name| Mention::Part(FullName::new(&self.schema, &name))).chain(others).collect()
+    }
+
+    /// The names of its keys and of its columns' sequences, which no table or view of its schema may have.
+    pub fn relation_parts(&self) -> impl Iterator<Item = String> {
+        let sequences = self.properties.sequences.keys().filter(|_| !self.properties.is_sequence);
+        self.properties.keys.keys().cloned().chain(sequences.map(|&at| self.sequence_name(at)))
+    }
+}

@@ -1,0 +1,155 @@
+//! What depends on what, among several sessions. `sql/dependencies.slt` has what one session sees.
+
+use std::cell::RefCell;
+
+use futures::future::join_all;
+
+use crate::harness::{Client, Cluster, patiently, refusal};
+
+/// Each works in a schema of its own, for which `@` stands.
+const WORKERS: usize = 8;
+
+const SETUP: &str = "DROP SCHEMA IF EXISTS @ CASCADE; CREATE SCHEMA @; SET search_path = @;
+    CREATE TYPE e AS ENUM ('1'); CREATE SEQUENCE q; CREATE TABLE t (id serial PRIMARY KEY, n integer);
+    CREATE UNIQUE INDEX i ON t (n); CREATE TABLE u (k integer, n integer); CREATE TABLE w (k integer, n integer)";
+
+const DEFINITIONS: &str = "SELECT statement FROM shardline.definitions WHERE schema = '@'
+    UNION ALL SELECT policyname FROM pg_policies WHERE schemaname = '@' ORDER BY 1";
+
+#[tokio::test]
+async fn races_for_types() {
+    race_all_pairs(&[
+        "DROP TYPE e",
+        "DROP TYPE e CASCADE; CREATE TYPE e AS ENUM ('2')",
+        "ALTER TABLE u ADD c e[]",
+        "ALTER TABLE u ALTER n SET DEFAULT '1'::@.e::text::integer",
+        "ALTER TABLE u ADD CHECK (n::text::@.e = '1')",
+        "CREATE POLICY p ON u USING (n::text::@.e = '1')",
+        "CREATE VIEW v AS SELECT '1'::@.e::text AS n",
+        "CREATE MATERIALIZED VIEW m AS SELECT '1'::@.e::text AS n",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn races_for_primary_keys_and_serial_columns() {
+    race_all_pairs(&[
+        "DROP TABLE t",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE",
+        "ALTER TABLE t DROP id CASCADE",
+        "ALTER TABLE u ADD FOREIGN KEY (n) REFERENCES t",
+        "CREATE VIEW v AS SELECT n FROM t GROUP BY id",
+        "CREATE MATERIALIZED VIEW m AS SELECT n FROM t GROUP BY id",
+        "ALTER TABLE u ALTER n SET DEFAULT nextval('t_id_seq')",
+        "ALTER TABLE t ALTER id DROP DEFAULT",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn races_for_unique_indexes() {
+    race_all_pairs(&["DROP INDEX i", "ALTER TABLE t DROP n", "CREATE TABLE x (n integer REFERENCES t (n))"]).await;
+}
+
+#[tokio::test]
+async fn races_for_sequences() {
+    race_all_pairs(&[
+        "DROP SEQUENCE q",
+        "ALTER SEQUENCE q OWNED BY u.n",
+        "ALTER SEQUENCE q OWNED BY w.n",
+        "ALTER TABLE t ALTER n SET DEFAULT nextval('q')",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn races_for_names() {
+    race_all_pairs(&[
+        "CREATE TABLE x (n serial)",
+        "CREATE SEQUENCE x_n_seq",
+        "CREATE VIEW x_n_seq AS SELECT 1 AS n",
+        "CREATE UNIQUE INDEX x_n_seq ON u (k)",
+        "CREATE INDEX x_n_seq ON w (k)",
+        "ALTER SEQUENCE t_id_seq RENAME TO x_n_seq",
+    ])
+    .await;
+}
+
+/// Any two of the statements must end as one after the other would, or one must be refused.
+async fn race_all_pairs(statements: &[&str]) {
+    let cluster = Cluster::start_with(1, "--memory 512MiB --threads 4").await;
+    let pairs = RefCell::new(statements.iter().flat_map(|a| statements.iter().map(move |b| [*a, *b])));
+    let work = async |worker: usize| {
+        let (clients, mut wrong) = ([cluster.connect(1).await, cluster.connect(1).await], Vec::new());
+        let next = || pairs.borrow_mut().next();
+        while let Some(pair) = next() {
+            if !ends_as_in_turn(&clients, &format!("s{worker}"), pair).await {
+                wrong.push(pair.join(" beside "));
+            }
+        }
+        wrong
+    };
+    let wrong = join_all((0..WORKERS).map(work)).await.concat();
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+async fn ends_as_in_turn([first, second]: &[Client; 2], schema: &str, [a, b]: [&str; 2]) -> bool {
+    let placed = |sql: &str| sql.replace('@', schema);
+    first.run(&placed(SETUP)).await;
+    second.run(&placed(&format!("BEGIN; SET LOCAL search_path = @; {b}"))).await;
+    first.run(&placed(a)).await;
+    let commit = patiently(second.simple_query("COMMIT")).await;
+    if commit.is_err() {
+        return ["40001", "42P01", "42P07"].contains(&refusal(commit).code().code());
+    }
+    let found = first.rows(&placed(DEFINITIONS)).await;
+    for in_turn in [format!("{a}; {b}"), format!("{b}; {a}")] {
+        first.run(&placed(SETUP)).await;
+        if patiently(first.simple_query(&placed(&in_turn))).await.is_ok()
+            && first.rows(&placed(DEFINITIONS)).await == found
+        {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test]
+async fn another_sessions_temporary_table_keeps_its_type_and_its_sequence() {
+    let cluster = Cluster::start(1).await;
+    let (ours, theirs) = (cluster.connect(1).await, cluster.connect(1).await);
+    ours.run("CREATE TYPE e AS ENUM ('a'); CREATE SEQUENCE q").await;
+    theirs.run("CREATE TEMP TABLE t (c e, n bigint DEFAULT nextval('q'))").await;
+    assert_eq!([ours.state("DROP TYPE e").await, ours.state("DROP SEQUENCE q").await], ["2BP01"; 2]);
+    ours.run("DROP SEQUENCE q CASCADE").await;
+    assert_eq!(theirs.row("INSERT INTO t VALUES ('a') RETURNING n IS NULL").await, "t");
+    theirs.run("DROP TABLE t").await;
+    ours.run("DROP TYPE e").await;
+}
+
+#[tokio::test]
+async fn a_materialized_view_is_rewritten_and_given_away() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE ROLE ann; CREATE TABLE t AS SELECT 1 AS a, 2 AS b").await;
+    client.run("CREATE MATERIALIZED VIEW m AS SELECT * FROM t; CREATE VIEW v AS SELECT sum(b) FROM m").await;
+    client.run("INSERT INTO t VALUES (3, 4); CREATE UNIQUE INDEX ON m (b)").await;
+    for change in ["CLUSTER BY (a)", "SET DISTRIBUTED REPLICATED", "OWNER TO ann"] {
+        client.run(&format!("ALTER MATERIALIZED VIEW m {change}")).await;
+        assert_eq!(client.row("SELECT * FROM v").await, "2");
+    }
+    client.run("GRANT SELECT ON t TO ann; REFRESH MATERIALIZED VIEW m").await;
+    assert_eq!(client.row("SELECT matviewowner::text || sum FROM pg_matviews, v").await, "ann6");
+}
+
+#[tokio::test]
+async fn a_transaction_sees_how_far_a_sequence_has_counted_and_loses_no_setval() {
+    let cluster = Cluster::start(1).await;
+    let (ours, theirs) = (cluster.connect(1).await, cluster.connect(1).await);
+    ours.run("CREATE SEQUENCE q").await;
+    ours.run("BEGIN; SELECT nextval('q')").await;
+    theirs.run("SELECT nextval('q')").await;
+    assert_eq!(ours.rows("SELECT last_value FROM q UNION ALL SELECT last_value FROM pg_sequences").await, ["2"; 2]);
+    theirs.run("ALTER SEQUENCE q RESTART").await;
+    assert_eq!(ours.state("SELECT setval('q', 70)").await, "40001");
+}
