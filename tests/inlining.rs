@@ -366,3 +366,28 @@ async fn random_transactions_agree_with_a_model_of_snapshot_isolation() {
         join_all(clients.iter().map(|client| client.run("ROLLBACK"))).await;
     }
 }
+
+#[tokio::test]
+async fn inlined_rows_that_swell_when_decoded_are_read_and_flushed_within_the_budget() {
+    let cluster = Cluster::start_with(1, "--memory 64MiB --threads 8").await;
+    let (client, readers) = (cluster.connect(1).await, join_all([1; 8].map(|node| cluster.connect(node))).await);
+    cluster.close_gate("flush");
+    client.run("CREATE TABLE t AS SELECT k FROM generate_series(0, 4999) k DISTRIBUTED REPLICATED").await;
+    client.run(&format!("ALTER TABLE t {}", (0..1500).map(|n| format!("ADD c{n} numeric(30, 2)")).join(","))).await;
+    client.run("CREATE TABLE packed (k integer, v text) DISTRIBUTED REPLICATED").await;
+    for _ in 0..60 {
+        client.run("INSERT INTO packed VALUES (1, repeat('x', 240000))").await;
+    }
+    assert_eq!(segments(&client).await, 0);
+    let gauge = Gauge::start(&cluster);
+    for (query, sum) in [("SELECT sum(k) FROM t", "12497500"), ("SELECT sum(k) FROM packed", "60")] {
+        assert_eq!(join_all(readers.iter().map(|reader| reader.row(query))).await, [sum; 8]);
+    }
+    // These rows keep their ids, although batches end among them.
+    client.run("DELETE FROM t WHERE k IN (100, 4900)").await;
+    cluster.open_gate("flush");
+    start_flush(&client).await;
+    eventually("the rows are flushed", async || segments(&client).await > 1).await;
+    assert_eq!(client.row("SELECT sum(k), count(c1499) FROM t").await, "12492500|0");
+    gauge.assert_within(64);
+}

@@ -107,7 +107,12 @@ impl RowDecoder {
     }
 
     /// `encoded` must be exactly so many rows of the first `columns` columns. The other columns are NULL.
-    pub fn push(&mut self, mut encoded: &[u8], rows: usize, columns: usize) -> Result<()> {
+    pub fn push(&mut self, encoded: &[u8], rows: usize, columns: usize) -> Result<()> {
+        if self.push_first(encoded, rows, columns)?.is_empty() { Ok(()) } else { Err(misfit()) }
+    }
+
+    /// As `push`, but more rows may follow. It gives those.
+    pub fn push_first<'a>(&mut self, mut encoded: &'a [u8], rows: usize, columns: usize) -> Result<&'a [u8]> {
         let mut push_row = || {
             let valid = encoded.split_off(..columns.div_ceil(8))?;
             for (position, (layout, column)) in self.columns.iter_mut().enumerate() {
@@ -122,11 +127,11 @@ impl RowDecoder {
             }
             Some(())
         };
-        if (0..rows).try_for_each(|_| push_row()).is_none() || !encoded.is_empty() || columns > self.columns.len() {
-            return Err(Error::new(SqlState::DATA_CORRUPTED, "inlined rows do not fit the columns of their table"));
+        if (0..rows).try_for_each(|_| push_row()).is_none() || columns > self.columns.len() {
+            return Err(misfit());
         }
         self.rows += rows;
-        Ok(())
+        Ok(encoded)
     }
 
     pub fn finish(self) -> Result<Vec<ArrayRef>> {
@@ -143,6 +148,10 @@ impl RowDecoder {
         };
         self.columns.into_iter().map(array).collect()
     }
+}
+
+fn misfit() -> Error {
+    Error::new(SqlState::DATA_CORRUPTED, "inlined rows do not fit the columns of their table")
 }
 
 impl ColumnDecoder {

@@ -28,6 +28,9 @@ const TINY_ROWS: usize = 128;
 /// A scan that cannot choose among a tail's rows by their key hashes decodes them all. It is a few dozen rows.
 const TAIL_BYTES: u64 = 2 << 10;
 
+/// A page is bounded only by its compressed size. So it is unpacked about this much at a time.
+const UNPACKED_BYTES: u64 = 64 << 10;
+
 pub(super) struct DecodedCache {
     entries: Cache<Key, Arc<Decoded>>,
     shard_bytes: usize,
@@ -118,8 +121,12 @@ impl Shards {
         };
         while through < wanted.through {
             let page = self.0.catalog.inlined(Wanted { after: through, ..wanted }).await?;
-            if !page.commits.is_empty() {
-                Arc::make_mut(&mut tail).extend(page.commits)?;
+            for commits in page.commits.chunk_by(|one, next| one.0 == next.0) {
+                Arc::make_mut(&mut tail).extend(commits)?;
+                if tail.tallied_bytes > UNPACKED_BYTES {
+                    let tail = std::mem::take(&mut tail);
+                    Arc::make_mut(&mut settled).extend(table, &tail, commits[0].0, *shard_bytes)?;
+                }
             }
             if tail.tallied_bytes > TAIL_BYTES {
                 let tail = std::mem::take(&mut tail);
@@ -150,12 +157,12 @@ impl Decoded {
 }
 
 impl Tail {
-    fn extend(&mut self, commits: Vec<(Version, Inlined)>) -> Result<()> {
+    fn extend(&mut self, commits: &[(Version, Inlined)]) -> Result<()> {
         let deleted = commits.iter().flat_map(|(version, it)| it.deleted.iter().map(move |row| (row.id, *version)));
         add_deleted(&mut self.deleted, deleted);
         for (version, inlined) in commits {
             self.tallied_bytes += inlined.tally().bytes;
-            self.runs.extend(runs_of(version, &inlined))?;
+            self.runs.extend(runs_of(*version, inlined))?;
         }
         Ok(())
     }
@@ -177,12 +184,24 @@ impl Settled {
 
     fn extend(&mut self, table: &Table, tail: &Tail, through: Version, most_bytes: usize) -> Result<()> {
         add_deleted(&mut self.deleted, tail.deleted.iter().copied());
-        if self.rows_through == self.through && self.rows_bytes() < most_bytes {
-            decode_runs(table, |_| true, tail.runs.iter()).try_for_each(|rows| self.add_rows(Rows::new(rows?)))?;
+        let has_room = self.rows_through == self.through && self.rows_bytes() < most_bytes;
+        if has_room && self.add_all_or_none(table, &tail.runs, 2 * most_bytes)? {
             self.rows_through = through;
         }
         self.through = through;
         Ok(())
+    }
+
+    fn add_all_or_none(&mut self, table: &Table, runs: &Runs, most_bytes: usize) -> Result<bool> {
+        let before = self.rows.clone();
+        for rows in decode_runs(table, |_| true, runs.iter()) {
+            self.add_rows(Rows::new(rows?))?;
+            if self.rows_bytes() > most_bytes {
+                self.rows = before;
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Batches of like size are joined, so there are few of them and each row is copied few times.

@@ -54,6 +54,14 @@ impl Run {
         let (Self { count, columns, .. }, values) = self.plain(values)?;
         decoder.push(&values, count as usize, columns as usize)
     }
+
+    /// Gives the rows that follow the first `count`.
+    fn push_first_to(self, decoder: &mut RowDecoder, values: &[u8], count: usize) -> Result<(Self, Vec<u8>)> {
+        let (run, values) = self.plain(values)?;
+        let rest = decoder.push_first(&values, count, run.columns as usize)?;
+        let first = RowId { number: run.first.number + count as u64, ..run.first };
+        Ok((Self { first, count: run.count - count as u32, plain_bytes: rest.len(), ..run }, rest.to_vec()))
+    }
 }
 
 impl Runs {
@@ -115,27 +123,41 @@ pub(super) fn decode_runs<'a>(
     is_read: impl Fn(usize) -> bool + Send + 'a,
     mut runs: impl Iterator<Item = (Run, &'a [u8])> + Clone + Send + 'a,
 ) -> Box<dyn Iterator<Item = Result<Columns>> + Send + 'a> {
+    let row_bytes = table.columns.len().max(1) * VALUE_BYTES;
+    // A run was bounded by the columns that its table had then. So a batch may have to end within one.
+    let most_rows = (BATCH_BYTES / row_bytes).max(1);
+    let mut rest: Option<(Run, Vec<u8>)> = None;
     let mut next_batch = move || {
-        let (mut ahead, mut taken, mut rows, mut bytes) = (runs.clone(), 0, 0, 0);
+        let begun = rest.take();
+        let mut ahead = begun.iter().map(|(run, _)| *run).chain(runs.clone().map(|(run, _)| run));
+        let (mut rows, mut bytes) = (0, 0);
         while bytes < BATCH_BYTES / 2
             && rows < BATCH_ROWS / 2
-            && let Some((run, _)) = ahead.next()
+            && let Some(run) = ahead.next()
         {
-            (taken, rows) = (taken + 1, rows + run.count as usize);
-            bytes += run.plain_bytes + run.count as usize * table.columns.len() * VALUE_BYTES;
+            rows = most_rows.min(rows + run.count as usize);
+            bytes += run.plain_bytes + run.count as usize * row_bytes;
         }
-        if taken == 0 {
+        if rows == 0 {
             return Ok(None);
         }
         memory::check()?;
         let mut decoder = RowDecoder::of_some_columns(table.columns.iter().map(|it| it.ty), &is_read, rows);
         let mut versions = Vec::with_capacity(rows);
         let [mut writes, mut numbers] = [(); 2].map(|()| Vec::with_capacity(rows));
-        for (run @ Run { made, first, count, .. }, values) in runs.by_ref().take(taken) {
-            run.push_to(&mut decoder, values)?;
-            versions.resize(versions.len() + count as usize, made);
-            writes.resize(versions.len(), first.write as i64);
-            numbers.extend((first.number as i64..).take(count as usize));
+        let mut begun = begun.as_ref().map(|(run, values)| (*run, &values[..]));
+        while versions.len() < rows
+            && let Some((run, values)) = begun.take().or_else(|| runs.next())
+        {
+            let count = (run.count as usize).min(rows - versions.len());
+            if count == run.count as usize {
+                run.push_to(&mut decoder, values)?;
+            } else {
+                rest = Some(run.push_first_to(&mut decoder, values, count)?);
+            }
+            versions.resize(versions.len() + count, run.made);
+            writes.resize(versions.len(), run.first.write as i64);
+            numbers.extend((run.first.number as i64..).take(count));
         }
         let mut arrays = decoder.finish()?;
         arrays.extend([writes, numbers].map(|half| Arc::new(Int64Array::from(half)) as ArrayRef));
