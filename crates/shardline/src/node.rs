@@ -14,7 +14,15 @@ use nix::sys::stat::{Mode, umask};
 use server::{ClientThreads, Config, Server, Start};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{allocator, logging::Logging, machine, runtimes::Runtimes, security::Security, size::Size, upkeep::Upkeep};
+use crate::{
+    allocator,
+    logging::{Flush, Logging},
+    machine,
+    runtimes::Runtimes,
+    security::Security,
+    size::Size,
+    upkeep::Upkeep,
+};
 
 /// Each of `--threads` is four threads, whose stacks, caches and batches in progress nobody reserves.
 const BYTES_PER_THREAD: usize = 8 << 20;
@@ -86,7 +94,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let _flush = arguments.logging.start()?;
+    let flush = arguments.logging.start()?;
     // A client's damaged data can make a library panic, and the first backtrace keeps some 25 MB of symbols for good.
     // `RUST_BACKTRACE=1` is often set unawares, so only `full` asks for that. Set it to hunt a bug (journal 1663).
     if !std::env::var("RUST_BACKTRACE").is_ok_and(|style| style == "full") {
@@ -124,7 +132,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let slow_after = Duration::from_millis(arguments.slow_after);
     let client_threads = runtimes.for_clients();
-    runtimes.run(serve_until_stopped(config, client_threads, slow_after, arguments.upkeep.grace()))
+    runtimes.run(serve_until_stopped(config, client_threads, slow_after, arguments.upkeep.grace(), &flush))
 }
 
 async fn serve_until_stopped(
@@ -132,6 +140,7 @@ async fn serve_until_stopped(
     client_threads: ClientThreads,
     slow_after: Duration,
     grace: Duration,
+    log: &Flush,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let serve = async {
@@ -140,7 +149,11 @@ async fn serve_until_stopped(
             _ = terminate.recv() => return Ok(()),
         };
         node.log_statements_slower_than(slow_after);
-        node.serve(terminate.recv(), grace).await
+        let stop = async {
+            terminate.recv().await;
+            log.note_stop(grace);
+        };
+        node.serve(stop, grace).await
     };
     tokio::select! {
         biased;

@@ -1,0 +1,9 @@
+# A slow log held up a stop
+
+**Found by** the check of the promises, once, while the disk of the nodes' logs was saturated: a node exited 19.7 seconds after SIGTERM, where 19 are promised.
+
+**Cause**, from reading, since the run was not repeated. The grace of 15 seconds, the notice and the clients' last words fit in 19. But the process then waited up to 5 more for its log.
+
+**Fix.** That wait ends three seconds after the grace at the latest. A node that ends for any other reason still waits for five.
+
+**Test.** `a_log_that_is_behind_holds_up_no_stop_beyond_its_promise` in `logging/mod.rs`. It checks the limit, and times no process.
