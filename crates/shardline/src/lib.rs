@@ -10,6 +10,7 @@ mod bench;
 mod cgroup;
 pub mod cluster;
 mod demo;
+mod giving_way;
 mod logging;
 mod long_turns;
 mod machine;

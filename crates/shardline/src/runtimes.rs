@@ -6,7 +6,7 @@
 //! A client can keep the threads that work for it busy for as long as it likes. So those are not the threads that keep the
 //! node in the cluster, nor those that must hear the request to stop that work (journal/325).
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use server::{ClientThreads, LONG_SESSION_TURNS_PER_THREAD, ProbedThreads, SPARE_SESSION_THREADS, Workers};
 use tokio::runtime::{Builder, Runtime};
@@ -14,12 +14,9 @@ use tokio::runtime::{Builder, Runtime};
 use crate::{
     allocator::{recent_blocks, release_thread_memory},
     arenas::Arenas,
+    giving_way::GivingWay,
     long_turns::{leave_pool, leave_session_pool},
 };
-
-/// Added to the process's own niceness, this leaves heavy work a tenth of a core that a short statement wants too.
-/// More gained nothing, and other programs on the machine take precedence by the same measure.
-const HEAVY_NICENESS: i32 = 10;
 
 /// Threads that wait for the disk, beyond one for each working thread. Each costs a stack and an allocator cache.
 const SPARE_BLOCKING_THREADS: usize = 3;
@@ -75,14 +72,14 @@ impl Runtimes {
             builder
         };
         let arenas = Arenas::new(threads, memory_bytes);
-        let workers = |name, niceness| {
+        let workers = |name, giving_way: Option<Arc<GivingWay>>| {
             let (mut builder, long_turns) = (builder(name), LONG_TURNS_PER_THREAD * threads);
-            let (be_nicer, leave_pool) = (nicer_by(niceness), leave_pool(long_turns));
+            let (at_stop, leave_pool) = (giving_way.clone(), leave_pool(long_turns));
             let take_arena = arenas.dealer();
             let on_start = move || {
                 take_arena();
-                be_nicer();
-                if niceness > 0 {
+                if let Some(giving_way) = &giving_way {
+                    giving_way.add_this_thread();
                     server::never_write_on_this_thread();
                 }
                 leave_pool();
@@ -98,7 +95,10 @@ impl Runtimes {
                     recent_blocks::keep_at_most(0);
                     release_thread_memory(kept_bytes);
                 })
-                .on_thread_stop(|| recent_blocks::keep_at_most(0))
+                .on_thread_stop(move || {
+                    recent_blocks::keep_at_most(0);
+                    at_stop.iter().for_each(|giving_way| giving_way.remove_this_thread());
+                })
                 .build()
         };
         let session_turns = threads + SPARE_SESSION_THREADS + LONG_SESSION_TURNS_PER_THREAD * threads;
@@ -121,8 +121,8 @@ impl Runtimes {
                 .event_interval(SESSION_EVENT_INTERVAL)
                 .enable_io()
                 .build()?,
-            short: workers("short", 0)?,
-            heavy: workers("heavy", HEAVY_NICENESS)?,
+            short: workers("short", None)?,
+            heavy: workers("heavy", Some(GivingWay::start()?))?,
             probe: builder("probe").worker_threads(1).build()?,
         })
     }
@@ -150,19 +150,6 @@ impl Runtimes {
             .into_iter()
             .for_each(Runtime::shutdown_background);
         outcome
-    }
-}
-
-/// Gives a function that makes the thread that calls it so much nicer than this one. Only on Linux has each thread a
-/// niceness of its own. If the kernel refuses, all threads take equal turns, which costs time and nothing else.
-#[expect(unsafe_code, reason = "nix has no wrapper for these two")]
-fn nicer_by(steps: i32) -> impl Fn() {
-    // SAFETY: neither call touches our memory.
-    let ours = unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
-    move || {
-        if cfg!(target_os = "linux") {
-            unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, ours + steps) };
-        }
     }
 }
 
