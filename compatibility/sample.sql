@@ -157,6 +157,8 @@ CREATE LOCATION lake URL '/srv/lake';
 CREATE LOCATION bucket URL 's3://bucket/sales' (endpoint 'http://127.0.0.1:9', access_key_id 'sample', secret_access_key 'sample');
 GRANT READ ON LOCATION lake TO first
 
+CREATE TABLE collated AS SELECT 1 AS id, 'é' COLLATE "C" AS word
+
 CREATE BOOKMARK sampled
 
 ANALYZE every_type

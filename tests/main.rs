@@ -62,6 +62,7 @@ mod repair;
 mod replica_groups;
 mod restored_behaviour;
 mod restores;
+mod rewrite_shapes;
 mod rewrites;
 mod rights;
 mod routing;

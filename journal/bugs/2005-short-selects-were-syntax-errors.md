@@ -9,3 +9,5 @@
 **Fix.** The dialect looks ahead before it takes those words for aliases, and the tokenizer gives a bare SELECT a FROM of one row.
 
 **Test.** `short_selects.slt`.
+
+`INSERT INTO a TABLE b` failed too, since the tokenizer expected no query there. `letters.slt` has one.

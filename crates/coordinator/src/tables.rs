@@ -18,6 +18,7 @@ pub async fn create(
     let id = run.scope.node.catalog.reserve_table_id().await?;
     let mut table = Table { id, origin: id, ..table };
     table.properties.has_undeclared_distribution &= run.view.snapshot.cluster_version() >= ClusterVersion::V3;
+    table.properties.in_c.retain(|_| query.is_none() || run.view.snapshot.cluster_version() >= ClusterVersion::V4);
     if is_temporary(&table.schema) {
         if transaction.is_staged() {
             return Err(Error::unsupported("a temporary table in a staged transaction"));

@@ -11,9 +11,11 @@
 mod answer;
 mod dice;
 mod generate;
+mod grammar;
 pub mod hostile;
 mod postgres;
 mod probe;
+pub mod rewrites;
 mod run;
 mod shrink;
 mod tally;

@@ -3,28 +3,17 @@
 //! Many are errors on purpose. Where PostgreSQL raises one, so must Shardline. Where PostgreSQL has an answer,
 //! Shardline may raise an error, which is counted, but must never have another answer.
 
-use std::{collections::HashMap, sync::LazyLock};
+use std::sync::LazyLock;
 
-use itertools::Itertools;
 use tokio_postgres::{Client, types::Type};
 
 use crate::{
     answer::{self, Refusal, Verdict},
     dice::Dice,
+    grammar::Grammar,
 };
 
-static RULES: LazyLock<HashMap<&str, Vec<&str>>> = LazyLock::new(|| {
-    let (mut rules, mut name) = (HashMap::from([("", vec![""]), (" ", vec![" "])]), "");
-    for line in include_str!("probes.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
-        let alternatives = line.strip_prefix("  ").unwrap_or_else(|| {
-            let rest;
-            (name, rest) = line.split_once(':').expect("a rule starts with its name");
-            rest
-        });
-        rules.entry(name).or_default().extend(alternatives.split('¦').map(str::trim).filter(|it| !it.is_empty()));
-    }
-    rules
-});
+static GRAMMAR: LazyLock<Grammar> = LazyLock::new(|| Grammar::new(include_str!("probes.txt")));
 
 pub struct Probe {
     /// Sets the time zone.
@@ -37,8 +26,11 @@ pub type Outcome = Result<(Type, Option<String>), Refusal>;
 
 impl Probe {
     pub fn new(dice: &Dice) -> Self {
-        let kind = dice.pick(&RULES["probe"]);
-        Self { setting: expand("SET TIME ZONE '«place»'", dice), sql: format!("SELECT {}", expand(kind, dice)) }
+        let kind = dice.pick(&GRAMMAR.rules["probe"]);
+        Self {
+            setting: GRAMMAR.expand("SET TIME ZONE '«place»'", dice),
+            sql: format!("SELECT {}", GRAMMAR.expand(kind, dice)),
+        }
     }
 
     /// Writes into a column that CREATE TABLE AS has made, and reads the value back. It leaves `table` behind.
@@ -172,14 +164,10 @@ fn are_neighbours(a: &str, b: &str) -> bool {
     a.len() == b.len() && units(a).zip(units(b)).is_some_and(|(a, b)| a.abs_diff(b) == 1)
 }
 
-fn expand(template: &str, dice: &Dice) -> String {
-    let mut pieces = template.split(['«', '»']);
-    let start = pieces.next().unwrap_or_default().to_owned();
-    pieces.tuples().fold(start, |text, (rule, after)| text + &expand(dice.pick(&RULES[rule]), dice) + after)
-}
-
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
 
     #[test]
@@ -194,7 +182,10 @@ mod tests {
 
     #[test]
     fn every_rule_is_defined_and_used() {
-        let used = RULES.values().flatten().flat_map(|text| text.split(['«', '»']).skip(1).step_by(2));
-        assert_eq!(used.chain(["probe"]).unique().sorted().collect_vec(), RULES.keys().copied().sorted().collect_vec());
+        let used = GRAMMAR.rules.values().flatten().flat_map(|text| text.split(['«', '»']).skip(1).step_by(2));
+        assert_eq!(
+            used.chain(["probe"]).unique().sorted().collect_vec(),
+            GRAMMAR.rules.keys().copied().sorted().collect_vec()
+        );
     }
 }

@@ -62,6 +62,8 @@ pub struct Properties {
     pub acting_references: u32,
     /// What it needs of other definitions, for the catalog, which reads no SQL. It is empty in those from before cluster version 4.
     pub needs: BTreeSet<Needed>,
+    /// The columns whose collation is C, under which only ASCII has cases and classes.
+    pub in_c: BTreeSet<usize>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -90,6 +92,7 @@ enum Property {
     ForeignKey(String, ForeignKey),
     ActingReferences(u32),
     Needs(Needed),
+    InC(usize),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -225,8 +228,9 @@ impl Properties {
             foreign_keys,
             acting_references,
             needs,
+            in_c,
         } = self;
-        if !needs.is_empty() {
+        if !needs.is_empty() || !in_c.is_empty() {
             return ClusterVersion::V4;
         }
         let names_sequences = *is_sequence || sequence_names.len() + drawn_from.len() + owned_sequences.len() > 0;
@@ -336,6 +340,7 @@ impl From<Vec<Property>> for Properties {
                 Property::ForeignKey(name, key) => drop(all.foreign_keys.insert(name, key)),
                 Property::ActingReferences(count) => all.acting_references = count,
                 Property::Needs(needed) => drop(all.needs.insert(needed)),
+                Property::InC(column) => drop(all.in_c.insert(column)),
             }
         }
         all
@@ -368,6 +373,7 @@ impl From<Properties> for Vec<Property> {
             foreign_keys,
             acting_references,
             needs,
+            in_c,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -393,6 +399,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(foreign_keys.into_iter().map(|(name, key)| Property::ForeignKey(name, key)));
         stored.extend((acting_references > 0).then_some(Property::ActingReferences(acting_references)));
         stored.extend(needs.into_iter().map(Property::Needs));
+        stored.extend(in_c.into_iter().map(Property::InC));
         stored
     }
 }

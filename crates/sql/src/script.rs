@@ -65,6 +65,10 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
             }
             (None, None) => column_text(column, schema),
         });
+        if let Some(element) = elements.last_mut().filter(|_| properties.in_c.contains(&at)) {
+            // Before the default, which would take it for its own.
+            element.insert_str(column_text(column, schema).len(), " COLLATE \"C\"");
+        }
         if let (Some(element), Some(own)) = (elements.last_mut(), sequence.and(properties.sequence_names.get(&at))) {
             *element += &format!(" SEQUENCE NAME {}", quote(own));
         }

@@ -5,7 +5,7 @@
 
 use model::{
     Column,
-    logical::{JoinKind, Logical, Query, Recursion},
+    logical::{JoinKind, Logical, Query, Recursion, WindowFunction},
 };
 
 use crate::prepare::late::gives_the_same_rows_twice;
@@ -13,7 +13,7 @@ use crate::prepare::late::gives_the_same_rows_twice;
 /// What one LIMIT still lacks.
 pub struct Lack {
     pub rows: u64,
-    /// What the latest round adds to its input, with the column of the round's number. None if that is one row for each.
+    /// What the latest round adds to its input, with the column of the round's number. None if it keeps each row.
     pub added: Option<(Logical, Column)>,
 }
 
@@ -42,7 +42,7 @@ fn lack(limit: &Logical, query: &Query, recursion: &Recursion) -> Option<Lack> {
     for (source, _) in columns {
         *source = latest[all.iter().position(|it| it == source)?];
     }
-    let added = (!keeps_each_row(&added)).then_some((added, round));
+    let added = (!keeps_each_row(&added, round)).then_some((added, round));
     let is_foreseeable = added.as_ref().is_none_or(|it| gives_the_same_rows_twice(&it.0));
     (is_foreseeable && order.first().is_none_or(|key| key.column == round))
         .then_some(Lack { rows: count.saturating_add(*offset), added })
@@ -61,12 +61,23 @@ fn reader(plan: &mut Logical, all: usize) -> Option<&mut Logical> {
         Logical::Shared { index, .. } if *index == all => return Some(plan),
         Logical::Join { kind: JoinKind::Inner, .. } => 2,
         Logical::Join { kind: JoinKind::Full, .. } => 0,
-        Logical::Join { .. } | Logical::Filter { .. } | Logical::Map { .. } => 1,
+        Logical::Join { .. } | Logical::Filter { .. } | Logical::Map { .. } | Logical::Window { .. } => 1,
         _ => 0,
     };
     plan.inputs_mut().into_iter().take(sides).find_map(|input| reader(input, all))
 }
 
-fn keeps_each_row(plan: &Logical) -> bool {
-    if let Logical::Map { input, .. } = plan { keeps_each_row(input) } else { plan.inputs().is_empty() }
+/// Whether each row of the recursion gives at least one, whatever later rounds have.
+fn keeps_each_row(plan: &Logical, round: Column) -> bool {
+    match plan {
+        Logical::Map { input, .. } | Logical::Join { kind: JoinKind::Left | JoinKind::Mark(_), left: input, .. } => {
+            keeps_each_row(input, round)
+        }
+        Logical::Window { input, window } => {
+            window.calls.iter().all(|call| call.function == WindowFunction::RowNumber)
+                && window.order.first().is_some_and(|key| key.column == round)
+                && keeps_each_row(input, round)
+        }
+        _ => plan.inputs().is_empty(),
+    }
 }

@@ -27,6 +27,7 @@ impl Binder<'_> {
         (column.name, column.not_null) = (format!("........pg.dropped.{}........", at + 1), false);
         properties.hidden.insert(at);
         properties.comments.remove(&Some(at));
+        properties.in_c.remove(&at);
         properties.defaults.remove(&at);
         properties.sequences.remove(&at);
         properties.drawn_from.remove(&at);
@@ -134,6 +135,7 @@ impl Binder<'_> {
                 .with_hint("Drop the constraint and add it again, in the same statement."));
         }
         new.columns[at].ty = ty;
+        new.properties.in_c.remove(&at);
         if let Some(default) = new.properties.defaults.remove(&at) {
             self.set_default(new, at, &default).map_err(automatically(format!("default for column \"{name}\"")))?;
         }

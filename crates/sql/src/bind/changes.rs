@@ -34,6 +34,7 @@ impl Binder<'_> {
             fields.push(Field { name: own.name.clone(), column });
         }
         self.note_declared(fields.iter().map(|field| field.column));
+        self.note_collations(&table, &columns);
         let rows = if are_deleted { ChangedRows::Deleted } else { ChangedRows::Added };
         let source = Source::Changes(table, Changes { after, through, rows, most_rows: None });
         Ok((Logical::Scan { source, alias: label.into(), columns }, fields))

@@ -62,6 +62,9 @@ impl Binder<'_> {
                 }
                 for (name, value) in &mut rows.outputs {
                     *value = self.typed(value.clone())?;
+                    if expression::marks::is_in_c(std::slice::from_ref(value), &|it| self.builder.in_c.contains(it)) {
+                        table.properties.in_c.insert(table.columns.len());
+                    }
                     table.columns.push(TableColumn { name: name.clone(), ty: value.ty(), not_null: false });
                 }
                 Ok(Some(rows))
@@ -99,6 +102,11 @@ impl Binder<'_> {
         let ty =
             definition.user_type.as_ref().map_or(Ok(definition.column.ty), |written| self.type_written(written))?;
         table.columns.push(TableColumn { ty, ..definition.column.clone() });
+        if let Some(collation) = &definition.collation
+            && super::marks::is_c(collation, ty.scalar())?
+        {
+            table.properties.in_c.insert(position);
+        }
         definition.sequence.iter().try_for_each(|sequence| self.add_sequence(table, position, sequence))?;
         definition.default.iter().try_for_each(|default| self.set_default(table, position, default))
     }
@@ -149,6 +157,7 @@ impl Binder<'_> {
         let moved = |old: usize| columns.iter().position(|(at, _)| *at == old).map(|index| first + index);
         for (new, (old, column)) in (first..).zip(&columns) {
             table.columns.push(TableColumn::clone(column));
+            table.properties.in_c.extend(properties.in_c.contains(old).then_some(new));
             let default = properties.defaults.get(old).filter(|_| including.defaults);
             table.properties.defaults.extend(default.map(|formula| (new, formula.clone())));
             let drawn_from = properties.drawn_from.get(old).filter(|_| including.defaults);

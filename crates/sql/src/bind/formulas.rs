@@ -189,6 +189,7 @@ pub fn scope_of(table: &Table, alias: Option<&String>, row: &[Column]) -> Scope 
     let fields = table.visible().map(|(at, own)| Field { name: own.name.clone(), column: row[at] });
     let mut scope = Scope::of_table(alias.unwrap_or(&table.name).clone(), fields.collect());
     scope.tables[0].schema = alias.is_none().then(|| table.schema.clone());
+    scope.tables[0].in_c = table.properties.in_c.iter().map(|&at| row[at]).collect();
     scope
 }
 

@@ -1,24 +1,31 @@
 //! What binding must remember of how a value was written: its collation, and the constants beside it.
 
 use expression::marks;
-use model::{Error, Expr, Result, SqlState, Type};
+use model::{Column, Error, Expr, Result, SqlState, Table, Type};
 use sqlparser::ast;
 
 use super::{Binder, fail};
 use crate::parse::Name;
 
+/// Whether this collation of a value of type `ty` is C.
+pub fn is_c(collation: &Name, ty: Type) -> Result<bool> {
+    match collation.name.as_str() {
+        _ if !ty.is_string() => fail(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {ty}")),
+        "C" | "POSIX" | "ucs_basic" => Ok(true),
+        "default" | "C.utf8" => Ok(false),
+        other => Err(Error::unsupported(format!("the collation \"{other}\""))),
+    }
+}
+
 impl Binder<'_> {
     pub fn collate(&mut self, value: &ast::Expr, collation: &ast::ObjectName) -> Result<Expr> {
-        let is_c = match Name::new(collation)?.name.as_str() {
-            "C" | "POSIX" | "ucs_basic" => true,
-            "default" | "C.utf8" => false,
-            other => return Err(Error::unsupported(format!("the collation \"{other}\""))),
-        };
         let value = self.expr(value).and_then(|value| self.typed(value))?;
-        match value.ty() {
-            ty if ty.is_string() => Ok(marks::collated(value, is_c)),
-            other => fail(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {other}")),
-        }
+        is_c(&Name::new(collation)?, value.ty()).map(|is_c| marks::collated(value, is_c))
+    }
+
+    /// For the columns of a scan.
+    pub fn note_collations(&mut self, table: &Table, columns: &[(usize, Column)]) {
+        self.builder.in_c.extend(columns.iter().filter(|(at, _)| table.properties.in_c.contains(at)).map(|it| it.1));
     }
 
     /// Whether what is being bound may be taken for a key of a grouping set.

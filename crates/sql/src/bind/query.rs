@@ -9,6 +9,7 @@ use sqlparser::ast;
 
 use super::{
     Binder, RowOrder, Rows,
+    effects::is_listed,
     expr::unnested,
     fail,
     recursion::mentions,
@@ -243,7 +244,13 @@ impl Binder<'_> {
             }
         }
         if offset > 0 || count.is_some() {
-            rows.plan = Logical::Limit { input: Box::new(rows.plan), order: rows.order.shown_keys(), offset, count };
+            let mut order = rows.order.shown_keys();
+            if let (Some(count), Some(first), true) = (count, rows.order.columns().next(), order.is_empty())
+                && limit_each_side(&mut rows.plan, first, count.saturating_add(offset))
+            {
+                order = rows.order.breaking_ties_of(&[]);
+            }
+            rows.plan = Logical::Limit { input: Box::new(rows.plan), order, offset, count };
         }
         Ok(rows)
     }
@@ -253,6 +260,28 @@ impl Binder<'_> {
         let count = self.within(Scope::default(), Clause::Plain(clause), |binder| binder.expr(count))?;
         let count = self.constant_integer(count, clause)?.map(u64::try_from).transpose();
         count.or_else(|_| fail(state, format!("{clause} must not be negative")))
+    }
+}
+
+/// If `plan` is a UNION ALL whose sides `number` tells apart, lets each stop after `count` rows. A LIMIT can then afford to
+/// prefer the earlier sides, as `.. UNION ALL SELECT 'default' LIMIT 1` expects.
+fn limit_each_side(plan: &mut Logical, number: Column, count: u64) -> bool {
+    match plan {
+        Logical::Map { input, .. } => limit_each_side(input, number, count),
+        Logical::Union { inputs, columns } if columns.contains(&number) => {
+            for (side, _) in
+                inputs.iter_mut().filter(|(side, _)| !is_listed(side) && tree::outer_columns(side).is_empty())
+            {
+                *side = Logical::Limit {
+                    input: Box::new(tree::take(side)),
+                    order: Vec::new(),
+                    offset: 0,
+                    count: Some(count),
+                };
+            }
+            true
+        }
+        _ => false,
     }
 }
 

@@ -56,6 +56,8 @@ pub struct Item {
     pub system_fields: Vec<Field>,
     /// What its name alone stands for. A table's row has its present columns and names, whatever a view or an alias knows.
     pub row: Vec<Field>,
+    /// The columns that its table declares with the collation C.
+    pub in_c: Vec<Column>,
     /// It is a function with one column, for which its own name stands too.
     pub is_scalar: bool,
     pub presence: Presence,
@@ -87,6 +89,7 @@ impl Scope {
                 row: fields.clone(),
                 fields,
                 system_fields: Vec::new(),
+                in_c: Vec::new(),
                 is_scalar: false,
                 presence: Presence::Always,
                 primary_key: None,
@@ -123,6 +126,7 @@ pub fn find(fields: &[Field], name: &str) -> Result<Option<Column>> {
 
 impl Binder<'_> {
     pub fn within<T>(&mut self, scope: Scope, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.builder.in_c.extend(scope.tables.iter().flat_map(|item| &item.in_c));
         self.blocks.push(Block {
             scope,
             clause,

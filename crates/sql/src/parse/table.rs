@@ -23,6 +23,7 @@ pub struct ColumnDefinition {
     /// Its type is `Type::Unknown` if it is not built in. Only the binder can look that up.
     pub column: TableColumn,
     pub user_type: Option<Box<DataType>>,
+    pub collation: Option<Name>,
     pub default: Option<Formula>,
     pub sequence: Option<SequenceDefinition>,
     pub constraints: Vec<Constraint>,
@@ -251,7 +252,7 @@ impl Reader<'_> {
             serial.map(|_| SequenceDefinition { sequence: Sequence::new(Generated::Serial), name: None }),
             vec![],
         );
-        let (mut says_null, mut says_not_null) = (false, false);
+        let (mut says_null, mut says_not_null, mut collation) = (false, false, None);
         loop {
             if let Some(constraint) = self.constraint(Some(&name), place)? {
                 constraints.push(constraint);
@@ -269,18 +270,27 @@ impl Reader<'_> {
                 definition.name = Some(self.word()?);
             } else if serial.is_some() && self.eat("sequence") {
                 sequence = Some(self.sequence_of_column(Generated::Serial)?);
+            } else if collation.is_none() && self.eat("collate") {
+                collation = Some(self.name()?);
             } else if self.eat("encoding") {
                 self.storage_parameters()?;
             } else {
                 break;
             }
         }
-        self.refuse(&["collate", "compression"], place)?;
+        self.refuse(&["compression"], place)?;
         let not_null = says_not_null || sequence.is_some();
         if not_null && says_null {
             return conflict("conflicting NULL/NOT NULL declarations");
         }
-        Ok(ColumnDefinition { column: TableColumn { name, ty, not_null }, user_type, default, sequence, constraints })
+        Ok(ColumnDefinition {
+            column: TableColumn { name, ty, not_null },
+            user_type,
+            collation,
+            default,
+            sequence,
+            constraints,
+        })
     }
 
     /// After DEFAULT.

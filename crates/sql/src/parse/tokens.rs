@@ -61,6 +61,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         let last = tokens.last().map(|last| &last.token);
         let starts_query = last.is_none_or(|last| {
             *last == Token::LParen
+                || *last != Token::Period && is_any(&tokens[0].token, &["insert"])
                 || is_any(last, &["as", "union", "intersect", "except", "all", "distinct", "explain"])
         });
         let ends_frame = last.is_some_and(|last| is_any(last, &["row", "preceding", "following"]));

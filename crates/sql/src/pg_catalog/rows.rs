@@ -18,6 +18,7 @@ pub(super) const PG_CLASS: u32 = 1259;
 const PG_NAMESPACE: u32 = 2615;
 const PG_REWRITE: u32 = 2618;
 const BTREE: u32 = 403;
+const C_COLLATION: &str = "950";
 
 /// The cell for NULL. No text can be this.
 pub(super) const NO_VALUE: &str = "\0";
@@ -258,7 +259,13 @@ fn attributes(Described { oid, columns, properties, table, .. }: Described, rows
             &(at.is_some_and(|at| properties.fills(at)) && identity.is_empty()),
             &identity,
             &is_hidden,
-            &if column.is_some_and(|column| matches!(column.ty.scalar(), Type::Enum(_))) { "0" } else { ty.collation },
+            &if column.is_some_and(|column| matches!(column.ty.scalar(), Type::Enum(_))) {
+                "0"
+            } else if at.is_some_and(|at| properties.in_c.contains(&at)) {
+                C_COLLATION
+            } else {
+                ty.collation
+            },
         ])
     })
 }
