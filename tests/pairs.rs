@@ -51,6 +51,25 @@ const WITH_A_KEY: &[&[Step]] = &[
     &[DropKey("t"), Insert("t"), AddKey("t")],
 ];
 
+/// Here `t` begins as a partition of `WHOLE`, and the one for all new rows.
+const WITH_A_PARTITION: &[&[Step]] = &[
+    &[Insert("t")],
+    &[Insert(WHOLE)],
+    &[Update(WHOLE, 1)],
+    &[Delete("t", 1)],
+    &[Duplicate(WHOLE, 4)],
+    &[Truncate("t"), Insert("t")],
+    &[Append("t", "archive"), Truncate("t")],
+    &[Truncate(WHOLE)],
+    &[Drop("TABLE", "t")],
+    &[Rename("t", "old"), Create("t")],
+    &[SetSchema("t")],
+    &[Detach("t"), Rename("t", "old"), Partition("t")],
+    &[Widen(WHOLE)],
+    &[Redistribute(WHOLE)],
+    &[View("v", "t", 0)],
+];
+
 /// Its row lies among those of the others, so their commits have to compare deletion vectors.
 const THIRD: &[Step] = &[Update("t", 2)];
 
@@ -58,7 +77,8 @@ const THIRD: &[Step] = &[Update("t", 2)];
 /// The pairs come both ways round, so `a` is always first.
 const ORDERS: [&str; 5] = ["ABab", "sAaBb", "BA3ab", "ABa3b", "sAa3Bb"];
 
-const NAMES: [&str; 7] = ["t", "archive", "old", MOVED, "v", "w", "r"];
+const NAMES: [&str; 8] = [WHOLE, "t", "archive", "old", MOVED, "v", "w", "r"];
+const WHOLE: &str = "whole";
 const MOVED: &str = "moved";
 
 type Name = &'static str;
@@ -66,6 +86,10 @@ type Name = &'static str;
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Create(Name),
+    /// Makes `WHOLE`, with a partition that stays empty.
+    Partitioned,
+    Partition(Name),
+    Detach(Name),
     Fill(Name),
     Insert(Name),
     /// As `Insert`, unless the row is there.
@@ -101,6 +125,8 @@ struct Model(
     BTreeMap<Name, Relation>,
     /// The table that has a key.
     Option<Name>,
+    /// The partition that has the rows of `WHOLE`.
+    Option<Name>,
 );
 
 /// All that a transaction has emptied, dropped, renamed or replaced.
@@ -124,6 +150,12 @@ async fn the_same_holds_under_a_key() {
     let (setup, options) = ([SETUP, &[AddKey("t")]].concat(), "--memory 512MiB --threads 4");
     race_all_pairs(Cluster::start_with(1, options).await, &setup, WITH_A_KEY).await;
     race_all_pairs(Cluster::on_files_with(1, options).await, &setup, WITH_A_KEY).await;
+}
+
+#[tokio::test]
+async fn the_same_holds_for_a_partition() {
+    let setup = [Partitioned, Partition("t"), Fill("t"), Create("archive")];
+    race_all_pairs(Cluster::start_with(1, "--memory 512MiB --threads 4").await, &setup, WITH_A_PARTITION).await;
 }
 
 async fn race_all_pairs(cluster: Cluster, setup: &[Step], transactions: &[&[Step]]) {
@@ -217,6 +249,12 @@ impl Step {
         match self {
             // With one key for all rows, they share a segment.
             Create(table) => format!("CREATE TABLE {table} (id integer, k integer) DISTRIBUTED BY (k)"),
+            Partitioned => format!(
+                "CREATE TABLE {WHOLE} (id integer, k integer) PARTITION BY LIST (k) DISTRIBUTED BY (k);
+                 CREATE TABLE unused PARTITION OF {WHOLE} FOR VALUES IN (1)"
+            ),
+            Partition(table) => format!("CREATE TABLE {table} PARTITION OF {WHOLE} FOR VALUES IN (NULL)"),
+            Detach(table) => format!("ALTER TABLE {WHOLE} DETACH PARTITION {table}"),
             Fill(table) => format!("INSERT INTO {table} (id) VALUES (1), (2), (3), (4)"),
             Insert(table) => format!("INSERT INTO {table} (id) VALUES (50)"),
             Upsert(table) => format!("INSERT INTO {table} (id) VALUES (50) ON CONFLICT DO NOTHING"),
@@ -258,6 +296,12 @@ impl Model {
         for &step in steps {
             match step {
                 Create(name) => self.add(name, Relation::Table(Vec::new()))?,
+                Partitioned => self.add(WHOLE, Relation::Table(Vec::new()))?,
+                Partition(name) => self.2 = self.run(&[Create(name)]).map(|_| Some(name))?,
+                Detach(name) => {
+                    self.2.take_if(|it| *it == name)?;
+                    taken.push(self.0[name].clone());
+                }
                 Fill(name) => self.table(name)?.extend(1..=4),
                 Upsert(name) if self.table(name)?.contains(&50) => {}
                 Insert(name) | Upsert(name) => self.table(name)?.push(50),
@@ -279,6 +323,7 @@ impl Model {
                 Truncate(name) => taken.push(Relation::Table(std::mem::take(self.table(name)?))),
                 Drop(_, name) => {
                     taken.push(self.0.remove(name)?);
+                    self.2.take_if(|it| *it == name);
                     while let Some(&orphan) = self.0.keys().find(|name| self.rows(name).is_none()) {
                         by_cascade.extend(self.0.remove_entry(orphan));
                     }
@@ -314,6 +359,7 @@ impl Model {
     fn rename(&mut self, old: Name, new: Name) -> Option<Relation> {
         let table = self.0.remove(old)?;
         self.add(new, table.clone())?;
+        self.2 = self.2.map(|it| if it == old { new } else { it });
         for relation in self.0.values_mut() {
             match relation {
                 Relation::View { source, .. } if *source == old => *source = new,
@@ -323,13 +369,18 @@ impl Model {
         Some(table)
     }
 
+    fn holder(&self, name: Name) -> Name {
+        self.2.filter(|_| name == WHOLE).unwrap_or(name)
+    }
+
     fn table(&mut self, name: Name) -> Option<&mut Vec<i32>> {
+        let name = self.holder(name);
         if let Relation::Table(rows) = self.0.get_mut(name)? { Some(rows) } else { None }
     }
 
     /// In order.
     fn rows(&self, name: Name) -> Option<Vec<i32>> {
-        let mut rows = match self.0.get(name)? {
+        let mut rows = match self.0.get(self.holder(name))? {
             Relation::Table(rows) => rows.clone(),
             Relation::View { source, added, .. } => self.rows(source)?.iter().map(|row| row + added).collect(),
         };

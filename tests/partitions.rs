@@ -8,6 +8,9 @@ use crate::{
 const TABLES: &str = "CREATE TABLE t (n integer, shop integer) PARTITION BY RANGE (n);
     CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10)";
 
+const OTHERS: &str = "CREATE TABLE high PARTITION OF t FOR VALUES FROM (10) TO (20);
+    CREATE TABLE rest PARTITION OF t DEFAULT";
+
 #[tokio::test]
 async fn no_race_leaves_a_row_without_a_partition_or_with_two() {
     let cluster = Cluster::start(2).await;
@@ -124,4 +127,69 @@ async fn a_restore_takes_rows_that_a_check_would_refuse_by_now() {
     client.run("DROP TABLE t").await;
     tool(&cluster, &["restore", "saved"]).await.unwrap();
     assert_eq!(client.row("SELECT count(*) FROM t").await, "1");
+}
+
+#[tokio::test]
+async fn a_partition_has_the_conflicts_of_a_table_and_no_others() {
+    const RELOAD: &str = "TRUNCATE low; INSERT INTO low VALUES (1)";
+    const ADD: &str = "CREATE TABLE top PARTITION OF t FOR VALUES FROM (20) TO (30)";
+    const RENAME: &str = "ALTER TABLE low RENAME TO closed";
+    let rivals = [
+        [RELOAD, RELOAD],
+        [RELOAD, "DELETE FROM low; INSERT INTO low VALUES (2)"],
+        [RELOAD, "DELETE FROM t WHERE n < 10; INSERT INTO t VALUES (2)"],
+        [RELOAD, "TRUNCATE t; INSERT INTO t VALUES (2)"],
+        ["INSERT INTO rest VALUES (25)", ADD],
+        ["INSERT INTO low VALUES (1)", RENAME],
+        ["INSERT INTO rest VALUES (25)", "DROP TABLE rest; CREATE TABLE rest PARTITION OF t DEFAULT"],
+        ["ALTER TABLE t DROP shop", "CREATE VIEW shops AS SELECT shop FROM low"],
+    ];
+    let friends = [
+        [RELOAD, "TRUNCATE high; INSERT INTO t VALUES (11)"],
+        [RELOAD, "DELETE FROM t WHERE n >= 10; INSERT INTO t VALUES (11), (99)"],
+        ["INSERT INTO rest VALUES (99)", ADD],
+        ["INSERT INTO high VALUES (11)", RENAME],
+        ["INSERT INTO low VALUES (1)", "COMMENT ON TABLE low IS 'digits'"],
+        [RELOAD, "ALTER TABLE t ADD more text; INSERT INTO high VALUES (11, 1, 'wider')"],
+    ];
+    for cluster in <[_; 2]>::from(tokio::join!(Cluster::start(2), Cluster::on_files(2))) {
+        let (first, second) = (cluster.connect(1).await, cluster.connect(2).await);
+        for pair @ [one, other] in rivals.into_iter().chain(friends) {
+            for [open, quick] in [[one, other], [other, one]] {
+                first.run(&format!("DROP TABLE IF EXISTS t CASCADE; {TABLES}; {OTHERS}")).await;
+                second.run(&format!("BEGIN; {open}")).await;
+                first.run(quick).await;
+                let state = second.simple_query("COMMIT").await.err().map(|it| it.code().unwrap().code().to_owned());
+                assert_eq!(state.as_deref(), rivals.contains(&pair).then_some("40001"), "{open} after {quick}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_truncation_that_is_rolled_back_conflicts_with_nothing() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
+    let tables = "CREATE TYPE size AS ENUM ('small', 'large'); CREATE TABLE t (size size) PARTITION BY RANGE (size);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (MINVALUE) TO ('large')";
+    first.run(tables).await;
+    second.run("BEGIN; SAVEPOINT before; TRUNCATE low; ROLLBACK TO before; INSERT INTO low VALUES ('small')").await;
+    first.run("INSERT INTO t VALUES ('small')").await;
+    second.run("COMMIT; BEGIN; TRUNCATE low").await;
+    first.run("INSERT INTO t VALUES ('small')").await;
+    assert_eq!(second.state("COMMIT").await, "40001");
+    assert_eq!(first.row("SELECT count(*) FROM low").await, "3");
+}
+
+#[tokio::test]
+async fn keys_are_compared_with_rows_that_have_gained_a_column() {
+    for cluster in <[_; 2]>::from(tokio::join!(Cluster::start(1), Cluster::on_files(1))) {
+        let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
+        first.run("CREATE TABLE t (n integer PRIMARY KEY)").await;
+        second.run("BEGIN; INSERT INTO t VALUES (0)").await;
+        first.run("ALTER TABLE t ADD a text; INSERT INTO t SELECT generate_series(1, 20000), 'unlisted'").await;
+        second.run("COMMIT; BEGIN; INSERT INTO t VALUES (-1)").await;
+        first.run("ALTER TABLE t ADD b text; INSERT INTO t VALUES (-1, 'a', 'b')").await;
+        assert_eq!(second.state("COMMIT").await, "23505");
+    }
 }

@@ -52,6 +52,11 @@ impl RawClient {
         Some((kind, body))
     }
 
+    /// In one write, as a driver does.
+    pub async fn send_together(&mut self, messages: &[&[u8]]) {
+        self.0.write_all(&Vec::from_iter(messages.iter().flat_map(|message| framed(message)))).await.unwrap();
+    }
+
     /// Sends messages that are written as a type byte and a body. Gives the types of the replies up to ReadyForQuery,
     /// with the first value of a row, the tag of a command and the SQLSTATE of an error.
     pub async fn ask(&mut self, messages: &[&[u8]]) -> String {

@@ -157,6 +157,28 @@ async fn upserts_of_one_key_all_succeed_and_each_returns_its_own_value() {
 }
 
 #[tokio::test]
+async fn an_upsert_is_run_again_however_its_driver_ends_the_transaction() {
+    const UPSERT: &str = "INSERT INTO t VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET v = t.v + 1";
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run(CREATE).await;
+    let count = async |_| {
+        let mut raw = crate::raw_client::RawClient::connect(&cluster).await;
+        raw.ask(&[format!("QPREPARE up AS {UPSERT}\0").as_bytes()]).await;
+        let ways: [(&str, &[&[u8]]); 3] =
+            [(UPSERT, &[b"H", b"S"]), (UPSERT, &[b"CP\0", b"S"]), ("EXECUTE up", &[b"S"])];
+        for (sql, end) in ways.repeat(3) {
+            let parse = format!("P\0{sql}\0\0\0");
+            raw.send_together(&[&[parse.as_bytes(), b"B\0\0\0\0\0\0\0\0", b"E\0\0\0\0\0"], end].concat()).await;
+            let replies = raw.ask(&[]).await;
+            assert!(!replies.contains("E:"), "{sql}: {replies}");
+        }
+    };
+    join_all((0..4).map(count)).await;
+    assert_eq!(client.row("SELECT v FROM t WHERE k = 1").await, "36");
+}
+
+#[tokio::test]
 async fn returning_is_described_and_tagged_and_may_follow_a_long_list() {
     let cluster = Cluster::start(2).await;
     let client = cluster.connect(1).await;

@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, time, timezone
 from decimal import Decimal
 
@@ -180,6 +181,22 @@ def test_an_ingest_heeds_keys_and_an_upsert_returns_rows(cursor):
     upsert = "INSERT INTO t VALUES (2, 1), (3, 2) ON CONFLICT (id) DO UPDATE SET n = 5 RETURNING id, n::integer"
     assert rows(cursor, upsert) == [(2, 5), (3, 2)]
     assert rows(cursor, "SELECT count(*) FROM t") == [(3,)]
+
+
+@flight_only
+def test_upserts_of_one_key_all_succeed(connect):
+    cursors = [connect() for _ in range(4)]
+    cursors[0].execute("CREATE TABLE t (id bigint PRIMARY KEY, n bigint)")
+    upsert = "INSERT INTO t VALUES ({}, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1"
+
+    def count(cursor):
+        for _ in range(4):
+            assert len(rows(cursor, upsert.format(1) + " RETURNING n")) == 1
+            cursor.executemany(upsert.format("$1"), [(1,), (1,)])
+
+    with ThreadPoolExecutor(len(cursors)) as pool:
+        list(pool.map(count, cursors))
+    assert rows(cursors[0], "SELECT n FROM t") == [(48,)]
 
 
 def test_ingest_in_each_mode(cursor):

@@ -121,8 +121,9 @@ pub enum Change {
         old: Option<Version>,
         new: Option<Version>,
     },
-    /// Once for each table to which the commit adds unique keys. If a later commit than the writer has checked may have
-    /// added one of them, it fails with `UNCHECKED_KEYS`. During another writer's turn, it fails with `NOT_ITS_TURN`.
+    /// Once for each table to which the commit adds unique keys, and for each partitioned one that it changes. If a later
+    /// commit than the writer has checked may have added one of the keys, it fails with `UNCHECKED_KEYS`. During another
+    /// writer's turn, it fails with `NOT_ITS_TURN`.
     ClaimKeys(KeyClaim),
     Derived(Box<crate::DerivedChange>),
     ResourceGroup(Box<crate::GroupChange>),
@@ -131,6 +132,13 @@ pub enum Change {
         schema: Option<String>,
         old: Arc<Acl>,
         new: Arc<Acl>,
+    },
+    /// The events overtake every `ClaimKeys` on the table that has not checked them. With `heeds_writes`, any later write
+    /// to the table overtakes this commit's own.
+    Partitions {
+        table: TableId,
+        events: Vec<model::partitions::PartitionEvent>,
+        heeds_writes: bool,
     },
 }
 

@@ -19,12 +19,14 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
     if matches!(&statement, Statement::Query { query, .. } if !run::reads_any_source(query)) {
         run.ticket.needs = None;
     }
+    // It runs a query for each partition, but nothing that follows can depend on the rows.
+    let only_truncates = matches!(statement, Statement::Steps { tag: "TRUNCATE TABLE", .. });
     let outcome = match statement {
         Statement::Explain { analyze, statement } => explain(run, transaction, *statement, analyze).await,
         statement => perform(run, transaction, statement).await,
     };
     transaction.note_read(&run.tables);
-    transaction.is_interactive |= run.totals.attempts > 0;
+    transaction.is_interactive |= run.totals.attempts > 0 && !only_truncates;
     crate::sequences::apply_restarts(&run.scope, transaction, outcome).await
 }
 

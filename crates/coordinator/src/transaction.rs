@@ -1,11 +1,15 @@
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::SystemTime,
 };
 
 use catalog::{Change, Inlined, Intent, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
+use model::{
+    ClusterVersion,
+    partitions::{PartitionEvent, PartitionUse},
+};
 use model::{Error, Properties, Result, RowId, SqlState, Table, TableColumn, TableId, interrupt};
 use scheduler::{ClientMemory, Held};
 use shards::Written;
@@ -64,6 +68,8 @@ pub struct Transaction {
     read: BTreeSet<TableId>,
     /// Those of them that it has written to afterwards.
     written_after_read: BTreeSet<TableId>,
+    /// As its statements have recorded them when they were bound, each with the origin of the parent.
+    partition_uses: Vec<(TableId, PartitionUse)>,
     /// It has read or written rows, or its client may have heard from it before the commit.
     pub is_interactive: bool,
 }
@@ -73,6 +79,7 @@ pub struct Transaction {
 pub struct Mark {
     read_only: Option<bool>,
     changes: usize,
+    partition_uses: usize,
     /// The last of them, if `annotate` may replace it.
     last: Option<Change>,
     temporary: TemporarySchema,
@@ -162,6 +169,38 @@ impl Transaction {
 
     pub fn note_read(&mut self, tables: &[TableId]) {
         self.read.extend(tables);
+    }
+
+    pub fn note_partition_uses(&mut self, uses: Vec<(TableId, PartitionUse)>) {
+        for it in uses {
+            if !self.partition_uses.contains(&it) {
+                self.partition_uses.push(it);
+            }
+        }
+    }
+
+    /// See `premises::of`. A partition is truncated as of the snapshot, so no other change can be put off until the commit.
+    fn stands_alone(&self) -> bool {
+        let truncates = |(_, it): &(_, _)| matches!(it, PartitionUse::Causes(PartitionEvent::Truncated(_)));
+        !self.is_interactive && (self.changes.is_empty() || !self.partition_uses.iter().any(truncates))
+    }
+
+    /// For each partitioned table that it has changed, by origin.
+    fn reliances(&self) -> BTreeMap<TableId, keys::Reliance> {
+        let reliance = |origin, has_written_after_reading| {
+            let uses = self.partition_uses.iter().filter(|it| it.0 == origin).map(|it| it.1.clone()).collect();
+            keys::Reliance { uses, has_written_after_reading, stands_alone: self.stands_alone() }
+        };
+        let mut all = BTreeMap::new();
+        for (table, _) in
+            self.writes.iter().filter(|(it, rows)| it.properties.partitioned.is_some() && !rows.is_empty())
+        {
+            all.insert(table.origin, reliance(table.origin, self.written_after_read.contains(&table.id)));
+        }
+        for &(origin, _) in self.partition_uses.iter().filter(|(_, it)| matches!(it, PartitionUse::Causes(_))) {
+            all.entry(origin).or_insert_with(|| reliance(origin, false));
+        }
+        all
     }
 
     pub fn change(&mut self, change: Change) {
@@ -262,6 +301,7 @@ impl Transaction {
         Mark {
             read_only: self.read_only,
             changes: self.changes.len(),
+            partition_uses: self.partition_uses.len(),
             last: last.cloned(),
             temporary: self.temporary.clone(),
             writes,
@@ -280,6 +320,7 @@ impl Transaction {
         self.changes.truncate(mark.changes - replaced.iter().len());
         self.held.truncate(self.changes.len());
         self.changes.extend(replaced);
+        self.partition_uses.truncate(mark.partition_uses);
     }
 
     /// DISCARD TEMP. It takes a new schema, so that the old one goes once the session lets go of it. That needs no write,
@@ -389,10 +430,12 @@ impl Transaction {
         let (Scope { node, canceller, deadline, .. }, read) = (scope, &self.written_after_read);
         let version = node.catalog.latest().cluster_version();
         let premises =
-            || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, !self.is_interactive));
+            || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, self.stands_alone()));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
-        let view = if self.claims.is_empty() { None } else { Some(Box::pin(scope.guard(self.peek(node))).await?) };
-        let checker = || Ok(view.map(|view| keys::checker(scope, view, self.claims, &self.writes)));
+        let reliances = if version >= ClusterVersion::V4 { self.reliances() } else { BTreeMap::new() };
+        let claims_nothing = self.claims.is_empty() && reliances.is_empty();
+        let view = if claims_nothing { None } else { Some(Box::pin(scope.guard(self.peek(node))).await?) };
+        let checker = || Ok(view.map(|view| keys::checker(scope, view, (self.claims, reliances), &self.writes)));
         let checker = interrupt::watched(canceller.watch(*deadline), checker)?;
         changes.extend(self.changes.into_iter().chain(self.counters.changes()));
         let stop = || canceller.stopped(*deadline);

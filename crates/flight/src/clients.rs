@@ -414,7 +414,7 @@ impl Turn<'_> {
     }
 
     /// Commits the call's statements, unless they are part of a longer transaction.
-    pub async fn commit(mut self) -> Result<()> {
+    pub async fn commit(&mut self) -> Result<()> {
         self.session.end_batch().await.inspect(|()| self.succeeded = true)
     }
 }

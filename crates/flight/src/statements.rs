@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 use memory::Spool;
 use model::{Batches, Error, Result, SqlState, Type, Value};
 use parking_lot::Mutex;
-use session::{Description, Held, Outcome, Session, StatementMemory, TransactionStatus};
+use session::{Description, Held, Outcome, Retries, Session, StatementMemory, TransactionStatus};
 use sql::{Parsed, SessionCommand};
 use tokio::time::Instant;
 
@@ -30,6 +30,9 @@ const PREPARED_PER_SESSION: usize = 256;
 
 /// What a prepared statement is taken to hold beside its text.
 const STATEMENT_BYTES: usize = 256;
+
+/// A call keeps this much of its parameters, or else their one batch, in case it is an upsert that must run again.
+const RETRIED_PARAMETER_BYTES: usize = 256 << 10;
 
 type Row = Vec<(Value, Type)>;
 
@@ -57,7 +60,7 @@ impl Ran {
         }
     }
 
-    async fn commit(mut self, turn: Turn<'_>) -> Result<Self> {
+    async fn commit(mut self, turn: &mut Turn<'_>) -> Result<Self> {
         if let Self::Rows(offer) = &mut self {
             offer.follows_commit = turn.batch_writes();
         }
@@ -69,8 +72,32 @@ impl<'a> Call<'a> {
     /// The statements of one text are one transaction.
     pub async fn run(self, text: &str, transaction: Option<&[u8]>) -> Result<Ran> {
         let mut turn = self.turn(transaction).await?;
-        let ran = self.execute(&mut turn, text, &[]).await?;
-        ran.commit(turn).await
+        self.run_and_commit(&mut turn, text, &[]).await
+    }
+
+    async fn run_and_commit(self, turn: &mut Turn<'_>, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
+        let mut retries = turn.retries();
+        loop {
+            match async { self.execute(turn, text, parameters).await?.commit(turn).await }.await {
+                Err(error) => self.before_retry(turn, text, retries.as_mut(), error).await?,
+                ran => return ran,
+            }
+        }
+    }
+
+    /// Gives the error back, unless the transaction was one upsert, which may run again.
+    async fn before_retry(
+        self,
+        turn: &mut Turn<'_>,
+        text: &str,
+        retries: Option<&mut Retries>,
+        error: Error,
+    ) -> Result<()> {
+        let Some(retries) = retries.filter(|_| error.state == SqlState::SERIALIZATION_FAILURE) else {
+            return Err(error);
+        };
+        let is_upsert = matches!(&self.read(turn, text).await?.0[..], [only] if only.is_upsert());
+        if is_upsert { turn.before_retry(retries, error).await } else { Err(error) }
     }
 
     pub async fn run_prepared(self, name: &[u8]) -> Result<Ran> {
@@ -78,28 +105,52 @@ impl<'a> Call<'a> {
         // ADBC sends no parameters at all for an empty batch, and the last ones would be used again.
         let parameters = self.prepared(name)?.parameters.lock().take();
         let (prepared, mut turn) = self.turn_of(name).await?;
-        let ran = self.execute(&mut turn, &prepared.text, parameters.as_ref().map_or(&[], |kept| &kept.0)).await?;
-        ran.commit(turn).await
+        self.run_and_commit(&mut turn, &prepared.text, parameters.as_ref().map_or(&[], |kept| &kept.0)).await
     }
 
     /// As one transaction. A statement that is given no parameters runs once.
     pub async fn run_for_each_row(self, name: &[u8], upload: &mut Upload<'_>) -> Result<i64> {
         let (prepared, mut turn) = self.turn_of(name).await?;
-        let mut changed = 0;
         // Each row's statement arrives with that row.
         turn.set_arrival(None);
         if upload.columns.is_empty() {
             self.client.unless_abandoned(upload.no_rows()).await?;
-            changed = self.execute(&mut turn, &prepared.text, &[]).await?.changed();
+            return self.run_and_commit(&mut turn, &prepared.text, &[]).await.map(Ran::changed);
         }
+        let (mut retries, mut kept, mut kept_bytes) = (turn.retries(), Vec::new(), 0);
+        let mut changed = 0;
         while let Some(batch) = self.client.unless_abandoned(upload.next()).await? {
-            let _memory = self.client.memory.hold(memory::batch_bytes(&batch), "these parameters")?;
-            for at in 0..batch.num_rows() {
-                let rows = self.execute(&mut turn, &prepared.text, &row(upload, &batch, at)).await?.changed();
-                changed = if rows < 0 { rows } else { changed + rows };
+            let bytes = memory::batch_bytes(&batch);
+            kept_bytes += bytes;
+            if kept_bytes > RETRIED_PARAMETER_BYTES && !kept.is_empty() {
+                (retries, kept) = (None, Vec::new());
+            }
+            let memory = self.client.memory.hold(bytes, "these parameters")?;
+            self.execute_for_each(&mut turn, &prepared.text, (upload, &batch), &mut changed).await?;
+            kept.push((batch, memory));
+        }
+        while let Err(error) = turn.commit().await {
+            self.before_retry(&mut turn, &prepared.text, retries.as_mut(), error).await?;
+            changed = 0;
+            for (batch, _) in &kept {
+                self.execute_for_each(&mut turn, &prepared.text, (upload, batch), &mut changed).await?;
             }
         }
-        turn.commit().await.map(|()| changed)
+        Ok(changed)
+    }
+
+    async fn execute_for_each(
+        self,
+        turn: &mut Turn<'_>,
+        text: &str,
+        (upload, batch): (&mut Upload<'_>, &RecordBatch),
+        changed: &mut i64,
+    ) -> Result<()> {
+        for at in 0..batch.num_rows() {
+            let rows = self.execute(turn, text, &row(upload, batch, at)).await?.changed();
+            *changed = if rows < 0 { rows } else { *changed + rows };
+        }
+        Ok(())
     }
 
     /// Keeps the parameters for the next execution.

@@ -22,6 +22,7 @@ use crate::{
     manifest::{Manifest, SavedTable},
     on_nodes,
     output::SavedFile,
+    partitions::LeftOutRows,
     send::Sender,
 };
 
@@ -78,11 +79,7 @@ impl Restore {
             }
             _ => false,
         };
-        write(&connection, &root, &manifest, on_nodes).await.context("nothing was restored")?;
-        for (parent, condition) in &left_out {
-            let delete = format!("DELETE FROM {} WHERE {condition}", sql::quote_full_name(parent));
-            connection.run(&delete).await.context("nothing was restored")?;
-        }
+        write(&connection, &root, &manifest, &left_out, on_nodes).await.context("nothing was restored")?;
         let note = match &manifest.rights {
             Some(rights) => rights.restore(&connection).await.context("nothing was restored")?,
             None => None,
@@ -140,7 +137,13 @@ async fn checked_files(root: &Location, manifest: &Manifest) -> Result<Vec<Vec<(
 }
 
 /// All is created first, so that a name that is taken shows at once.
-async fn write(connection: &Connection, root: &Location, manifest: &Manifest, on_nodes: bool) -> Result<()> {
+async fn write(
+    connection: &Connection,
+    root: &Location,
+    manifest: &Manifest,
+    left_out: &LeftOutRows,
+    on_nodes: bool,
+) -> Result<()> {
     connection.run("SET search_path = public").await?;
     let started = Instant::now();
     while let Some((statement, error)) = begin_and_create(connection, manifest).await? {
@@ -156,7 +159,26 @@ async fn write(connection: &Connection, root: &Location, manifest: &Manifest, on
         progress.set_message(format!("restoring {}", saved.full_name()));
         fill(connection, saved, files, on_nodes, &progress).await.with_context(|| cannot_restore(&saved.statement))?;
     }
+    for (parent, condition) in left_out {
+        connection.run(&format!("DELETE FROM {} WHERE {condition}", sql::quote_full_name(parent))).await?;
+    }
+    // Foreign keys come last, since their actions forbid deletions. Those that reference a table that is left out go with it.
+    let tables = std::collections::BTreeSet::from_iter(manifest.tables.iter().map(SavedTable::full_name));
+    for (statement, part) in parts(manifest).filter(|(_, part)| referenced(part).is_some_and(|it| tables.contains(&it)))
+    {
+        connection.run(part).await.with_context(|| cannot_restore(statement))?;
+    }
     Ok(())
+}
+
+/// Each single statement, after the definition that it is a part of.
+fn parts(manifest: &Manifest) -> impl Iterator<Item = (&str, &str)> {
+    manifest.statements().flat_map(|whole| sql::statements_in(whole).map(move |part| (&whole[..], part)))
+}
+
+/// The other table, if the statement adds a foreign key.
+fn referenced(part: &str) -> Option<FullName> {
+    part.starts_with("ALTER").then(|| sql::parse(part).ok()?.pop()?.referenced_table())?
 }
 
 /// Gives the first statement that fails.
@@ -165,14 +187,7 @@ async fn begin_and_create<'a>(
     manifest: &'a Manifest,
 ) -> Result<Option<(&'a str, tokio_postgres::Error)>> {
     connection.run("BEGIN STAGED").await?;
-    let parts = manifest.statements().flat_map(|whole| sql::statements_in(whole).map(move |part| (whole, part)));
-    let referenced =
-        |part: &str| part.starts_with("ALTER").then(|| sql::parse(part).ok()?.pop()?.referenced_table())?;
-    let (foreign_keys, others): (Vec<_>, Vec<_>) = parts.partition(|(_, part)| referenced(part).is_some());
-    // Foreign keys wait for all tables. Those that reference one that is left out go with it.
-    let tables = std::collections::BTreeSet::from_iter(manifest.tables.iter().map(|table| Some(table.full_name())));
-    let foreign_keys = foreign_keys.into_iter().filter(|(_, part)| tables.contains(&referenced(part)));
-    for (statement, part) in others.into_iter().chain(foreign_keys) {
+    for (statement, part) in parts(manifest).filter(|(_, part)| referenced(part).is_none()) {
         if let Err(error) = connection.client.execute(part, &[]).await {
             return Ok(Some((statement, error)));
         }

@@ -31,6 +31,25 @@ pub enum PartitionEnd {
     Max,
 }
 
+/// What a statement meant to do with a partition. Its changes are all the parent's, and no longer show that.
+#[derive(Clone, Debug, PartialEq)]
+pub enum PartitionUse {
+    /// It named the partition as its target.
+    Names(PartitionBound),
+    Causes(PartitionEvent),
+}
+
+/// What a commit does to a partition that concurrent writers of the parent must hear of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PartitionEvent {
+    Truncated(PartitionBound),
+    /// A new partition has taken this bound from the default one.
+    SplitOff(PartitionBound),
+    Renamed(PartitionBound),
+    /// One was dropped or detached, which conflicts with all else.
+    Removed,
+}
+
 impl PartitionScheme {
     pub fn has_default(&self) -> bool {
         self.bounds.contains(&PartitionBound::Default)

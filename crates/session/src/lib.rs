@@ -27,7 +27,7 @@ pub use open::check_database;
 pub use scheduler::{
     ClientMemory, Grant, Held, MessageGrant, Quota, QuotaLimits, StatementMemory, first_of_largest_user,
 };
-pub use session::{Session, TransactionStatus};
+pub use session::{Retries, Session, TransactionStatus};
 pub use statement::Description;
 pub use system::BUCKET_SECONDS;
 pub use threads::SessionThreads;

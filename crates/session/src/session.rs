@@ -13,6 +13,7 @@ use sql::{Parameters, Parsed, SessionCommand};
 use system::Caller;
 use timeouts::Deadline;
 use tokio::time::Instant;
+pub use upserts::Retries;
 
 use crate::{
     Description, Engine, cursors::Cursors, panics::catch_panic, savepoints::Savepoints, settings::Settings,

@@ -78,6 +78,7 @@ impl Request {
             )
             .await?;
             self.authorize(transaction, (&authority.identity, &view), parsed, &bound)?;
+            transaction.work.note_partition_uses(bound.partition_uses);
             Ok((bound.statement, reading, view, ticket))
         };
         let (statement, reading, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;

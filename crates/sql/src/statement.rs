@@ -407,6 +407,8 @@ pub struct Bound {
     pub parameter_types: Vec<Type>,
     /// They must be checked each time that it runs.
     pub needs: Vec<Need>,
+    /// For the commit to check. Each comes with the origin of the parent.
+    pub partition_uses: Vec<(model::TableId, model::partitions::PartitionUse)>,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -312,6 +312,11 @@ impl Snapshot {
         self.read(|objects| objects.unflushed(table))
     }
 
+    pub fn partition_events_after(&self, table: TableId, after: Version) -> Vec<model::partitions::PartitionEvent> {
+        let all = self.read(|objects| objects.partition_events(table));
+        all.into_iter().filter_map(|(version, event)| (version > after).then_some(event)).collect()
+    }
+
     pub fn all_unflushed(&self) -> impl Iterator<Item = (TableId, Unflushed)> {
         self.all(Kind::Unflushed).filter_map(|found| match found {
             (ObjectKey::Unflushed(table), Object::Unflushed(unflushed)) => Some((table, unflushed)),

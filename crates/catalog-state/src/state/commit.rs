@@ -39,6 +39,8 @@ pub(super) struct Commit<'a> {
     pub owner: Option<IntentId>,
     pub draft: Draft,
     pub claims: Vec<KeyClaim>,
+    /// The tables on which any write overtakes its claim.
+    pub watched: BTreeSet<TableId>,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
@@ -76,6 +78,7 @@ impl<'base> Commit<'base> {
             owner: None,
             draft,
             claims: Vec::new(),
+            watched: BTreeSet::new(),
             named,
             cleared,
             dropped_views,
@@ -160,7 +163,12 @@ impl<'base> Commit<'base> {
                 definitions::create_table(rows, &mut self.draft.objects, new)?;
             }
             Change::DropTable(table) if derived::is_dropped(rows, table)? => {}
-            Change::DropTable(table) => self.drop_table(rows, table)?,
+            Change::DropTable(table) => {
+                if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V4) {
+                    super::partitions::drop_temporary(rows, &*self.table(rows, table)?, &mut self.draft.objects)?;
+                }
+                self.drop_table(rows, table)?
+            }
             Change::Truncate(table) => self.clear(rows, &*self.table(rows, table)?)?,
             Change::CreateView { view, replace } => {
                 if view.is_plain() {
@@ -199,7 +207,12 @@ impl<'base> Commit<'base> {
             }
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
             Change::Require { .. } if self.has_passed => {}
-            Change::Require { premise, since } => premises::check(rows, &premise, since)?,
+            Change::Require { premise, since } => {
+                premises::check(rows, &premise, since)?;
+                if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V4) {
+                    premises::check_for_partitions(rows, &premise, since)?;
+                }
+            }
             Change::ResourceGroup(change) => self.draft.change_groups(self.base, &change)?,
             Change::Location(change) => self.draft.change_location(self.base, &change)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
@@ -214,6 +227,11 @@ impl<'base> Commit<'base> {
             Change::ClaimKeys(claim) => {
                 self.log(claim.table, |logged| logged.keys = claim.keys.clone());
                 self.claims.push(claim);
+            }
+            Change::Partitions { table, events, heeds_writes } => {
+                let at = (self.table(rows, table)?.id, self.version());
+                self.watched.extend(heeds_writes.then_some(table));
+                super::partitions::record(rows, &mut self.draft.objects, at, events)?
             }
             Change::Inline { inlined, checked } => self.inline(rows, inlined, checked)?,
             Change::Flush { table, after, through, tally } => {

@@ -75,7 +75,8 @@ pub(super) fn is_dropped(rows: &Rows, table: TableId) -> io::Result<bool> {
 /// For any table that is dropped.
 pub(super) fn forget(rows: &Rows, draft: &mut Overlay, table: &Table) -> io::Result<()> {
     for key in
-        [ObjectKey::Churn, ObjectKey::Freshness, ObjectKey::Definition, ObjectKey::Recipe].map(|key| key(table.id))
+        [ObjectKey::Churn, ObjectKey::Freshness, ObjectKey::Definition, ObjectKey::Recipe, ObjectKey::PartitionEvents]
+            .map(|key| key(table.id))
     {
         if draft.over(rows, NEWEST).get(&key)?.is_some() {
             draft.remove(key);

@@ -60,7 +60,9 @@ impl State {
             if self.cluster_version() >= model::ClusterVersion::V4 {
                 super::dependencies::check(rows, &check.draft.objects, check.stage.is_some())?;
             }
-            keys::check(rows, intent, &check.claims, |other| self.ledger.intents.open.contains(&other))?;
+            keys::check(rows, intent, (&check.claims, &check.watched), |other| {
+                self.ledger.intents.open.contains(&other)
+            })?;
             rights::check_roles(rows, &self.records, &check.draft, check.stage.is_some())?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)
         });

@@ -6,11 +6,13 @@
 //!
 //! A turn serves only progress. Any writer that has waited long enough ends it, and no key is lost by that.
 
+use std::collections::BTreeSet;
+
 use model::{Error, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Fault, log,
+    Fault, log, partitions,
     rows::{ReadRows, Rows, Space},
 };
 use crate::{IntentId, KeyClaim};
@@ -32,7 +34,7 @@ struct Turn {
 pub(super) fn check(
     rows: &mut Rows,
     writer: IntentId,
-    claims: &[KeyClaim],
+    (claims, watched): (&[KeyClaim], &BTreeSet<TableId>),
     is_open: impl Fn(IntentId) -> bool,
 ) -> Result<(), Fault> {
     if claims.is_empty() {
@@ -49,7 +51,9 @@ pub(super) fn check(
         }
     }
     for claim in claims {
-        if is_overtaken(rows, claim)? {
+        if partitions::is_overtaken(rows, claim.table, claim.checked, watched.contains(&claim.table))?
+            || is_overtaken(rows, claim)?
+        {
             for &KeyClaim { table, turn_millis: millis, .. } in claims.iter().filter(|claim| claim.turn_millis > 0) {
                 rows.write(&Space::KeyTurn.key([table.0.into()]), &Turn { table, holder: writer, millis })?;
             }

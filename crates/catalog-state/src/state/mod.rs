@@ -23,6 +23,7 @@ mod members;
 mod mentions;
 pub mod newest;
 pub mod objects;
+mod partitions;
 pub mod parts;
 mod premises;
 pub mod progress;

@@ -54,6 +54,7 @@ pub enum ObjectKey {
     RightsEnded(Box<Self>),
     /// An index: there if the table with this origin has the mention.
     Mention(Mention, TableId),
+    PartitionEvents(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +77,7 @@ pub enum Object {
     Definition(Bytes),
     Flag,
     Acl(Arc<model::acl::Acl>),
+    PartitionEvents(Vec<(Version, model::partitions::PartitionEvent)>),
 }
 
 /// From this version on, the key has this object, or none.
@@ -106,6 +108,7 @@ pub enum Kind {
     DerivingPaused = 43,
     Recipe = 45,
     Mention = 48,
+    PartitionEvents = 56,
 }
 
 impl ObjectKey {
@@ -120,6 +123,7 @@ impl ObjectKey {
             Self::Freshness(id) => with_id(Kind::Freshness, id),
             Self::Definition(id) => with_id(Kind::Definition, id),
             Self::Recipe(id) => with_id(Kind::Recipe, id),
+            Self::PartitionEvents(id) => with_id(Kind::PartitionEvents, id),
             Self::DerivingPaused => vec![Kind::DerivingPaused as u8],
             Self::Statistics(id) => with_id(Kind::Statistics, id),
             Self::View(name) => with_names(Kind::View, &[&name.schema, &name.name]),

@@ -45,7 +45,7 @@ fn needs_history_since(change: &Change) -> Option<Version> {
             premise: Premise::NotWritten(_) | Premise::NotTruncated(_) | Premise::NotRenamed(_), ..
         } => None,
         Change::Require { since, .. } => Some(*since),
-        Change::ClaimKeys(claim) => Some(claim.checked),
+        Change::ClaimKeys(claim) if !claim.keys.is_empty() => Some(claim.checked),
         Change::Bookmark { new, .. } => *new,
         _ => None,
     }

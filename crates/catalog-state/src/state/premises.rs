@@ -1,6 +1,6 @@
 //! Whether what a transaction counted on is still so at its commit.
 
-use model::{Table, TableId, Version};
+use model::{Table, TableId, Version, View};
 
 use super::{
     Fault,
@@ -77,6 +77,22 @@ fn check_readers(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fau
     for found in Overlay::default().over(rows, NEWEST).all(Kind::View) {
         if let Some(view) = found?.1.into_view().filter(|view| view.sources.iter().any(|it| it.table == Some(origin))) {
             check(rows, &Premise::SameView(view.name.clone()), since)?;
+        }
+    }
+    Ok(())
+}
+
+/// From cluster version 4 on, a view that reads a partition counts as a reader of its parent.
+pub(super) fn check_for_partitions(rows: &Rows, premise: &Premise, since: Version) -> Result<(), Fault> {
+    let (&Premise::SameReaders(origin), unchanged) = (premise, Overlay::default()) else { return Ok(()) };
+    let objects = unchanged.over(rows, NEWEST);
+    let is_partition = |it: &View| it.properties.partition_bound.is_some() && it.sources[0].table == Some(origin);
+    for found in objects.all(Kind::View) {
+        let Some(view) = found?.1.into_view() else { continue };
+        for source in view.sources.iter().filter(|source| source.table.is_none()) {
+            if objects.view(&source.name)?.as_deref().is_some_and(is_partition) {
+                check(rows, &Premise::SameView(view.name.clone()), since)?;
+            }
         }
     }
     Ok(())

@@ -19,7 +19,7 @@ use sql::KeyUse;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    first_key,
+    Reliance, first_key,
     queries::{KeyQuery, NewRows},
     violation,
 };
@@ -58,14 +58,19 @@ struct Claim {
     is_conditional: bool,
 }
 
+impl Default for Claim {
+    fn default() -> Self {
+        Self { digests: Some(Digests::default()), is_conditional: false }
+    }
+}
+
 #[derive(Default)]
 pub struct Digests(BTreeSet<KeyDigest>);
 
 impl Claims {
     /// Notes that so many keys are added. Unless that makes them too many to list, the caller must add their digests.
     pub(super) fn of(&mut self, node: &Coordinator, table: TableId, how: KeyUse, keys: u64) -> Option<&mut Digests> {
-        let claim =
-            self.tables.entry(table).or_insert(Claim { digests: Some(Digests::default()), is_conditional: false });
+        let claim = self.tables.entry(table).or_default();
         claim.is_conditional |= how == KeyUse::AddsIfAbsent;
         claim.digests.take_if(|_| self.listed_keys + keys > LISTED_KEYS);
         let digests = claim.digests.as_mut()?;
@@ -107,19 +112,30 @@ struct Claimed {
     written: Written,
     keys: NewKeys,
     is_conditional: bool,
+    partitions: Option<Reliance>,
 }
 
-/// For the commit of `writes`, which `view` shows.
-pub fn checker(scope: &Scope, view: View, mut claims: Claims, writes: &[(Arc<Table>, Written)]) -> Box<dyn KeyChecker> {
-    let claimed = |(table, written): &(Arc<Table>, Written)| {
+/// For the commit of `writes`, which `view` shows. `partitioned` has each such table that the transaction has changed.
+pub fn checker(
+    scope: &Scope,
+    view: View,
+    (mut claims, mut partitioned): (Claims, BTreeMap<TableId, Reliance>),
+    writes: &[(Arc<Table>, Written)],
+) -> Box<dyn KeyChecker> {
+    let writes = BTreeMap::from_iter(writes.iter().map(|(table, written)| (table.origin, written)));
+    let origins = BTreeSet::from_iter(writes.keys().chain(partitioned.keys()).copied());
+    let claimed = |origin| {
+        let table = view.snapshot.table_by_origin(origin)?;
         // Nobody else can write to a table that the transaction has made.
         view.pin.snapshot().table_by_id(table.id)?;
-        let Claim { digests, is_conditional } = claims.tables.remove(&table.id)?;
+        let (written, partitions) = (writes.get(&origin), partitioned.remove(&origin));
+        let claim = written.and(claims.tables.remove(&table.id));
+        let Claim { digests, is_conditional } = claim.or_else(|| partitions.as_ref().map(|_| Claim::default()))?;
         let keys = digests.map_or(NewKeys::Unlisted, |digests| NewKeys::Listed(digests.0.into_iter().collect()));
-        let written = Written { rows: written.rows, kept: written.kept.clone(), ..Written::default() };
-        Some(Claimed { table: table.clone(), written, keys, is_conditional })
+        let bare = |it: &&Written| Written { rows: it.rows, kept: it.kept.clone(), ..Written::default() };
+        Some(Claimed { table, written: written.map(bare).unwrap_or_default(), keys, is_conditional, partitions })
     };
-    let (tables, checked) = (writes.iter().filter_map(claimed).collect(), view.snapshot.version());
+    let (tables, checked) = (origins.into_iter().filter_map(claimed).collect(), view.snapshot.version());
     let id = QueryId(remix(view.intent.unwrap_or_default().0, 0));
     let run = Run::new(scope.clone(), view, None, id);
     Box::new(Checker { run, tables, checked, checks: 0, turn: Duration::ZERO, waiting: None })
@@ -132,7 +148,8 @@ impl KeyChecker for Checker {
             (self.checked, self.turn.as_millis() as u32, waited.as_millis() as u32);
         let claim =
             |it: &Claimed| KeyClaim { table: it.table.id, keys: it.keys.clone(), checked, turn_millis, waited_millis };
-        self.tables.iter().map(claim).map(Change::ClaimKeys).collect()
+        let events = self.tables.iter().filter_map(|it| it.partitions.as_ref()?.change(it.table.id));
+        self.tables.iter().map(claim).map(Change::ClaimKeys).chain(events).collect()
     }
 
     fn heed(&mut self, refusal: Error) -> BoxFuture<'_, Result<()>> {
@@ -148,7 +165,7 @@ impl KeyChecker for Checker {
             self.checks += 1;
             if self.checks > MOST_CHECKS {
                 return Err(
-                    concurrent_update().with_detail("Others kept adding keys while it compared them with its own.")
+                    concurrent_update().with_detail("Others kept adding rows while it compared them with its own.")
                 );
             }
             let (began, scope) = (Instant::now(), self.run.scope.clone());
@@ -162,21 +179,23 @@ impl KeyChecker for Checker {
 impl Checker {
     /// Compares its rows with those that others have added since it last looked.
     async fn check_again(&mut self) -> Result<()> {
-        let catalog = &self.run.scope.node.catalog;
+        let catalog = self.run.scope.node.catalog.clone();
         let (before, latest) = (catalog.at(self.checked).await?, catalog.latest());
         let first = RowId { write: self.run.view.intent.unwrap_or_default().0, number: 0 };
-        for Claimed { table, written, is_conditional, .. } in &self.tables {
-            let size = latest.size(table.id);
+        for Claimed { table, written, keys, is_conditional, partitions } in &mut self.tables {
             // The commit finds out by itself that a table is gone.
-            if size.written <= self.checked || latest.table_by_id(table.id).is_none() {
+            let Some(now) = latest.table_by_id(table.id) else { continue };
+            widen(&mut self.run.view, table, &now)?;
+            let (new, versions) = (NewRows::new(table, written, first)?, (self.checked, latest.version()));
+            if let Some(partitions) = partitions {
+                partitions.check(&mut self.run, (table, new.as_changes()), self.checked, &latest).await?;
+            }
+            let size = latest.size(table.id);
+            if size.written <= self.checked || keys.is_empty() {
                 continue;
             } else if size.truncated > self.checked {
                 return Err(concurrent_update().with_detail(format!("Table \"{}\" was truncated.", table.name)));
-            } else if latest.table_by_id(table.id).is_some_and(|now| now.columns.len() > table.columns.len()) {
-                // The transaction's definition cannot read the others' rows.
-                return Err(concurrent_update().with_detail(format!("Table \"{}\" has gained a column.", table.name)));
             }
-            let (new, versions) = (NewRows::new(table, written, first)?, (self.checked, latest.version()));
             let added_rows = size.stored_rows.abs_diff(before.size(table.id).stored_rows).max(1);
             for (name, key) in table.properties.enforced_keys() {
                 let query = KeyQuery::new(table, key).added_by_others(&new, versions, added_rows);
@@ -194,4 +213,18 @@ impl Checker {
         self.checked = latest.version();
         Ok(())
     }
+}
+
+/// Gives the transaction's `table` the columns that it has gained by `now`, without which others' rows cannot be read.
+fn widen(view: &mut View, table: &mut Arc<Table>, now: &Table) -> Result<()> {
+    if now.columns.len() <= table.columns.len() {
+        return Ok(());
+    } else if !now.columns.starts_with(&table.columns) {
+        return Err(concurrent_update().with_detail(format!("Table \"{}\" was altered.", table.name)));
+    }
+    Arc::make_mut(table).columns.clone_from(&now.columns);
+    let change = [Change::AlterTable(table.clone())];
+    view.snapshot = view.snapshot.with_uncommitted(&change)?;
+    view.uncommitted.extend(change);
+    Ok(())
 }

@@ -2,17 +2,19 @@
 //!
 //! A statement first writes its rows, and then runs a query for a key that its transaction now sees twice (`queries`). That
 //! leaves the rows which others commit after its snapshot. For those, its commit names its keys to the catalog, and checks
-//! again if it was overtaken (`claims`).
+//! again if it was overtaken (`claims`). The conflicts of `partitions` are found in the same way.
 
 mod claims;
+mod partitions;
 mod queries;
 
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, RecordBatch};
 pub use claims::{Claims, checker};
 use futures::TryStreamExt;
 use model::{Batches, Error, Result, SqlState, Table, UniqueKey, logical::Query};
+pub use partitions::Reliance;
 use queries::{KeyQuery, NewRows};
 use shards::Written;
 use sql::KeyUse;
@@ -107,8 +109,7 @@ fn violation(name: &str, found: &str) -> Error {
 
 /// The first row of a query for keys, as `(a, b)=(1, 2)`.
 async fn first_key(run: &mut Run, query: Query, table: &Table, key: &UniqueKey) -> Result<Option<String>> {
-    let batches: Vec<_> = ask(run, query).await?.try_collect().await?;
-    let Some(found) = batches.iter().find(|batch| batch.num_rows() > 0) else { return Ok(None) };
+    let Some(found) = first_batch(run, query).await? else { return Ok(None) };
     let describe = |(&at, values): (&usize, &ArrayRef)| {
         let (column, values, mut text) = (&table.columns[at], model::form::flatten(values), Vec::new());
         let writer = expression::ColumnWriter::new(&values, column.ty, Default::default());
@@ -121,6 +122,12 @@ async fn first_key(run: &mut Run, query: Query, table: &Table, key: &UniqueKey) 
     };
     let (names, values): (Vec<_>, Vec<_>) = key.columns.iter().zip(found.columns()).map(describe).unzip();
     Ok(Some(format!("({})=({})", names.join(", "), values.join(", "))))
+}
+
+/// The first that has a row.
+async fn first_batch(run: &mut Run, query: Query) -> Result<Option<RecordBatch>> {
+    let batches: Vec<_> = ask(run, query).await?.try_collect().await?;
+    Ok(batches.into_iter().find(|batch| batch.num_rows() > 0))
 }
 
 /// Runs a query that is not the client's: its settings do not apply, and it is neither explained nor counted as a read.

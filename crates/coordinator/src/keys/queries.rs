@@ -42,6 +42,11 @@ impl NewRows {
         let is_at_hand = *rows <= LISTED_ROWS && *rows == kept.tally().rows;
         Ok(Self { first, count: *rows, values: is_at_hand.then(|| kept.columns(table)).transpose()? })
     }
+
+    pub fn as_changes(&self) -> Changes {
+        let (after, through) = Default::default();
+        Changes { after, through, rows: ChangedRows::Own(self.first), most_rows: Some(self.count) }
+    }
 }
 
 impl<'a> KeyQuery<'a> {
@@ -87,9 +92,7 @@ impl<'a> KeyQuery<'a> {
     }
 
     fn own(&mut self, new: &NewRows) -> Keys {
-        let (after, through) = Default::default();
-        let own = Changes { after, through, rows: ChangedRows::Own(new.first), most_rows: Some(new.count) };
-        self.scan(Source::Changes(self.table.clone(), own), new.values.as_deref())
+        self.scan(Source::Changes(self.table.clone(), new.as_changes()), new.values.as_deref())
     }
 
     /// Leaves out the rows that a NULL sets apart from all others, and those with a value that is not `listed`.

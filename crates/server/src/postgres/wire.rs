@@ -160,7 +160,18 @@ impl Wire {
 
     /// Waits for the next message to begin.
     pub async fn is_sync_next(&mut self) -> Result<bool> {
-        self.fill(1).await.map(|()| self.input[0] == pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_SYNC)
+        use pgwire::messages::extendedquery::{
+            MESSAGE_TYPE_BYTE_CLOSE, MESSAGE_TYPE_BYTE_FLUSH, MESSAGE_TYPE_BYTE_SYNC,
+        };
+        self.fill(1).await?;
+        // Some drivers put a Close or a Flush before their Sync. After those, a client may be waiting for a reply, so only what
+        // has arrived counts.
+        let mut rest = &self.input[..];
+        while let [MESSAGE_TYPE_BYTE_CLOSE | MESSAGE_TYPE_BYTE_FLUSH, tail @ ..] = rest {
+            let after = tail.first_chunk().and_then(|length| tail.get(u32::from_be_bytes(*length) as usize..));
+            rest = after.unwrap_or_default();
+        }
+        Ok(rest.first() == Some(&MESSAGE_TYPE_BYTE_SYNC))
     }
 
     /// The same, for a COPY that has its place on the node, and with it the memory for larger reads.

@@ -21,28 +21,55 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const MOST_TRIES_PER_PAUSE: u32 = 32;
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
+/// The tries of one transaction.
+#[derive(Clone, Copy)]
+pub struct Retries {
+    began: Instant,
+    arrived: Instant,
+    /// When the latest began.
+    tried: Instant,
+    span: u32,
+}
+
 impl Session {
     /// As `start_batch` and `execute`. Unless the batch has been started already, nothing but `end_batch` may follow.
     pub async fn execute_in_batch(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
-        if !(parsed.is_upsert() && self.is_between_batches()) {
+        let Some(mut retries) = self.retries().filter(|_| parsed.is_upsert()) else {
             self.start_batch();
             return self.execute(parsed, parameters).await;
-        }
-        let (began, mut span) = (Instant::now(), 1);
-        let arrived = self.arrived.unwrap_or(began);
+        };
         loop {
-            // All tries share one timeout.
-            self.arrived = Some(arrived);
-            let (tried, scope) = (Instant::now(), self.scope());
             match self.execute(parsed, parameters).await {
-                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && began.elapsed() < PATIENCE => {}
+                Err(error) => self.before_retry(&mut retries, error).await?,
                 outcome => return outcome,
             }
-            let share = remix(began.elapsed().as_nanos() as u64, self.backend_pid as u64) as f64 / u64::MAX as f64;
-            let pause = (tried.elapsed() * (span - 1)).min(LONGEST_PAUSE).mul_f64(share);
-            scope.guard(sleep(pause).map(Ok)).await?;
-            span = MOST_TRIES_PER_PAUSE.min(2 * span);
         }
+    }
+
+    /// None unless the next statement begins a transaction, which ends with its batch.
+    pub fn retries(&self) -> Option<Retries> {
+        let now = Instant::now();
+        self.is_between_batches().then(|| Retries {
+            began: now,
+            arrived: self.arrived.unwrap_or(now),
+            tried: now,
+            span: 1,
+        })
+    }
+
+    /// Pauses after a try that has lost a race. It gives any other error back.
+    pub async fn before_retry(&mut self, retries: &mut Retries, error: Error) -> Result<()> {
+        let Retries { began, arrived, tried, span } = *retries;
+        if error.state != SqlState::SERIALIZATION_FAILURE || began.elapsed() >= PATIENCE {
+            return Err(error);
+        }
+        // All tries share one timeout.
+        self.arrived = Some(arrived);
+        let share = remix(began.elapsed().as_nanos() as u64, self.backend_pid as u64) as f64 / u64::MAX as f64;
+        let pause = (tried.elapsed() * (span - 1)).min(LONGEST_PAUSE).mul_f64(share);
+        let paused = self.scope().guard(sleep(pause).map(Ok)).await;
+        (retries.tried, retries.span) = (Instant::now(), MOST_TRIES_PER_PAUSE.min(2 * span));
+        paused.inspect_err(|_| self.arrived = None)
     }
 
     pub fn is_between_batches(&self) -> bool {

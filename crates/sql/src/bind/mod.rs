@@ -90,8 +90,8 @@ use model::{
     dependencies::Needed, logical::Logical,
 };
 pub use naming::column_name;
-pub use partition_bounds::bound_text;
 pub use partition_bounds::condition as partition_condition;
+pub use partition_bounds::{any_change_within, bound_text};
 use row_order::RowOrder;
 pub use sequences::Found as FoundSequence;
 pub use window::NAMES as WINDOW_FUNCTIONS;
@@ -125,7 +125,12 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         binder.needs_of(&mut statement)?;
         binder.check_new_names(&mut statement)?;
         let statement = binder.with_consequences(statement)?;
-        Ok(Bound { statement, parameter_types: binder.parameters.types()?, needs: binder.rights.needs.take() })
+        Ok(Bound {
+            statement,
+            parameter_types: binder.parameters.types()?,
+            needs: binder.rights.needs.take(),
+            partition_uses: binder.partition_uses.take(),
+        })
     })
 }
 
@@ -166,6 +171,7 @@ struct Binder<'a> {
     rights: rights::State,
     /// If the statement writes to a table through one of its partitions.
     written_partition: Option<partitions::Partition>,
+    partition_uses: std::cell::RefCell<Vec<(model::TableId, model::partitions::PartitionUse)>>,
     has_found_partitioned: std::cell::Cell<bool>,
     /// The kind of a write whose plan applies its table's row policies.
     policed: Option<Privileges>,
@@ -208,6 +214,7 @@ impl<'a> Binder<'a> {
             materialized: Default::default(),
             rights: Default::default(),
             written_partition: None,
+            partition_uses: Default::default(),
             has_found_partitioned: false.into(),
             policed: None,
             deferred: HashMap::new(),

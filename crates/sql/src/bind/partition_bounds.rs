@@ -3,20 +3,23 @@
 use std::{
     cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
-use expression::Coercion;
+use expression::{Coercion, Environment};
 use itertools::{Itertools, izip};
 use model::{
     Column, Expr, Formula, Result, SqlState, Table, TableColumn, Type, Value, interrupt,
+    logical::{Logical, Query, Source},
     partitions::{PartitionBound, PartitionEnd, PartitionScheme, PartitionStrategy},
+    plan::Changes,
 };
 
 use super::{
     Binder, fail,
     scope::{Clause, Scope},
 };
-use crate::{parse::expr_in, quote};
+use crate::{MemorySchema, Parameters, limits::on_large_stack, lower::tree, parse::expr_in, quote};
 
 const NULL: &str = "NULL";
 
@@ -122,6 +125,28 @@ impl Binder<'_> {
     }
 }
 
+/// A query that has a row if one of these changed rows lies within one of the bounds. `types` are the table's enum types.
+pub fn any_change_within(
+    table: &Arc<Table>,
+    changes: Changes,
+    bounds: &[PartitionBound],
+    types: impl Iterator<Item = Arc<Table>>,
+) -> Result<Query> {
+    on_large_stack(|| {
+        let schema = MemorySchema::default();
+        let mut binder = Binder::new(&schema, &Environment::default(), Parameters::NONE);
+        types.for_each(|definition| binder.environment.enums.add(definition));
+        let (row, key) = (binder.row_of(table, &table.name), &scheme_of(table)?.columns);
+        let is_within = binder.check(&Formula { sql: any_of(table, bounds)?, written: None }, table, &row)?.0;
+        let columns = key.iter().sorted().map(|&at| (at, row[at])).collect();
+        let scan =
+            Logical::Scan { source: Source::Changes(table.clone(), changes), alias: table.name.clone(), columns };
+        let input = Box::new(tree::filter(scan, [is_within]));
+        let first = Logical::Limit { input, order: Vec::new(), offset: 0, count: Some(1) };
+        binder.builder.finish(first, vec![row[key[0]]], Vec::new())
+    })
+}
+
 pub fn scheme_of(table: &Table) -> Result<&PartitionScheme> {
     match &table.properties.partitioned {
         Some(scheme) => Ok(scheme),
@@ -135,10 +160,7 @@ pub fn condition(parent: &Table, bound: Option<&PartitionBound>) -> Result<Strin
     let key = scheme.columns.iter().map(|&at| quote(&parent.columns[at].name)).collect_vec();
     let not_null = key.iter().map(|column| format!("{column} IS NOT NULL"));
     Ok(match bound {
-        None => {
-            let each: Vec<_> = merged(&scheme.bounds).iter().map(|it| condition(parent, Some(it))).try_collect()?;
-            each.into_iter().tree_reduce(|left, right| format!("({left} OR {right})")).unwrap_or("false".into())
-        }
+        None => any_of(parent, &merged(&scheme.bounds))?,
         Some(PartitionBound::Default) => format!("NOT ({})", condition(parent, None)?),
         Some(PartitionBound::List(values)) => {
             let (column, listed) = (&key[0], values.iter().filter(|value| *value != NULL).join(", "));
@@ -156,6 +178,11 @@ pub fn condition(parent: &Table, bound: Option<&PartitionBound>) -> Result<Strin
             not_null.chain([(from, [">=", ">"]), (to, ["<", "<="])].into_iter().filter_map(compared)).join(" AND ")
         }
     })
+}
+
+fn any_of(parent: &Table, bounds: &[PartitionBound]) -> Result<String> {
+    let each: Vec<_> = bounds.iter().map(|it| condition(parent, Some(it))).try_collect()?;
+    Ok(each.into_iter().tree_reduce(|left, right| format!("({left} OR {right})")).unwrap_or("false".into()))
 }
 
 /// One list for all lists, and one range for ranges that adjoin, so that a write tests few conditions.

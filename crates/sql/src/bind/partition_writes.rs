@@ -4,7 +4,12 @@ use std::sync::Arc;
 
 use expression::Constraint;
 use itertools::Itertools;
-use model::{Column, Expr, Properties, Result, SqlState, Table, acl::Privileges, logical::Logical};
+use model::{
+    Column, Expr, Properties, Result, SqlState, Table,
+    acl::Privileges,
+    logical::Logical,
+    partitions::{PartitionEvent, PartitionUse},
+};
 
 use super::{
     Binder,
@@ -25,6 +30,7 @@ impl Binder<'_> {
     pub fn written_table(&mut self, name: &Name) -> Result<Arc<Table>> {
         self.table(name).or_else(|error| {
             let partition = self.partition_named(name).ok_or(error)?;
+            self.note_partition_use(&partition.parent, PartitionUse::Names(partition.bound.clone()));
             Ok(self.written_partition.insert(partition).parent.clone())
         })
     }
@@ -116,6 +122,7 @@ impl Binder<'_> {
         }
         self.needs_of(&mut truncate)?;
         partitions.iter().for_each(|partition| self.need(&partition.parent, Privileges::TRUNCATE));
+        partitions.iter().for_each(|partition| self.note_partition_event(partition, PartitionEvent::Truncated));
         let steps = partitions.iter().map(|partition| self.emptying(partition)).chain([Ok(truncate)]).try_collect()?;
         Ok(Statement::Steps { tag: "TRUNCATE TABLE", steps })
     }
@@ -147,6 +154,10 @@ impl Binder<'_> {
                 [self.partitions_following(&it.new)?, self.recounted(Some((&it.old, &it.dependents)), &it.new)]
                     .concat(),
             ),
+            Statement::RenameView { old, .. } if let Some(partition) = self.as_partition(old.clone()) => {
+                self.note_partition_event(&partition, PartitionEvent::Renamed);
+                return Ok(statement);
+            }
             _ => return Ok(statement),
         };
         Ok(match before.len() + after.len() {

@@ -13,7 +13,7 @@ use model::{
     foreign_keys::ForeignKey,
     interrupt,
     logical::{Logical, Source},
-    partitions::{PartitionBound, PartitionScheme, PartitionStrategy},
+    partitions::{PartitionBound, PartitionEvent, PartitionScheme, PartitionStrategy, PartitionUse},
 };
 
 use super::{
@@ -63,7 +63,8 @@ impl Binder<'_> {
                 ("ALTER TABLE", self.attach_partition(name, self.table(parent)?, bound)?)
             }
             PartitionCommand::Detach { name, parent } => {
-                ("ALTER TABLE", self.detach_partition(name, &*self.table(parent)?)?)
+                let parent = self.table(parent)?;
+                ("ALTER TABLE", self.detach_partition(name, &parent)?)
             }
             PartitionCommand::AttachIndex => ("ALTER INDEX", Vec::new()),
         };
@@ -79,6 +80,20 @@ impl Binder<'_> {
         let bound = view.properties.partition_bound.as_deref()?.clone();
         let Named::Table(parent) = self.bound_to(view.sources.first()?)? else { return None };
         Some(Partition { view, parent, bound })
+    }
+
+    pub fn note_partition_use(&self, parent: &Table, it: PartitionUse) {
+        self.partition_uses.borrow_mut().push((parent.origin, it));
+    }
+
+    /// For a statement that names the partition.
+    pub fn note_partition_event(
+        &self,
+        Partition { parent, bound, .. }: &Partition,
+        event: fn(PartitionBound) -> PartitionEvent,
+    ) {
+        self.note_partition_use(parent, PartitionUse::Names(bound.clone()));
+        self.note_partition_use(parent, PartitionUse::Causes(event(bound.clone())));
     }
 
     pub fn partitions_of(&self, table: &Table) -> Vec<Arc<View>> {
@@ -140,6 +155,9 @@ impl Binder<'_> {
     ) -> Result<(Vec<Statement>, Partition)> {
         let (bound, mut new) = (self.new_bound(&old, &outline.name.name, written)?, Table::clone(&old));
         new.properties.partitioned.iter_mut().for_each(|scheme| Arc::make_mut(scheme).bounds.push(bound.clone()));
+        if scheme_of(&old)?.has_default() {
+            self.note_partition_use(&old, PartitionUse::Causes(PartitionEvent::SplitOff(bound.clone())));
+        }
         let rows = if validates { self.none_within(&old, &bound)? } else { OldRows::Keep };
         outline.properties.partition_bound = Some(bound.clone().into());
         let view = view_of(&new, outline)?;
@@ -201,6 +219,7 @@ impl Binder<'_> {
         table.properties.acl.clone_from(&partition.view.properties.acl);
         table.properties.comments.clone_from(&partition.view.properties.comments);
         table.properties.foreign_keys = partition.foreign_keys();
+        self.record_needs(&mut table);
         let recounts = self.recounted(None, &table);
         let query = self.step(&partition.view.sql, |binder, syntax| {
             let Syntax::Query(query) = syntax else { unreachable!("the text is a query") };
@@ -236,6 +255,7 @@ impl Binder<'_> {
         let stays = |bound: &PartitionBound| partitions.iter().all(|partition| partition.bound != *bound);
         new.properties.partitioned.iter_mut().for_each(|scheme| Arc::make_mut(scheme).bounds.retain(stays));
         let mut steps: Vec<_> = partitions.iter().map(|partition| self.emptying(partition)).try_collect()?;
+        self.note_partition_use(&old, PartitionUse::Causes(PartitionEvent::Removed));
         // The commit of a validation fails if others have written meanwhile. Their rows might be in no partition.
         let rows = self.none_within(&old, &partitions[0].bound)?;
         steps.extend(self.repartition(old, new, rows)?);
