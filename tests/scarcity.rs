@@ -95,6 +95,34 @@ async fn a_node_whose_disk_has_no_room_for_a_replicated_table_has_another_read_i
 }
 
 #[tokio::test]
+async fn a_node_whose_disk_is_full_commits_beside_another_writer_unless_they_share_a_row() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher(&format!("up --port 0 --nodes 4 {REFERENCE}")).await;
+    let (sound, full) = (cluster.connect(1).await, cluster.connect(4).await);
+    sound.run("SET shardline.inline = off; CREATE TABLE t AS SELECT k, 0 AS v FROM generate_series(0, 1999) k").await;
+    sound.run("CREATE TABLE notes (k int, note text)").await;
+    // These two keep their changes in memory while the disk fills, and the second more than a commit's record holds.
+    let (small, large) = (cluster.connect(4).await, cluster.connect(4).await);
+    small.run("BEGIN; UPDATE t SET v = 1 WHERE k = 1001").await;
+    large.run("BEGIN").await;
+    for _ in 0..2 {
+        large.run("INSERT INTO notes SELECT k, repeat(md5(k::text), 32) FROM generate_series(1, 150) k").await;
+    }
+    fs::write(cluster.node(4).data.join("shards/disk-full"), "").unwrap();
+
+    full.run("SET shardline.inline = off; BEGIN; UPDATE t SET v = 1 WHERE k < 1000 AND k % 2 = 1").await;
+    sound.run("UPDATE t SET v = 1 WHERE k % 2 = 0").await;
+    for client in [&full, &small, &large] {
+        client.run("COMMIT").await;
+    }
+    full.run("BEGIN; UPDATE t SET v = 5 WHERE k <= 1000").await;
+    sound.run("UPDATE t SET v = v WHERE k >= 1000").await;
+    assert_eq!(full.state("COMMIT").await, "40001");
+    assert_eq!(sound.row("SELECT sum(v), (SELECT count(*) FROM notes) FROM t").await, "1501|300");
+}
+
+#[tokio::test]
 async fn statements_do_without_a_node_that_is_out_of_file_descriptors() {
     let cluster = start(4).await;
     let client = numbers(&cluster, 100_000).await;

@@ -198,6 +198,38 @@ def test_a_store_that_throttles_gives_every_row_once(cluster: Cluster, store: St
             assert rows(cluster, f"SELECT count(*), count(DISTINCT id) FROM {source}") == [(300_000, 300_000)]
 
 
+@pytest.mark.parametrize("way", ["nodes", "client"])
+def test_an_export_that_fails_leaves_no_part_that_passes_for_the_whole(cluster: Cluster, store: Store, way: str) -> None:
+    named: list[str] = []
+
+    def answer(request: Any, send: Callable[[], Any]) -> Any:
+        """The first file gets its name, but neither that request nor any later one about it says so."""
+        key = request.path.split("?")[0]
+        if key in named[:1]:
+            return 400, b""
+        outcome = send()
+        if "part-" in key and request.command == ("POST" if "uploadId" in request.path else "PUT"):
+            named.append(key)
+        return (400, b"") if key in named[:1] else outcome
+
+    folder, options = f"s3://lake/{way}/out", ["--through-client", "--file-bytes", "1000"] if way == "client" else []
+    rows(cluster, f"CREATE TABLE {way} AS SELECT n FROM generate_series(1, 30000) n")
+    with gateway(store.variables, answer) as through:
+        declare(cluster, way, through["AWS_ENDPOINT_URL"])
+        shardline(cluster, "export", f"TABLE {way}", folder, *options, fails=True, **through)
+    assert named[0].removeprefix("/lake/") in store.keys(f"{way}/out")
+    said = shardline(cluster, "load", "t", folder, "--create", "--dry-run", fails=True, **store.variables)
+    assert "has not finished" in said
+
+
+def test_an_object_of_ours_may_have_a_row_of_nulls(cluster: Cluster, store: Store) -> None:
+    declare(cluster, "nulls", store.url)
+    rows(cluster, "COPY (SELECT NULL AS a, NULL AS b) TO 's3://lake/nulls/ours.csv'")
+    assert rows(cluster, "SELECT * FROM read_csv('s3://lake/nulls/ours.csv')") == [(None, None)]
+    store.client.put_object(Bucket="lake", Key="nulls/theirs.csv", Body=b"a,b\n,\n")
+    assert "EMPTY_ROWS" in failure(cluster, "SELECT * FROM read_csv('s3://lake/nulls/theirs.csv')")
+
+
 def test_an_object_that_changes_during_a_load_fails_it(cluster: Cluster, store: Store) -> None:
     options = {"row_group_size": 1000, "compression": "none", "use_dictionary": False}
     size = store.put("changing/a.parquet", numbered(0, 50_000), **options)

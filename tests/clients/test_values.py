@@ -273,9 +273,16 @@ def test_a_firm_may_be_called_total(cluster, db, tmp_path):
     [
         ("a.csv", [("a", "10"), ("b", "20"), ("Total", "30")]),
         ("a.csv", [("kg", "EUR"), ("1", "2"), ("3", "4")]),
+        ("a.csv", [("a", "b"), (None, None), (" ", None)]),
+        ("a.tsv", [(None, "a\nb\tc"), ("d", "e")]),
     ],
 )
 def test_an_export_loads_back_without_an_option(cluster, db, tmp_path, name, rows):
+    try:
+        os.setxattr(tmp_path, "user.probe", b"")
+    except OSError:
+        if None in itertools.chain(*rows):
+            pytest.skip("this file system has no extended attributes")
     db.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (a text, b text)")
     values = ", ".join(["(%s, %s)"] * len(rows))
     psycopg.ClientCursor(db).execute(
@@ -284,6 +291,9 @@ def test_an_export_loads_back_without_an_option(cluster, db, tmp_path, name, row
     db.execute(f"COPY t FROM '{tmp_path}/{name}'")
     assert sorted(db.execute("TABLE t"), key=repr) == sorted(rows, key=repr)
     assert load(cluster, "t", tmp_path / name, "--create", "--dry-run").returncode == 0
+    with (tmp_path / name).open("a") as saved_again:
+        saved_again.write(",\n" if name.endswith("csv") else "\t\n")
+    assert "ay --" in load(cluster, "t", tmp_path / name).stderr
 
 
 @pytest.mark.parametrize("use_dictionary", [False, True])

@@ -23,9 +23,9 @@ use crate::{
     blocking::{blocking_on, own_runtime, wait},
     errors::for_sql,
     local, mark_unfinished,
-    new_file::{self, Handover, NewFile},
+    new_file::{self, Handover, MayExist, NewFile},
     room::{ENCODERS_DIVISOR, Kind, Turns, on_spare_thread},
-    writer::{Encoder, UNFINISHED_MARKER},
+    writer::{Encoder, UNFINISHED_MARKER, withdraw},
 };
 
 /// With this option, an export fails with 55000 unless the node sees a file of this name in the location's own folder.
@@ -119,6 +119,7 @@ impl Destination {
         }
 
         let (marker, mut made) = (mark_unfinished(&self.place, &self.encoding).await?, Vec::new());
+        let mut may_have_more = false;
         let named = async {
             // The marker keeps rivals out from now on. One may have come and gone since the start.
             let is_ours = |name: &str| name == format!("{UNFINISHED_MARKER}{}", self.encoding.extension());
@@ -131,6 +132,7 @@ impl Destination {
             // Each is tried, so that no request is still under way when the others are removed.
             let outcomes: Vec<_> = stream::iter(files).map(name).buffer_unordered(FILES_NAMED_AT_ONCE).collect().await;
             made.extend(outcomes.iter().flat_map(|(_, own)| own.clone()));
+            may_have_more = outcomes.iter().any(|(outcome, _)| outcome.as_ref().is_err_and(|it| it.is::<MayExist>()));
             outcomes.into_iter().try_for_each(|(outcome, _)| outcome)?;
             let mut file = NewFile::create(self.place.join(MANIFEST)?)?;
             file.write(manifest).await?;
@@ -139,8 +141,8 @@ impl Destination {
             new_file::delete(&marker).await
         };
         let named = named.await;
-        if named.is_err() && new_file::delete_all(&made).await {
-            new_file::delete_all(&[marker]).await;
+        if named.is_err() {
+            withdraw(&made, Some(&marker), may_have_more).await;
         }
         named
     }

@@ -12,8 +12,9 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use memory::{Tasks, TheNode};
 use object_store::{
-    Attribute, Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload,
+    Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload,
     aws::AmazonS3,
+    client::HttpError,
     multipart::{MultipartStore, PartId},
     path::Path,
 };
@@ -24,6 +25,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::{
     blocking::own_runtime,
     local::Unfinished,
+    own_mark,
     store::{Location, Place, REQUESTS},
 };
 
@@ -31,7 +33,15 @@ use crate::{
 const PART_BYTES: usize = 10 << 20;
 const LEAST_PART_BYTES: usize = 5 << 20;
 
-const MARK: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("shardline-writer"));
+/// The context of an error after which the file may have its name, or may yet get it.
+#[derive(Debug)]
+pub struct MayExist;
+
+impl std::fmt::Display for MayExist {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("it may exist all the same")
+    }
+}
 
 pub struct NewFile {
     location: Location,
@@ -90,8 +100,13 @@ impl NewFile {
 
     /// Stores what was written, so that little is left for `finish` to do. No reader sees it yet.
     pub async fn close(&mut self) -> Result<()> {
+        let checksum = self.checksum();
+        let store = |file: fs::File| {
+            own_mark::put_on(&file, &checksum);
+            file.sync_all()
+        };
         let closed = match &mut self.sink {
-            Sink::Local(_, file) => file.take().map_or(Ok(()), |file| Ok(block_in_place(|| file.sync_all())?)),
+            Sink::Local(_, file) => file.take().map_or(Ok(()), |file| Ok(block_in_place(|| store(file))?)),
             Sink::S3(upload) => upload.close().await,
         };
         closed.with_context(|| unwritten(&self.location))
@@ -253,16 +268,18 @@ impl Upload {
             None => self.store.put_opts(&self.path, whole, options).await,
         };
         self.id.take_if(|_| outcome.is_ok());
-        let Err(error) = outcome else { return Ok(()) };
+        let Err(error) = outcome.map_err(anyhow::Error::from) else { return Ok(()) };
+        let was_answered = !error.chain().any(|cause| cause.is::<HttpError>());
         match self.store.get_opts(&self.path, GetOptions { head: true, ..Default::default() }).await {
-            Ok(found) if found.attributes.get(&MARK).is_some_and(|value| **value == *self.mark) => Ok(()),
+            Ok(found) if found.attributes.get(&own_mark::IN_S3).is_some_and(|value| **value == *self.mark) => Ok(()),
             Ok(_) => bail!("it exists already"),
-            Err(_) => Err(error.into()),
+            Err(object_store::Error::NotFound { .. }) if was_answered => Err(error),
+            Err(_) => Err(error.context(MayExist)),
         }
     }
 
     fn attributes(&self) -> Attributes {
-        Attributes::from_iter([(MARK, self.mark.clone())])
+        Attributes::from_iter([(own_mark::IN_S3, self.mark.clone())])
     }
 }
 

@@ -21,6 +21,7 @@ use crate::{
     },
     exact::guessed_numeric,
     folders, names,
+    own_mark::OwnMark,
     parquet::ParquetFile,
 };
 
@@ -129,10 +130,11 @@ fn infer_csv(file: &File, inference: Inference) -> Result<Guesses> {
     let (width, mut judging) = (layout.names.len(), VecDeque::new());
     let mut all = vec![Survey::default(); width];
     let mut add = |found: Vec<Survey>| all.iter_mut().zip(found).for_each(|(known, later)| known.add(later));
-    let totals = Arc::new(Totals::new(file, reading, layout.quotes_are_rare));
+    let (totals, mark) = (Totals::new(file, reading, layout.quotes_are_rare), OwnMark::of(file));
+    let data_of = Arc::new(move |block| totals.data_of(block, &mark));
     for block in blocks.take(most_blocks) {
-        let (block, reading, totals) = (block?, reading.clone(), totals.clone());
-        judging.push_back(blocking(move || Ok(survey(&totals.data_of(block)?, width, &reading, conversion))));
+        let (block, reading, data_of) = (block?, reading.clone(), data_of.clone());
+        judging.push_back(blocking(move || Ok(survey(&data_of(block)?, width, &reading, conversion))));
         if judging.len() >= jobs {
             add(wait(judging.pop_front().expect("one was just added"))?);
         }

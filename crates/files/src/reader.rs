@@ -27,6 +27,7 @@ use crate::{
     errors::for_sql,
     exact, explained, folders,
     matching::{self, Origin},
+    own_mark::OwnMark,
     parquet::{Group, GroupReader, ParquetColumn, ParquetFile},
     spelling::{Date, DateOrder},
     table_formats,
@@ -337,7 +338,7 @@ fn open_csv(source: &Arc<Source>, wanted: &[usize], progress: ProgressBar) -> Re
     }
     let (columns, totals) = (source.targets(&origins, wanted)?, Totals::new(file, &reading, layout.quotes_are_rare));
     let converter =
-        CsvConverter { file_name: file.location.to_string(), reading, names: layout.names, columns, width, totals };
+        CsvConverter { file_name: file.location.to_string(), reading, names: layout.names, columns, width, totals, mark: OwnMark::of(file) };
     Ok(Some((origins, Decoder::Csv(Box::new(converter)), Box::new(blocks.map(|block| block.map(Piece::Lines))))))
 }
 

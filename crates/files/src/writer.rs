@@ -11,7 +11,7 @@ use sql::CopyOptions;
 use crate::{
     Format, Location, WriteOptions,
     csv::{BYTE_ORDER_MARK, totals},
-    new_file::NewFile,
+    new_file::{self, NewFile},
     parquet::{EncodedGroup, GroupEncoder, ParquetLayout, ParquetWriter},
 };
 
@@ -171,4 +171,20 @@ pub async fn mark_unfinished(folder: &Location, encoding: &Encoding) -> Result<L
     let mut marker = NewFile::create(location.clone())?;
     marker.write(b"Some files of this folder are missing since their export has not finished\n".into()).await?;
     marker.finish(&mut Vec::new()).await.map(|()| location)
+}
+
+/// Removes the files of an export that has failed, as far as it can. It never leaves some of them without their `marker`.
+pub async fn withdraw(made: &[Location], marker: Option<&Location>, may_have_more: bool) {
+    // A request to delete the marker can fail and yet take effect. The folder is whole then, and is better left so.
+    if let Some(marker) = marker
+        && !matches!(marker.file().await, Ok(Some(_)))
+    {
+        return;
+    }
+    if new_file::delete_all(made).await
+        && !may_have_more
+        && let Some(marker) = marker
+    {
+        new_file::delete(marker).await.ok();
+    }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use files::{
     Encoded, Encoding, FileWriter, Location, WriteOptions,
-    new_file::{self, NewFile},
+    new_file::{self, MayExist, NewFile},
 };
 use indicatif::ProgressBar;
 use model::TableColumn;
@@ -27,6 +27,7 @@ pub struct Output {
     unnamed: Vec<NewFile>,
     /// The file that says that only some have their names, while it exists.
     marker: Option<Location>,
+    /// A request that was interrupted, or got no answer, may yet name its file.
     is_naming: bool,
     made: Vec<Location>,
     pub saved: Vec<SavedFile>,
@@ -104,7 +105,7 @@ impl Output {
         while let Some(file) = self.unnamed.pop() {
             self.is_naming = true;
             let named = file.finish(&mut self.made).await;
-            self.is_naming = false;
+            self.is_naming = named.as_ref().is_err_and(|error| error.is::<MayExist>());
             named?;
         }
         Ok(())
@@ -124,10 +125,7 @@ impl Output {
         for file in self.unnamed.into_iter().chain(self.open.map(|open| open.file)) {
             file.abandon().await;
         }
-        // A request that was interrupted may yet name its file, and then the marker must still be there.
-        if new_file::delete_all(&self.made).await && !self.is_naming {
-            new_file::delete_all(self.marker.as_slice()).await;
-        }
+        files::withdraw(&self.made, self.marker.as_ref(), self.is_naming).await;
     }
 
     async fn add(&mut self, encoded: Encoded, progress: &ProgressBar) -> Result<()> {

@@ -22,6 +22,7 @@ mod cut;
 mod damage;
 mod duty;
 mod encoders;
+mod errand;
 mod gate;
 mod inlined;
 #[cfg(test)]

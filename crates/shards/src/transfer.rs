@@ -24,6 +24,7 @@ use crate::{
     Shards,
     cut::Cut,
     damage,
+    errand::Errand,
     place::{FileId, Place, fingerprint, may_be_replicated},
     release::Release,
     throttle::Pace,
@@ -61,12 +62,17 @@ pub(crate) enum Request {
     Verify(Box<Release>, Replica),
     /// Read this file, and tell the catalog if it is not sound. The answer is a `Result<bool>`: whether it is.
     Check(FileId, Segment),
+    /// The answer is a `Result<Done>`. It needs `ClusterVersion::V4`.
+    Errand(Box<Errand>, Version),
 }
 
 impl Shards {
     pub(crate) async fn serve(&self, mut channel: Channel) {
         let Ok(Some(message)) = channel.recv().await else { return };
         let (request, mut wanted) = (model::decode(&message), None);
+        if let Ok(Request::Errand(errand, version)) = request {
+            return drop(channel.send(model::encode(&self.serve_errand(*errand, version).await)).await);
+        }
         let with_value = match &request {
             Ok(Request::Cut(cut, replica)) => Some(model::encode(&self.cut_here(cut, *replica).await)),
             Ok(Request::Verify(release, replica)) => Some(model::encode(&self.verify_here(release, *replica).await)),
@@ -100,7 +106,7 @@ impl Shards {
                     let symptom = self.0.transport.health().read(Monitor::symptom);
                     symptom.map_or(Ok(()), |symptom| Err(Error::unreachable(self.0.me, symptom)))
                 }
-                Request::Cut(..) | Request::Verify(..) | Request::Check(..) => unreachable!("it was answered above"),
+                Request::Cut(..) | Request::Verify(..) | Request::Check(..) | Request::Errand(..) => unreachable!("it was answered above"),
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }
         };

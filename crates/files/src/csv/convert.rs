@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     explained,
+    own_mark::OwnMark,
     values::{Builder, Numbers, Target},
 };
 
@@ -24,13 +25,14 @@ pub struct CsvConverter {
     /// The most fields of a row. Those beyond `names` must be empty.
     pub width: usize,
     pub totals: Totals,
+    pub mark: OwnMark,
 }
 
 impl CsvConverter {
     /// Gives the columns, and the line of each row. This blocks.
     pub fn convert(&self, block: Block) -> Result<(Vec<ArrayRef>, Vec<u64>)> {
         let mut builders: Vec<_> = self.columns.iter().map(|(_, to)| to.builder()).collect();
-        let (records, mut lines) = (self.totals.data_of(block)?, Vec::new());
+        let (records, mut lines) = (self.totals.data_of(block, &self.mark)?, Vec::new());
         for row in records.rows() {
             memory::check()?;
             let place = || format!("{}, line {}", self.file_name, row.line);
@@ -68,6 +70,7 @@ impl CsvConverter {
                 _ if self.width == 1 => {}
                 _ if row.width() == 1 => return Ok(false),
                 Some(EmptyRows::Keep) => {}
+                None if self.mark.is_there()? => {}
                 None => bail!(
                     "the row is empty. Say --empty-rows skip if a spreadsheet has left it, or --empty-rows keep if it is data"
                 ),

@@ -11,6 +11,7 @@ use memchr::{memchr, memchr_iter, memchr2_iter, memchr3, memrchr2};
 use model::{BATCH_BYTES, BATCH_ROWS};
 
 use super::Reading;
+use crate::own_mark::OwnMark;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Quoting {
@@ -31,11 +32,15 @@ pub struct Syntax {
 pub struct Records {
     text: BytesMut,
     fields: Vec<Span>,
-    /// The line on which each begins, and its fields.
-    rows: Vec<(u64, Range<usize>)>,
+    rows: RowSpans,
     /// Why the row after the last cannot be split, with its line.
     pub flaw: Option<String>,
+    /// If that is only a doubt whether quotes enclose fields: the further rows if they do, and any flaw after those.
+    if_quotes_enclose: Option<(RowSpans, Option<String>)>,
 }
+
+/// The line on which each begins, and its fields.
+type RowSpans = Vec<(u64, Range<usize>)>;
 
 struct Span {
     text: Range<u32>,
@@ -59,6 +64,17 @@ pub struct Field<'a> {
 }
 
 impl Records {
+    /// In a file of ours, quotes always enclose fields.
+    pub fn settle_quotes(&mut self, mark: &OwnMark) -> Result<()> {
+        if let Some((rows, flaw)) = self.if_quotes_enclose.take()
+            && mark.is_there()?
+        {
+            self.rows.extend(rows);
+            self.flaw = flaw;
+        }
+        Ok(())
+    }
+
     /// Keeps the rows whose lines pass the test.
     pub fn retain(&mut self, test: impl Fn(u64) -> bool) {
         self.rows.retain(|(line, _)| test(*line));
@@ -144,18 +160,21 @@ impl Block {
     pub fn records(self) -> Records {
         let Self { mut text, mut splitter, .. } = self;
         let (mut fields, mut rows, mut at, mut flaw) = (Vec::with_capacity(text.len() / 8), Vec::new(), 0, None);
+        let explain = |line, why| format!("line {line}: {why}. If quotes are ordinary characters in this file, say --quoting none");
+        let mut doubted = None;
         while at < text.len() && flaw.is_none() {
             let (line, first) = (splitter.line, fields.len());
             match splitter.split_row(&mut text, &mut at, &mut fields) {
-                Ok(()) => rows.push((line, first..fields.len())),
-                Err(why) => {
-                    flaw = Some(format!(
-                        "line {line}: {why}. If quotes are ordinary characters in this file, say --quoting none"
-                    ))
+                Ok(is_in_doubt) => {
+                    doubted = doubted.or(is_in_doubt.then_some((rows.len(), line)));
+                    rows.push((line, first..fields.len()));
                 }
+                Err(why) => flaw = Some(explain(line, why)),
             }
         }
-        Records { text, fields, rows, flaw }
+        let doubt = "quotes may enclose fields here, or be a part of them. If they enclose, say --quoting csv";
+        let if_quotes_enclose = doubted.map(|(row, line)| (rows.split_off(row), flaw.replace(explain(line, doubt))));
+        Records { text, fields, rows, flaw, if_quotes_enclose }
     }
 }
 
@@ -342,8 +361,9 @@ impl Splitter {
     }
 
     /// Adds the fields of the row that begins at `at`, and moves that to the next row. Quotes are undoubled in place.
+    /// Tells whether they may have been meant as ordinary characters.
     #[inline]
-    fn split_row(&mut self, text: &mut [u8], at: &mut usize, fields: &mut Vec<Span>) -> Result<(), &'static str> {
+    fn split_row(&mut self, text: &mut [u8], at: &mut usize, fields: &mut Vec<Span>) -> Result<bool, &'static str> {
         let Syntax { delimiter, is_padded, quoting } = self.syntax;
         let (mut start, first_field, first_line) = (*at, fields.len(), self.line);
         loop {
@@ -377,11 +397,9 @@ impl Splitter {
             }
         }
         let row = Row { line: first_line, text, fields: &fields[first_field..] };
-        if delimiter == b'\t' && quoting.is_none() && self.may_have_no_quoting(row) {
-            return Err("quotes may enclose fields here, or be a part of them. If they enclose, say --quoting csv");
-        }
+        let is_in_doubt = delimiter == b'\t' && quoting.is_none() && self.may_have_no_quoting(row);
         self.line += 1;
-        Ok(())
+        Ok(is_in_doubt)
     }
 
     /// Some writers of tab-separated files quote as in CSV, and others never do. A sign of the latter is a quote that was

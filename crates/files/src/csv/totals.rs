@@ -13,7 +13,7 @@ use super::{
     Block, CsvFile, Reading,
     records::{Field, Records, Row},
 };
-use crate::{File, errors::for_sql, explained};
+use crate::{File, errors::for_sql, explained, own_mark::OwnMark};
 
 #[rustfmt::skip]
 const LABELS: [&str; 16] = [
@@ -49,9 +49,10 @@ impl Totals {
     }
 
     /// The block's rows, less those that the user has called totals. This blocks.
-    pub fn data_of(&self, block: Block) -> Result<Records> {
+    pub fn data_of(&self, block: Block, mark: &OwnMark) -> Result<Records> {
         let (is_first, is_closing) = (block.is_first, block.is_closing);
         let mut records = block.checked_records()?;
+        records.settle_quotes(mark)?;
         let filled = || records.rows().filter(|row| !row.is_empty());
         // Subtotals come with a total at one end of the file. So only a label there is worth reading the file again.
         let outer = filled().take(is_first.into()).chain(filled().rev().take(CLOSING_ROWS * usize::from(is_closing)));

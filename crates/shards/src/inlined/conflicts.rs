@@ -10,7 +10,7 @@ use memory::Account;
 use model::{Result, RowId, RowIds, Version};
 use storage::row_ids;
 
-use crate::Shards;
+use crate::{Shards, errand::{Done, Errand, other_answer}};
 
 /// So many deletion vectors are described and read at once.
 pub(super) const VECTORS_AT_ONCE: usize = 128;
@@ -22,7 +22,7 @@ impl Shards {
         &self,
         (vectors, inlined): (&[Segment], &[Arc<Inlined>]),
         checked: Version,
-        latest: &Snapshot,
+        latest: &Arc<Snapshot>,
         account: &Account,
     ) -> Result<()> {
         let deleting = inlined.iter().filter(|ours| !ours.deleted.is_empty()).map(|ours| ours.table);
@@ -54,11 +54,14 @@ impl Shards {
         &self,
         vectors: &[Segment],
         rows: &[Deleted],
-        latest: &Snapshot,
+        latest: &Arc<Snapshot>,
         account: &Account,
     ) -> Result<bool> {
         let near = Vec::from_iter(vectors.iter().filter(|vector| rows.iter().any(|row| vector.may_have(row))).cloned());
-        Ok(!self.named_among(&sorted_ids(rows), &near, latest, account).await?.is_empty())
+        match self.here_or_elsewhere(Errand::NamedAmong { ids: sorted_ids(rows), vectors: near }, latest, account).await? {
+            Done::Named(named) => Ok(!named.is_empty()),
+            _ => Err(other_answer()),
+        }
     }
 
     /// Those of `ids`, which are in order, that the vectors name.
