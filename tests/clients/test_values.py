@@ -305,3 +305,9 @@ def test_a_json_column_of_parquet_is_read_if_it_is_utf8(cluster, db, tmp_path, u
     path.write_bytes(path.read_bytes().replace(b"qqq", b"q\xffq"))
     with pytest.raises(psycopg.DataError, match=r"UTF-?8"):
         db.execute(f"SELECT x FROM read_parquet('{path}')")
+
+
+def test_a_default_that_draws_from_its_own_table_is_applied(cluster, db, tmp_path):
+    db.execute("CREATE TABLE u (k int, s serial, v int); ALTER TABLE u ALTER v SET DEFAULT nextval('u_s_seq')")
+    load(cluster, "u", write(tmp_path / "a.csv", k=[1]))
+    assert db.execute("SELECT s + v FROM u").fetchall() == [(3,)]

@@ -89,8 +89,18 @@ pub fn statements_in(text: &str) -> impl Iterator<Item = &str> {
 /// The places of the columns that have a default or a sequence, in a definition from `shardline.definitions`.
 pub fn defaulted_columns(definition: &str) -> Result<Vec<usize>> {
     let create = statements_in(definition).next().filter(|first| first.starts_with("CREATE TABLE")).unwrap_or_default();
-    let is_defaulted =
-        |element: &Element| matches!(element, Element::Column(it) if it.default.is_some() || it.sequence.is_some());
+    // A default that draws from the table's own sequence is set once that exists.
+    let mut set_later = Vec::new();
+    for statement in statements_in(definition).filter(|it| it.contains("SET DEFAULT")) {
+        if let Some(Syntax::AlterTable { actions, .. }) = parse(statement)?.first().map(Parsed::syntax)
+            && let [Action::AlterColumn { name, change: ColumnChange::Default(Some(_)) }] = &actions[..]
+        {
+            set_later.push(name.clone());
+        }
+    }
+    let is_defaulted = |element: &Element| {
+        matches!(element, Element::Column(it) if it.default.is_some() || it.sequence.is_some() || set_later.contains(&it.name))
+    };
     Ok(match parse(create)?.first().map(Parsed::syntax) {
         Some(Syntax::CreateTable { contents: Contents::Columns(elements), .. }) => {
             elements.iter().positions(is_defaulted).collect()
