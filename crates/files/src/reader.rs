@@ -337,8 +337,15 @@ fn open_csv(source: &Arc<Source>, wanted: &[usize], progress: ProgressBar) -> Re
         }
     }
     let (columns, totals) = (source.targets(&origins, wanted)?, Totals::new(file, &reading, layout.quotes_are_rare));
-    let converter =
-        CsvConverter { file_name: file.location.to_string(), reading, names: layout.names, columns, width, totals, mark: OwnMark::of(file) };
+    let converter = CsvConverter {
+        file_name: file.location.to_string(),
+        reading,
+        names: layout.names,
+        columns,
+        width,
+        totals,
+        mark: OwnMark::of(file),
+    };
     Ok(Some((origins, Decoder::Csv(Box::new(converter)), Box::new(blocks.map(|block| block.map(Piece::Lines))))))
 }
 

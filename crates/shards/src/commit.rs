@@ -19,7 +19,12 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use transport::Service;
 
-use crate::{Shards, Written, piece::starts, transfer::Request};
+use crate::{
+    Shards, Written,
+    errand::{Done, Errand, other_answer},
+    piece::starts,
+    transfer::Request,
+};
 
 /// So many deletion vectors of each side are described and compared at once.
 const COMPARED_VECTORS: usize = 128;
@@ -309,9 +314,14 @@ impl Shards {
             let overlaps = Overlaps::new(&deletions.vectors);
             for ours in by_shard.values().flat_map(|ours| ours.chunks(COMPARED_VECTORS)) {
                 for (theirs, ours) in comparisons(ours, &deletions.vectors, &overlaps) {
-                    let (files, repair) = self.files(self.placed(&latest, theirs.iter().chain(&ours).copied()), 0);
-                    if self.0.scanner.share_a_row(files, theirs.len(), &account, repair).await? {
-                        return Err(concurrent_update());
+                    let vectors = theirs.iter().chain(&ours).copied().cloned().collect();
+                    match self
+                        .here_or_elsewhere(Errand::ShareARow { vectors, count: theirs.len() }, &latest, &account)
+                        .await?
+                    {
+                        Done::ShareARow(false) => {}
+                        Done::ShareARow(true) => return Err(concurrent_update()),
+                        _ => return Err(other_answer()),
                     }
                 }
             }

@@ -39,7 +39,12 @@ pub(crate) fn other_answer() -> Error {
 }
 
 impl Shards {
-    pub(crate) async fn here_or_elsewhere(&self, errand: Errand, snapshot: &Arc<Snapshot>, account: &Account) -> Result<Done> {
+    pub(crate) async fn here_or_elsewhere(
+        &self,
+        errand: Errand,
+        snapshot: &Arc<Snapshot>,
+        account: &Account,
+    ) -> Result<Done> {
         let has_errands = || self.0.catalog.latest().cluster_version() >= ClusterVersion::V4;
         let own_error = match self.perform(&errand, snapshot, account).await {
             Err(error) if error.state == SqlState::DISK_FULL && has_errands() => error,
@@ -64,7 +69,8 @@ impl Shards {
         };
         let lacked = |node| vectors.iter().filter(|it| it.holders.iter().all(|holder| holder.node != node)).count();
         let latest = self.0.catalog.latest();
-        let serving = latest.members().iter().filter(|it| matches!(it.state, MemberState::Active | MemberState::Draining));
+        let serving =
+            latest.members().iter().filter(|it| matches!(it.state, MemberState::Active | MemberState::Draining));
         let mut others = Vec::from_iter(serving.filter(|member| member.id != self.0.me));
         others.sort_by_cached_key(|it| (self.0.is_suspect(it.id), it.is_full, lacked(it.id)));
         others.iter().take(NODES_ASKED).map(|member| member.id).collect()
@@ -87,7 +93,9 @@ impl Shards {
                 let (files, repair) = self.files(self.placed(snapshot, vectors), 0);
                 Done::ShareARow(self.0.scanner.share_a_row(files, *count, account, repair).await?)
             }
-            Errand::NamedAmong { ids, vectors } => Done::Named(self.named_among(ids, vectors, snapshot, account).await?),
+            Errand::NamedAmong { ids, vectors } => {
+                Done::Named(self.named_among(ids, vectors, snapshot, account).await?)
+            }
             Errand::Spill { table, intent, kept } => {
                 Done::Spilled(Box::new(Box::pin(self.write_out(snapshot, table, *intent, kept, account)).await?))
             }

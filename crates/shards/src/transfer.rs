@@ -106,7 +106,9 @@ impl Shards {
                     let symptom = self.0.transport.health().read(Monitor::symptom);
                     symptom.map_or(Ok(()), |symptom| Err(Error::unreachable(self.0.me, symptom)))
                 }
-                Request::Cut(..) | Request::Verify(..) | Request::Check(..) | Request::Errand(..) => unreachable!("it was answered above"),
+                Request::Cut(..) | Request::Verify(..) | Request::Check(..) | Request::Errand(..) => {
+                    unreachable!("it was answered above")
+                }
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }
         };

@@ -160,7 +160,9 @@ impl Block {
     pub fn records(self) -> Records {
         let Self { mut text, mut splitter, .. } = self;
         let (mut fields, mut rows, mut at, mut flaw) = (Vec::with_capacity(text.len() / 8), Vec::new(), 0, None);
-        let explain = |line, why| format!("line {line}: {why}. If quotes are ordinary characters in this file, say --quoting none");
+        let explain = |line, why| {
+            format!("line {line}: {why}. If quotes are ordinary characters in this file, say --quoting none")
+        };
         let mut doubted = None;
         while at < text.len() && flaw.is_none() {
             let (line, first) = (splitter.line, fields.len());

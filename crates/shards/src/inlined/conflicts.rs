@@ -10,7 +10,10 @@ use memory::Account;
 use model::{Result, RowId, RowIds, Version};
 use storage::row_ids;
 
-use crate::{Shards, errand::{Done, Errand, other_answer}};
+use crate::{
+    Shards,
+    errand::{Done, Errand, other_answer},
+};
 
 /// So many deletion vectors are described and read at once.
 pub(super) const VECTORS_AT_ONCE: usize = 128;
@@ -58,14 +61,17 @@ impl Shards {
         account: &Account,
     ) -> Result<bool> {
         let near = Vec::from_iter(vectors.iter().filter(|vector| rows.iter().any(|row| vector.may_have(row))).cloned());
-        match self.here_or_elsewhere(Errand::NamedAmong { ids: sorted_ids(rows), vectors: near }, latest, account).await? {
+        match self
+            .here_or_elsewhere(Errand::NamedAmong { ids: sorted_ids(rows), vectors: near }, latest, account)
+            .await?
+        {
             Done::Named(named) => Ok(!named.is_empty()),
             _ => Err(other_answer()),
         }
     }
 
     /// Those of `ids`, which are in order, that the vectors name.
-    pub(super) async fn named_among(
+    pub(crate) async fn named_among(
         &self,
         ids: &[RowId],
         vectors: &[Segment],

@@ -22,7 +22,13 @@ use storage::row_ids;
 use tokio::time::{Instant, sleep};
 
 use super::encoded::{batch_of, decode};
-use crate::{errand::{Done, Errand, other_answer}, Shards, Written, duty::Absent, gate, load::Load};
+use crate::{
+    Shards, Written,
+    duty::Absent,
+    errand::{Done, Errand, other_answer},
+    gate,
+    load::Load,
+};
 
 /// A flush leaves up to two files in every shard, so it waits until a table has this much or this share of the pool. More
 /// would slow every scan of the table.
@@ -148,7 +154,8 @@ impl Shards {
         kept: Vec<Arc<Inlined>>,
     ) -> Result<Written> {
         let (this, account) = (self.clone(), self.0.account.governor().account());
-        let write = async move { this.here_or_elsewhere(Errand::Spill { table, intent, kept }, &snapshot, &account).await };
+        let write =
+            async move { this.here_or_elsewhere(Errand::Spill { table, intent, kept }, &snapshot, &account).await };
         match self.unless_disk_hangs(timeouts::UNWELL_GIVES_UP_AFTER, Box::pin(write)).await? {
             Done::Spilled(written) => Ok(*written),
             _ => Err(other_answer()),

@@ -98,9 +98,7 @@ pub fn defaulted_columns(definition: &str) -> Result<Vec<usize>> {
             set_later.push(name.clone());
         }
     }
-    let is_defaulted = |element: &Element| {
-        matches!(element, Element::Column(it) if it.default.is_some() || it.sequence.is_some() || set_later.contains(&it.name))
-    };
+    let is_defaulted = |element: &Element| matches!(element, Element::Column(it) if it.default.is_some() || it.sequence.is_some() || set_later.contains(&it.column.name));
     Ok(match parse(create)?.first().map(Parsed::syntax) {
         Some(Syntax::CreateTable { contents: Contents::Columns(elements), .. }) => {
             elements.iter().positions(is_defaulted).collect()
