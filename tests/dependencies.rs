@@ -4,7 +4,10 @@ use std::cell::RefCell;
 
 use futures::future::join_all;
 
-use crate::harness::{Client, Cluster, patiently, refusal};
+use crate::{
+    files::{put, tool},
+    harness::{Client, Cluster, patiently, refusal},
+};
 
 /// Each works in a schema of its own, for which `@` stands.
 const WORKERS: usize = 8;
@@ -152,4 +155,35 @@ async fn a_transaction_sees_how_far_a_sequence_has_counted_and_loses_no_setval()
     assert_eq!(ours.rows("SELECT last_value FROM q UNION ALL SELECT last_value FROM pg_sequences").await, ["2"; 2]);
     theirs.run("ALTER SEQUENCE q RESTART").await;
     assert_eq!(ours.state("SELECT setval('q', 70)").await, "40001");
+}
+
+#[tokio::test]
+async fn a_write_fails_after_a_restart_of_its_sequence_or_a_new_action_on_its_rows() {
+    let cluster = Cluster::start(1).await;
+    let (writer, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    other
+        .run("CREATE SEQUENCE q; CREATE TABLE t (id bigint DEFAULT nextval('q')); ALTER SEQUENCE q OWNED BY t.id")
+        .await;
+    writer.run("BEGIN; INSERT INTO t DEFAULT VALUES").await;
+    other.run("TRUNCATE t RESTART IDENTITY").await;
+    assert_eq!(writer.state("COMMIT").await, "40001");
+
+    other.run("ALTER TABLE t ADD PRIMARY KEY (id); INSERT INTO t DEFAULT VALUES").await;
+    writer.run("BEGIN; DELETE FROM t").await;
+    other.run("CREATE TABLE u (id bigint REFERENCES t ON DELETE CASCADE); INSERT INTO u VALUES (1)").await;
+    assert_eq!(writer.state("COMMIT").await, "40001");
+}
+
+#[tokio::test]
+async fn a_referenced_table_can_be_loaded_anew() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client
+        .run("CREATE TABLE t (id integer PRIMARY KEY); CREATE TABLE u (id integer REFERENCES t ON DELETE CASCADE)")
+        .await;
+    client.run("INSERT INTO t VALUES (1), (2); INSERT INTO u VALUES (1)").await;
+    assert_eq!(client.state("TRUNCATE t").await, "0A000");
+    put(&cluster, "t.csv", "id\n1\n3\n");
+    tool(&cluster, &["load", "t", "t.csv", "--truncate"]).await.unwrap();
+    assert_eq!(client.rows("SELECT * FROM t UNION ALL SELECT * FROM u ORDER BY 1").await, ["1", "1", "3"]);
 }

@@ -71,3 +71,13 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
         assert_eq!(loaded, dumped, "{sql}");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn psql_describes_both_ends_of_a_foreign_key() {
+    let cluster = Cluster::start(1).await;
+    cluster.connect(1).await.run("CREATE TABLE t (id integer PRIMARY KEY, up integer REFERENCES t)").await;
+    let output = Command::new("psql").args(["-Xc", r"\d t", &cluster.node(1).dsn]).output().await.unwrap();
+    let shown = String::from_utf8_lossy(&output.stdout);
+    assert_eq!(shown.matches("FOREIGN KEY (up) REFERENCES t(id) NOT VALID").count(), 2, "{output:?}");
+}

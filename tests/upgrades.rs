@@ -166,6 +166,15 @@ async fn what_has_no_rows_of_its_own_is_kept_too() {
     assert_eq!(client.rows("SELECT name FROM shardline.locations ORDER BY 1").await, ["bucket", "lake"]);
     assert_eq!(client.rows("SELECT 1 FROM shardline.resource_groups WHERE name = 'dashboards'").await, ["1"]);
     assert_eq!(client.row("SELECT nextval('turns') > (SELECT max(turn) FROM visits)").await, "t");
+    for drop in [
+        "DROP TABLE owners",
+        "DROP SEQUENCE tickets",
+        "DROP TYPE size",
+        "ALTER TABLE owners DROP CONSTRAINT owners_pkey",
+    ] {
+        assert_eq!(client.state(drop).await, "2BP01", "{drop}");
+    }
+    assert_eq!(client.state("CREATE TABLE turns (n integer)").await, "42P07");
     assert_eq!(client.state("INSERT INTO events VALUES (1, '2023-12-21')").await, "23505");
     assert_eq!(client.state("INSERT INTO shops VALUES (3, 'it')").await, "23514");
     for (user, query, answer) in

@@ -9,3 +9,5 @@
 **Fix.** They are shown as `NOT VALID`, which is PostgreSQL's way to say that rows may break them, and lets such rows load there. `pg_depend` has both kinds of dependency.
 
 **Test.** [dumps_of_ours.rs](../../tests/dumps_of_ours.rs).
+
+**Wrong guesses.** Setting `relhastriggers` seemed harmless, and `pg_dump` needs it. But psql's `\d` then calls `pg_partition_ancestors`, and failed until that existed.

@@ -158,6 +158,8 @@ async fn compare(
             (Ok(expected), Ok(found)) if expected == found => done.push(sql),
             (Err(_), Err(_)) => {}
             (_, Err((state, _))) | (Err((state, _)), _) if state == "0A000" => {}
+            // PostgreSQL takes a default that draws from an index, and fails only when it is used.
+            (_, Err((state, _))) if state == "42809" && sql.contains("DEFAULT") => {}
             _ if breaks_a_reference => {}
             _ => return Err(format!("{sql} gives {found:?} and not {expected:?}")),
         }

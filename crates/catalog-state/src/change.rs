@@ -188,6 +188,8 @@ pub enum Premise {
     NotDropped(TableId),
     /// No column has come to have one of these types, or to draw from one of these sequences.
     SameUsers(Vec<TableId>),
+    /// No more foreign keys with an action reference the table than did then.
+    SameActions(TableId),
 }
 
 /// One step in moving or repairing replicas.

@@ -119,6 +119,7 @@ impl Premise {
             | Self::SameSchema(_) => V1,
             Self::SameColumns(_) | Self::SameReaders(_) => V2,
             Self::NotDropped(_) | Self::SameUsers(_) => V3,
+            Self::SameActions(_) => ClusterVersion::V4,
         }
     }
 }

@@ -21,9 +21,13 @@ pub fn changes(snapshot: &Snapshot, dependents: Dependents, loses_sources: bool)
         Some(view) if may_pass_over => Change::DropDependent { name, text: TextDigest::of(&view) },
         _ => Change::DropView(name),
     });
-    // The client has not named these tables. So if one is gone by the commit, the statement is worth repeating.
-    let altered =
-        tables.into_values().flat_map(|(old, new)| [Change::ExpectToDrop(old), Change::AlterTable(new.into())]);
+    let altered = tables.into_values().flat_map(|(old, mut new)| {
+        // An earlier step of the statement may have taken partitions from it.
+        let old = snapshot.table_by_origin(old.origin).unwrap_or(old);
+        new.properties.partitioned.clone_from(&old.properties.partitioned);
+        // The client has not named the table. So if it is gone by the commit, the statement is worth repeating.
+        [Change::ExpectToDrop(old), Change::AlterTable(new.into())]
+    });
     views
         .flat_map(|drop| materialized::with_other_half(snapshot, drop))
         .chain(altered)

@@ -64,6 +64,12 @@ pub fn of(
     }
     for (table, written) in writes.iter().filter(|(table, written)| !written.is_empty() && is_old(table.id)) {
         premises.insert(Premise::NotRenamed(table.id));
+        // Its values may be from before a RESTART IDENTITY, as for a serial column.
+        let owned = table.properties.owned_sequences.keys().filter_map(|&origin| snapshot.table_by_origin(origin));
+        premises.extend(owned.map(|sequence| Premise::NotTruncated(sequence.id)));
+        if written.deleted_rows() > 0 && cluster_version >= ClusterVersion::V4 {
+            premises.insert(Premise::SameActions(table.id));
+        }
         // New rows may be copies of those that it read. A writer that read none can be taken to follow the TRUNCATE.
         if written_after_read.contains(&table.id) || written.deleted_rows() > 0 {
             premises.insert(Premise::NotTruncated(table.id));

@@ -69,6 +69,12 @@ impl TemporarySchema {
         let Some(mut actions) = self.0.get().map(|created| created.on_commit.lock()) else { return Vec::new() };
         // A table that the transaction drops is back if the commit fails.
         actions.retain(|&origin, _| [before, after].iter().any(|it| it.table_by_origin(origin).is_some()));
-        actions.iter().filter_map(|(&origin, &action)| Some((after.table_by_origin(origin)?.id, action))).collect()
+        let tables = actions.iter().filter_map(|(&origin, &action)| Some((after.table_by_origin(origin)?, action)));
+        let mut due = Vec::new();
+        for (table, action) in tables {
+            let owned = table.properties.owned_sequences.keys().filter_map(|&origin| after.table_by_origin(origin));
+            due.extend(owned.map(|sequence| sequence.id).chain([table.id]).map(|id| (id, action)));
+        }
+        due
     }
 }

@@ -110,7 +110,11 @@ impl Load {
         let table = connection.relation(name).await?;
         let table = Arc::new(table.with_context(|| format!("there is no table {name}. Say --create to have it made"))?);
         if self.truncate {
-            connection.run(&format!("TRUNCATE {}", sql::quote_full_name(&table.name))).await?;
+            let truncate = format!("TRUNCATE {}", sql::quote_full_name(&table.name));
+            // A node of an earlier release neither knows the clause nor needs it.
+            if connection.rows::<0>(&format!("SAVEPOINT plain; {truncate}; RELEASE plain")).await.is_err() {
+                connection.rows::<0>(&format!("ROLLBACK TO plain; RELEASE plain; {truncate} NOT ENFORCED")).await?;
+            }
         }
         if !self.through_client
             && let Some(rows) =

@@ -31,6 +31,7 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         }
         Premise::NotDropped(_) => return Ok(()),
         Premise::SameUsers(origins) => return check_users(rows, origins, since),
+        Premise::SameActions(id) => return check_actions(rows, *id, since),
     };
     let Some((.., now)) = objects::entry(rows, &key, NEWEST)?.filter(|(_, made, _)| *made > since) else {
         return Ok(());
@@ -50,7 +51,14 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         }
         (Premise::SameView(name), _) => format!("view \"{name}\" was made, replaced or dropped"),
         (Premise::SameSchema(name), _) => format!("schema \"{name}\" was dropped or made anew"),
-        (Premise::SameColumns(_) | Premise::SameReaders(_) | Premise::NotDropped(_) | Premise::SameUsers(_), _) => {
+        (
+            Premise::SameColumns(_)
+            | Premise::SameReaders(_)
+            | Premise::NotDropped(_)
+            | Premise::SameUsers(_)
+            | Premise::SameActions(_),
+            _,
+        ) => {
             unreachable!("these have no one key")
         }
     };
@@ -60,6 +68,20 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
 fn has_same_names(now: &Table, then: &Table) -> bool {
     now.is_called(&then.full_name())
         && now.visible().all(|(at, column)| then.columns.get(at).is_none_or(|old| old.name == column.name))
+}
+
+fn check_actions(rows: &Rows, id: TableId, since: Version) -> Result<(), Fault> {
+    let actions = |table: &Table| {
+        let own = table.properties.foreign_keys.values().filter(|key| key.table.is_none() && key.acts());
+        own.count() + table.properties.acting_references as usize
+    };
+    let at = |version| Overlay::default().over(rows, version).table(id);
+    match at(NEWEST)? {
+        Some(now) if actions(&now) > at(since)?.as_deref().map_or(0, actions) => {
+            Err(conflict(&format!("a foreign key with an action has come to reference \"{}\"", now.full_name())).into())
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_columns(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fault> {

@@ -104,6 +104,7 @@ impl Binder<'_> {
     fn rename_view(&self, old: Arc<View>, actions: &[Action]) -> Result<Statement> {
         let name = match actions {
             [Action::Rename(name)] => FullName::new(&old.name.schema, name),
+            [Action::SetSchema(schema)] if *schema == old.name.schema => return Ok(Statement::AlterTable(None)),
             [Action::SetSchema(schema)] => {
                 self.check_permanent_schema(schema, "a view in").map(|()| FullName::new(schema, &old.name.name))?
             }

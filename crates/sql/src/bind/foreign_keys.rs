@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Dependents, Schema, Statement,
-    parse::{ForeignKeyDefinition, Name},
+    parse::{ForeignKeyDefinition, Name, Referencing},
 };
 
 impl Binder<'_> {
@@ -110,8 +110,12 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// For a TRUNCATE, which must empty all tables that reference these too. With `cascade` it adds them.
-    pub fn add_referencing(&self, tables: &mut Vec<Arc<Table>>, cascade: bool) -> Result<()> {
+    /// For a TRUNCATE, which must empty all tables that reference these too. With CASCADE it adds them.
+    pub fn add_referencing(&self, tables: &mut Vec<Arc<Table>>, referencing: Referencing) -> Result<()> {
+        if referencing == Referencing::NotEnforced {
+            return Ok(());
+        }
+        let cascade = referencing == Referencing::Cascade;
         let (mut next, mut doubtful) = (0, Vec::new());
         let mut listed = BTreeSet::from_iter(tables.iter().map(|table| table.origin));
         while let Some(table) = tables.get(next).cloned() {

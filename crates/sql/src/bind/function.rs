@@ -108,7 +108,7 @@ impl Binder<'_> {
             return Ok(Expr::Literal(Value::Text(ty.into()), Type::Text));
         }
         match name {
-            _ if expression::is_set_function(name) => self.set_in_select_list(name, args, None),
+            _ if super::set_functions::is_set_function(name) => self.set_in_select_list(name, args, None),
             EXPAND_ARRAY => self.expand_array(args),
             "row_to_json" if matches!(call.args[..], [row] if self.is_row(row)) => self.call("to_json", args),
             _ => self.scalar_function(name, args),

@@ -105,14 +105,14 @@ impl Binder<'_> {
         Ok(expression::checked(value, Constraint::Check, vec![(self.is_within(table, bound.as_ref(), row)?, message)]))
     }
 
-    pub fn truncate(&self, names: &[Name], restarts: bool, cascade: bool) -> Result<Statement> {
+    pub fn truncate(&self, names: &[Name], restarts: bool, referencing: parse::Referencing) -> Result<Statement> {
         let (partitions, names): (Vec<_>, Vec<_>) =
             names.iter().map(|name| self.partition_named(name).ok_or_else(|| name.clone())).partition_result();
         let mut tables = self.named_tables(&names, Self::table)?;
-        if cascade {
+        if referencing == parse::Referencing::Cascade {
             refuse(&[(!partitions.is_empty(), "TRUNCATE .. CASCADE of a partition")])?;
         }
-        self.add_referencing(&mut tables, cascade)?;
+        self.add_referencing(&mut tables, referencing)?;
         if restarts {
             self.add_owned_sequences(&mut tables);
         }

@@ -13,8 +13,18 @@ use crate::{lower::tree, parse::identifier};
 /// How many members a set is taken to have, unless it is a constant. PostgreSQL guesses the same of an array.
 const GUESSED_MEMBERS: u64 = 10;
 
+/// psql asks it of a table with foreign keys. The catalog shows each partition as a view, so no relation has any.
+const PARTITION_ANCESTORS: &str = "pg_partition_ancestors";
+
+pub fn is_set_function(name: &str) -> bool {
+    name == PARTITION_ANCESTORS || expression::is_set_function(name)
+}
+
 impl Binder<'_> {
     pub fn set_call(&mut self, name: &str, args: Vec<Expr>) -> Result<Vec<SetColumn>> {
+        if name == PARTITION_ANCESTORS {
+            return self.set_call("unnest", Vec::from_iter(Type::Oid.array().map(tree::null)));
+        }
         let columns = expression::set_call(name, args, &self.environment)?.into_iter();
         Ok(columns.map(|column| SetColumn { set: self.parameters.learn(column.set), ..column }).collect())
     }
@@ -28,7 +38,7 @@ impl Binder<'_> {
     ) -> Result<Relation> {
         let label = alias.as_ref().map_or(name.into(), |alias| identifier(&alias.name));
         let mut plan = tree::unit();
-        let (fields, order) = if expression::is_set_function(name) {
+        let (fields, order) = if is_set_function(name) {
             let columns = self.set_call(name, args)?;
             let unnamed = if columns.len() == 1 { &label } else { name };
             let columns: Vec<_> = columns.into_iter().map(|it| (it.name.unwrap_or(unnamed).to_owned(), it)).collect();

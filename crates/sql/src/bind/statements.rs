@@ -79,7 +79,7 @@ impl Binder<'_> {
             Syntax::CreateIndex(definition) => self.create_index(definition),
             Syntax::DropIndex { names, if_exists, cascade } => self.drop_indexes(names, *if_exists, *cascade),
             Syntax::Comment { on, text } => self.comment(on, text),
-            Syntax::Truncate { names, restarts, cascade } => self.truncate(names, *restarts, *cascade),
+            Syntax::Truncate { names, restarts, referencing } => self.truncate(names, *restarts, *referencing),
             Syntax::Partition(command) => self.partition_command(command),
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),

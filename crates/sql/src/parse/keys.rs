@@ -25,7 +25,24 @@ pub struct ForeignKeyDefinition {
     pub expects_checks: bool,
 }
 
+/// What a TRUNCATE does about tables that reference those which it names.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Referencing {
+    Restrict,
+    Cascade,
+    /// They keep their rows.
+    NotEnforced,
+}
+
 impl Reader<'_> {
+    pub fn referencing(&mut self) -> Referencing {
+        match self.eat_any(&["cascade", "not enforced", "restrict"]) {
+            Some("cascade") => Referencing::Cascade,
+            Some("not enforced") => Referencing::NotEnforced,
+            _ => Referencing::Restrict,
+        }
+    }
+
     /// None if something else comes next. A key that is part of a `column`'s definition lists no columns.
     pub fn key(&mut self, name: Option<String>, column: Option<&str>, place: &str) -> Result<Option<KeyDefinition>> {
         let Some(words) = self.eat_any(&["primary key", "unique"]) else { return Ok(None) };

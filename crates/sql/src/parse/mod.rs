@@ -44,7 +44,7 @@ pub use enums::TypeCommand;
 pub use grants::Targets;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
-pub use keys::{ForeignKeyDefinition, KeyDefinition};
+pub use keys::{ForeignKeyDefinition, KeyDefinition, Referencing};
 pub use materialized::MaterializedDefinition;
 pub use merge::{Merge, MergeAction};
 use model::{Error, FullName, NodeId, Result, Right, files::FileOptions, partitions::PartitionStrategy};
@@ -295,7 +295,7 @@ pub enum Syntax {
     CreateIndex(IndexDefinition),
     DropIndex { names: Vec<Name>, if_exists: bool, cascade: bool },
     Comment { on: Commented, text: Option<String> },
-    Truncate { names: Vec<Name>, restarts: bool, cascade: bool },
+    Truncate { names: Vec<Name>, restarts: bool, referencing: Referencing },
     Partition(Box<PartitionCommand>),
     DrainNode(String, Option<NodeId>),
     CancelQuery(Box<ast::Expr>),

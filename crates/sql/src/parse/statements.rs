@@ -102,8 +102,7 @@ impl Reader<'_> {
                 reader.name()
             })?;
             let restarts = self.eat_any(&["restart identity", "continue identity"]) == Some("restart identity");
-            let cascade = self.eat_any(&["cascade", "restrict"]) == Some("cascade");
-            Ok(Syntax::Truncate { names, restarts, cascade })
+            Ok(Syntax::Truncate { names, restarts, referencing: self.referencing() })
         } else if self.eat_any(&["analyze", "analyse"]).is_some() {
             self.refuse(&["verbose"], "ANALYZE")?;
             let names = if matches!(self.peek(0), Token::Word(_)) { self.list(Self::name)? } else { Vec::new() };

@@ -13,7 +13,7 @@ use model::{
 use super::{
     Directory,
     directory::oid_of_origin,
-    keys::{PG_CONSTRAINT, numbers},
+    keys::{PG_CONSTRAINT, constraint_keys, numbers},
     rows::{PG_CLASS, Rows},
 };
 use crate::bind::{action_text, referenced_by};
@@ -61,10 +61,20 @@ impl Directory<'_> {
         })
     }
 
-    /// From these rows of `pg_depend`, a parallel `pg_restore` learns to make the unique keys first.
-    pub(super) fn foreign_key_dependencies(&self, table: &Table, rows: &mut Rows) -> Result<()> {
-        let mut indexed = self.references(table).filter(|it| it.index != 0);
-        indexed.try_for_each(|it| rows.add(&[&PG_CONSTRAINT, &it.oid, &PG_CLASS, &it.index, &0, &'n']))
+    /// From these rows of `pg_depend`, a parallel `pg_restore` learns to make unique keys before foreign ones, and to add one
+    /// constraint to a table at a time.
+    pub(super) fn constraint_dependencies(&self, table: &Table, rows: &mut Rows) -> Result<()> {
+        let relation = oid_of_origin(table.origin);
+        let mut add =
+            |constraint: u32, on: u32, kind: char| rows.add(&[&PG_CONSTRAINT, &constraint, &PG_CLASS, &on, &0, &kind]);
+        for (name, _) in constraint_keys(&table.properties) {
+            add(self.constraints[&(relation, name.clone())], relation, 'a')?;
+        }
+        for Reference { oid, other, index, .. } in self.references(table) {
+            let needed = [(relation, 'a'), (oid_of_origin(other.origin), 'n'), (index, 'n')];
+            needed.into_iter().filter(|(on, _)| *on != 0).try_for_each(|(on, kind)| add(oid, on, kind))?;
+        }
+        Ok(())
     }
 
     pub(super) fn foreign_key_definition(&self, table: &Table, Reference { key, other, .. }: &Reference) -> String {

@@ -208,7 +208,7 @@ impl Directory<'_> {
     /// A view's rule is part of the view, and depends on what it reads. Tools learn from this what a CASCADE drops.
     fn dependencies(&self, Described { oid, table, view, .. }: Described, rows: &mut Rows) -> Result<()> {
         table.iter().try_for_each(|table| self.part_dependencies(table, rows))?;
-        table.iter().try_for_each(|table| self.foreign_key_dependencies(table, rows))?;
+        table.iter().try_for_each(|table| self.constraint_dependencies(table, rows))?;
         let Some(view) = view else { return Ok(()) };
         // From these rows, pg_dump learns to give the view its query only after the keys.
         for needed in crate::bind::grouped_keys(view, self.schema, &self.environment) {
