@@ -193,3 +193,27 @@ async fn keys_are_compared_with_rows_that_have_gained_a_column() {
         assert_eq!(second.state("COMMIT").await, "23505");
     }
 }
+
+#[tokio::test]
+async fn a_parent_cannot_be_read_while_it_lacks_a_partition_of_its_dump() {
+    let cluster = Cluster::start(1).await;
+    let (dump, reader) = (cluster.connect(1).await, cluster.connect(1).await);
+    let attach = |name| format!("ALTER TABLE ONLY public.t ATTACH PARTITION public.{name} FOR VALUES FROM (10) TO (20)");
+    dump.run(&format!("{TABLES}; CREATE TABLE nested (LIKE t) PARTITION BY LIST (shop); INSERT INTO t VALUES (1)")).await;
+    // Outside a dump, the refusal changes nothing. Nor does that of a partition which is there already.
+    assert_eq!(dump.state(&attach("nested")).await, "0A000");
+    dump.run("SET check_function_bodies = false").await;
+    assert_eq!(dump.state(&attach("low")).await, "0A000");
+    assert_eq!(reader.row("SELECT count(*) FROM t").await, "1");
+
+    assert_eq!(dump.state(&attach("nested")).await, "0A000");
+    assert_eq!(dump.state(&attach("hashed")).await, "42P01");
+    dump.run("INSERT INTO low VALUES (2); ALTER TABLE ONLY t ADD UNIQUE (n); CREATE VIEW v AS SELECT n FROM t").await;
+    assert_eq!(reader.row("SELECT count(*) FROM low").await, "2");
+    reader.run("ALTER TABLE t DETACH PARTITION hashed").await;
+    for sql in ["SELECT count(*) FROM t", "SELECT * FROM v", "DELETE FROM t"] {
+        assert_eq!(reader.state(sql).await, "55000", "{sql}");
+    }
+    reader.run(&format!("DROP TABLE nested; CREATE TABLE nested (LIKE t); {}", attach("nested"))).await;
+    assert_eq!(reader.row("SELECT count(*) FROM v").await, "2");
+}

@@ -60,6 +60,8 @@ pub struct Properties {
     pub foreign_keys: BTreeMap<String, ForeignKey>,
     /// At most so many foreign keys of other tables reference this one and have an action. With none, no write looks for them.
     pub acting_references: u32,
+    /// The tables that a dump could not attach to this partitioned one. It lacks their rows, so it cannot be read.
+    pub missing_partitions: BTreeSet<FullName>,
     /// What it needs of other definitions, for the catalog, which reads no SQL. It is empty in those from before cluster version 4.
     pub needs: BTreeSet<Needed>,
     /// The columns whose collation is C, under which only ASCII has cases and classes.
@@ -93,6 +95,7 @@ enum Property {
     ActingReferences(u32),
     Needs(Needed),
     InC(usize),
+    MissingPartition(FullName),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -229,7 +232,11 @@ impl Properties {
             acting_references,
             needs,
             in_c,
+            missing_partitions,
         } = self;
+        if !missing_partitions.is_empty() {
+            return ClusterVersion::V4;
+        }
         if !needs.is_empty() || !in_c.is_empty() {
             return ClusterVersion::V4;
         }
@@ -338,6 +345,7 @@ impl From<Vec<Property>> for Properties {
                 Property::Partitioned(scheme) => all.partitioned = Some(scheme),
                 Property::PartitionBound(bound) => all.partition_bound = Some(bound),
                 Property::ForeignKey(name, key) => drop(all.foreign_keys.insert(name, key)),
+                Property::MissingPartition(name) => drop(all.missing_partitions.insert(name)),
                 Property::ActingReferences(count) => all.acting_references = count,
                 Property::Needs(needed) => drop(all.needs.insert(needed)),
                 Property::InC(column) => drop(all.in_c.insert(column)),
@@ -374,6 +382,7 @@ impl From<Properties> for Vec<Property> {
             acting_references,
             needs,
             in_c,
+            missing_partitions,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -400,6 +409,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend((acting_references > 0).then_some(Property::ActingReferences(acting_references)));
         stored.extend(needs.into_iter().map(Property::Needs));
         stored.extend(in_c.into_iter().map(Property::InC));
+        stored.extend(missing_partitions.into_iter().map(Property::MissingPartition));
         stored
     }
 }

@@ -1,4 +1,5 @@
 mod commands;
+mod dumps;
 mod upserts;
 
 use std::{mem, sync::Arc};

@@ -34,6 +34,12 @@ pub struct Retries {
 impl Session {
     /// As `start_batch` and `execute`. Unless the batch has been started already, nothing but `end_batch` may follow.
     pub async fn execute_in_batch(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+        if self.is_between_batches()
+            && self.is_loading_dump()
+            && let Some(record) = parsed.after_failure_in_dump()
+        {
+            return Box::pin(self.execute_or_record(parsed, &record)).await;
+        }
         let Some(mut retries) = self.retries().filter(|_| parsed.is_upsert()) else {
             self.start_batch();
             return self.execute(parsed, parameters).await;

@@ -142,6 +142,7 @@ impl Binder<'_> {
                 let (columns, fields): (Vec<_>, Vec<_>) = fields.map(|(at, field)| ((at, field.column), field)).unzip();
                 self.note_declared(fields.iter().map(|field| field.column));
                 self.note_scan(&table, &columns);
+                self.note_if_incomplete(&table);
                 self.note_collations(&table, &columns);
                 let plan = self.visible_rows(table, label.clone(), columns)?;
                 self.labelled(plan, fields, label, alias)?

@@ -36,6 +36,7 @@ mod keys;
 mod marks;
 mod materialized;
 mod merge;
+mod missing_partitions;
 mod modify;
 mod names;
 mod naming;
@@ -121,6 +122,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
         }
         let mut statement = binder.unless_draws_are_left(statement)?;
         binder.check_populated()?;
+        binder.check_complete()?;
         binder.refuse_only(parsed)?;
         binder.needs_of(&mut statement)?;
         binder.check_new_names(&mut statement)?;
@@ -172,6 +174,8 @@ struct Binder<'a> {
     /// If the statement writes to a table through one of its partitions.
     written_partition: Option<partitions::Partition>,
     partition_uses: std::cell::RefCell<Vec<(model::TableId, model::partitions::PartitionUse)>>,
+    /// One that the statement reads, although it misses a partition.
+    incomplete_parent: Option<Arc<model::Table>>,
     has_found_partitioned: std::cell::Cell<bool>,
     /// The kind of a write whose plan applies its table's row policies.
     policed: Option<Privileges>,
@@ -215,6 +219,7 @@ impl<'a> Binder<'a> {
             rights: Default::default(),
             written_partition: None,
             partition_uses: Default::default(),
+            incomplete_parent: None,
             has_found_partitioned: false.into(),
             policed: None,
             deferred: HashMap::new(),

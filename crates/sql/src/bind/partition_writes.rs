@@ -84,6 +84,7 @@ impl Binder<'_> {
         let table = self.written_table(name)?;
         let (target, scan) = self.target(table, alias);
         let Some(bound) = self.written_partition.as_ref().map(|partition| partition.bound.clone()) else {
+            self.note_if_incomplete(&target.table);
             return Ok((target, scan));
         };
         let is_within = self.is_within(&target.table, Some(&bound), &target.row)?;

@@ -64,8 +64,10 @@ impl Binder<'_> {
             }
             PartitionCommand::Detach { name, parent } => {
                 let parent = self.table(parent)?;
-                ("ALTER TABLE", self.detach_partition(name, &parent)?)
+                let missing = self.do_without_partition(name, &parent);
+                ("ALTER TABLE", missing.map_or_else(|| self.detach_partition(name, &parent), Ok)?)
             }
+            PartitionCommand::Miss { name, parent } => ("ALTER TABLE", self.miss_partition(name, self.table(parent)?)),
             PartitionCommand::AttachIndex => ("ALTER INDEX", Vec::new()),
         };
         Ok(Statement::Steps { tag, steps })
@@ -159,6 +161,7 @@ impl Binder<'_> {
             self.note_partition_use(&old, PartitionUse::Causes(PartitionEvent::SplitOff(bound.clone())));
         }
         let rows = if validates { self.none_within(&old, &bound)? } else { OldRows::Keep };
+        new.properties.missing_partitions.remove(&outline.name);
         outline.properties.partition_bound = Some(bound.clone().into());
         let view = view_of(&new, outline)?;
         let steps = self.repartition(old, new.clone(), rows)?;

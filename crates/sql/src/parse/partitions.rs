@@ -6,7 +6,7 @@ use model::{
 };
 use sqlparser::{ast, tokenizer::Token};
 
-use super::{Name, Syntax, identifier, parse, reader::Reader, statements_in};
+use super::{Name, Parsed, Syntax, identifier, parse, reader::Reader, statements_in};
 
 #[derive(Debug)]
 pub enum PartitionCommand {
@@ -27,6 +27,11 @@ pub enum PartitionCommand {
         name: Name,
         parent: Name,
     },
+    /// No text says this. It records that a dump's `Attach` has failed.
+    Miss {
+        name: Name,
+        parent: Name,
+    },
     /// A partitioned table's keys and hints cover its partitions already, so this does nothing.
     AttachIndex,
 }
@@ -39,6 +44,16 @@ pub fn partition_of(definition: &str) -> Option<(FullName, PartitionBound)> {
             Some((FullName::new(parent.schema.as_ref()?, &parent.name), bound.clone()))
         }
         _ => None,
+    }
+}
+
+impl Parsed {
+    /// What must be done if the statement fails as a part of a dump, whose later statements will run all the same.
+    pub fn after_failure_in_dump(&self) -> Option<Self> {
+        let Syntax::Partition(command) = self.syntax() else { return None };
+        let PartitionCommand::Attach { name, parent, .. } = &**command else { return None };
+        let miss = PartitionCommand::Miss { name: name.clone(), parent: parent.clone() };
+        Some(Self::new(self.text(), Syntax::Partition(Box::new(miss))))
     }
 }
 
