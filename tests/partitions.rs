@@ -198,8 +198,10 @@ async fn keys_are_compared_with_rows_that_have_gained_a_column() {
 async fn a_parent_cannot_be_read_while_it_lacks_a_partition_of_its_dump() {
     let cluster = Cluster::start(1).await;
     let (dump, reader) = (cluster.connect(1).await, cluster.connect(1).await);
-    let attach = |name| format!("ALTER TABLE ONLY public.t ATTACH PARTITION public.{name} FOR VALUES FROM (10) TO (20)");
-    dump.run(&format!("{TABLES}; CREATE TABLE nested (LIKE t) PARTITION BY LIST (shop); INSERT INTO t VALUES (1)")).await;
+    let attach =
+        |name| format!("ALTER TABLE ONLY public.t ATTACH PARTITION public.{name} FOR VALUES FROM (10) TO (20)");
+    dump.run(&format!("{TABLES}; CREATE TABLE nested (LIKE t) PARTITION BY LIST (shop); INSERT INTO t VALUES (1)"))
+        .await;
     // Outside a dump, the refusal changes nothing. Nor does that of a partition which is there already.
     assert_eq!(dump.state(&attach("nested")).await, "0A000");
     dump.run("SET check_function_bodies = false").await;

@@ -47,10 +47,10 @@ async fn of_two_transactions_that_add_one_key_the_second_fails_and_otherwise_nei
 }
 
 #[tokio::test]
-async fn a_commit_does_not_compare_its_keys_with_rows_of_a_wider_table() {
+async fn a_commit_compares_its_keys_with_rows_of_a_wider_table() {
     let cluster = Cluster::start(1).await;
     let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
-    for (key, outcome) in [(1, Err("40001".to_owned())), (2, Ok(()))] {
+    for (key, outcome) in [(1, Err("23505".to_owned())), (2, Ok(()))] {
         first.run(CREATE).await;
         second.run(&format!("BEGIN; INSERT INTO t VALUES ({key})")).await;
         first.run("ALTER TABLE t ADD w int").await;
@@ -303,4 +303,33 @@ async fn keys_and_merges_larger_than_the_budget_spill() {
     assert_eq!(client.rows("UPDATE t SET v = v + 1 WHERE v > 0 RETURNING v").await.len(), 100_000);
     assert_eq!(client.row("SELECT count(*), sum(v) FROM t").await, "150000|250000");
     gauge.assert_within(64);
+}
+
+#[tokio::test]
+async fn long_writes_get_their_turn_among_streams_of_short_ones() {
+    const UPSERT: &str = "ON CONFLICT (k) DO UPDATE SET v = t.v + 1";
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let tables = "CREATE TABLE t (k bigint PRIMARY KEY, v bigint) PARTITION BY RANGE (k);
+        CREATE TABLE part PARTITION OF t DEFAULT";
+    client.run(tables).await;
+    for (long, left) in [
+        (format!("INSERT INTO t SELECT generate_series(1, 20000), 1 {UPSERT}"), "10000"),
+        ("UPDATE t SET v = 2 WHERE k % 2 = 0".into(), "20000"),
+        ("TRUNCATE part".into(), "0"),
+    ] {
+        let is_over = std::cell::Cell::new(false);
+        let stream = async |key: u32| {
+            let client = cluster.connect(1).await;
+            while !is_over.get() {
+                client.run(&format!("INSERT INTO t VALUES ({key}, 1) {UPSERT}")).await;
+            }
+        };
+        let long = async {
+            client.run(&long).await;
+            is_over.set(true);
+        };
+        tokio::join!(join_all([5001, 10001, 15001].map(stream)), long);
+        assert_eq!(client.row("SELECT coalesce(sum(v), 0) FROM t WHERE k % 2 = 0").await, left);
+    }
 }

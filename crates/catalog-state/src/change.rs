@@ -121,8 +121,8 @@ pub enum Change {
         old: Option<Version>,
         new: Option<Version>,
     },
-    /// Once for each table to which the commit adds unique keys, and for each partitioned one that it changes. If a later
-    /// commit than the writer has checked may have added one of the keys, it fails with `UNCHECKED_KEYS`. During another
+    /// Once for each table to which the commit adds unique keys or from which it deletes, and for each partitioned one
+    /// that it changes. If a later commit than the writer has checked may have added one of the keys, it fails with `UNCHECKED_KEYS`. During another
     /// writer's turn, it fails with `NOT_ITS_TURN`.
     ClaimKeys(KeyClaim),
     Derived(Box<crate::DerivedChange>),
@@ -139,6 +139,12 @@ pub enum Change {
         table: TableId,
         events: Vec<model::partitions::PartitionEvent>,
         heeds_writes: bool,
+    },
+    /// Takes a turn on the table before the writer has begun, unless another has one. It always fails with `NOT_ITS_TURN`,
+    /// so that the intent stays open for the real commit.
+    TakeTurn {
+        table: TableId,
+        millis: u32,
     },
 }
 

@@ -80,7 +80,7 @@ impl Change {
             Self::ResourceGroup(_) => V3,
             Self::Location(_) | Self::Inline { .. } | Self::Flush { .. } | Self::Bookmark { .. } => V3,
             Self::Derived(_) => V3,
-            Self::Partitions { .. } => ClusterVersion::V4,
+            Self::Partitions { .. } | Self::TakeTurn { .. } => ClusterVersion::V4,
         }
     }
 }

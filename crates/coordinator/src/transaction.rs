@@ -1,7 +1,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use catalog::{Change, Inlined, Intent, Pin, Segment, Snapshot, Ticket};
@@ -70,6 +70,8 @@ pub struct Transaction {
     written_after_read: BTreeSet<TableId>,
     /// As its statements have recorded them when they were bound, each with the origin of the parent.
     partition_uses: Vec<(TableId, PartitionUse)>,
+    /// If it repeats one that kept losing races: the table of those, and how long a try takes.
+    pub wanted_turn: Option<(TableId, Duration)>,
     /// It has read or written rows, or its client may have heard from it before the commit.
     pub is_interactive: bool,
 }
@@ -114,6 +116,9 @@ impl Transaction {
         // The intent comes first, because it holds the shard map of an empty cluster still.
         if writes && self.intent.is_none() {
             self.intent = Some(Box::pin(node.unless_unfit(node.catalog.begin_write())).await?);
+        }
+        if let Some((intent, turn)) = self.intent.as_ref().zip(self.wanted_turn.take()) {
+            Box::pin(node.unless_unfit(keys::take_turn(node, intent, turn))).await?;
         }
         let mut lent = None;
         if self.pin.is_none() {
@@ -181,8 +186,17 @@ impl Transaction {
 
     /// See `premises::of`. A partition is truncated as of the snapshot, so no other change can be put off until the commit.
     fn stands_alone(&self) -> bool {
-        let truncates = |(_, it): &(_, _)| matches!(it, PartitionUse::Causes(PartitionEvent::Truncated(_)));
-        !self.is_interactive && (self.changes.is_empty() || !self.partition_uses.iter().any(truncates))
+        !self.is_interactive && (self.changes.is_empty() || !self.truncates_partition())
+    }
+
+    fn truncates_partition(&self) -> bool {
+        self.partition_uses.iter().any(|(_, it)| matches!(it, PartitionUse::Causes(PartitionEvent::Truncated(_))))
+    }
+
+    /// The table for whose rows it races with others, if it adds keys or truncates a partition.
+    pub fn contested_table(&self) -> Option<TableId> {
+        let truncated = self.writes.first().filter(|_| self.truncates_partition());
+        self.claims.first_table().or(truncated.map(|(table, _)| table.id))
     }
 
     /// For each partitioned table that it has changed, by origin.
@@ -433,6 +447,8 @@ impl Transaction {
             || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, self.stands_alone()));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
         let reliances = if version >= ClusterVersion::V4 { self.reliances() } else { BTreeMap::new() };
+        let deleting = self.writes.iter().filter(|(_, it)| it.deleted_rows() > 0 && version >= ClusterVersion::V4);
+        deleting.for_each(|(table, _)| self.claims.queue_for(table.id));
         let claims_nothing = self.claims.is_empty() && reliances.is_empty();
         let view = if claims_nothing { None } else { Some(Box::pin(scope.guard(self.peek(node))).await?) };
         let checker = || Ok(view.map(|view| keys::checker(scope, view, (self.claims, reliances), &self.writes)));

@@ -85,7 +85,7 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Gives the error back, unless the transaction was one upsert, which may run again.
+    /// Gives the error back, unless the transaction was one statement that may run again.
     async fn before_retry(
         self,
         turn: &mut Turn<'_>,
@@ -96,8 +96,8 @@ impl<'a> Call<'a> {
         let Some(retries) = retries.filter(|_| error.state == SqlState::SERIALIZATION_FAILURE) else {
             return Err(error);
         };
-        let is_upsert = matches!(&self.read(turn, text).await?.0[..], [only] if only.is_upsert());
-        if is_upsert { turn.before_retry(retries, error).await } else { Err(error) }
+        let may_repeat = matches!(&self.read(turn, text).await?.0[..], [only] if only.may_run_again());
+        if may_repeat { turn.before_retry(retries, error).await } else { Err(error) }
     }
 
     pub async fn run_prepared(self, name: &[u8]) -> Result<Ran> {

@@ -48,6 +48,8 @@ pub struct Session {
     is_hidden: bool,
     /// The latest statement has committed, although its client has yet to get all of its answer.
     has_committed_early: bool,
+    /// As `Transaction::contested_table`, for the latest commit.
+    contested_table: Option<model::TableId>,
     is_in_script: bool,
     last_values: expression::LastValues,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
@@ -101,6 +103,7 @@ impl Session {
             latest: (Deadline::default(), Instant::now()),
             is_hidden: false,
             has_committed_early: false,
+            contested_table: None,
             is_in_script: false,
             last_values: Default::default(),
             backend_pid: 0,
@@ -351,7 +354,7 @@ impl Session {
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {
             self.end_statement(&request.caller.scope).await?;
-            self.has_committed_early = parsed.is_upsert() && self.is_between_batches();
+            self.has_committed_early = parsed.may_run_again() && self.is_between_batches();
         }
         Ok(outcome)
     }
@@ -361,6 +364,7 @@ impl Session {
             Block::Statement => {
                 let transaction = mem::replace(&mut self.transaction, UserTransaction::new(&self.temporary));
                 let temporary = transaction.work.temporary.clone();
+                self.contested_table = transaction.work.contested_table();
                 let committed = Box::pin(transaction.commit(&self.engine, &self.login, scope)).await;
                 if committed.is_ok() {
                     self.temporary = temporary;

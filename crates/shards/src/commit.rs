@@ -41,6 +41,9 @@ const COMMIT_TRIES: usize = 100;
 /// Each further check needs another transaction to have changed rows among ours while we made the last one.
 const DELETION_CHECKS: usize = 100;
 
+/// After so many, the commit has the others wait.
+const CHECKS_BEFORE_TURN: usize = 3;
+
 /// What a commit keeps of `ABORT_COMMIT_WITH` if its error is overdue.
 const LEAST_TIME_TO_ABORT: Duration = Duration::from_secs(2);
 
@@ -59,6 +62,9 @@ pub trait KeyChecker: Send {
 
     /// Does what `UNCHECKED_KEYS` or `NOT_ITS_TURN` asks for.
     fn heed(&mut self, refusal: Error) -> BoxFuture<'_, Result<()>>;
+
+    /// If the commit is overtaken again, others are to wait for another comparison like one that `took` this long.
+    fn ask_for_turn(&mut self, took: Duration);
 }
 
 impl Shards {
@@ -173,7 +179,11 @@ impl Shards {
                         false => {
                             let check = self.unless_disk_hangs(COMPARISON_PATIENCE, check_deletions());
                             let check = self.unless_lapsed(read, intent, check);
-                            unless(stop(), check).await.map(|version| checked = version)
+                            let compared = unless(stop(), check).await.map(|version| checked = version);
+                            if let Some(keys) = keys.as_mut().filter(|_| checks >= CHECKS_BEFORE_TURN) {
+                                keys.ask_for_turn(began.elapsed());
+                            }
+                            compared
                         }
                     }
                 }

@@ -61,7 +61,7 @@ impl Snapshot {
             | Change::ExpectToDrop(_)
             | Change::ConfirmedAt(_)
             | Change::KeepThreeHolders => {}
-            Change::Require { .. } | Change::ClaimKeys(_) | Change::Partitions { .. } => {}
+            Change::Require { .. } | Change::ClaimKeys(_) | Change::Partitions { .. } | Change::TakeTurn { .. } => {}
             Change::AlterTable(table) => {
                 let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;
                 if !old.is_called(&table.full_name()) {

@@ -41,6 +41,8 @@ pub(super) struct Commit<'a> {
     pub claims: Vec<KeyClaim>,
     /// The tables on which any write overtakes its claim.
     pub watched: BTreeSet<TableId>,
+    /// Those that it asks for in case it is refused for now, each with its length in milliseconds.
+    pub turns: Vec<(TableId, u32)>,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
@@ -79,6 +81,7 @@ impl<'base> Commit<'base> {
             draft,
             claims: Vec::new(),
             watched: BTreeSet::new(),
+            turns: Vec::new(),
             named,
             cleared,
             dropped_views,
@@ -226,7 +229,12 @@ impl<'base> Commit<'base> {
             }
             Change::ClaimKeys(claim) => {
                 self.log(claim.table, |logged| logged.keys = claim.keys.clone());
+                self.turns.extend((claim.turn_millis > 0).then_some((claim.table, claim.turn_millis)));
                 self.claims.push(claim);
+            }
+            Change::TakeTurn { table, millis } => {
+                self.turns.push((table, millis));
+                return Err(Error::new(SqlState::NOT_ITS_TURN, "the write has yet to begin").into());
             }
             Change::Partitions { table, events, heeds_writes } => {
                 let at = (self.table(rows, table)?.id, self.version());

@@ -60,9 +60,7 @@ impl State {
             if self.cluster_version() >= model::ClusterVersion::V4 {
                 super::dependencies::check(rows, &check.draft.objects, check.stage.is_some())?;
             }
-            keys::check(rows, intent, (&check.claims, &check.watched), |other| {
-                self.ledger.intents.open.contains(&other)
-            })?;
+            keys::check(rows, intent, &check, self.cluster_version(), |it| self.ledger.intents.open.contains(&it))?;
             rights::check_roles(rows, &self.records, &check.draft, check.stage.is_some())?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)
         });
@@ -78,7 +76,12 @@ impl State {
                 self.publish(rows, draft)?;
                 Ok(self.records.version.0)
             }
-            Err(refusal) if leaves_intent_open(&refusal) => return Err(refusal.into()),
+            Err(refusal) if leaves_intent_open(&refusal) => {
+                if self.cluster_version() >= model::ClusterVersion::V4 {
+                    keys::take_free_turns(rows, intent, &check.turns, |it| self.ledger.intents.open.contains(&it))?;
+                }
+                return Err(refusal.into());
+            }
             // The intent ends, or a delayed duplicate of this commit could succeed after its writer reported the failure.
             Err(refusal) => Err(refusal),
         };

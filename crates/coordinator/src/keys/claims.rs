@@ -7,7 +7,7 @@ use std::{
 };
 
 use arrow::array::ArrayRef;
-use catalog::{Change, KeyClaim, KeyDigest, NewKeys, concurrent_update};
+use catalog::{Change, Intent, KeyClaim, KeyDigest, NewKeys, concurrent_update};
 use futures::future::BoxFuture;
 use memory::Reservation;
 use model::{
@@ -81,6 +81,15 @@ impl Claims {
         Some(digests)
     }
 
+    /// Makes the commit wait for others' turns on the table, and lets it take one.
+    pub fn queue_for(&mut self, table: TableId) {
+        self.tables.entry(table).or_default();
+    }
+
+    pub fn first_table(&self) -> Option<TableId> {
+        self.tables.keys().next().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.tables.is_empty()
     }
@@ -92,6 +101,23 @@ impl Digests {
         let counts = |row: usize| !nulls_distinct || key.iter().all(|column| column.is_valid(row));
         let hashes = key_hashes(key, key[0].len()).into_iter().enumerate().filter(|&(row, _)| counts(row));
         hashes.filter(|&(_, hash)| !self.0.insert((hash as u32).to_le_bytes())).count() == 0
+    }
+}
+
+fn turn_for(work: Duration) -> Duration {
+    (2 * work + TURN_SLACK).min(LONGEST_TURN)
+}
+
+/// Asks the table's other writers to wait for a write that is about to begin, and will take about as long as `work`.
+pub async fn take_turn(node: &Coordinator, intent: &Intent, (table, work): (TableId, Duration)) -> Result<()> {
+    let change = Change::TakeTurn { table, millis: turn_for(work).as_millis() as u32 };
+    match node.catalog.commit(intent, vec![change]).await {
+        // Nothing can have been written.
+        Err(error) if error.state == SqlState::COMPLETION_UNKNOWN => {
+            Err(Error::new(SqlState::NODE_UNAVAILABLE, "the catalog cannot be reached"))
+        }
+        // A turn serves only progress, so the write goes on with or without it.
+        _ => Ok(()),
     }
 }
 
@@ -152,6 +178,10 @@ impl KeyChecker for Checker {
         self.tables.iter().map(claim).map(Change::ClaimKeys).chain(events).collect()
     }
 
+    fn ask_for_turn(&mut self, took: Duration) {
+        self.turn = turn_for(took.max(self.turn));
+    }
+
     fn heed(&mut self, refusal: Error) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             self.waiting.take_if(|(earlier, _)| *earlier != refusal);
@@ -170,7 +200,7 @@ impl KeyChecker for Checker {
             }
             let (began, scope) = (Instant::now(), self.run.scope.clone());
             scope.guard(self.check_again()).await?;
-            self.turn = (2 * began.elapsed().max(self.turn) + TURN_SLACK).min(LONGEST_TURN);
+            self.ask_for_turn(began.elapsed());
             Ok(())
         })
     }

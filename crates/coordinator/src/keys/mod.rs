@@ -11,7 +11,7 @@ mod queries;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-pub use claims::{Claims, checker};
+pub use claims::{Claims, checker, take_turn};
 use futures::TryStreamExt;
 use model::{Batches, Error, Result, SqlState, Table, UniqueKey, logical::Query};
 pub use partitions::Reliance;

@@ -331,10 +331,10 @@ impl Connection {
             self.wire.send(EmptyQueryResponse::new())?;
             return Ok(Progress::NotRun);
         };
-        let may_upsert =
-            parsed.is_upsert() || matches!(parsed.session_command(), Some(sql::SessionCommand::Execute { .. }));
+        let may_repeat =
+            parsed.may_run_again() || matches!(parsed.session_command(), Some(sql::SessionCommand::Execute { .. }));
         // A client that wants a reply must send something more, so this does not wait for long.
-        let is_alone = may_upsert && self.session.is_between_batches() && self.wire.is_sync_next().await?;
+        let is_alone = may_repeat && self.session.is_between_batches() && self.wire.is_sync_next().await?;
         let Some(answer) = self.execute(&parsed, parameters, formats, is_alone).await? else {
             return Ok(Progress::Done);
         };

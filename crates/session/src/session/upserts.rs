@@ -1,4 +1,4 @@
-//! An INSERT with ON CONFLICT that is a transaction by itself.
+//! An INSERT with ON CONFLICT that is a transaction by itself. The same goes for a TRUNCATE, which deletes a partition's rows.
 //!
 //! In PostgreSQL it waits for a concurrent writer of its key, and then sees that one's row. Here nothing waits, and the
 //! second to commit fails. But its client has seen nothing of it yet, so it can run again on a new snapshot, to the same effect.
@@ -15,6 +15,9 @@ use super::{Block, Session};
 
 /// It gives up with 40001 if it loses every race for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// After this long, each try has the table's other writers wait. A long one would never win against a stream of short ones.
+const PATIENCE_WITHOUT_TURN: Duration = Duration::from_secs(1);
 
 /// The pause before the next try is drawn from a span that doubles, up to this many times what a try takes. So about as
 /// many writers of one key seldom meet.
@@ -38,9 +41,9 @@ impl Session {
             && self.is_loading_dump()
             && let Some(record) = parsed.after_failure_in_dump()
         {
-            return Box::pin(self.execute_or_record(parsed, &record)).await;
+            return self.execute_or_record(parsed, &record).boxed().await;
         }
-        let Some(mut retries) = self.retries().filter(|_| parsed.is_upsert()) else {
+        let Some(mut retries) = self.retries().filter(|_| parsed.may_run_again()) else {
             self.start_batch();
             return self.execute(parsed, parameters).await;
         };
@@ -72,10 +75,14 @@ impl Session {
         // All tries share one timeout.
         self.arrived = Some(arrived);
         let share = remix(began.elapsed().as_nanos() as u64, self.backend_pid as u64) as f64 / u64::MAX as f64;
-        let pause = (tried.elapsed() * (span - 1)).min(LONGEST_PAUSE).mul_f64(share);
+        let took = tried.elapsed();
+        let pause = (took * (span - 1)).min(LONGEST_PAUSE).mul_f64(share);
         let paused = self.scope().guard(sleep(pause).map(Ok)).await;
         (retries.tried, retries.span) = (Instant::now(), MOST_TRIES_PER_PAUSE.min(2 * span));
-        paused.inspect_err(|_| self.arrived = None)
+        paused.inspect_err(|_| self.arrived = None)?;
+        let table = self.contested_table.take().filter(|_| began.elapsed() >= PATIENCE_WITHOUT_TURN);
+        self.transaction.work.wanted_turn = table.map(|table| (table, took));
+        Ok(())
     }
 
     pub fn is_between_batches(&self) -> bool {

@@ -14,7 +14,8 @@ impl Binder<'_> {
     pub fn miss_partition(&self, name: &Name, parent: Arc<Table>) -> Vec<Statement> {
         // A dump may be loaded twice.
         let is_attached = self.partition_named(name).is_some_and(|it| it.parent.origin == parent.origin);
-        let Some(schema) = name.schema.as_ref().filter(|_| parent.properties.partitioned.is_some() && !is_attached) else {
+        let Some(schema) = name.schema.as_ref().filter(|_| parent.properties.partitioned.is_some() && !is_attached)
+        else {
             return Vec::new();
         };
         let mut new = Table::clone(&parent);
@@ -43,7 +44,8 @@ impl Binder<'_> {
     pub fn check_complete(&self) -> Result<()> {
         let Some(table) = self.incomplete_parent.as_ref().filter(|_| self.parameters.will_run()) else { return Ok(()) };
         let message = format!("table \"{}\" lacks the rows of a partition that its dump had", table.name);
-        let (missing, name) = (table.properties.missing_partitions.iter().join(", "), quote_full_name(&table.full_name()));
+        let (missing, name) =
+            (table.properties.missing_partitions.iter().join(", "), quote_full_name(&table.full_name()));
         Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
             .with_detail(format!("These could not be attached: {missing}."))
             .with_hint(format!(

@@ -200,9 +200,10 @@ impl Parsed {
         Some(FullName::new(key.table.schema.as_ref()?, &key.table.name))
     }
 
-    /// Whether it is an INSERT with ON CONFLICT.
-    pub fn is_upsert(&self) -> bool {
+    /// Whether it is an INSERT with ON CONFLICT, or a TRUNCATE. By itself, neither fails because of other writers.
+    pub fn may_run_again(&self) -> bool {
         matches!(self.syntax(), Syntax::Insert(insert) if insert.on_conflict.is_some())
+            || matches!(self.syntax(), Syntax::Truncate { .. })
     }
 
     /// PostgreSQL's name for it, if it is a write that may have RETURNING.

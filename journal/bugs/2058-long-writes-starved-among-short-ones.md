@@ -1,0 +1,14 @@
+# Long writes starved among short ones
+
+**Found by** independent tests of transactions under load.
+
+**How it showed.** Beside a stream of small writes, three statements failed with 40001: a large `UPDATE` of other rows, an upsert of many keys of which one was busy, and a `TRUNCATE` of a partition that stood alone.
+
+**Cause.** Each try took longer than the gap between two small commits. Only a bulk load of keys could make others wait.
+
+**Fix.** Every commit that deletes rows now has a key claim, so it heeds turns. One that has compared its deletions three times takes one.
+A statement that has been run again for a second takes its turn before its snapshot (`Change::TakeTurn`). A `TRUNCATE` that stands alone is run again as an upsert is. The turns need cluster version 4.
+
+**Cost.** The short writers wait for one try of the long one, and at most 10 seconds. An upsert that takes longer than that still starves beside a busy key.
+
+**Test.** `long_writes_get_their_turn_among_streams_of_short_ones`.
