@@ -20,7 +20,7 @@ use redb::{
 use serde::de::DeserializeOwned;
 use tokio::{sync::watch, time::sleep};
 
-use crate::{backoff::Backoff, file::CheckedFile, log_tail::LogTail, raft::Vote};
+use crate::{backoff::Backoff, file::CheckedFile, log_tail::LogTail, pace::Pace, raft::Vote};
 
 /// redb's default is 1 GiB. The kernel caches the file too, and that does not count against the node's budget.
 const CACHE_BYTES: usize = 2 << 20;
@@ -46,6 +46,7 @@ pub struct Disk {
     database: Arc<Database>,
     pub file: CheckedFile,
     pub backoff: Backoff,
+    pub(crate) pace: Pace,
     /// Whether a commit may be on this disk alone.
     is_alone: Arc<AtomicBool>,
     /// Each write to the log holds a receiver.
@@ -72,6 +73,7 @@ impl Disk {
             database: Arc::new(database),
             file,
             backoff: Backoff::default(),
+            pace: Pace::default(),
             is_alone: Arc::default(),
             log_writes: watch::Sender::default(),
             log_tail: LogTail::default(),

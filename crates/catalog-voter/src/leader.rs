@@ -18,7 +18,6 @@ use transport::Channel;
 
 use crate::{
     leases::Leases,
-    raft::Proposal,
     transfers::Transfers,
     voter::{Office, Voter},
 };
@@ -364,7 +363,7 @@ impl Voter {
     pub(super) async fn propose(&self, command: Command) -> bool {
         let write = async {
             command.check_allowed_in(self.machine.applied().borrow().cluster_version)?;
-            self.raft.client_write(Proposal { draw: self.draw, command }).await.map_err(Error::internal)
+            self.write(command).await
         };
         write.await.inspect_err(|error| tracing::debug!("the catalog's upkeep must wait: {error}")).is_ok()
     }

@@ -22,6 +22,7 @@ mod log_tail;
 mod machine;
 mod membership;
 mod network;
+mod pace;
 mod queue;
 mod raft;
 mod recovery;

@@ -157,7 +157,9 @@ impl RaftLogStorage<Types> for Log {
             }
             Ok(written)
         });
+        let began = Instant::now();
         self.0.log_tail.extend(written.await?);
+        self.0.pace.note_entries_written(began.elapsed());
         flushed.io_completed(Ok(()));
         Ok(())
     }

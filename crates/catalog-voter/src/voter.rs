@@ -28,7 +28,7 @@ use crate::{
     machine::Machine,
     network::Message,
     queue::Queue,
-    raft::{LogId, Proposal, Types, Vote},
+    raft::{LogId, Types, Vote},
     succession::Succession,
     transfers::Transfers,
     vote_fence::{VoteFence, can_be_outnumbered},
@@ -234,7 +234,7 @@ impl Voter {
             Request::Contains(mark) => Answer::done(&self.leads_history_with(mark).await?),
             Request::CheckLeases { version, intent } => {
                 // A deposed leader does not know which leases its successor has ended.
-                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                self.confirmer.is_current().await.then_some(())?;
                 let applied = self.machine.applied().borrow().clone();
                 let has_lapsed = version < applied.gc_watermark || intent.is_some_and(|it| applied.intents.is_over(it));
                 if has_lapsed { Answer::Refused(too_old(version)) } else { Answer::done(&()) }
@@ -252,7 +252,7 @@ impl Voter {
                 let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
                 // Raft gives proposals one sync only if nothing comes between them in its queue, as reads would.
                 self.machine.disk.log_writes.closed().await;
-                let outcome = self.raft.client_write(Proposal { draw: self.draw, command }).await.ok()?.data;
+                let outcome = self.write(command).await.ok()?;
                 if let Some(node) = returning {
                     self.office.lock().judge.hear(node, Evidence::Starting);
                 }
@@ -260,7 +260,7 @@ impl Voter {
             }
             Request::Renew { oldest_pin, intents } => {
                 // A deposed leader must not swallow renewals that its successor is waiting for.
-                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                self.confirmer.is_current().await.then_some(())?;
                 self.office.lock().leases.renew(oldest_pin, &intents);
                 Answer::done(&())
             }

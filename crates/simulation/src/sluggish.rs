@@ -83,3 +83,38 @@ fn a_cluster_on_slow_disks_is_founded_within_a_minute() {
         known_bug::may_show("all nodes are up", others.into_iter().all(|machine| cluster.is_up(machine)));
     });
 }
+
+/// Every disk takes this long for any work. Says whether eight writes that are sent together all succeed.
+fn writes_succeed_on_slow_disks(seed: u64, root: &std::path::Path, delay: Duration) -> bool {
+    let Scene { mut cluster, .. } = Scene::new(seed, root, 3);
+    let mut sent = Vec::new();
+    for turn in 0..30 {
+        let views = match turn {
+            0 => 0..1,
+            10 => 1..9,
+            _ => 0..0,
+        };
+        sent.extend(views.map(|view| cluster.submit(1 + view % 3, &format!("CREATE VIEW v{view} AS SELECT 1"))));
+        for (is_hung, lasts) in [(true, delay), (false, Duration::from_micros(100))] {
+            cluster.machines().into_iter().for_each(|machine| cluster.set_disk_hung(machine, is_hung));
+            cluster.run_for(lasts);
+        }
+    }
+    cluster.run_for(PROMISED_ERROR);
+    sent[1..].iter().all(|reply| reply.get().expect("it still waits").1.is_ok())
+}
+
+#[test]
+fn writes_wait_for_voters_whose_disks_are_slow() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        assert!(writes_succeed_on_slow_disks(seed, root, Duration::from_millis(1700)));
+    });
+}
+
+#[test]
+fn writes_wait_for_voters_whose_disks_are_very_slow() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let have_succeeded = writes_succeed_on_slow_disks(seed, root, Duration::from_secs(6));
+        known_bug::shows("writes succeed while a majority of voters makes progress", have_succeeded);
+    });
+}
