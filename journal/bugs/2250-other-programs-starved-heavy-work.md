@@ -11,12 +11,12 @@
 | Give the stage more cores | It hides the bug, which users who share a machine have too. |
 | Raise the other threads' priority | It starves the machine's other programs, and still starves heavy work beside other nodes. |
 | A smaller niceness for good | It takes most of their precedence from short statements, also in bursts. |
-| **Equal turns for two seconds, after two in which a thread mostly waited for a core** | Bursts keep their precedence, and heavy work gets at least half of a fair share. |
+| **Equal turns for two seconds, after four in which a thread mostly waited for a core** | Bursts keep their precedence, and heavy work gets at least a third of a fair share. |
 
 Only root, or a process with `RLIMIT_NICE`, may lower a niceness again. The package's unit now has that limit. Any other process takes the third option, with a niceness of 3.
 
 **Result.** RESULT
 
-**Cost.** A thread cannot tell whom it has waited for. Where hundreds of nodes share a machine, their heavy threads wait for each other, and short statements then have precedence for only half of a long load.
+**Cost.** A thread cannot tell whom it has waited for. Where hundreds of nodes share a machine, their heavy threads wait for each other, and short statements then have precedence for only two thirds of a long load.
 
-**Test.** `a_starved_thread_gets_equal_turns_in_every_other_period` in `giving_way.rs`, and `taskset -c 0-4 .ci/run promises`.
+**Test.** `a_starved_thread_gets_equal_turns_in_every_third_period` in `giving_way.rs`, and `taskset -c 0-4 .ci/run promises`.

@@ -1,7 +1,7 @@
 //! Heavy work gives way to everything else on the machine, but only for seconds at a time.
 //!
 //! Niceness alone has no floor: beside ten busy threads for each core, a nice one gets a hundredth of a core. So threads
-//! that have been starved for a while get equal turns for as long.
+//! that have been starved for a while get equal turns for a moment.
 
 use std::{
     collections::BTreeMap,
@@ -20,8 +20,10 @@ const NICENESS: i32 = 10;
 /// For a process that may not lower a thread's niceness again. It leaves a third of such a core.
 const LASTING_NICENESS: i32 = 3;
 
-/// It outlasts most bursts of short statements.
 const PERIOD: Duration = Duration::from_secs(2);
+
+/// So many in a row earn one of equal turns. They outlast most bursts of short statements.
+const STARVED_PERIODS: usize = 2;
 
 /// The kernel's id of a thread.
 type Thread = u32;
@@ -35,6 +37,7 @@ pub struct GivingWay {
 
 struct Threads {
     niceness: i32,
+    starved_periods: usize,
     /// How long each had waited for a core when the period began.
     waited: BTreeMap<Thread, Duration>,
 }
@@ -55,7 +58,11 @@ impl GivingWay {
 
     fn new(usual: i32, steps: i32) -> Self {
         let nicer = usual + steps;
-        Self { usual, nicer, threads: Mutex::new(Threads { niceness: nicer, waited: BTreeMap::new() }) }
+        Self {
+            usual,
+            nicer,
+            threads: Mutex::new(Threads { niceness: nicer, starved_periods: 0, waited: BTreeMap::new() }),
+        }
     }
 
     pub fn add_this_thread(&self) {
@@ -82,7 +89,8 @@ impl GivingWay {
             *before = now;
         }
         let was_starved = threads.niceness == self.nicer && longest > PERIOD * 2 / 3;
-        threads.niceness = if was_starved { self.usual } else { self.nicer };
+        threads.starved_periods = if was_starved { threads.starved_periods + 1 } else { 0 };
+        threads.niceness = if threads.starved_periods == STARVED_PERIODS { self.usual } else { self.nicer };
         for &thread in threads.waited.keys() {
             set_niceness(thread, threads.niceness);
         }
@@ -128,7 +136,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_starved_thread_gets_equal_turns_in_every_other_period() {
+    fn a_starved_thread_gets_equal_turns_in_every_third_period() {
         let usual = niceness_of(0);
         let steps = GivingWay::start().unwrap().nicer - usual;
         let giving_way = GivingWay::new(usual, steps);
@@ -140,7 +148,9 @@ mod tests {
                 return assert!(!set_niceness(0, usual));
             }
             let mut waited = Duration::ZERO;
-            for (tenths, expected) in [(0, nicer), (5, nicer), (9, usual), (9, nicer), (9, usual), (1, nicer)] {
+            for (tenths, expected) in
+                [(9, nicer), (5, nicer), (9, nicer), (9, usual), (9, nicer), (9, nicer), (9, usual), (1, nicer)]
+            {
                 waited += PERIOD * tenths / 10;
                 giving_way.end_period(|_| Some(waited));
                 assert_eq!(niceness_of(0), expected);
