@@ -361,6 +361,18 @@ async fn a_lost_derived_file_that_nobody_reads_holds_up_no_drain() {
 }
 
 #[tokio::test]
+async fn paused_tables_catch_up_for_a_drain() {
+    let cluster = Cluster::on_files(4).await;
+    let client = paused(&cluster).await;
+    client.run(&format!("CREATE DERIVED TABLE extremes AS {EXTREMES}")).await;
+    client.run("DELETE FROM lines WHERE id = 1").await;
+    let lags = async || client.row("SELECT max(lag_rows) FROM shardline.derived").await != "0";
+    assert!(lags().await);
+    client.run("DRAIN NODE 'n4'").await;
+    eventually("no table keeps versions from before the drain", async || !lags().await).await;
+}
+
+#[tokio::test]
 async fn killing_each_node_during_upkeep_costs_only_time() {
     let (cluster, mut dice) = (Cluster::on_files(3).await, StdRng::seed_from_u64(2));
     let client = paused(&cluster).await;

@@ -391,3 +391,19 @@ async fn inlined_rows_that_swell_when_decoded_are_read_and_flushed_within_the_bu
     assert_eq!(client.row("SELECT sum(k), count(c1499) FROM t").await, "12492500|0");
     gauge.assert_within(64);
 }
+
+#[tokio::test]
+async fn the_check_of_a_key_decodes_no_other_column() {
+    let cluster = Cluster::start_with(1, "--memory 64MiB --threads 2").await;
+    let client = cluster.connect(1).await;
+    let others = (0..1500).map(|n| format!("c{n} numeric(30, 2)")).join(",");
+    client.run(&format!("CREATE TABLE t (k integer PRIMARY KEY, {others})")).await;
+    let gauge = Gauge::start(&cluster);
+    let insert = async |thousands: usize| {
+        let rows = (0..1000).map(|n| format!("({})", 1000 * thousands + n)).join(",");
+        cluster.connect(1).await.run(&format!("INSERT INTO t (k) VALUES {rows}")).await;
+    };
+    join_all((0..2).map(insert)).await;
+    assert_eq!(client.state("INSERT INTO t (k) VALUES (1999)").await, "23505");
+    gauge.assert_within(64);
+}

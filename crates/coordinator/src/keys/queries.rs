@@ -23,7 +23,7 @@ pub struct NewRows {
     /// They are all of its rows from this one on.
     first: RowId,
     pub count: u64,
-    /// Each of the table's columns, if the rows are few and the coordinator has them.
+    /// The columns of the table's keys at their positions, if the rows are few and the coordinator has them.
     pub values: Option<Vec<ArrayRef>>,
 }
 
@@ -40,7 +40,7 @@ type Keys = (Logical, Vec<Column>);
 impl NewRows {
     pub fn new(table: &Table, Written { rows, kept, .. }: &Written, first: RowId) -> Result<Self> {
         let is_at_hand = *rows <= LISTED_ROWS && *rows == kept.tally().rows;
-        Ok(Self { first, count: *rows, values: is_at_hand.then(|| kept.columns(table)).transpose()? })
+        Ok(Self { first, count: *rows, values: is_at_hand.then(|| kept.key_columns(table)).transpose()? })
     }
 
     pub fn as_changes(&self) -> Changes {

@@ -48,9 +48,10 @@ impl Kept {
         self.tally
     }
 
-    /// Each of the table's columns, for all rows that were added, deleted since or not.
-    pub fn columns(&self, table: &Table) -> Result<Vec<ArrayRef>> {
-        let mut decoder = RowDecoder::new(table.columns.iter().map(|column| column.ty));
+    /// Each of the table's columns, for all rows that were added, deleted since or not. Only those of its keys have values.
+    pub fn key_columns(&self, table: &Table) -> Result<Vec<ArrayRef>> {
+        let is_key = |at| table.properties.enforced_keys().any(|(_, key)| key.columns.contains(&at));
+        let mut decoder = RowDecoder::of_some_columns(table.columns.iter().map(|column| column.ty), is_key, 0);
         for (run, values) in self.pieces.iter().flat_map(|piece| runs_of(Version::default(), piece)) {
             run.push_to(&mut decoder, values)?;
         }
