@@ -81,3 +81,28 @@ async fn psql_describes_both_ends_of_a_foreign_key() {
     let shown = String::from_utf8_lossy(&output.stdout);
     assert_eq!(shown.matches("FOREIGN KEY (up) REFERENCES t(id) NOT VALID").count(), 2, "{output:?}");
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn types_times_and_the_right_to_insert_mean_the_same_in_postgres() {
+    let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(1).await);
+    let (postgres, ours) = (Client::connect(&server.dsn()).await.unwrap(), cluster.connect(1).await);
+    let setup = "SET TimeZone = 'Asia/Seoul'; CREATE ROLE clerk; CREATE TYPE grade AS ENUM ('open', 'sealed');
+        CREATE TABLE files (id serial, grade grade DEFAULT 'open'::grade CHECK (grade = ANY ('{open,sealed}'::grade[])),
+            at timestamptz DEFAULT '2020-05-01' CHECK (at >= '2020-05-01'), note text DEFAULT '2020-05-01');
+        INSERT INTO files (grade, at) VALUES ('open', DEFAULT), ('sealed', DEFAULT), ('open', '2020-05-01 05:00');
+        CREATE VIEW early AS SELECT id FROM files WHERE at = '2020-05-01' AND note = '2020-05-01' AND grade = CAST('open' AS grade);
+        ALTER TABLE files ENABLE ROW LEVEL SECURITY; GRANT SELECT, INSERT ON files, early TO clerk; CREATE POLICY p ON files USING (true);
+        CREATE POLICY r ON files AS RESTRICTIVE USING (grade <> 'sealed'::grade AND at < timestamptz '2020-05-01 01:00')";
+    ours.run(setup).await;
+    postgres.run("CREATE ROLE shardline SUPERUSER; CREATE ROLE clerk").await;
+    let file = cluster.dir().join("dump.sql");
+    succeeds("pg_dump", &["-f", file.to_str().unwrap(), &cluster.node(1).dsn]).await;
+    succeeds("psql", &["-Xq", "-f", file.to_str().unwrap(), &server.dsn()]).await;
+    for client in [&ours, &postgres] {
+        client.run("SET ROLE clerk; INSERT INTO files DEFAULT VALUES").await;
+        for name in ["files", "early"] {
+            assert_eq!(client.rows(&format!("SELECT id FROM {name} ORDER BY 1")).await, ["1", "4"]);
+        }
+    }
+}

@@ -84,6 +84,8 @@ pub struct LiteralClock {
     pub time_zone: TimeZone,
     /// Whether the value of some literal or other constant may have depended on the time or the zone.
     pub was_read: AtomicBool,
+    /// The quoted values among those, each with the type that it was read as.
+    pub quoted: Mutex<Vec<(String, model::Type)>>,
 }
 
 impl Environment {

@@ -2,13 +2,16 @@ use arrow::array::RecordBatch;
 use model::{Result, TableStats, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{Sketch, sample::Sample, sketch::Grain};
+use crate::{Sketch, frequent::COUNTERS, sample::Sample, sketch::Grain};
 
 /// What a fine sketch holds at most: its registers, counters and their values.
 const SKETCH_MEMORY_BYTES: usize = 16 << 10;
 
 /// Later columns get coarse sketches, since a node may be handed the collectors of all its children at once.
 const FINE_COLUMNS: usize = 100;
+
+/// Candidates for the commonest values, in all columns together. Each holds its value, and a write cannot spill them.
+const ALL_COUNTERS: usize = 256 * COUNTERS;
 
 /// A summary of a table's rows: a sketch of each column, and a uniform sample.
 ///
@@ -30,9 +33,10 @@ impl Collector {
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
         let batch = &model::form::flatten_batch(batch.clone());
+        let counters = (ALL_COUNTERS / self.columns.len().max(1)).clamp(1, COUNTERS);
         for (sketch, column) in self.columns.iter_mut().zip(batch.columns()) {
             memory::check()?;
-            sketch.add(column);
+            sketch.add_watching(column, counters);
         }
         self.sample.add(batch);
         Ok(())
@@ -130,6 +134,19 @@ mod tests {
         let sample = stats.sample.unwrap();
         sample.column(0).as_primitive::<Int64Type>().values().iter().for_each(|id| tenths[*id as usize / 10_000] += 1);
         assert!(sample.num_rows() == 1000 && tenths.iter().all(|rows| (65..135).contains(rows)), "{tenths:?}");
+    }
+
+    #[test]
+    fn a_wide_table_watches_few_values_of_each_column_and_finds_a_common_one() {
+        let types = vec![Type::BigInt; 1600];
+        let mut collector = Collector::new(types.clone(), 1);
+        for row in 1..100 {
+            let arrays = vec![Arc::new(Int64Array::from(vec![0, row])) as arrow::array::ArrayRef; types.len()];
+            collector.add(&RecordBatch::try_new(schema_of(types.clone()), arrays).unwrap()).unwrap();
+        }
+        let frequent = collector.columns[0].finish().frequent;
+        assert_eq!(frequent[0], (Value::Int(0), 0.5));
+        assert!(frequent.len() <= ALL_COUNTERS / types.len());
     }
 
     #[test]

@@ -6,7 +6,7 @@ use model::{
 use serde::{Deserialize, Serialize};
 
 /// Candidates that are watched. A value with more than one part in this many of the rows is never lost.
-const COUNTERS: usize = 128;
+pub const COUNTERS: usize = 128;
 
 /// Rows drawn from a batch. A value with 2% of them is drawn ten times, and the cost stays near a hash a row.
 const DRAWN_ROWS: usize = 512;
@@ -37,8 +37,8 @@ struct Counter {
 }
 
 impl Frequent {
-    /// `earlier_rows` were added before these.
-    pub fn add(&mut self, array: &dyn Array, hashes: &[u64], earlier_rows: u64) {
+    /// `earlier_rows` were added before these. It watches at most `counters` values.
+    pub fn add(&mut self, array: &dyn Array, hashes: &[u64], earlier_rows: u64, counters: usize) {
         let sparsest = (earlier_rows as usize / DRAWN_ROWS).clamp(1, LONGEST_STRIDE);
         let stride = hashes.len().div_ceil(DRAWN_ROWS).max(sparsest);
         // The row is random within its stride, so that a pattern in the rows cannot hide from the draw.
@@ -63,7 +63,7 @@ impl Frequent {
         }
 
         let mut credits: Vec<_> = self.counters.iter().map(|c| c.credit).chain(newcomers.iter().map(|n| n.2)).collect();
-        let toll = match credits.len().checked_sub(COUNTERS + 1) {
+        let toll = match credits.len().checked_sub(counters + 1) {
             Some(at) => *credits.select_nth_unstable(at).1,
             None => 0,
         };

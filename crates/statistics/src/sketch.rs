@@ -2,7 +2,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use model::{ColumnStats, Value, hash::key_hashes};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Range, distinct::Distinct, frequent::Frequent};
+use crate::{Range, distinct::Distinct, frequent::{COUNTERS, Frequent}};
 
 /// A summary of one column: its size, range, number of different values and commonest values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,13 +43,17 @@ impl Sketch {
     }
 
     pub fn add(&mut self, array: &ArrayRef) {
+        self.add_watching(array, COUNTERS);
+    }
+
+    pub(crate) fn add_watching(&mut self, array: &ArrayRef, counters: usize) {
         if array.null_count() < array.len() {
             let hashes = key_hashes(std::slice::from_ref(array), array.len());
             match array.nulls() {
                 Some(nulls) => nulls.valid_indices().for_each(|row| self.distinct.add(hashes[row])),
                 None => hashes.iter().for_each(|&hash| self.distinct.add(hash)),
             }
-            self.frequent.add(array, &hashes, self.rows);
+            self.frequent.add(array, &hashes, self.rows, counters);
             self.range = Range::union((self.nulls < self.rows, self.range.take()), (true, Range::of(array)));
         }
         self.rows += array.len() as u64;

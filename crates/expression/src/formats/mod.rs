@@ -34,6 +34,7 @@ pub fn parse_text(field: &[u8], ty: Type, environment: &Environment) -> Result<V
     let relative = relative_time(field, ty, now, time_zone);
     if let Some(clock) = clock.filter(|_| relative.is_some() || ty.scalar() == Type::TimestampTz) {
         clock.was_read.store(true, Relaxed);
+        clock.quoted.lock().expect("nothing panics under it").push((String::from_utf8_lossy(field).into(), ty));
     }
     if let Some(value) = relative {
         return Ok(Value::Int(value));

@@ -50,6 +50,7 @@ mod partitions;
 mod pg_catalog;
 mod policies;
 mod policy_writes;
+mod portable;
 mod query;
 mod recursion;
 mod relations;
@@ -93,6 +94,7 @@ use model::{
 pub use naming::column_name;
 pub use partition_bounds::condition as partition_condition;
 pub use partition_bounds::{any_change_within, bound_text};
+pub use portable::{portable_formula, portable_view};
 use row_order::RowOrder;
 pub use sequences::Found as FoundSequence;
 pub use window::NAMES as WINDOW_FUNCTIONS;

@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use expression::{oids, quote_ident};
 use itertools::Itertools;
-use model::{FullName, Generated, KeyKind, Properties, Result, Table, UniqueKey};
+use model::{acl::{Acl, AclItem, Kind, Privileges}, FullName, Generated, KeyKind, Properties, Result, Table, UniqueKey};
 
 use super::{
     Directory,
@@ -38,7 +38,7 @@ impl Directory<'_> {
     pub(super) fn each_relation_or_part(&self, mut visit: impl FnMut(Described) -> Result<()>) -> Result<()> {
         self.each_relation(|relation| if relation.kind == 'S' { Ok(()) } else { visit(relation) })?;
         self.each_index(|table, name, key, oid| {
-            let acl = Some(model::acl::Acl::owned_by(table.properties.acl().owner).into());
+            let acl = Some(Acl::owned_by(table.properties.acl().owner).into());
             let (name, properties) =
                 (&FullName::new(&table.schema, name), &Properties { acl, ..Properties::default() });
             let columns = &key.columns.iter().map(|&at| table.columns[at].clone()).collect_vec();
@@ -47,7 +47,7 @@ impl Directory<'_> {
         self.each_sequence(|found, name, oid| {
             let own = &found.table.properties;
             let acl =
-                if own.is_sequence { own.acl.clone() } else { Some(model::acl::Acl::owned_by(own.acl().owner).into()) };
+                if own.is_sequence { own.acl.clone() } else { Some(acl_of_columns_sequence(own, found.position).into()) };
             let (columns, properties) =
                 (&found.as_relation(self.schema).columns, &Properties { acl, ..Properties::default() });
             visit(Described { oid, name, columns, properties, table: None, view: None, kind: 'S' })
@@ -188,7 +188,8 @@ impl Directory<'_> {
                 let name = spell(&FullName::new(&table.schema, &table.sequence_name(at)));
                 format!("nextval('{}'::regclass)", name.replace('\'', "''"))
             });
-            if let Some(text) = serial.or_else(|| Some(default_as_written_now(table, at, self.schema, spell)?.sql)) {
+            let default = default_as_written_now(table, at, self.schema, spell);
+            if let Some(text) = serial.or_else(|| Some(self.formula_text(&default?, table.columns[at].ty, table))) {
                 rows.add(&[&default_oid(oid, at), &oid, &(at + 1), &text])?;
             }
         }
@@ -242,6 +243,20 @@ impl Directory<'_> {
 
 fn index_definition(table: &Table, name: &str, key: &UniqueKey) -> String {
     unique_index_definition(name, key, &table.full_name(), &table.columns, |name| quote_ident(name).into())
+}
+
+/// In PostgreSQL, whoever inserts into a table with a serial column needs USAGE on its sequence. A dump must grant that.
+fn acl_of_columns_sequence(table: &Properties, position: usize) -> Acl {
+    let (of_table, owner) = (table.acl(), table.acl().owner);
+    let mut acl = Acl::owned_by(owner);
+    let draws = |it: &&AclItem| it.grantee != owner && it.privileges.contains(Privileges::INSERT);
+    if table.sequences[&position].generated == Generated::Serial {
+        for &AclItem { grantee, .. } in of_table.items(Kind::Table).iter().filter(draws) {
+            let grants = acl.grants.get_or_insert_with(|| Kind::Sequence.first_grants(owner));
+            AclItem { grantee, grantor: owner, privileges: Privileges::USAGE }.add_to(grants);
+        }
+    }
+    acl
 }
 
 fn default_oid(table: u32, position: usize) -> u32 {

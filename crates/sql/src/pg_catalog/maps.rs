@@ -86,12 +86,14 @@ impl Directory<'_> {
                     })
                 })
             }
-            "condition" => self.each_relation(|Described { oid, properties, .. }| {
-                let mut checks = properties.checks.iter();
-                checks.try_for_each(|(name, check)| add(&self.constraints[&(oid, name.clone())], &check.condition.sql))
+            "condition" => self.each_relation(|Described { oid, table, .. }| {
+                let Some(table) = table else { return Ok(()) };
+                let mut checks = table.properties.checks.iter();
+                checks.try_for_each(|(name, it)| add(&self.constraints[&(oid, name.clone())], &self.condition_text(it, table)))
             }),
             "view" => self.each_relation(|it| match it.view.filter(|_| is_wanted(&it.oid.to_string())) {
                 Some(view) => {
+                    let view = &crate::bind::portable_view(view, self.schema, &self.environment);
                     let text = crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone());
                     // pg_dump cuts off the last character, and must not find itself within a comment.
                     let may_end_in_comment = text.lines().last().is_some_and(|line| line.contains("--"));
