@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// The admin's session on `new`, once that has been restored from a backup of `old`.
-async fn restored(old: &Cluster, new: &Cluster) -> Client {
+pub async fn restored(old: &Cluster, new: &Cluster) -> Client {
     tool(old, &["backup", "saved"]).await.unwrap();
     tool(old, &["restore", "saved", "--check"]).await.unwrap();
     tool(new, &["restore", old.dir().join("saved").to_str().unwrap()]).await.unwrap();

@@ -7,6 +7,7 @@ mod other_names;
 mod policies;
 mod policy_writes;
 mod random;
+mod random_transactions;
 
 use random::{GRANTS, sorted};
 

@@ -30,6 +30,38 @@ async fn a_partition_shows_what_its_parent_does() {
 }
 
 #[tokio::test]
+async fn a_detached_partition_keeps_its_parents_policies() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    admin.run("ALTER TABLE notes DETACH PARTITION recent").await;
+    assert_eq!([ann.row("TABLE recent").await, admin.state("ALTER TABLE recent DROP author").await], ["1|1|ann", "0A000"]);
+    admin.run("ALTER TABLE notes ATTACH PARTITION recent FOR VALUES IN (1)").await;
+    assert_eq!(ann.rows("TABLE recent").await, ["1|1|ann"]);
+}
+
+#[tokio::test]
+async fn row_security_closes_a_partition_also_after_a_restore() {
+    let (old, new) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    with_notes(&old).await.0.run("ALTER TABLE recent ENABLE ROW LEVEL SECURITY").await;
+    let (admin, ann) = (super::backups::restored(&old, &new).await, log_in(&new, 1, "ann", "pw").await.unwrap());
+    let open = "ALTER TABLE recent DISABLE ROW LEVEL SECURITY";
+    assert_eq!([ann.state("TABLE recent").await, ann.state(open).await], ["0A000", "42501"]);
+    admin.run(open).await;
+    assert_eq!(ann.rows("TABLE recent").await, ["1|1|ann"]);
+}
+
+#[tokio::test]
+async fn a_readers_error_quotes_no_row_that_a_view_leaves_out() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = super::with_roles(&cluster).await;
+    let setup = "CREATE TABLE notes AS SELECT 1 AS id, '1' AS note UNION ALL SELECT 2, 'secret'; CREATE TABLE sealed AS SELECT 2 AS id;
+        CREATE VIEW open AS SELECT note FROM notes WHERE id NOT IN (TABLE sealed); GRANT SELECT ON open TO ann";
+    admin.run(setup).await;
+    let error = ann.simple_query("SELECT * FROM open WHERE note::int > 0").await.err();
+    crate::known_bug::shows("no error quotes a row that a view leaves out", !format!("{error:?}").contains("secret"));
+}
+
+#[tokio::test]
 async fn a_user_whose_view_reads_under_policies_is_not_dropped() {
     let cluster = Cluster::start(1).await;
     let (admin, ann) = with_notes(&cluster).await;

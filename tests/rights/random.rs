@@ -157,8 +157,8 @@ const ANSWERS: &[&str] = &[
     "SELECT current_user, session_user, current_schemas(false)",
 ];
 
-fn expanded(mut text: String, random: &mut StdRng) -> String {
-    for (word, choices) in CHOICES {
+pub fn expanded(mut text: String, grammar: &[(&str, &[&str])], random: &mut StdRng) -> String {
+    for (word, choices) in grammar {
         while text.contains(word) {
             text = text.replacen(word, choices.choose(random).unwrap(), 1);
         }
@@ -166,7 +166,7 @@ fn expanded(mut text: String, random: &mut StdRng) -> String {
     text
 }
 
-async fn outcome(client: &Client, sql: &str) -> String {
+pub async fn outcome(client: &Client, sql: &str) -> String {
     patiently(client.simple_query(sql)).await.map_or_else(|error| error.code().unwrap().code().into(), |_| "ok".into())
 }
 
@@ -200,7 +200,7 @@ async fn random_grants_agree_with_postgres() {
         on_both(&log).await;
         for step in 0..STEPS {
             let role = own(["a#", "a#", "b#", "b#", "c#", "d#", "NONE"].choose(random).unwrap());
-            let sql = own(&expanded("$STATEMENT".into(), random)).replace('@', &step.to_string());
+            let sql = own(&expanded("$STATEMENT".into(), CHOICES, random)).replace('@', &step.to_string());
             on_both(&format!("SET ROLE {role}")).await;
             let is_grant = (sql.starts_with("GRANT") || sql.starts_with("REVOKE")) && sql.contains(" ON ");
             let found = outcome(&ours, &sql).await;

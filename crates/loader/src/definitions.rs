@@ -178,10 +178,10 @@ impl Made {
         }
         // No other definition depends on what these add.
         for parsed in additions.iter().filter(|it| !self.needs_a_node.get() && it.referenced_table().is_none()) {
-            use Statement::{AlterTable, Annotate, CommentOnSchema, CommentOnView};
+            use Statement::{AlterTable, Annotate, CommentOnSchema, CommentOnView, Steps};
             let addition = sql::bind(parsed, self, environment, Parameters::NONE).map_err(explained)?.statement;
             ensure!(
-                matches!(addition, AlterTable(_) | Annotate { .. } | CommentOnSchema { .. } | CommentOnView { .. }),
+                matches!(addition, AlterTable(_) | Annotate { .. } | CommentOnSchema { .. } | CommentOnView { .. } | Steps { tag: "ALTER TABLE", .. }),
                 "it is more than one definition"
             );
         }

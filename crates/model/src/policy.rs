@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CheckConstraint, Table,
-    acl::Privileges,
+    acl::{Acl, Privileges},
     role::{Actor, Attribute, EVERYBODY, RoleId},
 };
 
@@ -30,6 +30,14 @@ pub struct Policy {
     pub with_check: Option<CheckConstraint>,
 }
 
+impl RowSecurity {
+    /// Whether the actor sees only the rows that the policies allow. `acl` is that of their table.
+    pub fn restricts(&self, actor: &Actor, acl: &Acl) -> bool {
+        let is_exempt = actor.is_admin() || actor.role.has(Attribute::BypassRls);
+        self.is_enabled && !is_exempt && (self.is_forced || !actor.owns(acl))
+    }
+}
+
 impl Policy {
     pub fn governs(&self, actor: &Actor, command: Privileges) -> bool {
         self.command.is_none_or(|own| own == command)
@@ -50,11 +58,7 @@ impl Table {
         self.properties.row_security.iter().flat_map(|security| &security.policies)
     }
 
-    /// Whether the actor sees only the rows that the policies allow.
     pub fn restricts(&self, actor: &Actor) -> bool {
-        self.properties.row_security.as_ref().is_some_and(|security| {
-            let is_exempt = actor.is_admin() || actor.role.has(Attribute::BypassRls);
-            security.is_enabled && !is_exempt && (security.is_forced || !actor.owns(&self.properties.acl()))
-        })
+        self.properties.row_security.as_ref().is_some_and(|it| it.restricts(actor, &self.properties.acl()))
     }
 }

@@ -36,7 +36,7 @@ pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environme
 }
 
 /// A place in a view's text, and what should stand there.
-type Respelling = (Span, String);
+pub type Respelling = (Span, String);
 
 /// Two ways to give the tables of a view's text the columns that they had.
 #[derive(Default)]

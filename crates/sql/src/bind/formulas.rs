@@ -26,7 +26,7 @@ use crate::{
 };
 
 const IN_DEFAULT: Clause = Clause::Plain("DEFAULT expressions");
-const IN_CHECK: Clause = Clause::Plain("check constraints");
+pub const IN_CHECK: Clause = Clause::Plain("check constraints");
 
 /// What the hidden key of a table that is DISTRIBUTED RANDOMLY gets.
 const RANDOM_KEY: &str = "(random() * 2147483647)::integer";
@@ -134,7 +134,7 @@ impl Binder<'_> {
     }
 
     /// Also gives the formula as it is to be stored: with the clock that its literals were read by, if they needed one.
-    fn formula(
+    pub fn formula(
         &mut self,
         Formula { sql, written }: &Formula,
         scope: Scope,

@@ -21,6 +21,7 @@ use super::{
     create_table::positions,
     fail,
     partition_bounds::{condition, scheme_of},
+    policies::policies_for,
     refuse,
     relations::Named,
 };
@@ -220,6 +221,7 @@ impl Binder<'_> {
             unreachable!("the text makes a table")
         };
         table.properties.acl.clone_from(&partition.view.properties.acl);
+        table.properties.row_security = partition.view.properties.row_security.clone().or(policies_for(&table, parent));
         table.properties.comments.clone_from(&partition.view.properties.comments);
         table.properties.foreign_keys = partition.foreign_keys();
         self.record_needs(&mut table);
@@ -364,7 +366,7 @@ fn check_attachable(table: &Table, parent: &Table) -> Result<Vec<usize>> {
     let is_own_check = |sql: &String| theirs.checks.values().all(|other| other.condition.sql != *sql);
     let extras = [
         (own.partitioned.is_some(), "partitions"),
-        (own.row_security.is_some(), "row policies"),
+        (own.row_security.is_some() && own.row_security != policies_for(table, parent), "row policies"),
         (own.sequences.len() + own.owned_sequences.len() > 0, "a sequence"),
         (own.acting_references > 0 || own.foreign_keys.values().any(|key| key.acts()), "a foreign key's action"),
         (pairs.iter().any(|&(at, there)| has_own_default(at, there)), "a default"),

@@ -4,7 +4,7 @@ use std::{borrow::Cow, sync::Arc};
 
 use itertools::Itertools;
 use model::{
-    CheckConstraint, Column, Error, Expr, Formula, Result, SqlState, Table,
+    CheckConstraint, Column, Error, Expr, Formula, Result, SqlState, Table, View,
     acl::Privileges,
     logical::{Logical, Source},
     policy::{Policy, RowSecurity},
@@ -21,6 +21,13 @@ use crate::{
 
 impl Binder<'_> {
     pub fn policy_command(&mut self, table: &Name, command: &PolicyCommand) -> Result<Statement> {
+        if let (Some(partition), &PolicyCommand::Enable(is_enabled)) = (self.partition_named(table), command) {
+            let (old, mut new) = (partition.view.clone(), View::clone(&partition.view));
+            self.need_on_view(&old, None);
+            new.properties.row_security = is_enabled.then(|| RowSecurity { is_enabled, ..Default::default() }.into());
+            let steps = vec![Statement::CommentOnView { old, new: Arc::new(new) }];
+            return Ok(Statement::Steps { tag: "ALTER TABLE", steps });
+        }
         let old = self.table(table)?;
         if self.schema.identity().is_some_and(|it| !it.actor.owns(&old.properties.acl())) {
             return Err(denied(format!("must be owner of table {}", old.name)));
@@ -128,8 +135,7 @@ impl Binder<'_> {
 
     /// The rows that the role may see. Each of `columns` comes with its position in the table.
     pub fn visible_rows(&mut self, table: Arc<Table>, alias: String, columns: Vec<(usize, Column)>) -> Result<Logical> {
-        let is_run = self.defined_view.is_none() && self.respellings.is_none() && !self.is_outlining;
-        if !is_run || !self.is_policed(&table) {
+        if !self.reads_rows() || !self.is_policed(&table) {
             return Ok(Logical::Scan { source: Source::Table(table), alias, columns });
         }
         let row = self.row_of(&table, &alias);
@@ -179,6 +185,25 @@ impl Binder<'_> {
         Ok(tree::map(tree::filter(plan, [is_visible]), masks))
     }
 
+    /// A partition takes no policy of its own. With row security, as a dump may ask for, its name is closed instead.
+    pub fn check_not_closed(&self, view: &View) -> Result<()> {
+        let Some((security, identity)) = view.properties.row_security.as_ref().zip(self.schema.identity()) else {
+            return Ok(());
+        };
+        let owner = self.open_views.last().map(|above| identity.actor.other(self.owners_of(above).1));
+        let is_closed = security.restricts(owner.as_ref().unwrap_or(&identity.actor), &view.properties.acl());
+        match is_closed && self.reads_rows() {
+            true => Err(Error::unsupported(format!("reading partition \"{}\" under its own row security", view.name.name))
+                .with_hint("Name the parent. Or give that the policies, and disable row security on the partition.")),
+            false => Ok(()),
+        }
+    }
+
+    /// False while a view is only defined or described.
+    fn reads_rows(&self) -> bool {
+        self.defined_view.is_none() && self.respellings.is_none() && !self.is_outlining
+    }
+
     /// For what would reach the table's rows past its policies.
     pub fn check_unrestricted(&self, table: &Table, action: &str) -> Result<()> {
         match self.is_policed(table) {
@@ -186,6 +211,15 @@ impl Binder<'_> {
             true => Err(Error::unsupported(format!("{action} table \"{}\" under its row policies", table.name))),
         }
     }
+}
+
+/// The policies of `parent`, for a table with its columns in other places.
+pub fn policies_for(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
+    let mut security = parent.properties.row_security.as_deref()?.clone();
+    for condition in security.policies.values_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.with_check)) {
+        condition.columns = condition.columns.iter().filter_map(|&at| table.position(&parent.columns[at].name)).collect();
+    }
+    Some(Arc::new(security))
 }
 
 /// It counts as naming every column that its text may name, so that no change of those gives it another meaning.

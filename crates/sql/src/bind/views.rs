@@ -106,6 +106,7 @@ impl Binder<'_> {
     }
 
     pub fn view(&mut self, view: Arc<View>) -> Result<Rows> {
+        self.check_not_closed(&view)?;
         self.within_view(view, Self::query)
     }
 

@@ -177,14 +177,23 @@ impl Directory<'_> {
         ])
     }
 
+    pub(super) fn formula_text(&self, formula: &model::Formula, ty: Type, table: &model::Table) -> String {
+        crate::bind::portable_formula(formula, ty, table, self.schema, &self.environment)
+    }
+
+    pub(super) fn condition_text(&self, check: &model::CheckConstraint, table: &model::Table) -> String {
+        self.formula_text(&check.condition, Type::Boolean, table)
+    }
+
     fn constraints(&self, relation: Described, rows: &mut Rows) -> Result<()> {
         if let Some(table) = relation.table {
             self.key_constraints(table, self.schema_oid(&relation), rows)?;
             self.foreign_key_constraints(table, self.schema_oid(&relation), rows)?;
         }
-        relation.properties.checks.iter().try_for_each(|(name, check)| {
+        let Some(table) = relation.table else { return Ok(()) };
+        table.properties.checks.iter().try_for_each(|(name, check)| {
             let (oid, schema) = (self.constraints[&(relation.oid, name.clone())], self.schema_oid(&relation));
-            let (numbers, condition) = (super::keys::numbers(&check.columns), format!("({})", check.condition.sql));
+            let (numbers, condition) = (super::keys::numbers(&check.columns), format!("({})", self.condition_text(check, table)));
             rows.add(&[
                 &oid,
                 name,
