@@ -59,3 +59,15 @@ async fn values_of_enums_pass_the_check() {
     let setup = "CREATE TYPE size AS ENUM ('s', 'l'); CREATE TABLE t (one size, many size[]); INSERT INTO t VALUES ('l', '{s}')";
     both_answer(setup, &[("SELECT one > many[1] FROM t", "t")]).await;
 }
+
+#[tokio::test]
+async fn a_sequence_keeps_another_owner_than_its_tables() {
+    let setup = "CREATE ROLE a; CREATE TABLE t (n int); CREATE SEQUENCE s; ALTER SEQUENCE s OWNED BY t.n; ALTER SEQUENCE s OWNER TO a";
+    both_answer(setup, &[("SET ROLE a; SELECT nextval('s')", "1")]).await;
+}
+
+#[tokio::test]
+async fn a_null_in_a_serial_column_passes_the_check() {
+    let setup = "CREATE TABLE t (id serial); ALTER TABLE t ALTER id DROP NOT NULL; INSERT INTO t VALUES (NULL)";
+    both_answer(setup, &[("TABLE t", "NULL")]).await;
+}

@@ -184,6 +184,10 @@ impl Made {
                 matches!(addition, AlterTable(_) | Annotate { .. } | CommentOnSchema { .. } | CommentOnView { .. } | Steps { tag: "ALTER TABLE", .. }),
                 "it is more than one definition"
             );
+            // It may let a serial column be NULL.
+            if let AlterTable(Some(alteration)) = addition {
+                self.tables[alteration.old.id.0 as usize] = Arc::new(alteration.new);
+            }
         }
         Ok(())
     }
