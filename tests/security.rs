@@ -198,7 +198,8 @@ async fn a_locations_key_is_not_readable_on_a_nodes_disk() {
     let (cluster, key) = (Cluster::start(1).await, "a-key-that-opens-nothing");
     let unused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = unused.local_addr().unwrap();
-    let settings = format!("endpoint 'http://{endpoint}', region 'none', access_key_id 'id', secret_access_key '{key}'");
+    let settings =
+        format!("endpoint 'http://{endpoint}', region 'none', access_key_id 'id', secret_access_key '{key}'");
     cluster.connect(1).await.run(&format!("CREATE LOCATION lake URL 's3://lake' ({settings})")).await;
     let files = fs::read_dir(cluster.node(1).data.join("catalog")).unwrap();
     let mut texts = files.map(|entry| fs::read(entry.unwrap().path()).unwrap_or_default());

@@ -34,7 +34,10 @@ async fn a_detached_partition_keeps_its_parents_policies() {
     let cluster = Cluster::start(1).await;
     let (admin, ann) = with_notes(&cluster).await;
     admin.run("ALTER TABLE notes DETACH PARTITION recent").await;
-    assert_eq!([ann.row("TABLE recent").await, admin.state("ALTER TABLE recent DROP author").await], ["1|1|ann", "0A000"]);
+    assert_eq!(
+        [ann.row("TABLE recent").await, admin.state("ALTER TABLE recent DROP author").await],
+        ["1|1|ann", "0A000"]
+    );
     admin.run("ALTER TABLE notes ATTACH PARTITION recent FOR VALUES IN (1)").await;
     assert_eq!(ann.rows("TABLE recent").await, ["1|1|ann"]);
 }
@@ -51,14 +54,22 @@ async fn row_security_closes_a_partition_also_after_a_restore() {
 }
 
 #[tokio::test]
-async fn a_readers_error_quotes_no_row_that_a_view_leaves_out() {
+async fn a_reader_learns_nothing_of_rows_that_a_view_leaves_out() {
     let cluster = Cluster::start(1).await;
     let (admin, ann) = super::with_roles(&cluster).await;
-    let setup = "CREATE TABLE notes AS SELECT 1 AS id, '1' AS note UNION ALL SELECT 2, 'secret'; CREATE TABLE sealed AS SELECT 2 AS id;
+    let setup = "CREATE TABLE notes AS SELECT 1 AS id, '1' AS note FROM generate_series(1, 500)
+        UNION ALL SELECT 2, 'secret' FROM generate_series(1, 500); CREATE TABLE sealed AS SELECT 2 AS id;
         CREATE VIEW open AS SELECT note FROM notes WHERE id NOT IN (TABLE sealed); GRANT SELECT ON open TO ann";
     admin.run(setup).await;
-    let error = ann.simple_query("SELECT * FROM open WHERE note::int > 0").await.err();
-    crate::known_bug::shows("no error quotes a row that a view leaves out", !format!("{error:?}").contains("secret"));
+    admin.run("ANALYZE").await;
+    assert_eq!(ann.row("SELECT count(*) FROM open WHERE note::int > 0").await, "500");
+    let plan = async |guess| {
+        ann.rows(&format!("EXPLAIN SELECT * FROM open WHERE note = '{guess}'")).await.concat().replace(guess, "")
+    };
+    crate::known_bug::shows(
+        "no estimate tells of a row that a view leaves out",
+        plan("secret").await == plan("absent").await,
+    );
 }
 
 #[tokio::test]

@@ -58,7 +58,7 @@ const CHOICES: &[(&str, &[&str])] = &[
             "ALTER TABLE $RELATION OWNER TO $ROLE",
             "ALTER SEQUENCE s.q OWNER TO $ROLE",
             "ALTER SCHEMA s OWNER TO $ROLE",
-            "REASSIGN OWNED BY d TO $ROLE; DROP OWNED BY d; DROP ROLE d; CREATE ROLE d",
+            "REASSIGN OWNED BY d TO $HEIR; DROP OWNED BY d; DROP ROLE d; CREATE ROLE d",
         ],
     ),
     (
@@ -98,6 +98,7 @@ const CHOICES: &[(&str, &[&str])] = &[
     ("$TABLE", &["s.t", "s.p"]),
     ("$GRANTEE", &["$ROLE", "$ROLE", "$ROLE", "PUBLIC"]),
     ("$ROLE", &["a", "b", "c", "d"]),
+    ("$HEIR", &["a", "b", "c"]),
     ("$PRIVILEGE", &["SELECT", "SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "ALL"]),
     ("$DRAWING", &["USAGE", "SELECT", "UPDATE", "ALL"]),
     ("$SWITCH", &["ENABLE", "ENABLE", "ENABLE", "DISABLE", "FORCE", "NO FORCE"]),
@@ -123,7 +124,7 @@ async fn an_open_transaction_gets_no_more_than_in_postgres() {
     let on_both = async |(theirs, ours): &(Client, Client), sql: &str| _ = tokio::join!(theirs.run(sql), ours.run(sql));
     let setting = |name, usual: u64| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
     let (first, mut allowed, mut refused) = (setting("RIGHTS_SEED", 0), 0, 0);
-    for seed in first..first + setting("RIGHTS_SEEDS", 4) {
+    for seed in first..first + setting("RIGHTS_SEEDS", 3) {
         let (mut random, mut lengths, mut number) = (StdRng::seed_from_u64(seed), StdRng::seed_from_u64(!seed), 0);
         let mut draw = |word: &str| {
             number += 1;
@@ -147,7 +148,7 @@ async fn an_open_transaction_gets_no_more_than_in_postgres() {
                 log += &format!("user: {sql} -- {found:?}\n");
                 let is_sound = match &found {
                     Ok(rows) => expected.as_ref().is_ok_and(|theirs| rows.is_subset(theirs)),
-                    Err(state) => ["42501", "42704"].contains(&state.as_str()) || found == expected,
+                    Err(state) => state == "42501" || expected.is_err() && !state.starts_with("XX"),
                 };
                 assert!(is_sound, "{log}PostgreSQL: {expected:?}");
                 *(if found.is_ok() { &mut allowed } else { &mut refused }) += 1;

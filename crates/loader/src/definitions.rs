@@ -181,7 +181,14 @@ impl Made {
             use Statement::{AlterTable, Annotate, CommentOnSchema, CommentOnView, Steps};
             let addition = sql::bind(parsed, self, environment, Parameters::NONE).map_err(explained)?.statement;
             ensure!(
-                matches!(addition, AlterTable(_) | Annotate { .. } | CommentOnSchema { .. } | CommentOnView { .. } | Steps { tag: "ALTER TABLE", .. }),
+                matches!(
+                    addition,
+                    AlterTable(_)
+                        | Annotate { .. }
+                        | CommentOnSchema { .. }
+                        | CommentOnView { .. }
+                        | Steps { tag: "ALTER TABLE", .. }
+                ),
                 "it is more than one definition"
             );
             // It may let a serial column be NULL.

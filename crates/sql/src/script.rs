@@ -223,8 +223,13 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
         let order = if is_in_order { String::new() } else { format!(" ({})", own().join(", ")) };
         let [name, parent] = [&view.name, &parent.full_name()].map(quote_full_name);
         let create = format!("CREATE TABLE {name} PARTITION OF {parent}{order} {}", bound_text(bound));
-        let closing = view.properties.row_security.as_ref().map(|_| format!("ALTER TABLE {name} ENABLE ROW LEVEL SECURITY"));
-        return [create].into_iter().chain(closing).chain(comments("TABLE", &name, &view.columns, &view.properties)).join(";\n");
+        let closing =
+            view.properties.row_security.as_ref().map(|_| format!("ALTER TABLE {name} ENABLE ROW LEVEL SECURITY"));
+        return [create]
+            .into_iter()
+            .chain(closing)
+            .chain(comments("TABLE", &name, &view.columns, &view.properties))
+            .join(";\n");
     }
     // The tables' own statements leave their hidden columns out.
     let mut view = view.clone();

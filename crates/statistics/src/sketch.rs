@@ -2,7 +2,11 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use model::{ColumnStats, Value, hash::key_hashes};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Range, distinct::Distinct, frequent::{COUNTERS, Frequent}};
+use crate::{
+    Range,
+    distinct::Distinct,
+    frequent::{COUNTERS, Frequent},
+};
 
 /// A summary of one column: its size, range, number of different values and commonest values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

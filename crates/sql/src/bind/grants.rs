@@ -70,7 +70,9 @@ impl Binder<'_> {
             }
         };
         // The sequences that belong to a table's columns follow it to its new owner. A backup gives each its own.
-        if let (AclCommand::SetOwner(_), &[Secured::Table(origin)]) = (command, &objects[..]) && !self.schema.is_being_restored() {
+        if let (AclCommand::SetOwner(_), &[Secured::Table(origin)]) = (command, &objects[..])
+            && !self.schema.is_being_restored()
+        {
             let mut tables = Vec::from_iter(self.schema.table_by_origin(origin));
             self.add_owned_sequences(&mut tables);
             objects = tables.iter().map(|table| Secured::of(table)).collect();

@@ -193,8 +193,12 @@ impl Binder<'_> {
         let owner = self.open_views.last().map(|above| identity.actor.other(self.owners_of(above).1));
         let is_closed = security.restricts(owner.as_ref().unwrap_or(&identity.actor), &view.properties.acl());
         match is_closed && self.reads_rows() {
-            true => Err(Error::unsupported(format!("reading partition \"{}\" under its own row security", view.name.name))
-                .with_hint("Name the parent. Or give that the policies, and disable row security on the partition.")),
+            true => {
+                Err(Error::unsupported(format!("reading partition \"{}\" under its own row security", view.name.name))
+                    .with_hint(
+                        "Name the parent. Or give that the policies, and disable row security on the partition.",
+                    ))
+            }
             false => Ok(()),
         }
     }
@@ -217,7 +221,8 @@ impl Binder<'_> {
 pub fn policies_for(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
     let mut security = parent.properties.row_security.as_deref()?.clone();
     for condition in security.policies.values_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.with_check)) {
-        condition.columns = condition.columns.iter().filter_map(|&at| table.position(&parent.columns[at].name)).collect();
+        condition.columns =
+            condition.columns.iter().filter_map(|&at| table.position(&parent.columns[at].name)).collect();
     }
     Some(Arc::new(security))
 }

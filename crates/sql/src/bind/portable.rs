@@ -39,7 +39,13 @@ pub fn portable_view(view: &Arc<View>, schema: &dyn Schema, environment: &Enviro
 }
 
 /// For a default of the type `ty`, or a condition.
-pub fn portable_formula(formula: &Formula, ty: Type, table: &Table, schema: &dyn Schema, environment: &Environment) -> String {
+pub fn portable_formula(
+    formula: &Formula,
+    ty: Type,
+    table: &Table,
+    schema: &dyn Schema,
+    environment: &Environment,
+) -> String {
     let read = |sql| {
         let (mut binder, mut clock) = (Binder::new(schema, environment, Parameters::NONE), None);
         let scope = scope_of(table, None, &binder.row_of(table, &table.name));
@@ -64,7 +70,9 @@ fn portable<T: PartialEq>(
     let (mut names, mut quoted) = (Vec::new(), Vec::new());
     let _ = ast::visit_expressions(syntax, |part| {
         match part {
-            ast::Expr::Cast { expr, data_type: DataType::Regclass, .. } => names.extend(full_relation(expr, schema)),
+            ast::Expr::Cast { expr, data_type: DataType::Regclass, .. } if environment.search_path.is_empty() => {
+                names.extend(full_relation(expr, schema))
+            }
             ast::Expr::Cast { data_type, .. } => names.extend(full_type(data_type, schema)),
             ast::Expr::TypedString(typed) => {
                 names.extend(full_type(&typed.data_type, schema));
@@ -119,12 +127,18 @@ fn exact_times<T: PartialEq>(
         ColumnWriter::new(&Value::to_array(ty, [&value]), ty, zone).write_text(0, &mut exact);
         values.entry(written).or_default().push(format!("'{}'", String::from_utf8_lossy(&exact)));
     }
-    let choices = |(span, written): Respelling| Some(values.get(&written)?.iter().unique().map(move |it| (span, it.clone())));
+    let choices =
+        |(span, written): Respelling| Some(values.get(&written)?.iter().unique().map(move |it| (span, it.clone())));
     let places = quoted.into_iter().sorted().dedup().filter_map(choices).collect_vec();
     let keeps_meaning = |all: &[Respelling]| read(respelled(text, all.to_vec())).is_ok_and(|(it, _)| it == meaning);
     let all = places.iter().filter_map(|choices| choices.clone().next()).collect_vec();
     if keeps_meaning(&all) {
         return Some(all);
     }
-    Some(places.into_iter().filter_map(|mut choices| choices.find(|it| keeps_meaning(std::slice::from_ref(it)))).collect())
+    Some(
+        places
+            .into_iter()
+            .filter_map(|mut choices| choices.find(|it| keeps_meaning(std::slice::from_ref(it))))
+            .collect(),
+    )
 }

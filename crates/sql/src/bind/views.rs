@@ -142,5 +142,10 @@ impl Binder<'_> {
 }
 
 pub fn literal_clock(ViewClock { now, time_zone }: &ViewClock) -> Result<Arc<LiteralClock>> {
-    Ok(Arc::new(LiteralClock { now: *now, time_zone: TimeZone::parse(time_zone)?, was_read: false.into(), quoted: Default::default() }))
+    Ok(Arc::new(LiteralClock {
+        now: *now,
+        time_zone: TimeZone::parse(time_zone)?,
+        was_read: false.into(),
+        quoted: Default::default(),
+    }))
 }

@@ -5,7 +5,10 @@ use std::fmt::Display;
 
 use expression::{oids, quote_ident};
 use itertools::Itertools;
-use model::{acl::{Acl, AclItem, Kind, Privileges}, FullName, Generated, KeyKind, Properties, Result, Table, UniqueKey};
+use model::{
+    FullName, Generated, KeyKind, Properties, Result, Table, UniqueKey,
+    acl::{Acl, AclItem, Kind, Privileges},
+};
 
 use super::{
     Directory,
@@ -46,8 +49,11 @@ impl Directory<'_> {
         })?;
         self.each_sequence(|found, name, oid| {
             let own = &found.table.properties;
-            let acl =
-                if own.is_sequence { own.acl.clone() } else { Some(acl_of_columns_sequence(own, found.position).into()) };
+            let acl = if own.is_sequence {
+                own.acl.clone()
+            } else {
+                Some(acl_of_columns_sequence(own, found.position).into())
+            };
             let (columns, properties) =
                 (&found.as_relation(self.schema).columns, &Properties { acl, ..Properties::default() });
             visit(Described { oid, name, columns, properties, table: None, view: None, kind: 'S' })

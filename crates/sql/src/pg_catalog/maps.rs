@@ -89,7 +89,9 @@ impl Directory<'_> {
             "condition" => self.each_relation(|Described { oid, table, .. }| {
                 let Some(table) = table else { return Ok(()) };
                 let mut checks = table.properties.checks.iter();
-                checks.try_for_each(|(name, it)| add(&self.constraints[&(oid, name.clone())], &self.condition_text(it, table)))
+                checks.try_for_each(|(name, it)| {
+                    add(&self.constraints[&(oid, name.clone())], &self.condition_text(it, table))
+                })
             }),
             "view" => self.each_relation(|it| match it.view.filter(|_| is_wanted(&it.oid.to_string())) {
                 Some(view) => {

@@ -95,8 +95,8 @@ impl Directory<'_> {
     ) -> Result<()> {
         let Some(own) = own else { return Ok(()) };
         own.policies().try_for_each(|(name, policy)| {
-            let [using, check] =
-                [&policy.using, &policy.with_check].map(|it| it.as_ref().map_or(NO_VALUE.into(), |it| self.condition_text(it, own)));
+            let [using, check] = [&policy.using, &policy.with_check]
+                .map(|it| it.as_ref().map_or(NO_VALUE.into(), |it| self.condition_text(it, own)));
             if in_words {
                 let roles = array_text(
                     policy.roles.iter().map(|&id| if id == EVERYBODY { "public" } else { self.role_name(id) }).sorted(),

@@ -193,7 +193,8 @@ impl Directory<'_> {
         let Some(table) = relation.table else { return Ok(()) };
         table.properties.checks.iter().try_for_each(|(name, check)| {
             let (oid, schema) = (self.constraints[&(relation.oid, name.clone())], self.schema_oid(&relation));
-            let (numbers, condition) = (super::keys::numbers(&check.columns), format!("({})", self.condition_text(check, table)));
+            let (numbers, condition) =
+                (super::keys::numbers(&check.columns), format!("({})", self.condition_text(check, table)));
             rows.add(&[
                 &oid,
                 name,
