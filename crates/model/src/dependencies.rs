@@ -90,7 +90,11 @@ impl Table {
             self.properties.drawn_from.iter().map(|(&at, &id)| (Dependent::Default(at), Needed::Sequence(id)));
         let keys = self.properties.foreign_keys.iter().flat_map(|(name, key)| {
             let (origin, columns) = (key.table.unwrap_or(self.origin), &key.referenced);
-            [Needed::Columns(origin, columns.clone()), Needed::Key(origin, columns.clone())]
+            let unique = match self.properties.to_primary_key.contains(name) {
+                true => Needed::PrimaryKey(origin),
+                false => Needed::Key(origin, columns.clone()),
+            };
+            [Needed::Columns(origin, columns.clone()), unique]
                 .map(|needed| (Dependent::ForeignKey(name.clone()), needed))
         });
         types.chain(sequences).chain(keys)

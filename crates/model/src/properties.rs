@@ -64,6 +64,8 @@ pub struct Properties {
     pub missing_partitions: BTreeSet<FullName>,
     /// What it needs of other definitions, for the catalog, which reads no SQL. It is empty in those from before cluster version 4.
     pub needs: BTreeSet<Needed>,
+    /// The foreign keys that rest on a primary key although an older key has the same columns.
+    pub to_primary_key: BTreeSet<String>,
     /// The columns whose collation is C, under which only ASCII has cases and classes.
     pub in_c: BTreeSet<usize>,
 }
@@ -96,6 +98,7 @@ enum Property {
     Needs(Needed),
     InC(usize),
     MissingPartition(FullName),
+    ToPrimaryKey(String),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -231,13 +234,18 @@ impl Properties {
             foreign_keys,
             acting_references,
             needs,
+            to_primary_key,
             in_c,
             missing_partitions,
         } = self;
         if !missing_partitions.is_empty() {
             return ClusterVersion::V4;
         }
-        if !needs.is_empty() || !in_c.is_empty() {
+        if !needs.is_empty()
+            || !to_primary_key.is_empty()
+            || labels.as_ref().is_some_and(Labels::has_further_ranks)
+            || !in_c.is_empty()
+        {
             return ClusterVersion::V4;
         }
         let names_sequences = *is_sequence || sequence_names.len() + drawn_from.len() + owned_sequences.len() > 0;
@@ -348,6 +356,7 @@ impl From<Vec<Property>> for Properties {
                 Property::MissingPartition(name) => drop(all.missing_partitions.insert(name)),
                 Property::ActingReferences(count) => all.acting_references = count,
                 Property::Needs(needed) => drop(all.needs.insert(needed)),
+                Property::ToPrimaryKey(name) => drop(all.to_primary_key.insert(name)),
                 Property::InC(column) => drop(all.in_c.insert(column)),
             }
         }
@@ -381,6 +390,7 @@ impl From<Properties> for Vec<Property> {
             foreign_keys,
             acting_references,
             needs,
+            to_primary_key,
             in_c,
             missing_partitions,
         }: Properties,
@@ -408,6 +418,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(foreign_keys.into_iter().map(|(name, key)| Property::ForeignKey(name, key)));
         stored.extend((acting_references > 0).then_some(Property::ActingReferences(acting_references)));
         stored.extend(needs.into_iter().map(Property::Needs));
+        stored.extend(to_primary_key.into_iter().map(Property::ToPrimaryKey));
         stored.extend(in_c.into_iter().map(Property::InC));
         stored.extend(missing_partitions.into_iter().map(Property::MissingPartition));
         stored

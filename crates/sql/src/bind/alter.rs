@@ -152,6 +152,12 @@ impl Binder<'_> {
                 Some(check) => drop(table.properties.checks.insert(new.clone(), check)),
                 None if let Some(key) = table.properties.foreign_keys.remove(old) => {
                     table.properties.foreign_keys.insert(new.clone(), key);
+                    let marked = &mut table.properties.to_primary_key;
+                    if marked.remove(old) {
+                        marked.insert(new.clone())
+                    } else {
+                        marked.remove(new)
+                    };
                 }
                 None => {
                     let Some(key) = take_constraint(table, old) else { return no_constraint(old, table) };

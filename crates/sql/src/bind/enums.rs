@@ -7,7 +7,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use model::{
     Distribution, Error, FullName, PUBLIC, Result, SqlState, Table, TableColumn, Type,
-    enums::{EnumId, Labels},
+    enums::{EnumId, FURTHER_RANK, Labels},
     interrupt,
 };
 use sqlparser::ast::{ArrayElemTypeDef, DataType};
@@ -143,7 +143,7 @@ pub fn with_labels(column: &TableColumn) -> TableColumn {
 
 fn add_label(labels: &mut Labels, at: usize, label: &str) -> Result<()> {
     interrupt::poll();
-    if label.len() > MAX_NAME_BYTES {
+    if label.len() > MAX_NAME_BYTES || label.starts_with(FURTHER_RANK) {
         return fail(SqlState::INVALID_NAME, format!("invalid enum label \"{label}\""));
     } else if labels.names().contains(&label) {
         return fail(SqlState::DUPLICATE_OBJECT, format!("enum label \"{label}\" already exists"));

@@ -55,6 +55,11 @@ impl Binder<'_> {
         if is_taken(&name) && !table.properties.foreign_keys.get(&name).is_some_and(is_gone) {
             return duplicate_constraint(&name, table);
         }
+        let oldest = Needed::Key(target.origin, referenced.clone()).key_in(target).map(|(_, key)| key);
+        match definition.referenced.is_none() && oldest != primary && self.schema.records_needs() {
+            true => table.properties.to_primary_key.insert(name.clone()),
+            false => table.properties.to_primary_key.remove(&name),
+        };
         let key = ForeignKey { columns, table: other.map(|other| other.origin), referenced, on_delete, on_update };
         table.properties.foreign_keys.insert(name, key);
         Ok(())

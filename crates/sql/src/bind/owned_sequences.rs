@@ -37,6 +37,9 @@ impl Binder<'_> {
         released.retain(|(_, named)| new.properties.owned_sequences.contains_key(&named.origin));
         for (position, named) in released.drain(..) {
             let before = SequenceId { origin: old.origin, position };
+            // An earlier release may have let another sequence have its name.
+            self.index_name(new, Some(named.name.clone()), &[], "")
+                .map_err(|it| it.with_hint("Rename one of the two."))?;
             redirect(new, before, named.origin);
             for other in self.schema.tables_mentioning(Mention::Other(old.origin)) {
                 if other.needs().any(|needed| needed == Needed::Sequence(before)) {
