@@ -23,6 +23,7 @@ A bound does not identify a partition that was dropped and made again. The event
 ## What it costs
 
 Each commit to a partitioned table carries one more change. One that is overtaken takes another round of Raft and up to three small queries. During its turn, the table's other commits wait.
+On a busy machine and an unoptimized build, an endless loop of reloads halved the rate of one client's inserts into another partition. Beside six loops of reloads and definitions, it fell to a twentieth. That was one run.
 The events need cluster version 4. Below it, these races are as they were.
 
 A `TRUNCATE` of partitions that stands alone is not overtaken by writes. It takes effect at its snapshot, and a row that is inserted while it runs stays.
