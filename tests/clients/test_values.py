@@ -311,3 +311,17 @@ def test_a_default_that_draws_from_its_own_table_is_applied(cluster, db, tmp_pat
     db.execute("CREATE TABLE u (k int, s serial, v int); ALTER TABLE u ALTER v SET DEFAULT nextval('u_s_seq')")
     load(cluster, "u", write(tmp_path / "a.csv", k=[1]))
     assert db.execute("SELECT s + v FROM u").fetchall() == [(3,)]
+
+
+def test_a_row_of_units_makes_no_text_of_numbers_unasked(db, tmp_path):
+    def read(options=""):
+        return db.execute(f"SELECT count(*), max(mass) FROM read_csv('{tmp_path}'{options})").fetchone()
+
+    write(tmp_path / "a.csv", part=["", "nut", "bolt"], mass=["kg", 9, 10], size=["[µm]", 1, 2])
+    with pytest.raises(psycopg.DataError, match=r"line 2 .* UNITS skip"):
+        read()
+    assert (read(", units => 'skip'"), read(", units => 'keep'")) == ((2, 10), (3, "kg"))
+    write(tmp_path / "a.csv", part=["pin", "nut"], mass=["kg", 9], size=[3, 1])
+    assert read() == (2, "kg")
+    with pytest.raises(psycopg.DataError, match="no row of units"):
+        read(", units => 'skip'")

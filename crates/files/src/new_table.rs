@@ -14,10 +14,11 @@ use crate::{
     File, Format, ReadOptions, Warn,
     blocking::{blocking, wait},
     csv::{
-        CsvFile,
+        Block, CsvFile,
         infer::{Guess, Survey, guess, survey},
         json_lines,
-        totals::{TotalRows, Totals},
+        totals::{OddRows, Totals},
+        units,
     },
     exact::guessed_numeric,
     folders, names,
@@ -131,10 +132,17 @@ fn infer_csv(file: &File, inference: Inference) -> Result<Guesses> {
     let mut all = vec![Survey::default(); width];
     let mut add = |found: Vec<Survey>| all.iter_mut().zip(found).for_each(|(known, later)| known.add(later));
     let (totals, mark) = (Totals::new(file, reading, layout.quotes_are_rare), OwnMark::of(file));
-    let data_of = Arc::new(move |block| totals.data_of(block, &mark));
+    let (own_file, own_reading) = (file.clone(), reading.clone());
+    let judge = Arc::new(move |block: Block| {
+        let (is_first, records) = (block.is_first, totals.data_of(block, &mark)?);
+        if is_first {
+            units::refuse_unless_told(&records, &own_file, &own_reading, &mark)?;
+        }
+        Ok(survey(&records, width, &own_reading, conversion))
+    });
     for block in blocks.take(most_blocks) {
-        let (block, reading, data_of) = (block?, reading.clone(), data_of.clone());
-        judging.push_back(blocking(move || Ok(survey(&data_of(block)?, width, &reading, conversion))));
+        let (block, judge) = (block?, judge.clone());
+        judging.push_back(blocking(move || judge(block)));
         if judging.len() >= jobs {
             add(wait(judging.pop_front().expect("one was just added"))?);
         }
@@ -154,7 +162,7 @@ fn infer_csv(file: &File, inference: Inference) -> Result<Guesses> {
 fn why_text(
     file: &File,
     delimiter: u8,
-    totals: Option<TotalRows>,
+    totals: Option<OddRows>,
     name: &str,
     survey: &Survey,
 ) -> Result<Option<String>> {
@@ -169,7 +177,7 @@ fn why_text(
     );
     let is_total = ["total", "totals", "grand total", "sum"].contains(&text.to_lowercase().trim_end_matches(':'));
     ensure!(
-        !(is_total && survey.texts == 1 && survey.others > 0) || totals == Some(TotalRows::Keep),
+        !(is_total && survey.texts == 1 && survey.others > 0) || totals == Some(OddRows::Keep),
         "{cause}. If that is a row of totals, remove it, or sums would count everything twice. {otherwise}"
     );
     let is_mark = |letter| ",()%$€£¥−".contains(letter);

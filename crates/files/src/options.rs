@@ -15,9 +15,9 @@ use crate::{
 };
 
 #[rustfmt::skip]
-pub const NAMES: [&str; 15] = [
+pub const NAMES: [&str; 16] = [
     "format", "plain_files", "time_zone", "coerce", "delimiter", "null", "header", "encoding", "skip", "quoting",
-    "empty_rows", "date_order", "decimal_comma", "totals", "skip_hidden",
+    "empty_rows", "date_order", "decimal_comma", "totals", "units", "skip_hidden",
 ];
 
 /// An export repeats it for every NULL of a batch.
@@ -62,6 +62,7 @@ impl ReadOptions {
                 "format" => options.format = Some(choice(value)?),
                 "plain_files" => options.plain_files = switch(value)?,
                 "skip_hidden" => options.skip_hidden = switch(value)?,
+                "units" => reading.units = Some(choice(value)?),
                 "totals" => reading.totals = Some(choice(value)?),
                 "time_zone" => options.time_zone = Some(TimeZone::parse(value).map(|_| value.into())?),
                 "coerce" => options.coerce = switch(value)?,
@@ -87,6 +88,7 @@ impl ReadOptions {
             ("format", format.and_then(name_of)),
             ("plain_files", on(*plain_files)),
             ("skip_hidden", on(*skip_hidden)),
+            ("units", reading.units.and_then(name_of)),
             ("totals", reading.totals.and_then(name_of)),
             ("time_zone", time_zone.clone()),
             ("coerce", on(*coerce)),

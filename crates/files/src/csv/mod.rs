@@ -12,6 +12,7 @@ mod records;
 mod tests;
 mod text;
 pub mod totals;
+pub mod units;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
@@ -80,7 +81,10 @@ pub struct Reading {
     pub empty_rows: Option<EmptyRows>,
     /// What to do with rows that are labelled as totals, and have the sum of other rows [default: refuse them]
     #[arg(long)]
-    pub totals: Option<totals::TotalRows>,
+    pub totals: Option<totals::OddRows>,
+    /// What to do with a row of units below the header [default: refuse it if the types are to be guessed]
+    #[arg(long)]
+    pub units: Option<totals::OddRows>,
     /// How to read 01/02/2024 [default: as the other dates of its column and file show]
     #[arg(long)]
     pub date_order: Option<DateOrder>,

@@ -26,8 +26,9 @@ const MOST_LABEL_BYTES: usize = 64;
 /// Notes may follow a report's total.
 const CLOSING_ROWS: usize = 4;
 
+/// What to do with rows that may be no data.
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-pub enum TotalRows {
+pub enum OddRows {
     /// Leave them out
     Skip,
     /// Load them as data
@@ -53,6 +54,9 @@ impl Totals {
         let (is_first, is_closing) = (block.is_first, block.is_closing);
         let mut records = block.checked_records()?;
         records.settle_quotes(mark)?;
+        if is_first {
+            super::units::skip_if_told(&mut records, &self.file, &self.reading)?;
+        }
         let filled = || records.rows().filter(|row| !row.is_empty());
         // Subtotals come with a total at one end of the file. So only a label there is worth reading the file again.
         let outer = filled().take(is_first.into()).chain(filled().rev().take(CLOSING_ROWS * usize::from(is_closing)));
@@ -63,14 +67,14 @@ impl Totals {
                     "{place} has the sum of other rows, which sums would then count twice. \
                      Say --totals skip if it is a row of totals, or --totals keep if it is data"
                 ),
-                Some(TotalRows::Skip) if is_bare(label) && !self.lines()?.contains(&row.line) => bail!(
+                Some(OddRows::Skip) if is_bare(label) && !self.lines()?.contains(&row.line) => bail!(
                     "{place} does not have the sum of other rows. \
                      Remove it if it is a row of totals, or say --totals keep if it is data"
                 ),
                 _ => {}
             }
         }
-        if self.reading.totals == Some(TotalRows::Skip) {
+        if self.reading.totals == Some(OddRows::Skip) {
             let lines = self.lines()?;
             records.retain(|line| !lines.contains(&line));
         }

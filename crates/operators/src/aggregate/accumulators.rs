@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::array::ArrayRef;
 use model::{Aggregate, Result, Type};
 
-use super::{Call, narrow_sums::NarrowSums};
+use super::{Call, narrow_sums::NarrowSums, packed_extremes::PackedExtremes};
 use crate::{
     accumulator::{self, Accumulator, WithAccumulator},
     few_groups::FewGroups,
@@ -32,6 +32,9 @@ pub fn new_accumulators(call: &Call) -> Box<dyn Accumulators> {
         fn with<A: Accumulator>(self) -> Self::Made {
             Box::new(AccumulatorList::<A> { accumulators: Vec::new(), heap_bytes: 0 })
         }
+    }
+    if let Some(packed) = PackedExtremes::of(call.function, call.ty) {
+        return Box::new(packed);
     }
     let general = accumulator::choose(call.function, call.ty, Maker);
     if call.function == Aggregate::Sum { NarrowSums::or(general, call.ty) } else { general }

@@ -9,6 +9,7 @@ mod dense;
 mod key_ranges;
 mod keys;
 mod narrow_sums;
+mod packed_extremes;
 mod string_agg;
 mod table;
 
