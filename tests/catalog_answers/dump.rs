@@ -49,3 +49,43 @@ async fn a_dump_loads_with_its_rows_keys_and_sequences() {
         assert_eq!(expected.map_err(|(state, _)| state), found.map_err(|(state, _)| state), "{sql}");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn our_partitions_are_described_and_dumped_as_tables() {
+    let (pair, file) = (Pair::empty(1).await, tempfile::NamedTempFile::new().unwrap());
+    let (theirs, ours) = (pair.servers.0.dsn(), pair.servers.1.nodes().remove(0).dsn);
+    let file = file.path().to_str().unwrap();
+    let tables = r#"CREATE TABLE log (id serial, gone int, year int CHECK (year > 0), body text COLLATE "C" DEFAULT 'kept',
+            PRIMARY KEY (id, year)) PARTITION BY RANGE (year);
+        CREATE TABLE log_1 PARTITION OF log FOR VALUES FROM (MINVALUE) TO (2000); CREATE TABLE a_log PARTITION OF log DEFAULT;
+        CREATE UNIQUE INDEX ON log (year, body); ALTER TABLE log DROP gone; COMMENT ON COLUMN log_1.body IS 'old';
+        INSERT INTO log (year) VALUES (1998), (1999), (2020); CREATE VIEW early AS TABLE log_1"#;
+    tokio::join!(pair.postgres.run(tables), pair.ours.run(tables));
+    let compare = async || {
+        for sql in [
+            "SELECT relname, relkind, relispartition, relchecks, pg_get_partkeydef(oid) FROM pg_class WHERE relnamespace = 2200",
+            "SELECT inhrelid::regclass, inhparent::regclass FROM pg_inherits",
+            "SELECT partrelid::regclass, partstrat, partdefid::regclass, partattrs FROM pg_partitioned_table",
+            "SELECT tablename, indexdef FROM pg_tables NATURAL JOIN (SELECT schemaname, tablename, indexdef FROM pg_indexes) i
+                WHERE schemaname = 'public'",
+            "SELECT table_name, table_type, column_name, is_nullable, column_default IS NULL
+                FROM information_schema.tables NATURAL JOIN information_schema.columns WHERE table_schema = 'public'",
+            "SELECT *, (SELECT count(*) FROM early), (SELECT count(*) FROM a_log) FROM log",
+        ] {
+            let (expected, found) = tokio::join!(answer(&pair.postgres, sql, false), answer(&pair.ours, sql, false));
+            assert_eq!(expected.unwrap(), found.unwrap(), "{sql}");
+        }
+    };
+    compare().await;
+    for (option, rows) in [("--table=log_1", 2), ("--exclude-table-data=log_1", 1), ("--inserts", 3)] {
+        run("pg_dump", &["--data-only", option, "-f", file, &ours]).await;
+        assert_eq!(std::fs::read_to_string(file).unwrap().matches("kept").count(), rows, "{option}");
+    }
+    run("pg_dump", &["--no-owner", "--no-acl", "-f", file, &ours]).await;
+    for (client, dsn) in [(&pair.postgres, &theirs), (&pair.ours, &ours)] {
+        client.run("DROP TABLE log CASCADE").await;
+        run("psql", &["-v", "ON_ERROR_STOP=1", "-1Xqf", file, dsn]).await;
+    }
+    compare().await;
+}

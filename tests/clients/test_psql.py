@@ -106,6 +106,20 @@ def test_defaults_checks_comments_and_hints(shop):
     assert "dropped" not in done.stdout
 
 
+def test_a_partitioned_table_and_its_partition(shop):
+    define = """create table parted (id text primary key) partition by range (id);
+        create table part partition of parted for values from ('a') to ('k')"""
+    ancestors = """select string_agg(relid::text || ordinality, ' ' order by ordinality)
+        from pg_partition_ancestors('part') with ordinality"""
+    commands = [f"-c{command}" for command in [define, r"\d+ parted", r"\d+ part", ancestors, "drop table parted"]]
+    done = subprocess.run(["psql", "-XA", shop.dsn, *commands], capture_output=True, text=True)
+    assert done.stderr == ""
+    bound = "FOR VALUES FROM ('a') TO ('k')"
+    for shown in ["Partition key: RANGE (id)", f"Partitions: part {bound}", f"Partition of: parted {bound}"]:
+        assert shown in done.stdout
+    assert "Partition constraint: " in done.stdout and "part1 parted2" in done.stdout
+
+
 def test_roles_and_grants(shop):
     psql(shop, "create role analysts", "create role ann login in role analysts", "grant select on big to analysts")
     psql(shop, "alter default privileges in schema sales grant select on tables to ann")

@@ -109,6 +109,11 @@ impl Binder<'_> {
         }
         match name {
             _ if super::set_functions::is_set_function(name) => self.set_in_select_list(name, args, None),
+            "pg_partition_ancestors" => {
+                let all = self.partition_ancestors(&args)?;
+                let one = self.set_in_select_list("unnest", vec![all], None)?;
+                self.scalar_function("regclass", vec![one])
+            }
             EXPAND_ARRAY => self.expand_array(args),
             "row_to_json" if matches!(call.args[..], [row] if self.is_row(row)) => self.call("to_json", args),
             _ => self.scalar_function(name, args),

@@ -86,7 +86,7 @@ pub use derived::follow_recipe;
 pub use expr::signed_number;
 use expression::Environment;
 pub use foreign_keys::{action_text, referenced_by};
-pub use formulas::default_as_written_now;
+pub use formulas::{default_as_written_now, free_name};
 use model::{
     Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, acl::Privileges,
     dependencies::Needed, logical::Logical,
@@ -94,6 +94,7 @@ use model::{
 pub use naming::column_name;
 pub use partition_bounds::condition as partition_condition;
 pub use partition_bounds::{any_change_within, bound_text};
+pub use partitions::positions_in_parent;
 pub use portable::{portable_formula, portable_view};
 use row_order::RowOrder;
 pub use sequences::Found as FoundSequence;

@@ -143,9 +143,49 @@ impl Binder<'_> {
             binder.written_partition = Some(partition);
             binder.insert_into(parent, insert)
         })?);
-        steps.push(self.drop(RelationKind::Table, std::slice::from_ref(name), false, false).map_err(has_dependents)?);
+        let readers = self.readers_by_name(&table);
+        steps.push(match &readers[..] {
+            [] => self.drop(RelationKind::Table, std::slice::from_ref(name), false, false).map_err(has_dependents)?,
+            _ => Statement::Drop {
+                tag: "",
+                views: vec![],
+                tables: vec![table],
+                dependents: Default::default(),
+                schemas: vec![],
+            },
+        });
         steps.push(Statement::CreateView { view, or_replace: false });
+        steps.extend(readers.into_iter().map(|view| Statement::CreateView { view, or_replace: true }));
         Ok(steps)
+    }
+
+    /// The views that read the table, as they would read a partition of its name. A dump makes them before it attaches.
+    /// None if anything needs what only a table has: a sample, or a key.
+    fn readers_by_name(&self, table: &Table) -> Vec<Arc<View>> {
+        let is_read = |source: &ViewSource| source.table == Some(table.origin);
+        let views = self.schema.views().inspect(|_| interrupt::poll());
+        let mut readers = views.filter(|view| view.sources.iter().any(is_read)).collect_vec();
+        let needs_table = |view: &Arc<View>| {
+            view.sql.to_ascii_lowercase().contains("tablesample")
+                || super::grouped_keys(view, self.schema, &self.environment)
+                    .iter()
+                    .any(|key| key.origin() == table.origin)
+        };
+        let references =
+            |other: Arc<Table>| other.properties.foreign_keys.values().any(|it| it.table == Some(table.origin));
+        if readers.is_empty() || readers.iter().any(needs_table) || self.schema.tables().any(references) {
+            return Vec::new();
+        }
+        for view in readers.iter_mut().map(Arc::make_mut) {
+            for at in view.sources.iter().positions(is_read).collect_vec() {
+                let source = &mut view.sources[at];
+                source.columns =
+                    table.visible().filter_map(|(position, _)| source.columns.get(position).cloned()).collect();
+                source.table = None;
+                view.redirect(at, table.full_name());
+            }
+        }
+        readers
     }
 
     /// All but the making of the partition's view. With `validates`, it fails if rows lie within the bound already.

@@ -156,6 +156,23 @@ impl<'a> Binder<'a> {
         Ok(Rows { plan: elements.plan, outputs, order: elements.order })
     }
 
+    /// The OIDs that `pg_partition_ancestors` returns, as an array.
+    pub fn partition_ancestors(&mut self, args: &[Expr]) -> Result<Expr> {
+        match pg_catalog::functions("_partition_ancestors").find(|it| it.parameters.len() == args.len()) {
+            Some(function) => self.write_out_function(function, args),
+            None => no_such_function("pg_partition_ancestors", args),
+        }
+    }
+
+    pub fn rows_of_ancestors(&mut self, args: &[Expr], with_ordinality: bool) -> Result<Rows> {
+        let all = self.partition_ancestors(args)?;
+        let each = self.set_function("unnest", vec![all], with_ordinality, &None)?;
+        let relid = self.scalar_function("regclass", vec![each.scope.fields[0].column.into()])?;
+        let ordinality = each.scope.fields.get(1).map(|field| (field.name.clone(), field.column.into()));
+        let outputs = [("relid".into(), relid)].into_iter().chain(ordinality).collect();
+        Ok(Rows { plan: each.plan, outputs, order: each.order })
+    }
+
     /// The relation that stands for a function without parameters, as for `pg_get_keywords`.
     pub fn catalog_table_function(name: &str) -> Option<&'static Relation> {
         pg_catalog::relation(&FullName::new("pg_catalog", &format!("{name}()")))

@@ -42,6 +42,8 @@ pub struct Directory<'a> {
     /// Of those at either end of a foreign key.
     pub(super) with_foreign_keys: std::collections::BTreeSet<model::TableId>,
     pub(super) enums: Vec<model::TableId>,
+    /// Each with its names for the keys of its parent.
+    pub(super) partitions: BTreeMap<FullName, Vec<String>>,
 }
 
 /// A table or a view of the users'. A materialized view is both.
@@ -104,8 +106,26 @@ impl<'a> Directory<'a> {
                 constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));
             }
         }
+        let mut parents = Vec::new();
         for view in schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()) {
             relations.insert(view.name.clone(), free_oid('v', &format!("{}.{}", view.name.schema, view.name.name)));
+            parents
+                .extend(view.properties.partition_bound.as_ref().map(|_| (view.name.clone(), view.sources[0].table)));
+        }
+        let mut partitions = BTreeMap::new();
+        for (name, parent) in parents.into_iter().inspect(|_| model::interrupt::poll()) {
+            let Some(parent) = parent.and_then(|origin| schema.table_by_origin(origin)) else { continue };
+            let (oid, beside) = (relations[&name], |own: &str| FullName::new(&name.schema, own));
+            let keys = super::partitions::key_names(&name.name, &parent, |own| relations.contains_key(&beside(own)));
+            for (own, _) in keys.iter().zip(parent.properties.keys.values()).filter(|it| it.1.is_enforced) {
+                let index = free_oid('v', &format!("{oid} {own}"));
+                relations.insert(beside(own), index);
+                parts.insert((oid, own.clone()), index);
+            }
+            for own in parent.properties.checks.keys().chain(&keys) {
+                constraints.insert((oid, own.clone()), free_oid('c', &format!("{oid}.{own}")));
+            }
+            partitions.insert(name, keys);
         }
         Self {
             schema,
@@ -122,6 +142,7 @@ impl<'a> Directory<'a> {
             with_parts,
             with_foreign_keys,
             enums,
+            partitions,
         }
     }
 
@@ -138,11 +159,28 @@ impl<'a> Directory<'a> {
                 properties,
                 table: Some(&table),
                 view: query.as_ref(),
-                kind: if properties.is_sequence { 'S' } else { 'r' },
+                kind: if properties.is_sequence {
+                    'S'
+                } else if properties.partitioned.is_some() {
+                    'p'
+                } else {
+                    'r'
+                },
             })?;
         }
         self.schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()).try_for_each(|view| {
             let View { name, columns, properties, .. } = &*view;
+            if let Some((table @ Table { columns, properties, .. }, _)) = &self.partition(name) {
+                return visit(Described {
+                    oid: table_oid(table),
+                    name,
+                    columns,
+                    properties,
+                    table: Some(table),
+                    view: None,
+                    kind: 'r',
+                });
+            }
             visit(Described {
                 oid: self.relations[name],
                 name,
@@ -181,6 +219,11 @@ fn table_oid(table: &Table) -> u32 {
 
 pub(super) fn oid_of_origin(origin: model::TableId) -> u32 {
     FIRST_TABLE_OID + origin.0
+}
+
+/// For a partition, no stored table has it.
+pub(super) fn origin_of_oid(oid: u32) -> model::TableId {
+    model::TableId(oid - FIRST_TABLE_OID)
 }
 
 pub(super) fn hashed_oid(name: &str) -> u32 {

@@ -42,10 +42,13 @@ impl Directory<'_> {
         self.each_relation(|relation| if relation.kind == 'S' { Ok(()) } else { visit(relation) })?;
         self.each_index(|table, name, key, oid| {
             let acl = Some(Acl::owned_by(table.properties.acl().owner).into());
-            let (name, properties) =
-                (&FullName::new(&table.schema, name), &Properties { acl, ..Properties::default() });
+            let (name, properties) = (
+                &FullName::new(&table.schema, name),
+                &Properties { acl, partition_bound: table.properties.partition_bound.clone(), ..Properties::default() },
+            );
             let columns = &key.columns.iter().map(|&at| table.columns[at].clone()).collect_vec();
-            visit(Described { oid, name, columns, properties, table: None, view: None, kind: 'i' })
+            let kind = if table.properties.partitioned.is_some() { 'I' } else { 'i' };
+            visit(Described { oid, name, columns, properties, table: None, view: None, kind })
         })?;
         self.each_sequence(|found, name, oid| {
             let own = &found.table.properties;
@@ -62,7 +65,7 @@ impl Directory<'_> {
 
     /// A key that is not enforced has none, or tools would rely on it.
     fn each_index(&self, mut visit: impl FnMut(&Table, &String, &UniqueKey, u32) -> Result<()>) -> Result<()> {
-        self.tables_with_parts().try_for_each(|table| {
+        self.tables_with_parts().chain(self.all_partitions().map(|it| it.0.into())).try_for_each(|table| {
             let mut keys = table.properties.enforced_keys();
             keys.try_for_each(|(name, key)| visit(&table, name, key, self.part_oid(&table, name)))
         })
@@ -225,6 +228,12 @@ impl Directory<'_> {
                 let mut texts = [index_definition(table, name, key)].into_iter().chain(columns).enumerate();
                 texts.try_for_each(|(number, text)| add(&format!("{oid} {number}"), &text))
             }),
+            "partition ancestors" => self.partition_ancestors(add),
+            "partition condition" => self.all_partitions().try_for_each(|(table, parent)| {
+                let condition = crate::partition_condition(&parent, table.properties.partition_bound.as_deref())?;
+                add(&oid_of_origin(table.origin), &condition)
+            }),
+            "partition key" => self.partition_keys(add),
             "last value" => self.each_sequence(|found, _, oid| match found.state(self.schema) {
                 (value, true) if self.may_see_count_of(&found.table) => add(&oid, &value),
                 _ => Ok(()),
@@ -248,7 +257,12 @@ impl Directory<'_> {
 }
 
 fn index_definition(table: &Table, name: &str, key: &UniqueKey) -> String {
-    unique_index_definition(name, key, &table.full_name(), &table.columns, |name| quote_ident(name).into())
+    let mut text =
+        unique_index_definition(name, key, &table.full_name(), &table.columns, |name| quote_ident(name).into());
+    if table.properties.partitioned.is_some() {
+        text.insert_str(format!("CREATE UNIQUE INDEX {} ON ", quote_ident(name)).len(), "ONLY ");
+    }
+    text
 }
 
 /// In PostgreSQL, whoever inserts into a table with a serial column needs USAGE on its sequence. A dump must grant that.

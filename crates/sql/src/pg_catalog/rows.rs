@@ -96,7 +96,12 @@ impl Directory<'_> {
             "pg_database" => {
                 rows.add(&[&self.environment.database, &self.acl_text(self.schema.acl(None).grants.as_ref())])
             }
-            "pg_depend" => self.each_relation(|relation| self.dependencies(relation, rows)),
+            "pg_depend" => {
+                self.each_relation(|relation| self.dependencies(relation, rows))?;
+                self.partition_dependencies(rows)
+            }
+            "pg_inherits" => self.inheritance(rows),
+            "pg_partitioned_table" => self.partitioned_tables(rows),
             "pg_description" => {
                 self.each_relation(|Described { oid, properties, .. }| {
                     let mut comments = properties.comments.iter();
@@ -146,6 +151,7 @@ impl Directory<'_> {
         let (schema, Described { oid, name, columns, properties, table, kind, .. }) =
             (self.schema_oid(&relation), relation);
         let (tuples, pages, identity) = match table.map(|table| self.schema.size(table.id)) {
+            Some(_) if properties.partition_bound.is_some() => (-1.0, 0, 'd'),
             Some((tuples, bytes)) => (tuples as f32, bytes.div_ceil(PAGE_BYTES).min(i32::MAX as u64), 'd'),
             None => (-1.0, 0, 'n'),
         };
@@ -159,7 +165,7 @@ impl Directory<'_> {
             &name.name,
             &schema,
             &owner,
-            &if kind == 'i' { BTREE } else { 0 },
+            &if matches!(kind, 'i' | 'I') { BTREE } else { 0 },
             &pages,
             &tuples,
             &properties.enforced_keys().next().is_some(),
@@ -169,11 +175,14 @@ impl Directory<'_> {
             &checks,
             // PostgreSQL has triggers for foreign keys, and its tools look for those keys only where it does.
             &table.is_some_and(|table| self.with_foreign_keys.contains(&table.origin)),
+            &properties.partitioned.as_ref().is_some_and(|scheme| !scheme.bounds.is_empty()),
             &properties.row_security.as_ref().is_some_and(|it| it.is_enabled),
             &properties.row_security.as_ref().is_some_and(|it| it.is_forced),
             &is_populated,
             &identity,
+            &properties.partition_bound.is_some(),
             &grants,
+            &table.and(properties.partition_bound.as_deref()).map_or(NO_VALUE.into(), crate::bind::bound_text),
         ])
     }
 

@@ -3,7 +3,7 @@
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::text AS tablespace,
     relhasindex AS hasindexes, false AS hasrules, relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
-FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p');
 
 CREATE VIEW pg_catalog.pg_views AS
 SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
@@ -16,8 +16,8 @@ SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) 
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
-SELECT c.oid AS relid, nspname AS schemaname, relname, reltuples::bigint AS n_live_tup
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+SELECT c.oid AS relid, nspname AS schemaname, relname, greatest(reltuples, 0)::bigint AS n_live_tup
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p');
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolreplication AS userepl,
@@ -54,11 +54,11 @@ FROM pg_namespace WHERE has_schema_privilege(oid, 'CREATE, USAGE, USAGE WITH GRA
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-    CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+    CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind IN ('r', 'p') THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
     NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
     NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema, NULL::text AS user_defined_type_name,
-    CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v') AND _is_shown(c.oid);
+    CASE relkind WHEN 'v' THEN 'NO' ELSE 'YES' END AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p', 'v') AND _is_shown(c.oid);
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
@@ -87,10 +87,10 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation,
     'NEVER' AS is_generated, NULL::text AS generation_expression,
-    CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
+    CASE relkind WHEN 'v' THEN 'NO' ELSE 'YES' END AS is_updatable
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
     JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE relkind IN ('r', 'v') AND _is_shown(c.oid);
+WHERE relkind IN ('r', 'p', 'v') AND _is_shown(c.oid);
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
