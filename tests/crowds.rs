@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::{
     admission::{ENDLESS, HEAVY},
     harness::{Client, Cluster, Joins, eventually},
+    known_bug,
     memory::numbers,
     users::log_in,
 };
@@ -32,6 +33,17 @@ async fn queries_that_each_fit_into_the_spill_quota_all_succeed_together() {
     assert_eq!(join_all(clients.iter().map(|client| client.row(WIDE_GROUPS))).await, ["150000"; 5]);
     assert!(spilled_bytes(&clients[0], WIDE_GROUPS).await > 12 << 20, "three would have fitted");
     assert_eq!(clients[0].state(&WIDE_GROUPS.replace("150000", "900000")).await, "53100");
+}
+
+#[tokio::test]
+async fn short_statements_that_each_fit_into_memory_all_succeed_together() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 2").await;
+    let clients = join_all((0..6).map(|_| cluster.connect(1))).await;
+    let sort = "SELECT count(*) FROM (SELECT repeat(md5(n::text), 20000), repeat(md5((-n)::text), 20000) \
+        FROM generate_series(1, 60) n ORDER BY 1, 2 OFFSET 1) s (a, b)";
+    assert_eq!(clients[0].row(sort).await, "59");
+    let outcomes = join_all(clients.iter().map(|client| client.simple_query(sort))).await;
+    known_bug::may_show("a statement waits for memory that others hold", outcomes.iter().all(Result::is_ok));
 }
 
 #[tokio::test]

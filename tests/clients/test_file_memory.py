@@ -43,6 +43,17 @@ def test_statements_take_turns_for_the_windows_of_zstandard(cluster, tmp_path):
         assert list(pool.map(lambda _: rows(cluster, query), range(24))) == [[(48_000,)]] * 24
 
 
+def test_padded_members_of_arrays_are_loaded_within_the_budget(cluster, tmp_path):
+    text = "x\n" + '"{a,b,c,d}"\n' * 6000
+    (tmp_path / "a.csv").write_text(text)
+    with psycopg.connect(cluster.dsn) as connection:
+        connection.execute("CREATE TABLE t (x char(4096)[])")
+        with connection.cursor().copy("COPY t FROM STDIN CSV HEADER") as copy:
+            copy.write(text)
+        connection.execute(f"COPY t FROM '{tmp_path}/a.csv'")
+    assert rows(cluster, "SELECT count(*) FROM t") == [(12_000,)]
+
+
 @pytest.mark.parametrize("is_list", [False, True])
 def test_long_values_may_lie_together_among_short_ones(cluster, tmp_path, is_list):
     texts = ["a"] * 300_000 + [f"{number:03}" + "x" * 499_997 for number in range(300)] + ["a"] * 1000

@@ -199,7 +199,9 @@ def test_a_store_that_throttles_gives_every_row_once(cluster: Cluster, store: St
 
 
 @pytest.mark.parametrize("way", ["nodes", "client"])
-def test_an_export_that_fails_leaves_no_part_that_passes_for_the_whole(cluster: Cluster, store: Store, way: str) -> None:
+def test_an_export_that_fails_leaves_no_part_that_passes_for_the_whole(
+    cluster: Cluster, store: Store, way: str
+) -> None:
     named: list[str] = []
 
     def answer(request: Any, send: Callable[[], Any]) -> Any:
@@ -220,6 +222,31 @@ def test_an_export_that_fails_leaves_no_part_that_passes_for_the_whole(cluster: 
     assert named[0].removeprefix("/lake/") in store.keys(f"{way}/out")
     said = shardline(cluster, "load", "t", folder, "--create", "--dry-run", fails=True, **store.variables)
     assert "has not finished" in said
+
+
+def test_an_export_that_is_canceled_and_a_backup_that_fails_leave_nothing(
+    start_cluster: Callable[..., Cluster], store: Store
+) -> None:
+    cluster, has_failed, is_removed = start_cluster(nodes=1), threading.Event(), threading.Event()
+
+    def answer(request: Any, send: Callable[[], Any]) -> Any:
+        if request.command == "POST" and "one.csv?uploadId" in request.path:
+            connection.cancel()
+            has_failed.wait()
+        outcome = (403, b"") if request.command == "GET" and "_manifest.json" in request.path else send()
+        if request.path.endswith("?delete"):
+            is_removed.set()
+        return outcome
+
+    with gateway(store.variables, answer) as through, psycopg.connect(cluster.dsn, autocommit=True) as connection:
+        declare(cluster, "tidy", through["AWS_ENDPOINT_URL"])
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute("COPY (SELECT 1 AS n) TO 's3://lake/tidy/one.csv'")
+        has_failed.set()
+        assert is_removed.wait(PATIENCE_SECONDS)
+        connection.execute("CREATE TABLE t AS SELECT n FROM generate_series(1, 300000) n")
+        assert "_manifest.json" in shardline(cluster, "backup", "s3://lake/tidy/backup", fails=True, **through)
+    assert store.keys("tidy/") == []
 
 
 def test_an_object_of_ours_may_have_a_row_of_nulls(cluster: Cluster, store: Store) -> None:

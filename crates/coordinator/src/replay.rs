@@ -12,12 +12,15 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use memory::{Account, Spool, record};
+use memory::{Account, Reservation, Spool, record};
 use model::{Batches, Error, Result, SqlState, Type, schema_of};
 use tokio::sync::Mutex;
 
 /// Beyond this the rows go to disk. Memory serves the load better as larger row groups.
 const MEMORY_BYTES: u64 = 1 << 20;
+
+/// A disk that fills fails the attempt too, so the rows are needed just then. They may take this part of the memory for work.
+const UNSPILLED_DIVISOR: usize = 4;
 
 /// The rows are seldom read again, so packing them must cost little.
 const ZSTD_LEVEL: i32 = -1;
@@ -43,6 +46,8 @@ struct State {
     failure: Option<Error>,
     /// Has one row for each batch. None once there was no room. The COPY goes on, but would not survive a failure.
     spool: Option<Spool>,
+    /// For the batches of the spool that the disk had no room for.
+    unspilled: Reservation,
 }
 
 impl Replay {
@@ -66,6 +71,7 @@ impl Replay {
             received: 0,
             failure: None,
             spool: Some(Spool::new(account)),
+            unspilled: account.reservation(),
         };
         Self { state: Arc::new(Mutex::new(state)), is_whole: Arc::new(true.into()), account: account.clone() }
     }
@@ -103,9 +109,21 @@ impl Replay {
         });
         let Some((batch, packed)) = next? else { return Ok(None) };
         (state.received, state.schema) = (state.received + 1, batch.schema());
+        let most_bytes = self.account.governor().pool_bytes() / UNSPILLED_DIVISOR;
         let keep = |spool: &mut Spool| {
-            spool.push(packed?)?;
-            if spool.bytes() > MEMORY_BYTES { spool.spill() } else { Ok(()) }
+            let (packed, unspilled) = (packed?, &mut state.unspilled);
+            let bytes = unspilled.bytes() + packed.get_array_memory_size();
+            match spool.push(packed).and_then(|()| if spool.bytes() > MEMORY_BYTES { spool.spill() } else { Ok(()) }) {
+                Err(error)
+                    if error.state == SqlState::DISK_FULL && bytes <= most_bytes && unspilled.try_resize(bytes) =>
+                {
+                    Ok(())
+                }
+                kept => {
+                    unspilled.resize(0);
+                    kept
+                }
+            }
         };
         if state.spool.as_mut().is_none_or(|spool| self.account.watch().run(|| keep(spool)).is_err()) {
             state.spool = None;
@@ -154,9 +172,9 @@ mod tests {
         let noise = || Int64Array::from_iter_values((0..8192).map(|_| rand::random()));
         let batch = |_| RecordBatch::try_from_iter([("n", Arc::new(noise()) as ArrayRef)]);
         let batches: Vec<_> = (0..100).map(|n| batch(n).unwrap()).collect();
-        for (quota_bytes, has_room) in [(16 << 20, true), (2 << 20, false)] {
+        for (pool_bytes, quota_bytes, has_room) in [(64 << 20, 16 << 20, true), (8 << 20, 2 << 20, false)] {
             let dir = tempfile::tempdir().unwrap();
-            let governor = Governor::new(64 << 20, dir.path().into()).unwrap();
+            let governor = Governor::new(pool_bytes, dir.path().into()).unwrap();
             governor.set_spill_quota(quota_bytes);
             let replay = Replay::new(stream::iter(batches.clone()).map(Ok).boxed(), &governor.account());
             assert_eq!(replay.read().take(5).count().await, 5);
@@ -165,6 +183,20 @@ mod tests {
             assert!(governor.used_bytes() < 10_000);
             assert_eq!(replay.read().try_collect::<Vec<_>>().await.ok(), has_room.then(|| batches.clone()));
         }
+    }
+
+    #[tokio::test]
+    async fn rows_that_the_disk_has_no_room_for_are_kept_in_memory() {
+        let noise = || Int64Array::from_iter_values((0..8192).map(|_| rand::random()));
+        let batch = |_| RecordBatch::try_from_iter([("n", Arc::new(noise()) as ArrayRef)]).unwrap();
+        let (batches, dir) = (Vec::from_iter((0..100).map(batch)), tempfile::tempdir().unwrap());
+        let governor = Governor::new(64 << 20, dir.path().into()).unwrap();
+        governor.set_spill_quota(2 << 20);
+        let replay = Replay::new(stream::iter(batches.clone()).map(Ok).boxed(), &governor.account());
+        for _ in 0..2 {
+            assert!(replay.read().try_collect::<Vec<_>>().await.unwrap() == batches);
+        }
+        assert!(governor.used_bytes() > 4 << 20);
     }
 
     #[tokio::test]

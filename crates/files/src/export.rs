@@ -24,7 +24,7 @@ use crate::{
     errors::for_sql,
     local, mark_unfinished,
     new_file::{self, Handover, MayExist, NewFile},
-    room::{ENCODERS_DIVISOR, Kind, Turns, on_spare_thread},
+    room::{ENCODERS_DIVISOR, Kind, Storing, Turns, on_spare_thread},
     writer::{Encoder, UNFINISHED_MARKER, withdraw},
 };
 
@@ -115,7 +115,8 @@ impl Destination {
         let mut files = files.into_iter().map(take_over).collect::<Result<Vec<_>>>()?;
         if self.export.is_one_file {
             ensure!(files.len() == 1, Error::internal("several nodes have written one file"));
-            return files.remove(0).finish(&mut Vec::new()).await;
+            files.remove(0).finish(&mut Vec::new()).await?;
+            return if unwanted.is_cancelled() { new_file::delete(&self.place).await } else { Ok(()) };
         }
 
         let (marker, mut made) = (mark_unfinished(&self.place, &self.encoding).await?, Vec::new());
@@ -232,6 +233,7 @@ impl Share {
 
     async fn put(self: &Arc<Self>, encoder: Encoder) -> model::Result<()> {
         let (share, encoded) = (self.clone(), encoder.finish().map_err(for_sql)?);
+        let _storing = Storing::of(2 * LEAST_ENCODER_BYTES);
         on_spare_thread(move || share.append(encoded)).await
     }
 
@@ -241,6 +243,7 @@ impl Share {
             let mut files = self.files.lock();
             self.end_file(&mut files).map(|()| std::mem::take(&mut files.closed))
         };
+        let _storing = Storing::of(2 * LEAST_ENCODER_BYTES);
         on_spare_thread(finish).await
     }
 

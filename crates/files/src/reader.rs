@@ -288,7 +288,9 @@ impl Source {
 
 /// Of a batch. A column takes its full width even if the file has nothing for it.
 fn most_rows(shape: &Shape, wanted: &[usize]) -> usize {
-    let row_bytes: usize = wanted.iter().map(|&at| memory::least_value_bytes(shape.columns[at].ty)).sum();
+    let padding_bytes = |ty: Type| if let Some(Type::Char(length)) = ty.element() { length as usize } else { 0 };
+    let types = wanted.iter().map(|&at| shape.columns[at].ty);
+    let row_bytes: usize = types.map(|ty| memory::least_value_bytes(ty) + padding_bytes(ty)).sum();
     (model::BATCH_BYTES / row_bytes.max(1)).clamp(1, model::BATCH_ROWS)
 }
 

@@ -9,7 +9,7 @@ use std::{
     pin::pin,
     sync::{
         OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -28,6 +28,10 @@ const WINDOWS_DIVISOR: usize = 3;
 /// long, one waiter goes on without turns.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// None does while those that wait for a store hold this many times the line's memory. They wait for no other statement,
+/// and more of them would use the memory up.
+const MOST_STORING_TIMES: usize = 2;
+
 /// For each of the node's threads. A folder that hangs keeps these for good, and the node's own disk needs the others.
 const BLOCKED_THREADS: usize = 16;
 
@@ -44,6 +48,8 @@ struct Line {
     all_kib: usize,
     /// How many have left it, with a turn or without.
     departures: AtomicU64,
+    /// What those hold that wait for a folder or a store, with a turn or without.
+    storing_kib: AtomicUsize,
 }
 
 /// A node calls this before it reads or writes any file.
@@ -56,7 +62,12 @@ pub fn prepare_node(data_directory: &Path, pool_bytes: usize, threads: usize) {
 
 impl Line {
     fn new(bytes: usize) -> Self {
-        Self { free_kib: Semaphore::new(bytes >> 10), all_kib: bytes >> 10, departures: AtomicU64::default() }
+        Self {
+            free_kib: Semaphore::new(bytes >> 10),
+            all_kib: bytes >> 10,
+            departures: AtomicU64::default(),
+            storing_kib: AtomicUsize::default(),
+        }
     }
 
     /// None if the line has stood still. Only one waiter leaves for that, and the others wait as long again.
@@ -67,7 +78,9 @@ impl Line {
             if let Ok(turn) = tokio::time::timeout(PATIENCE, &mut turn).await {
                 self.departures.fetch_add(1, Relaxed);
                 return turn.ok();
-            } else if self.departures.compare_exchange(seen, seen + 1, Relaxed, Relaxed).is_ok() {
+            } else if self.storing_kib.load(Relaxed) < MOST_STORING_TIMES * self.all_kib
+                && self.departures.compare_exchange(seen, seen + 1, Relaxed, Relaxed).is_ok()
+            {
                 return None;
             }
         }
@@ -105,6 +118,26 @@ impl Turns {
     }
 }
 
+/// An encoder's wait for its folder or its store.
+pub struct Storing<'a>(&'a Line, usize);
+
+impl<'a> Storing<'a> {
+    pub fn of(bytes: usize) -> Option<Self> {
+        ROOM.get().map(|room| Self::in_line(&room.lines[Kind::Encoder as usize], bytes))
+    }
+
+    fn in_line(line: &'a Line, bytes: usize) -> Self {
+        line.storing_kib.fetch_add(bytes >> 10, Relaxed);
+        Self(line, bytes >> 10)
+    }
+}
+
+impl Drop for Storing<'_> {
+    fn drop(&mut self) {
+        self.0.storing_kib.fetch_sub(self.1, Relaxed);
+    }
+}
+
 /// As `blocking`, for a worker of a statement.
 pub async fn on_spare_thread<T: Send + 'static>(
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
@@ -122,6 +155,16 @@ mod tests {
     use futures::{FutureExt, future::join};
 
     use super::*;
+
+    #[tokio::test]
+    async fn no_waiter_leaves_a_line_that_waits_for_a_store() {
+        let line = Line::new(1 << 10);
+        let (stuck, _storing) = (line.wait(1 << 10).await, Storing::in_line(&line, 2 << 10));
+        let mut next = pin!(line.wait(1 << 10));
+        assert!(tokio::time::timeout(PATIENCE * 6 / 5, &mut next).await.is_err());
+        drop(stuck);
+        assert!(next.await.is_some());
+    }
 
     #[tokio::test]
     async fn only_one_waiter_leaves_a_line_that_stands_still() {

@@ -46,7 +46,7 @@ impl Target {
             Some(element) => Values::Arrays(ArrayReader::new(element, zone)),
             None => Values::Plain(ColumnBuilder::new(ty, zone)),
         };
-        Builder { target: self, scalar: ty.scalar(), values, respelled: Vec::new() }
+        Builder { target: self, scalar: ty.scalar(), values, respelled: Vec::new(), admitted_bytes: 0 }
     }
 
     /// `texts` is a flat array of them.
@@ -117,6 +117,8 @@ pub struct Builder<'a> {
     scalar: Type,
     values: Values,
     respelled: Vec<u8>,
+    /// How far the values had swollen when it last asked for room.
+    admitted_bytes: usize,
 }
 
 enum Values {
@@ -128,7 +130,7 @@ impl Builder<'_> {
     /// None is NULL. This may block.
     #[inline]
     pub fn append(&mut self, text: Option<&[u8]>, numbers: Numbers) -> Result<()> {
-        let Self { target, scalar, values, respelled } = self;
+        let Self { target, scalar, values, respelled, .. } = self;
         let mut append_plain = |builder: &mut ColumnBuilder, text: &[u8], numbers| {
             let text = target.respell(text, *scalar, numbers, respelled)?;
             builder.append_text(text)?;
@@ -143,6 +145,15 @@ impl Builder<'_> {
                 let numbers = numbers.min(Numbers::Unsure);
                 reader.append_text_with(text, |builder, member| append_plain(builder, member, numbers))?
             }
+        }
+        let swollen_bytes = match &self.values {
+            Values::Plain(builder) => builder.swollen_bytes(),
+            Values::Arrays(reader) => reader.swollen_bytes(),
+        };
+        if swollen_bytes > self.admitted_bytes + model::BATCH_BYTES {
+            self.admitted_bytes = swollen_bytes;
+            // The members of arrays are padded only when they are finished, in a buffer that doubles.
+            memory::check_room(2 * swollen_bytes)?;
         }
         Ok(())
     }

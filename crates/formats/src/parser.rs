@@ -29,14 +29,18 @@ impl Parser {
     }
 
     /// The rows from the chunk's line `first` on that make one batch, which is at least one. That is all of them, unless
-    /// numerics such as `1e4000` take far more room than their fields.
+    /// numerics such as `1e4000`, or the padded members of arrays, take far more room than their fields.
     pub fn parse_some(&self, chunk: &Chunk, first: usize) -> Result<RecordBatch> {
-        let may_swell = self.columns.iter().any(|column| column.ty == Type::LongNumeric);
+        let has_numerics = self.columns.iter().any(|column| column.ty == Type::LongNumeric);
+        let may_swell =
+            has_numerics || self.columns.iter().any(|column| matches!(column.ty, Type::Jsonb | Type::Array(_)));
         let mut bytes = 0;
         self.parse_until(chunk, first, |builders| {
             if may_swell {
                 let before = std::mem::replace(&mut bytes, builders.iter().map(ColumnBuilder::swollen_bytes).sum());
-                expression::within_limit(bytes - before)?;
+                if has_numerics {
+                    expression::within_limit(bytes - before)?;
+                }
             }
             Ok(bytes > BATCH_BYTES)
         })

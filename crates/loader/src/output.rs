@@ -8,6 +8,7 @@ use files::{
     Encoded, Encoding, FileWriter, Location, WriteOptions,
     new_file::{self, MayExist, NewFile},
 };
+use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use model::TableColumn;
 use serde::{Deserialize, Serialize};
@@ -87,6 +88,9 @@ impl Output {
 
     /// Takes over the files that the nodes have written to its folder, and lists them.
     pub async fn adopt(&mut self) -> Result<Vec<SavedFile>> {
+        // They must be removed even if their list cannot be read.
+        let names: Vec<_> = self.location.file_names().try_collect().await.unwrap_or_default();
+        self.made = names.iter().map(|name| self.location.join(name)).collect::<Result<_>>()?;
         let location = self.location.join(files::MANIFEST)?;
         let file = location.file().await?.with_context(|| format!("{location} is missing"))?;
         let listing: serde_json::Value = serde_json::from_slice(&file.range(0..file.bytes).await?)?;
