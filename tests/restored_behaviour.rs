@@ -71,3 +71,36 @@ async fn a_null_in_a_serial_column_passes_the_check() {
     let setup = "CREATE TABLE t (id serial); ALTER TABLE t ALTER id DROP NOT NULL; INSERT INTO t VALUES (NULL)";
     both_answer(setup, &[("TABLE t", "NULL")]).await;
 }
+
+#[tokio::test]
+async fn a_sequence_keeps_its_last_value() {
+    let setup = "CREATE SEQUENCE used; CREATE SEQUENCE unused START 4; CREATE TABLE t (id serial, n int DEFAULT nextval('used'));
+        SELECT nextval('used'); INSERT INTO t DEFAULT VALUES";
+    let last = "SELECT last_value FROM pg_sequences ORDER BY sequencename";
+    both_answer(setup, &[(last, "1 NULL 2"), ("INSERT INTO t DEFAULT VALUES", ""), (last, "2 NULL 3")]).await;
+}
+
+/// Today only a staged transaction can make what earlier releases let anybody make, here and below.
+#[tokio::test]
+async fn a_default_keeps_to_its_own_of_two_sequences_with_one_name() {
+    let setup = "BEGIN STAGED; CREATE TABLE a (id serial SEQUENCE NAME ids);
+        CREATE TABLE b (id serial SEQUENCE (START 50) SEQUENCE NAME ids); COMMIT; CREATE TABLE c (LIKE b INCLUDING DEFAULTS)";
+    both_answer(setup, &[("INSERT INTO c DEFAULT VALUES RETURNING id", "50")]).await;
+}
+
+#[tokio::test]
+async fn a_table_whose_default_and_check_name_a_missing_type_keeps_its_rows() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (a text DEFAULT 'x'::name CHECK (a::name <> '')); INSERT INTO t DEFAULT VALUES").await;
+    for folder in ["sound", "broken"] {
+        tool(&cluster, &["backup", folder]).await.unwrap();
+        crate::restores::make_older(&cluster.dir().join(folder), |manifest| {
+            let statement = &mut manifest["tables"][0]["statement"];
+            *statement = statement.as_str().unwrap().replace("::name", "::missing").into();
+        });
+        client.run("DROP TABLE t").await;
+        tool(&cluster, &["restore", folder]).await.unwrap();
+        assert_eq!([client.row("TABLE t").await, client.state("INSERT INTO t VALUES ('y')").await], ["x", "42704"]);
+    }
+}

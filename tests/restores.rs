@@ -23,7 +23,7 @@ pub fn as_older(json: &[u8], change: impl FnOnce(&mut serde_json::Value)) -> Vec
     serde_json::to_vec(&manifest).unwrap()
 }
 
-fn make_older(folder: &Path, change: impl FnOnce(&mut serde_json::Value)) {
+pub fn make_older(folder: &Path, change: impl FnOnce(&mut serde_json::Value)) {
     let path = folder.join("manifest.json");
     fs::write(&path, as_older(&fs::read(&path).unwrap(), change)).unwrap();
 }

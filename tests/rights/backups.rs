@@ -70,3 +70,20 @@ async fn an_export_has_the_rows_that_the_policies_show() {
         assert!(said.starts_with("Exported 700 rows"), "{said}");
     }
 }
+
+#[tokio::test]
+async fn a_restore_grants_nothing_by_the_clusters_default_privileges() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("CREATE SCHEMA closed; CREATE SCHEMA stays").await;
+    tool(&cluster, &["backup", "saved"]).await.unwrap();
+    admin.run("DROP SCHEMA hr, closed CASCADE; GRANT CREATE ON SCHEMA stays TO ann").await;
+    admin
+        .run(
+            "ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO ann; ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO ann",
+        )
+        .await;
+    tool(&cluster, &["restore", "saved"]).await.unwrap();
+    assert_eq!([ann.state("TABLE hr.pay").await, ann.state("CREATE TABLE closed.t (a int)").await], ["42501"; 2]);
+    assert_eq!(ann.row("CREATE TABLE stays.t (a int); TABLE hr.total").await, "30");
+}

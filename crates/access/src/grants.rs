@@ -165,6 +165,11 @@ impl<'a> Edit<'a> {
                 )));
             }
         }
+        // A backup's grants follow its owner. They replace what this cluster's default privileges gave the new object.
+        let was_there = matches!(self.object, Secured::Schema(name) if !self.snapshot.has_staged_schema(name));
+        if self.is_restoring() && !was_there {
+            self.acl.grants = None;
+        }
         self.hand_to(owner.id);
         Ok(())
     }

@@ -178,7 +178,7 @@ impl Made {
         }
         // No other definition depends on what these add.
         for parsed in additions.iter().filter(|it| !self.needs_a_node.get() && it.referenced_table().is_none()) {
-            use Statement::{AlterTable, Annotate, CommentOnSchema, CommentOnView, Steps};
+            use Statement::{AlterTable, Annotate, CommentOnSchema, CommentOnView, Drawing, Steps};
             let addition = sql::bind(parsed, self, environment, Parameters::NONE).map_err(explained)?.statement;
             ensure!(
                 matches!(
@@ -187,6 +187,7 @@ impl Made {
                         | Annotate { .. }
                         | CommentOnSchema { .. }
                         | CommentOnView { .. }
+                        | Drawing { .. }
                         | Steps { tag: "ALTER TABLE", .. }
                 ),
                 "it is more than one definition"
@@ -238,5 +239,25 @@ impl Schema for Made {
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {
         self.needs_a_node.update(|needs| needs || name.schema == "shardline");
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn broken_views_are_set_aside_with_their_readers_and_grants() {
+        let views = [("broken", "SELECT 'a'::missing"), ("above", "TABLE broken"), ("sound", "SELECT 1")]
+            .map(|(name, query)| format!("CREATE VIEW \"public\".\"{name}\" AS {query}"));
+        let grants = serde_json::json!({"relation": "\"public\".\"above\"", "statements": ""});
+        let manifest = serde_json::json!({
+            "format": 1, "taken_at": "", "schemas": [], "tables": [], "views": views, "rights": {"roles": [], "objects": [grants]}
+        });
+        let mut manifest: Manifest = serde_json::from_value(manifest).unwrap();
+        assert!(check(&manifest).is_err());
+        set_broken_views_aside(&mut manifest).unwrap();
+        assert_eq!((&manifest.broken_views[..], &manifest.views[..]), views.split_at(2));
+        assert!(check(&manifest).is_ok() && manifest.rights.unwrap().objects.is_empty());
     }
 }

@@ -4,7 +4,7 @@ use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
     CounterId, Distribution, Error, Formula, FullName, Generated, IndexHint, IndexOrder, KeyKind, Properties, Result,
-    Sequence, SqlState, Table, TableColumn, Type, UniqueKey, Value, View, ViewClock, ViewSource,
+    Sequence, SqlState, Table, TableColumn, Type, UniqueKey, Value, View, ViewClock, ViewSource, dependencies::Mention,
     foreign_keys::ForeignKey, partitions::PartitionStrategy,
 };
 
@@ -26,7 +26,6 @@ pub fn table_definition(table: &Table, schema: &dyn Schema) -> String {
 
 /// CREATE TABLE, and then what that cannot say.
 fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dyn Schema) -> Vec<String> {
-    let next = |sequence: &Sequence| sequence.value(sequence.counter.map_or(0, &drawn));
     let (name, properties) = (quote_full_name(&table.full_name()), &table.properties);
     if let Some(labels) = &properties.labels {
         let labels = labels.names().map(|label| format!("'{}'", label.replace('\'', "''"))).join(", ");
@@ -34,16 +33,26 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
             .concat();
     } else if properties.is_sequence {
         let (ty, sequence) = (table.columns[0].ty, &properties.sequences[&0]);
-        let create =
-            format!("CREATE SEQUENCE {name} AS {ty} {} RESTART WITH {}", sequence_options(sequence), next(sequence));
-        return [vec![create], comments("SEQUENCE", &name, &table.columns, properties)].concat();
+        let (first, draw) = resumption(table, 0, &drawn);
+        let create = format!("CREATE SEQUENCE {name} AS {ty} {} RESTART WITH {first}", sequence_options(sequence));
+        return [create]
+            .into_iter()
+            .chain(draw)
+            .chain(comments("SEQUENCE", &name, &table.columns, properties))
+            .collect();
     }
     let (mut elements, mut later) = (Vec::new(), Vec::new());
     for (at, column) in table.visible() {
         let mut alter =
             |change| later.push(format!("ALTER TABLE {name} ALTER COLUMN {} {change}", quote(&column.name)));
         let sequence = properties.sequences.get(&at);
-        let mut default = crate::bind::default_as_written_now(table, at, schema, quote_full_name);
+        let mut default = crate::bind::default_as_written_now(table, at, schema, |name| {
+            let id = properties.drawn_from[&at];
+            let mut namesakes = schema.tables_mentioning(Mention::Part(name.clone())).chain(schema.table(name));
+            let is_shared = namesakes.any(|other| other.origin != id.origin) || schema.view(name).is_some();
+            let owner = schema.table_by_origin(id.origin).filter(|_| is_shared);
+            owner.map_or_else(|| quote_full_name(name), |owner| column_name(&owner, id.position))
+        });
         if let Some(default) =
             default.take_if(|_| properties.drawn_from.get(&at).is_some_and(|it| it.origin == table.origin))
         {
@@ -72,8 +81,12 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
         if let (Some(element), Some(own)) = (elements.last_mut(), sequence.and(properties.sequence_names.get(&at))) {
             *element += &format!(" SEQUENCE NAME {}", quote(own));
         }
-        if let Some(sequence) = sequence.filter(|sequence| next(sequence) != sequence.start.into()) {
-            alter(format!("RESTART WITH {}", next(sequence)));
+        if let Some(sequence) = sequence {
+            let (first, draw) = resumption(table, at, &drawn);
+            if first != sequence.start.into() {
+                alter(format!("RESTART WITH {first}"));
+            }
+            later.extend(draw);
         }
     }
     for (name, check) in &properties.checks {
@@ -111,6 +124,21 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
         create += &format!(" CLUSTER BY ({})", column_list(table, &properties.cluster_by));
     }
     [create].into_iter().chain(later).collect()
+}
+
+/// Where a sequence is to restart. If that is its last value, also the statement that draws it again.
+fn resumption(table: &Table, at: usize, drawn: impl Fn(CounterId) -> u64) -> (i128, Option<String>) {
+    let sequence = &table.properties.sequences[&at];
+    let (drawn, (min, max)) = (sequence.counter.map_or(0, drawn), sequence.limits(table.columns[at].ty));
+    let last = sequence.value(drawn.wrapping_sub(1));
+    match drawn != 0 && (min.into()..=max.into()).contains(&last) {
+        true => (last, Some(format!("SELECT nextval('{}')", column_name(table, at).replace('\'', "''")))),
+        false => (sequence.value(drawn), None),
+    }
+}
+
+fn column_name(table: &Table, at: usize) -> String {
+    format!("{}.{}", quote_full_name(&table.full_name()), quote(&table.columns[at].name))
 }
 
 /// They are apart from `table_definition`, since they must wait until all tables exist.

@@ -137,6 +137,12 @@ impl Snapshot {
         self.stage.is_some()
     }
 
+    /// Whether its staged transaction has made this schema, in an earlier piece or in this one.
+    pub fn has_staged_schema(&self, name: &str) -> bool {
+        let mark = self.read(|objects| objects.get(&ObjectKey::staged_schema(name)));
+        self.is_staged() && (mark.is_some() || self.overlay.has(&ObjectKey::Schema(name.into())))
+    }
+
     fn is_hidden(&self, mark: &ObjectKey) -> bool {
         self.read(|objects| objects.is_hidden(mark, self.stage))
     }

@@ -43,7 +43,7 @@ impl Binder<'_> {
             return Ok(());
         }
         self.draws.meant = table.properties.drawn_from.get(&position).and_then(|&id| Found::by_id(self.schema, id));
-        let ((value, mut formula), sequence) = self.without_drawing(|binder| binder.default(written, column))?;
+        let ((value, mut formula), sequence) = self.define(written, |binder| binder.default(written, column))?;
         if let Some(found) = sequence {
             self.check_may_draw(table, &found)?;
             table
@@ -60,6 +60,21 @@ impl Binder<'_> {
         }
         table.properties.defaults.insert(position, formula);
         Ok(())
+    }
+
+    /// Earlier releases let a type be dropped that a formula names. A restore keeps such a formula, which fails as it did.
+    fn define(
+        &mut self,
+        written: &Formula,
+        bind: impl FnOnce(&mut Self) -> Result<(Expr, Formula)>,
+    ) -> Result<((Expr, Formula), Option<Found>)> {
+        let lacks_type = |error: &Error| [SqlState::UNDEFINED_OBJECT, SqlState::INVALID_TEXT].contains(&error.state);
+        match self.without_drawing(bind) {
+            Err(error) if self.schema.is_being_restored() && lacks_type(&error) => {
+                Ok(((Expr::FALSE, written.clone()), None))
+            }
+            bound => bound,
+        }
     }
 
     /// What a new row has in a column that its statement leaves out. It may need `Binder::draw`.
@@ -97,7 +112,8 @@ impl Binder<'_> {
 
     pub fn add_check(&mut self, table: &mut Table, definition: &CheckDefinition) -> Result<()> {
         let row = self.row_of(table, &table.name);
-        let ((_, mut condition), sequence) = self.without_drawing(|it| it.check(&definition.condition, table, &row))?;
+        let ((_, mut condition), sequence) =
+            self.define(&definition.condition, |it| it.check(&definition.condition, table, &row))?;
         super::refuse(&[(sequence.is_some(), "nextval in a CHECK")])?;
         let named = names_in(&expr_in(&condition.sql)?, "check constraint")?;
         let columns = named.iter().filter_map(|named| table.position(&named.column)).unique().collect_vec();

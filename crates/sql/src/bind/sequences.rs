@@ -179,6 +179,9 @@ impl Binder<'_> {
     }
 
     pub fn sequence(&self, name: &Name) -> Result<Found> {
+        if let Some(found) = self.sequence_by_column(name) {
+            return Ok(found);
+        }
         self.check_database(name)?;
         let has_part = |schema| self.names_a_part(&FullName::new(schema, &name.name));
         match self.find_sequence(name) {
@@ -192,6 +195,14 @@ impl Binder<'_> {
             }
             None => fail(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")),
         }
+    }
+
+    /// A backup says `schema.table.column`, since earlier releases let a column's sequence share its name.
+    fn sequence_by_column(&self, Name { database, schema, name }: &Name) -> Option<Found> {
+        let table = Name { database: None, schema: Some(database.clone()?), name: schema.clone()? };
+        let (_, Named::Table(table)) = self.look_up(&table)? else { return None };
+        let position = table.position(name).filter(|at| table.properties.sequences.contains_key(at))?;
+        Some(Found { table, position })
     }
 
     fn sequence_if_any(&self, name: &Name, may_be_missing: bool) -> Result<Option<Found>> {
