@@ -88,3 +88,13 @@ async fn a_portal_that_ends_its_transaction_is_closed_at_once() {
         assert_eq!(client.ask(&[bind, b"S"]).await, "2 Z:I");
     }
 }
+
+#[tokio::test]
+async fn a_limit_ends_a_recursion_whose_rows_the_select_list_repeats() {
+    let cluster = Cluster::start(1).await;
+    let sql =
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT unnest(ARRAY[n, n]) FROM r LIMIT 3";
+    let answer = first_value(&cluster.connect(1).await, sql).await.unwrap();
+    assert!(["1", "22003"].contains(&answer.as_str()), "{answer}");
+    known_bug::shows("a LIMIT ends a recursion under a set that depends on its rows", answer == "1");
+}

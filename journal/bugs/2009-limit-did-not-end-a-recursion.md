@@ -9,3 +9,5 @@
 **Fix.** `stages/enough.rs` finds what each LIMIT lacks. Under a condition or a join, a further stage counts what each round adds.
 
 **Test.** `recursive_limits.slt`.
+
+It still goes on if the select list has a set-returning function of its rows. `known_oddities.rs` shows that.

@@ -43,11 +43,15 @@ pub fn keys_first(input: &Logical, order: &[SortKey], count: u64, names: &mut Na
 }
 
 pub fn gives_the_same_rows_twice(node: &Logical) -> bool {
-    let itself = match node {
+    is_repeatable(node) && node.inputs().into_iter().all(gives_the_same_rows_twice)
+}
+
+/// Whether it gives the same rows twice if its inputs do.
+pub fn is_repeatable(node: &Logical) -> bool {
+    match node {
         Logical::Filter { condition, .. } | Logical::Join { on: condition, .. } => !is_volatile(condition),
         Logical::Map { exprs, .. } => !exprs.iter().any(|(_, expr)| is_volatile(expr)),
         Logical::Scan { .. } | Logical::Shared { .. } | Logical::Values { .. } | Logical::Series(_) => true,
         _ => false,
-    };
-    itself && node.inputs().into_iter().all(gives_the_same_rows_twice)
+    }
 }

@@ -8,7 +8,7 @@ use model::{
     logical::{JoinKind, Logical, Query, Recursion, WindowFunction},
 };
 
-use crate::prepare::late::gives_the_same_rows_twice;
+use crate::prepare::late::is_repeatable;
 
 /// What one LIMIT still lacks.
 pub struct Lack {
@@ -33,6 +33,12 @@ pub fn lacks(query: &Query, recursion: &Recursion) -> Option<Vec<Lack>> {
 
 fn lack(limit: &Logical, query: &Query, recursion: &Recursion) -> Option<Lack> {
     let Logical::Limit { input, order, offset, count: Some(count) } = limit else { return None };
+    if let Logical::Limit { input, order: inner, offset: skipped, count: None } = below_maps(input)
+        && inner.starts_with(order)
+    {
+        let (input, order, count) = (input.clone(), inner.clone(), Some(count.saturating_add(*offset)));
+        return lack(&Logical::Limit { input, order, offset: *skipped, count }, query, recursion);
+    }
     (unfinished_reads(input, recursion) == 1).then_some(())?;
     let mut added = Logical::clone(input);
     let Logical::Shared { index, columns } = reader(&mut added, recursion.all)? else { return None };
@@ -43,9 +49,18 @@ fn lack(limit: &Logical, query: &Query, recursion: &Recursion) -> Option<Lack> {
         *source = latest[all.iter().position(|it| it == source)?];
     }
     let added = (!keeps_each_row(&added, round)).then_some((added, round));
-    let is_foreseeable = added.as_ref().is_none_or(|it| gives_the_same_rows_twice(&it.0));
+    let is_foreseeable = added.as_ref().is_none_or(|it| can_be_counted_ahead(&it.0));
     (is_foreseeable && order.first().is_none_or(|key| key.column == round))
         .then_some(Lack { rows: count.saturating_add(*offset), added })
+}
+
+fn below_maps(plan: &Logical) -> &Logical {
+    if let Logical::Map { input, .. } = plan { below_maps(input) } else { plan }
+}
+
+fn can_be_counted_ahead(plan: &Logical) -> bool {
+    (is_repeatable(plan) || matches!(plan, Logical::Unnest { .. }))
+        && plan.inputs().into_iter().all(can_be_counted_ahead)
 }
 
 /// How often it reads the recursion, or a result that comes after it.
@@ -62,6 +77,7 @@ fn reader(plan: &mut Logical, all: usize) -> Option<&mut Logical> {
         Logical::Join { kind: JoinKind::Inner, .. } => 2,
         Logical::Join { kind: JoinKind::Full, .. } => 0,
         Logical::Join { .. } | Logical::Filter { .. } | Logical::Map { .. } | Logical::Window { .. } => 1,
+        Logical::Unnest { .. } => 1,
         _ => 0,
     };
     plan.inputs_mut().into_iter().take(sides).find_map(|input| reader(input, all))
@@ -75,9 +91,10 @@ fn keeps_each_row(plan: &Logical, round: Column) -> bool {
         }
         Logical::Window { input, window } => {
             window.calls.iter().all(|call| call.function == WindowFunction::RowNumber)
-                && window.order.first().is_some_and(|key| key.column == round)
+                && window.order.first().is_none_or(|key| key.column == round)
                 && keeps_each_row(input, round)
         }
+        Logical::Unnest { input, unnest } => unnest.is_regular && unnest.rows_each > 0 && keeps_each_row(input, round),
         _ => plan.inputs().is_empty(),
     }
 }
