@@ -21,6 +21,7 @@ const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE 
         ticket bigint DEFAULT nextval('tickets'), mood mood DEFAULT 'glad');
     INSERT INTO visits (mood) VALUES ('sad'), (DEFAULT);
     CREATE VIEW a AS SELECT n, count(*) FROM visits GROUP BY id; CREATE MATERIALIZED VIEW b AS SELECT n FROM visits GROUP BY id;
+    ALTER TABLE visits ADD later integer;
     CREATE TABLE sales.notes (visit bigint REFERENCES visits ON DELETE CASCADE); INSERT INTO sales.notes VALUES (99);
     CREATE VIEW z AS SELECT name, "Total" FROM regions, sales.orders -- all of them
     ;

@@ -30,7 +30,8 @@ pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environme
         binder.respellings = Some(Respellings::default());
         binder.view(view.clone())?;
         let Respellings { by_subqueries, by_aliases, has_whole_row } = binder.respellings.unwrap_or_default();
-        let respellings = if has_whole_row { by_aliases } else { by_subqueries };
+        // A subquery has no primary key to group by.
+        let respellings = if has_whole_row || !binder.grouped_keys.is_empty() { by_aliases } else { by_subqueries };
         Ok(respelled(&view.sql, respellings.into_iter().sorted().dedup_by(|a, b| a.0 == b.0)))
     })
 }

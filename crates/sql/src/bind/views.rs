@@ -78,7 +78,12 @@ impl Binder<'_> {
         if !listed.is_empty() {
             parse(&sql)?;
         }
-        let comments = self.schema.view(&name).map(|replaced| replaced.properties.comments.clone()).unwrap_or_default();
+        let comments = self
+            .schema
+            .view(&name)
+            .filter(|_| or_replace)
+            .map(|replaced| replaced.properties.comments.clone())
+            .unwrap_or_default();
         let mut view =
             View { name, sql, columns, sources, written, properties: Properties { comments, ..Default::default() } };
         if self.schema.records_needs() {
