@@ -129,6 +129,9 @@ impl Binder<'_> {
         let table = self.table(name)?;
         scheme_of(&old)?;
         let order = check_attachable(&table, &old)?;
+        // Builds from before cluster version 4 would write to the partition in its parent's order.
+        let is_too_new = !order.is_sorted() && !self.schema.records_needs();
+        refuse(&[(is_too_new, "a partition with its own order of columns, before all nodes are upgraded,")])?;
         self.need(&table, None);
         let place = |column: usize| table.visible().position(|(at, _)| at == column);
         let comments = table.properties.comments.iter().map(|(on, text)| (on.and_then(place), text.clone())).collect();
