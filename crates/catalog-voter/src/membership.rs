@@ -111,8 +111,8 @@ impl Membership {
 
     pub(super) fn network(&self, node: &CatalogNode) -> Network {
         let (register, absence, transfers) = (self.register.clone(), self.absence.clone(), self.transfers.clone());
-        let (vote_fence, backoff) = Default::default();
-        Network { transport: node.transport.clone(), vote_fence, backoff, register, absence, transfers }
+        let (vote_fence, backoff, pace) = Default::default();
+        Network { transport: node.transport.clone(), vote_fence, backoff, pace, register, absence, transfers }
     }
 
     pub async fn await_witnesses(&self) {
@@ -242,7 +242,7 @@ impl Membership {
         let own = self.testify().await?;
         log.0.set_voters(own.voters.membership());
         let founds = std::mem::take(founding) && own.last_log.is_none();
-        let network = Network { backoff: log.0.backoff.clone(), ..self.network(node) };
+        let network = Network { backoff: log.0.backoff.clone(), pace: log.0.pace.clone(), ..self.network(node) };
         self.absence.begin();
         if !founds {
             let vote_fence = self.learn_vote_fence(node, &network, &mut log, (&stored, last_node)).await?;
@@ -433,6 +433,7 @@ impl Membership {
         }
         let voter = self.voter().ok_or_else(not_ready)?;
         voter.succession.note_call(vote);
+        voter.machine.disk.pace.note_call(vote);
         // Raft turns a deposed leader away. If that one has another history, it is the one that must stop.
         if vote.leader_id < voter.raft.metrics().borrow_watched().vote.leader_id {
             return Ok(voter);

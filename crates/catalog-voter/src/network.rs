@@ -29,6 +29,7 @@ use crate::{
     backoff::Backoff,
     disk::blocking,
     machine::{Image, Piece},
+    pace::Pace,
     raft::{LogId, Progress, Types, Vote},
     register::{Incarnations, Register},
     transfers::Transfers,
@@ -95,6 +96,7 @@ pub struct Network {
     pub transport: Transport,
     pub vote_fence: Arc<Mutex<VoteFence>>,
     pub backoff: Backoff,
+    pub pace: Pace,
     pub register: Register,
     pub absence: AbsenceDetector,
     pub transfers: Arc<Transfers>,
@@ -207,6 +209,8 @@ impl RaftNetworkV2<Types> for Peer {
         // Every election that Raft's timer starts begins here. The timer tries again, after a time that it draws anew.
         if !self.network.backoff.is_over() {
             return Err(unreachable(Error::internal("the last election may still be under way")).into());
+        } else if self.network.is_leader_writing().await {
+            return Err(unreachable(Error::internal("the leader may only be waiting for its disk")).into());
         }
         let known = self.network.register.all();
         Ok(self.canvass(request, |request| Message::PreVote(request, known)).await.map_err(unreachable)?)

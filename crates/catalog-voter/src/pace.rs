@@ -1,7 +1,8 @@
 //! Keeps a leader serving while the voters' disks are slow.
 //!
 //! Raft sends and answers no heartbeat while it syncs its log, and refuses proposals once a majority's last answer is older than
-//! an election timeout. With syncs that take longer than that, it would take only the first proposal after each pause.
+//! an election timeout. With syncs that take longer than that, it would take only the first proposal after each pause,
+//! and two of them in a row would start an election.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -11,15 +12,16 @@ use memory::TheNode;
 use model::{Error, Result};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use timeouts::{ELECTION_TIMEOUT_MIN, JUDGE_TICK, RAFT_HEARTBEAT, VOTER_ANSWER};
+use timeouts::{ELECTION, ELECTION_TIMEOUT_MIN, HEARING, JUDGE_TICK, RAFT_HEARTBEAT, VOTER_ANSWER};
 use tokio::{
     sync::oneshot,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
     disk::Disk,
-    raft::Proposal,
+    network::{Message, Network},
+    raft::{Proposal, Vote},
     voter::{Raft, Voter},
 };
 
@@ -32,11 +34,16 @@ pub struct Pace(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     last_writes: [Duration; 2],
+    last_call: Option<(Vote, Instant)>,
     /// There is at most one for each request that is being served.
     gathered: Vec<(Proposal, oneshot::Sender<Outcome>)>,
 }
 
 impl Pace {
+    pub fn note_call(&self, leader: Vote) {
+        self.0.lock().last_call = Some((leader, Instant::now()));
+    }
+
     pub fn note_entries_written(&self, took: Duration) {
         let last_writes = &mut self.0.lock().last_writes;
         *last_writes = [last_writes[1], took];
@@ -48,6 +55,17 @@ impl Pace {
         let [earlier, last] = self.0.lock().last_writes;
         let usual = earlier.min(last);
         if usual < RAFT_HEARTBEAT { Duration::ZERO } else { VOTER_ANSWER.min(WRITES * usual) }
+    }
+}
+
+impl Network {
+    /// Whether the leader is there, and has been silent for no longer than disks as slow as this voter's explain.
+    pub(crate) async fn is_leader_writing(&self) -> bool {
+        let (slack, last_call) = (self.pace.slack(), self.pace.0.lock().last_call);
+        let Some((vote, _)) = last_call.filter(|(_, at)| !slack.is_zero() && at.elapsed() < ELECTION + slack) else {
+            return false;
+        };
+        matches!(timeout(HEARING, self.peer(vote.leader_id.node_id).call(Message::Follows(vote))).await, Ok(Ok(true)))
     }
 }
 
