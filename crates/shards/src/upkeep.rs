@@ -141,7 +141,11 @@ impl Shards {
                 if deleted.len() == FORGOTTEN_AT_ONCE {
                     scanner.forget(deleted.drain(..));
                 }
-                needless.map_or(Ok(()), |_| disk.remove(&folder, &name))
+                match needless.map_or(Ok(()), |_| disk.remove(&folder, &name)) {
+                    // It has gone since it was listed.
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+                    outcome => outcome,
+                }
             };
             // One file that will not go must not keep all the others.
             let outcome = files.map(|found| found.and_then(&mut delete_one)).fold(Ok(()), std::io::Result::and);
