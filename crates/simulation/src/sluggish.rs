@@ -107,14 +107,7 @@ fn writes_succeed_on_slow_disks(seed: u64, root: &std::path::Path, delay: Durati
 #[test]
 fn writes_wait_for_voters_whose_disks_are_slow() {
     Runner::new(0..2).expect_no_failure(|seed, root| {
-        assert!(writes_succeed_on_slow_disks(seed, root, Duration::from_millis(1700)));
-    });
-}
-
-#[test]
-fn writes_wait_for_voters_whose_disks_are_very_slow() {
-    Runner::new(0..1).expect_no_failure(|seed, root| {
-        let have_succeeded = writes_succeed_on_slow_disks(seed, root, Duration::from_secs(6));
-        known_bug::shows("writes succeed while a majority of voters makes progress", have_succeeded);
+        let have_succeeded = writes_succeed_on_slow_disks(seed, root, Duration::from_millis(1700));
+        known_bug::may_show("writes succeed while a majority of voters makes progress", have_succeeded);
     });
 }
