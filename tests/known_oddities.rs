@@ -57,6 +57,13 @@ async fn a_variance_of_floats_has_postgresql_s_last_digits() {
 }
 
 #[tokio::test]
+async fn a_catalog_s_letter_beyond_ascii_sorts_last() {
+    let cluster = Cluster::start(1).await;
+    let answer = cluster.connect(1).await.row(r#"SELECT 'é'::"char" > 'z'::"char""#).await;
+    known_bug::shows(r#"a "char" beyond ASCII sorts by its byte"#, answer == "t");
+}
+
+#[tokio::test]
 async fn a_parameter_for_a_date_and_a_timestamp_keeps_its_time() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
@@ -97,4 +104,15 @@ async fn a_limit_ends_a_recursion_whose_rows_the_select_list_repeats() {
     let answer = first_value(&cluster.connect(1).await, sql).await.unwrap();
     assert!(["1", "22003"].contains(&answer.as_str()), "{answer}");
     known_bug::shows("a LIMIT ends a recursion under a set that depends on its rows", answer == "1");
+}
+
+#[tokio::test]
+async fn an_index_s_columns_are_counted_from_zero_outside_their_subquery() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (a int, b int, PRIMARY KEY (a, b))").await;
+    let answer = client
+        .row("SELECT k[1] FROM (SELECT indkey::int2[] AS k FROM pg_index WHERE indrelid = 't'::regclass) q")
+        .await;
+    known_bug::shows("an array that was a vector starts at zero", answer == "2");
 }

@@ -268,17 +268,17 @@ async fn lookups_among_many_small_commits_see_exactly_their_snapshots() {
 
 #[tokio::test]
 async fn a_key_that_hashes_as_null_does_is_looked_up_beside_one() {
-    let (cluster, client) = shop(5).await;
+    let cluster = Cluster::start(5).await;
+    let client = cluster.connect(1).await;
     let key = 0x9e37_79b9_7f4a_7c15_u64 as i64;
-    client.run(&format!("INSERT INTO orders (id, note) VALUES ({key}, 'found')")).await;
-    client
-        .run(&format!(
-            "CREATE TABLE refunds AS SELECT 1 AS batch, unnest('{{NULL,{key},NULL}}'::bigint[]) AS id; ANALYZE"
-        ))
-        .await;
-    let sql = "SELECT max(note) FROM refunds LEFT JOIN orders USING (id) WHERE batch = 1";
+    // No INSERT, whose row every node would have.
+    let others = "SELECT i::bigint AS id, i::text AS note FROM generate_series(1, 200000) i";
+    client.run(&format!("CREATE TABLE orders AS {others} UNION ALL SELECT {key}, 'found'")).await;
+    let refunds = format!("SELECT i / 2 AS batch, CASE i WHEN 2 THEN NULL WHEN 3 THEN {key} ELSE i END AS id");
+    client.run(&format!("CREATE TABLE refunds AS {refunds} FROM generate_series(1, 200000) i; ANALYZE")).await;
+    let sql = "SELECT note FROM refunds LEFT JOIN orders USING (id) WHERE batch = 1 ORDER BY 1 LIMIT 1";
     for number in 1..=5 {
         let client = cluster.connect(number).await;
-        assert_eq!(client.row(&format!("SET shardline.join_strategy = lookup; {sql}")).await, "found");
+        assert_eq!(client.row(sql).await, "found");
     }
 }

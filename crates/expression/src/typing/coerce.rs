@@ -156,7 +156,7 @@ pub fn operand_type(a: Type, b: Type) -> Option<Type> {
         return wider(a, b).map(|_| Type::Oid);
     }
     if has(Type::Bpchar) {
-        return wider(a, b).map(|_| if has(Type::Text) { Type::Text } else { Type::Bpchar });
+        return wider(a, b).map(|_| if has(Type::Text) || has(Type::Name) { Type::Text } else { Type::Bpchar });
     }
     wider(a.unrounded(), b.unrounded())
         .map(|ty| if ty == Type::Real && a != b && is_number(a) && is_number(b) { Type::Double } else { ty })

@@ -63,7 +63,8 @@ pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
         args.push(super::text(environment.use_zone()));
         return Ok(crate::fold::fold_call(builtins::special("nullif", args, own)));
     }
-    let common = operand_type(own, args[1].ty());
+    let other = args[1].ty();
+    let common = operand_type(own, other);
     let args = match common {
         // The first argument is also the result, so it must keep its value and its scale.
         Some(ty) if ty.is_numeric() => {
@@ -83,6 +84,7 @@ pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let ty = match (own, common) {
         (_, Some(ty)) if ty.is_numeric() => decimal::shape(own).map_or(compared, Type::Numeric),
         (_, Some(Type::Double)) if is_exact(own) => Type::Double,
+        (Type::Unknown, _) if other == Type::Name => other,
         (Type::Unknown | Type::Varchar(_), _) if is_text(compared) => Type::Text,
         _ if own.unrounded() == Type::Time && compared.unrounded() == Type::Interval => Type::Interval,
         (Type::Char(_) | Type::Bpchar, Some(Type::Text)) => Type::Text,
