@@ -25,3 +25,4 @@ So the catalog has an index from a *mention* to the tables that have it. A menti
 It is kept in the one function that publishes a version, and built when the cluster reaches version 4. Until then the binder reads all tables, and the commit makes only its earlier checks.
 
 Views are not in it. They are all read when a relation is dropped, as before, and also when a type or a primary key is.
+`DROP TYPE` still reads all tables. We first trusted the index there too, and so missed an older table that names the type only in a `CHECK`.

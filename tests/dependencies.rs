@@ -14,7 +14,8 @@ const WORKERS: usize = 8;
 
 const SETUP: &str = "DROP SCHEMA IF EXISTS @ CASCADE; CREATE SCHEMA @; SET search_path = @;
     CREATE TYPE e AS ENUM ('1'); CREATE SEQUENCE q; CREATE TABLE t (id serial PRIMARY KEY, n integer);
-    CREATE UNIQUE INDEX i ON t (n); CREATE TABLE u (k integer, n integer); CREATE TABLE w (k integer, n integer)";
+    CREATE UNIQUE INDEX i ON t (n); CREATE TABLE u (k integer, n integer); CREATE TABLE w (k integer, n integer);
+    CREATE MATERIALIZED VIEW kept AS SELECT 1 AS k, 2 AS n";
 
 const DEFINITIONS: &str = "SELECT statement FROM shardline.definitions WHERE schema = '@'
     UNION ALL SELECT policyname FROM pg_policies WHERE schemaname = '@' ORDER BY 1";
@@ -74,6 +75,18 @@ async fn races_for_names() {
         "CREATE UNIQUE INDEX x_n_seq ON u (k)",
         "CREATE INDEX x_n_seq ON w (k)",
         "ALTER SEQUENCE t_id_seq RENAME TO x_n_seq",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn races_for_materialized_views() {
+    race_all_pairs(&[
+        "DROP MATERIALIZED VIEW kept",
+        "ALTER MATERIALIZED VIEW kept RENAME TO x",
+        "CREATE UNIQUE INDEX x ON kept (n)",
+        "REFRESH MATERIALIZED VIEW kept WITH NO DATA",
+        "CREATE VIEW v AS SELECT n FROM kept",
     ])
     .await;
 }

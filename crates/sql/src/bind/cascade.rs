@@ -27,12 +27,14 @@ pub struct Removal {
     pub views: Vec<FullName>,
     /// Those that use a column which goes.
     pub readers: Vec<FullName>,
+    pub takes_a_type: bool,
 }
 
 impl Removal {
     pub fn of(what: String, cascades: bool, tables: &[Arc<Table>], views: Vec<FullName>) -> Self {
+        let takes_a_type = tables.iter().any(|table| table.properties.labels.is_some());
         let tables = tables.iter().map(|table| (table.origin, (table.clone(), None))).collect();
-        Self { what, cascades, tables, views, readers: Vec::new() }
+        Self { what, cascades, tables, views, readers: Vec::new(), takes_a_type }
     }
 
     fn takes(&self, needed: &Needed) -> bool {
@@ -58,9 +60,18 @@ impl Binder<'_> {
             dependents.sequences.push(sequence);
         }
         self.cascade_to_views(removal, &mut dependents.views)?;
-        let users = removal.tables.keys().flat_map(|&origin| self.schema.tables_mentioning(Mention::Other(origin)));
-        let users: BTreeSet<_> = users.map(|user| user.origin).chain(removal.tables.keys().copied()).collect();
+        let mut users = BTreeSet::from_iter(removal.tables.keys().copied());
+        if self.schema.records_needs() {
+            let others =
+                removal.tables.keys().flat_map(|&origin| self.schema.tables_mentioning(Mention::Other(origin)));
+            users.extend(others.map(|user| user.origin));
+        }
+        // An older cluster has no index, and the index lacks the types that older definitions name in their texts.
+        if !self.schema.records_needs() || removal.takes_a_type {
+            users.extend(self.schema.tables().inspect(|_| interrupt::poll()).map(|table| table.origin));
+        }
         for origin in users {
+            interrupt::poll();
             if let Some((old, left)) = removal.tables.get(&origin) {
                 if let Some(new) = left.as_ref().map_or(Ok(None), |left| self.without_dependents(left, removal))? {
                     removal.tables.insert(origin, (old.clone(), Some(new)));
@@ -107,7 +118,8 @@ impl Binder<'_> {
     fn without_dependents(&self, table: &Table, removal: &Removal) -> Result<Option<Table>> {
         let (name, mut new) = (table.full_name(), table.clone());
         let properties = &mut new.properties;
-        for (dependent, _) in self.dependencies_of(table).into_iter().filter(|(_, needed)| removal.takes(needed)) {
+        let all = if removal.takes_a_type { self.dependencies_of(table) } else { table.dependencies().collect() };
+        for (dependent, _) in all.into_iter().filter(|(_, needed)| removal.takes(needed)) {
             match dependent {
                 Dependent::Column(_) => {
                     removal.allow(&name).map_err(|error| error.with_hint("Drop its columns of that type first."))?;
@@ -141,4 +153,56 @@ pub fn depended_on(what: &str, dependent: impl std::fmt::Display) -> Error {
     Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
         .with_detail(format!("{dependent} depends on it."))
         .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
+}
+
+#[cfg(test)]
+mod tests {
+    use expression::Environment;
+
+    use super::*;
+    use crate::{MemorySchema, Parameters, Schema, SystemTable};
+
+    /// Definitions that record no needs, in a cluster whose new ones do.
+    struct Upgraded(MemorySchema);
+
+    impl Schema for Upgraded {
+        fn records_needs(&self) -> bool {
+            true
+        }
+
+        fn has_schema(&self, name: &str) -> bool {
+            self.0.has_schema(name)
+        }
+
+        fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+            self.0.tables()
+        }
+
+        fn views(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+            self.0.views()
+        }
+
+        fn system_table(&self, _: &FullName) -> Option<SystemTable> {
+            None
+        }
+    }
+
+    #[test]
+    fn older_definitions_keep_what_their_texts_need() {
+        let environment = Environment::default();
+        let keyed = "CREATE TABLE t (id integer PRIMARY KEY, s text); CREATE VIEW v AS SELECT s FROM t GROUP BY id";
+        for (definitions, drop) in [
+            ("CREATE TABLE t (s text CHECK (s::e = 'a'))", "DROP TYPE e"),
+            ("CREATE VIEW v AS SELECT 'a'::e::text", "DROP TYPE e"),
+            (keyed, "ALTER TABLE t DROP CONSTRAINT t_pkey"),
+        ] {
+            let old = MemorySchema::new(&format!("CREATE TYPE e AS ENUM ('a'); {definitions}"), &environment).unwrap();
+            let bound = crate::bind(&crate::parse(drop).unwrap()[0], &Upgraded(old), &environment, Parameters::NONE);
+            assert_eq!(
+                bound.err().map(|error| error.state),
+                Some(SqlState::DEPENDENT_OBJECTS_STILL_EXIST),
+                "{definitions}"
+            );
+        }
+    }
 }
