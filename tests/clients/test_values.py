@@ -183,11 +183,29 @@ def test_the_files_that_were_sampled_change_no_value_of_another(db, tmp_path, us
     assert db.execute(query).fetchall() == db.execute(f"SELECT ({odd})::text").fetchall()
 
 
-def test_numbers_do_not_become_texts_because_the_sampled_files_have_none(db, tmp_path):
+@pytest.mark.parametrize("form", ["csv", "json", "parquet"])
+def test_numbers_do_not_become_texts_because_the_sampled_files_have_none(db, tmp_path, form):
     for at in range(10):
-        write(tmp_path / f"{at}.parquet", x=[9, 10] if at == 5 else [None])
+        write(tmp_path / f"{at}.{form}", id=[1, 2], x=[9, 10] if at == 5 else [None, None])
+    assert db.execute(f"SELECT max(x) FROM read_{form}('{tmp_path}')").fetchall() == [(10,)]
+
+
+KNOWN_BUG = pytest.mark.xfail(strict=True, reason="a known bug: they are read as texts")
+
+
+@pytest.mark.parametrize("form", ["parquet", pytest.param("csv", marks=KNOWN_BUG)])
+def test_such_numbers_are_refused_if_the_files_are_too_many_to_search(db, tmp_path, form):
+    for at in range(200):
+        write(tmp_path / f"{at:03}.{form}", id=[1, 2], x=[9, 10] if at == 5 else [None, None])
     with pytest.raises(psycopg.errors.DatatypeMismatch, match="List the columns"):
-        db.execute(f"SELECT max(x) FROM read_parquet('{tmp_path}')")
+        db.execute(f"SELECT max(x) FROM read_{form}('{tmp_path}')")
+
+
+def test_a_word_does_not_become_a_boolean_because_the_sampled_files_have_those(db, tmp_path):
+    for at in range(10):
+        write(tmp_path / f"{at}.csv", x=["NO" if at == 5 else "true"])
+    with pytest.raises(psycopg.DataError, match="NO would become"):
+        db.execute(f"SELECT x FROM read_csv('{tmp_path}')")
 
 
 @pytest.mark.parametrize("form", ["csv", "json", "parquet"])
@@ -325,3 +343,10 @@ def test_a_row_of_units_makes_no_text_of_numbers_unasked(db, tmp_path):
     assert read() == (2, "kg")
     with pytest.raises(psycopg.DataError, match="no row of units"):
         read(", units => 'skip'")
+
+
+@pytest.mark.xfail(strict=True, reason="a known bug: such lines have the bytes of a header, or of data")
+@pytest.mark.parametrize("text", ["Staff list,March\nname,city\nann,Oslo\n", "store,amount\na,10\nb,20\n,30\n"])
+def test_a_title_or_a_total_that_looks_like_data_is_noticed(cluster, tmp_path, text):
+    (tmp_path / "a.csv").write_text(text)
+    assert load(cluster, "t", tmp_path, "--create", "--dry-run").stderr

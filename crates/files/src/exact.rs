@@ -44,7 +44,9 @@ impl Conversion {
     pub fn checks(self, ty: Type) -> bool {
         match ty {
             _ if self.coerces => false,
-            Type::Varchar(Some(_)) | Type::Char(_) | Type::Name | Type::LongNumeric => self.types_are_guessed,
+            Type::Varchar(Some(_)) | Type::Char(_) | Type::Name | Type::LongNumeric | Type::Boolean => {
+                self.types_are_guessed
+            }
             Type::Numeric(numeric) => self.types_are_guessed || GUESSED_PRECISIONS.contains(&numeric.precision),
             Type::SmallInt | Type::Integer | Type::BigInt | Type::Real | Type::Double => true,
             Type::Date | Type::Timestamp | Type::TimestampTz | Type::Time | Type::Interval | Type::Rounded(..) => true,
@@ -96,6 +98,11 @@ impl Conversion {
             }
             Type::Rounded(..) => self.loss(text, ty.unrounded()).filter(|&loss| loss != LOST_NANOSECONDS),
             Type::Varchar(Some(most)) => (letters() > most as usize).then_some(CUT),
+            Type::Boolean => {
+                let is_spelled_out =
+                    ["t", "f", "true", "false"].iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()));
+                (!is_spelled_out).then_some("would become true or false")
+            }
             Type::Name => (written.len() > sql::MAX_NAME_BYTES).then_some(CUT),
             Type::Char(length) => (letters() != length as usize).then_some("would get another length"),
             _ => None,

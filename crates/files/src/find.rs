@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use model::{
-    ColumnStats, Error, SqlState, TableColumn, TableStats,
+    ColumnStats, Error, SqlState, TableColumn, TableStats, Type,
     files::{DeclaredLocation, FileRequest, FileSet, FoundFiles, ListedFile, OtherColumns, Shape},
 };
 use tokio::sync::Semaphore;
@@ -16,7 +16,7 @@ use crate::{
     blocking::{blocking, blocking_on, own_runtime, wait},
     csv::window_bytes,
     errors::for_sql,
-    new_table::folder_columns,
+    new_table::{folder_columns, settle_unknown},
     parquet::Estimator,
     room::{Kind, Turns},
     sources,
@@ -27,6 +27,10 @@ const SAMPLED_FILES: usize = 4;
 
 /// The types of CSV are those of this many blocks at the top of each sampled file.
 const SAMPLED_BLOCKS: usize = 8;
+
+/// If a column has no value in the sample, all files are read for its type, unless that would take many seconds.
+const MOST_SEARCHED_FILES: usize = 128;
+const MOST_SEARCHED_BYTES: u64 = 64 << 20;
 
 /// About what a file takes while it is being listed.
 const LISTED_FILE_BYTES: usize = 1024;
@@ -151,10 +155,23 @@ fn sample(files: &[(File, Format)]) -> Vec<(File, Format)> {
 fn own_shape(files: &[(File, Format)], sample: &[(File, Format)], options: &ReadOptions, warn: Warn) -> Result<Shape> {
     let progress = ProgressBar::hidden();
     let inference = Inference { options: options.clone(), jobs: 1, most_blocks: SAMPLED_BLOCKS, progress, warn };
-    let mut columns = wait(async {
-        let _turn = turn_to_look(sample).await;
-        inference.stored_columns(sample).await
-    })?;
+    let infer = |inference: &Inference, files| {
+        wait(async {
+            let _turn = turn_to_look(files).await;
+            inference.stored_columns(files).await
+        })
+    };
+    let (mut columns, mut of_all) = (infer(&inference, sample)?, Vec::new());
+    let text_bytes: u64 = files.iter().filter(|it| it.1 != Format::Parquet).map(|it| it.0.bytes).sum();
+    if columns.iter().any(|it| it.ty == Type::Unknown)
+        && files.len() <= MOST_SEARCHED_FILES
+        && text_bytes <= MOST_SEARCHED_BYTES
+    {
+        // A file that cannot be read fails the scan, unless the query rules it out.
+        let thorough = Inference { most_blocks: usize::MAX, warn: Arc::new(|_| ()), ..inference };
+        of_all = infer(&thorough, files).unwrap_or_default();
+    }
+    settle_unknown(&mut columns, &of_all);
     let stored = columns.len();
     columns.extend(folder_columns(files, &columns)?);
     ensure!(!columns.is_empty(), "the files have no columns");

@@ -45,6 +45,7 @@ impl Inference {
     /// Those of the files, and then those that only their folders have.
     pub async fn columns(&self, files: &[(File, Format)]) -> Result<Vec<TableColumn>> {
         let mut columns = self.stored_columns(files).await?;
+        settle_unknown(&mut columns, &[]);
         // Columns that go by position are all expected in the file.
         if !self.options.reading.dialect.no_header {
             columns.extend(folder_columns(files, &columns)?);
@@ -52,6 +53,7 @@ impl Inference {
         Ok(columns)
     }
 
+    /// One of which the files tell nothing is of the type `Unknown`.
     pub(crate) async fn stored_columns(&self, files: &[(File, Format)]) -> Result<Vec<TableColumn>> {
         let Some(&(_, format)) = files.first() else { return Ok(Vec::new()) };
         ensure!(files.iter().all(|file| file.1 == format), "--create needs files of one format");
@@ -61,8 +63,7 @@ impl Inference {
             Format::Json => self.guessed_columns(files, infer_json).await?,
             Format::Parquet => parquet_columns(files).await?,
         };
-        let known = |ty| if ty == Type::Unknown { Type::Text } else { ty };
-        Ok(columns.into_iter().map(|(name, ty)| TableColumn { name, ty: known(ty), not_null: false }).collect())
+        Ok(columns.into_iter().map(|(name, ty)| TableColumn { name, ty, not_null: false }).collect())
     }
 
     async fn guessed_columns(
@@ -86,7 +87,16 @@ impl Inference {
                 *known = known.and(guess);
             }
         }
-        Ok(columns.into_iter().map(|(name, guess)| (name, guess.ty())).collect())
+        let ty = |guess: Guess| if guess == Guess::OnlyNulls { Type::Unknown } else { guess.ty() };
+        Ok(columns.into_iter().map(|(name, guess)| (name, ty(guess))).collect())
+    }
+}
+
+/// Gives each column of unknown type that of its namesake in `others`, or else text.
+pub fn settle_unknown(columns: &mut [TableColumn], others: &[TableColumn]) {
+    for column in columns.iter_mut().filter(|column| column.ty == Type::Unknown) {
+        let other = others.iter().find(|other| other.name == column.name && other.ty != Type::Unknown);
+        column.ty = other.map_or(Type::Text, |other| other.ty);
     }
 }
 
