@@ -104,3 +104,17 @@ async fn a_table_whose_default_and_check_name_a_missing_type_keeps_its_rows() {
         assert_eq!([client.row("TABLE t").await, client.state("INSERT INTO t VALUES ('y')").await], ["x", "42704"]);
     }
 }
+
+#[tokio::test]
+async fn without_views_an_unfilled_materialized_one_is_no_empty_table() {
+    let (old, new) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let setup =
+        "CREATE MATERIALIZED VIEW filled AS SELECT 1; CREATE MATERIALIZED VIEW unfilled AS SELECT 1 WITH NO DATA";
+    old.connect(1).await.run(setup).await;
+    // The folder's name looks like a column's value, but is none.
+    let folder = old.dir().join("100%ff=1/saved");
+    tool(&old, &["backup", folder.to_str().unwrap()]).await.unwrap();
+    tool(&new, &["restore", folder.to_str().unwrap(), "--without-views"]).await.unwrap();
+    let client = new.connect(1).await;
+    assert_eq!([client.row("TABLE filled").await, client.state("TABLE unfilled").await], ["1", "42P01"]);
+}

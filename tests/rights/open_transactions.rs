@@ -82,6 +82,18 @@ async fn a_new_membership_reaches_no_outdated_definition() {
 }
 
 #[tokio::test]
+async fn a_handover_takes_the_newest_right_to_create() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("GRANT CREATE ON SCHEMA hr TO analysts; ALTER TABLE hr.pay OWNER TO ann").await;
+    ann.run(BEGIN).await;
+    admin.run("REVOKE CREATE ON SCHEMA hr FROM analysts").await;
+    assert_eq!(refused(&ann, "ALTER TABLE hr.pay OWNER TO analysts").await, "42501");
+    admin.run("ALTER TABLE hr.pay OWNER TO bob").await;
+    assert_eq!(refused(&ann, "ALTER TABLE hr.pay OWNER TO ann").await, "42501");
+}
+
+#[tokio::test]
 async fn a_new_policy_holds_at_once() {
     let cluster = Cluster::start(1).await;
     let (admin, ann) = with_roles(&cluster).await;

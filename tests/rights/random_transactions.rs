@@ -133,15 +133,18 @@ async fn an_open_transaction_gets_no_more_than_in_postgres() {
         let mut log = format!("seed {seed}\n");
         on_both(&admins, SETUP).await;
         for _ in 0..SEQUENCES_PER_SEED {
-            let begin = draw("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL ROLE $ROLE; SELECT 1; SAVEPOINT clean");
-            on_both(&users, &begin).await;
-            log += &format!("user: {begin}\n");
+            on_both(&users, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+            log += "user: BEGIN\n";
             for _ in 0..lengths.random_range(0..4) {
                 let change = draw("$COMMIT");
                 let (expected, found) = tokio::join!(outcome(&admins.0, &change), outcome(&admins.1, &change));
                 log += &format!("admin: {change} -- {found}\n");
                 assert_eq!(found, expected, "{log}");
             }
+            // PostgreSQL hears of changes when it takes a new lock.
+            let start = draw("SELECT 1 FROM pg_am; SET LOCAL ROLE $ROLE; SAVEPOINT clean");
+            on_both(&users, &start).await;
+            log += &format!("user: {start}\n");
             for _ in 0..4 {
                 let sql = draw("$USE");
                 let (expected, found) = tokio::join!(attempt(&users.0, &sql), attempt(&users.1, &sql));

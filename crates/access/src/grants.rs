@@ -9,7 +9,7 @@ use model::{
     role::{RoleId, denied},
     temporary::is_temporary,
 };
-use sql::rights::{AclCommand, DATABASE, Granting, Identity, RoleName, Secured};
+use sql::rights::{AclCommand, DATABASE, Granting, Identity, Newer, RoleName, Secured};
 
 use crate::{check::acl_of, grant_list::GrantList};
 
@@ -22,6 +22,7 @@ pub fn changes(
     objects: &[Secured],
     identity: &Identity,
     snapshot: &Snapshot,
+    newer: &dyn Fn(&Secured) -> Option<Newer>,
 ) -> Result<Vec<(Option<Change>, Change)>> {
     if let AclCommand::Grant(granting) = command {
         granting.grantees.iter().try_for_each(|name| identity.grantee(name).map(drop))?;
@@ -30,7 +31,10 @@ pub fn changes(
     for object in std::collections::BTreeSet::from_iter(objects) {
         model::interrupt::poll();
         let Some(old) = acl_of(snapshot, object) else { continue };
-        let mut edit = Edit { acl: Acl::clone(&old), object, identity, snapshot };
+        let edit_of = |acl: &Acl| Edit { acl: acl.clone(), object, identity, snapshot, newer };
+        // The newest catalog must allow it too.
+        newer(object).map_or(Ok(()), |it| edit_of(&it.acl).apply(command))?;
+        let mut edit = edit_of(&old);
         edit.apply(command)?;
         changes.extend((edit.acl != *old).then(|| edit.into_change(old)).flatten());
     }
@@ -42,6 +46,7 @@ struct Edit<'a> {
     object: &'a Secured,
     identity: &'a Identity,
     snapshot: &'a Snapshot,
+    newer: &'a dyn Fn(&Secured) -> Option<Newer>,
 }
 
 impl<'a> Edit<'a> {
@@ -155,8 +160,9 @@ impl<'a> Edit<'a> {
                 Some(name) => (actor.other(owner.id), Kind::Schema, Some(name.schema)),
                 None => (actor.clone(), Kind::Database, None),
             };
-            let may_create =
-                creator.privileges(kind, &self.snapshot.acl(place.as_deref())).contains(Privileges::CREATE);
+            let newer = (self.newer)(&place.clone().map_or(Secured::Database, Secured::Schema));
+            let acl = newer.map_or_else(|| self.snapshot.acl(place.as_deref()), |it| it.acl);
+            let may_create = creator.privileges(kind, &acl).contains(Privileges::CREATE);
             if !may_create && !place.as_deref().is_some_and(is_temporary) {
                 return Err(denied(format!(
                     "permission denied for {} {}",

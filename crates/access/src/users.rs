@@ -202,7 +202,8 @@ impl Edit<'_> {
             let actor = Actor::trusted("", self.actor.roles.clone());
             let heir = Identity { actor, session: role.clone(), is_restoring: false };
             let command = AclCommand::ReassignOwned { from: vec![RoleName::Session], to: RoleName::Current };
-            let changes = grants::changes(&command, &Vec::from_iter(self.naming(role.id)), &heir, &self.snapshot)?;
+            let changes =
+                grants::changes(&command, &Vec::from_iter(self.naming(role.id)), &heir, &self.snapshot, &|_| None)?;
             let changes =
                 Vec::from_iter(changes.into_iter().flat_map(|(expected, it)| expected.into_iter().chain([it])));
             self.snapshot = self.snapshot.with_uncommitted(&changes)?;

@@ -31,5 +31,6 @@ pub fn in_path(path: &str, named: usize) -> Result<Vec<FolderValue>> {
         let value = (value != NULL).then(|| decoded(value)).transpose()?;
         Ok(FolderValue { column: decoded(column)?.to_lowercase(), value, is_named: at < named })
     };
-    folders.map(value).collect()
+    // A name that is no text is no column's.
+    folders.filter(|(at, (column, _))| *at < named || decoded(column).is_ok()).map(value).collect()
 }

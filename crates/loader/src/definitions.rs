@@ -58,6 +58,10 @@ impl Without {
             );
         }
         if self.without_views {
+            // Other materialized views become tables with their rows. One that was never filled would pass for empty.
+            let is_unfilled = |view: &&String| view.starts_with("CREATE PREBUILT") && view.ends_with("\nWITH NO DATA");
+            let unfilled = BTreeSet::from_iter(manifest.views.iter().filter(is_unfilled).filter_map(|it| made_by(it)));
+            manifest.tables.retain(|table| !unfilled.contains(&*sql::quote_full_name(&table.full_name())));
             manifest.views.retain(|statement| sql::partition_of(statement).is_some());
         }
         manifest.rights.iter_mut().filter(|_| self.without_views).for_each(|rights| {

@@ -37,6 +37,13 @@ pub struct Authority {
     pub latest: Arc<Snapshot>,
 }
 
+impl Authority {
+    /// As `access::newer`.
+    pub fn newer(&self, object: &Secured) -> Option<Newer> {
+        access::newer(object, self.pinned.as_ref()?, &self.latest)
+    }
+}
+
 /// Some views need word from other nodes. We bind once without it, to find out what to ask for. The
 /// `Reading` is to be kept for as long as the statement is.
 pub async fn bind(
@@ -164,7 +171,7 @@ impl Schema for Visible<'_> {
     }
 
     fn newer(&self, object: &Secured) -> Option<Newer> {
-        access::newer(object, self.authority.pinned.as_ref()?, &self.authority.latest)
+        self.authority.newer(object)
     }
 
     fn acl(&self, schema: Option<&str>) -> Arc<model::acl::Acl> {

@@ -101,8 +101,10 @@ impl Request {
         command: &AclCommand,
         objects: &[Secured],
     ) -> Result<()> {
-        let identity = self.identity(view)?;
-        for change in self.caller.scope.watched(|| grants::changes(command, objects, &identity, &view.snapshot))? {
+        let authority = self.authority(transaction, view)?;
+        let changes =
+            || grants::changes(command, objects, &authority.identity, &view.snapshot, &|it| authority.newer(it));
+        for change in self.caller.scope.watched(changes)? {
             match change {
                 (Some(expected), change) => transaction.work.annotate(expected, change),
                 (None, change) => transaction.work.change(change),
