@@ -4,6 +4,7 @@ use super::with_roles;
 use crate::harness::{Client, Cluster};
 
 const BEGIN: &str = "BEGIN; SELECT 1; SAVEPOINT s";
+const NARROWER: &str = "CREATE OR REPLACE VIEW v AS SELECT 1 FROM t LIMIT 0; GRANT SELECT ON v TO ann";
 
 /// The transaction goes on afterwards.
 async fn refused(client: &Client, sql: &str) -> String {
@@ -20,6 +21,7 @@ async fn a_revoke_of_a_schema_holds_for_names_and_the_search_path() {
     admin.run("REVOKE USAGE ON SCHEMA hr FROM analysts").await;
     assert_eq!([refused(&ann, "TABLE hr.total").await, refused(&ann, "TABLE total").await], ["42501", "42P01"]);
     admin.run("DROP SCHEMA hr CASCADE").await;
+    admin.run("CREATE SCHEMA hr AUTHORIZATION ann").await;
     assert_eq!(refused(&ann, "TABLE hr.total").await, "42501");
 }
 
@@ -35,6 +37,10 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
         ("v", &["REVOKE ALL ON v FROM ann", "DROP VIEW v"]),
         ("v", &["REVOKE ALL ON v FROM ann; ALTER VIEW v RENAME TO w"]),
         ("v", &["ALTER VIEW v RENAME TO w", "ALTER VIEW w RENAME TO x", "REVOKE ALL ON x FROM ann"]),
+        ("v", &["REVOKE ALL ON v FROM ann", "ALTER VIEW v RENAME TO w", NARROWER]),
+        ("v", &[&format!("ALTER VIEW v RENAME TO w; {NARROWER}"), "REVOKE ALL ON w FROM ann"]),
+        ("v", &[&format!("REVOKE ALL ON v FROM ann; DROP VIEW v; {NARROWER}")]),
+        ("v", &["REVOKE ALL ON v FROM ann", NARROWER]),
         ("v", &["ALTER VIEW v OWNER TO bob"]),
     ] {
         admin
@@ -49,6 +55,8 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
         admin.run("DROP TABLE IF EXISTS t CASCADE").await;
     }
     ann.run(BEGIN).await;
+    admin.run("CREATE OR REPLACE VIEW hr.total AS SELECT 0::bigint AS sum").await;
+    admin.run("ALTER VIEW hr.total RENAME TO old; CREATE VIEW hr.total AS SELECT 1").await;
     admin.run("DROP SCHEMA hr CASCADE").await;
     assert_eq!(ann.row("TABLE hr.total").await, "30");
 }

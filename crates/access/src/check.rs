@@ -27,21 +27,22 @@ pub fn check(needs: &[Need], actor: &Actor, snapshot_roles: &Arc<Roles>) -> Resu
 /// What has become of an object of the snapshot `pinned`, if that is something else. If the transaction has changed the
 /// object too, it cannot commit, so its own grants do not count.
 pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<Newer> {
-    if pinned.version() >= latest.version() {
+    let since = pinned.version();
+    if since >= latest.version() {
         return None;
     }
     let (is_same, last, table) = match object {
         Secured::Table(origin) | Secured::Sequence(origin) => {
             let is_same = Some(pinned.table_by_origin(*origin)?) == latest.table_by_origin(*origin);
-            let last = if is_same { None } else { latest.last_seen_table(*origin) };
+            let last = if is_same { None } else { latest.last_seen_table(*origin, since) };
             (is_same, last.as_ref().map(|it| it.properties.acl()), last)
         }
         Secured::View(name) => {
             let is_same = Some(pinned.view(name)?) == latest.view(name);
-            (is_same, latest.last_seen_view(name).map(|it| it.properties.acl()), None)
+            (is_same, latest.last_seen_view_acl(name, since), None)
         }
         Secured::Schema(name) => {
-            let last = latest.last_seen_schema_acl(name);
+            let last = latest.last_seen_schema_acl(name, since);
             (Some(acl_of(pinned, object)?) == last, last, None)
         }
         Secured::Database => (pinned.acl(None) == latest.acl(None), Some(latest.acl(None)), None),

@@ -1,8 +1,12 @@
-//! What an object was last, even if it has been dropped. An open transaction still reads it, under its last grants.
+//! What has become of an object of the version `since`, even if it has been dropped.
+//! An open transaction still reads it, under its last grants.
 
 use std::{io, sync::Arc};
 
-use model::{FullName, Table, TableId, Version, View, acl::Acl};
+use model::{
+    FullName, Table, TableId, Version, View,
+    acl::{Acl, Kind},
+};
 
 use super::{
     objects::{NEWEST, ObjectKey, Overlay, entry},
@@ -33,57 +37,100 @@ pub(super) fn before(change: &Change, rows: &impl ReadRows, draft: &mut Overlay)
     Ok(())
 }
 
-pub fn table(rows: &impl ReadRows, origin: TableId, now: Version) -> io::Result<Option<Arc<Table>>> {
-    let Some(last) = last_version_with_rights(rows, &ObjectKey::TableOrigin(origin), now)? else { return Ok(None) };
+pub fn table(rows: &impl ReadRows, origin: TableId, since: Version, now: Version) -> io::Result<Option<Arc<Table>>> {
+    let Some(last) = last_version(rows, &ObjectKey::TableOrigin(origin), since, now)? else { return Ok(None) };
     Overlay::default().over(rows, last).table_by_origin(origin)
 }
 
-pub fn schema_acl(rows: &impl ReadRows, name: &str, now: Version) -> io::Result<Option<Arc<Acl>>> {
-    let key = ObjectKey::Schema(name.into());
-    let last = if name == model::PUBLIC { Some(now) } else { last_version_with_rights(rows, &key, now)? };
+pub fn schema_acl(rows: &impl ReadRows, name: &str, since: Version, now: Version) -> io::Result<Option<Arc<Acl>>> {
+    let last = last_version(rows, &ObjectKey::Schema(name.into()), since, now)?;
     last.map(|last| Overlay::default().over(rows, last).acl(Some(name))).transpose()
 }
 
-/// A view has no id. It counts as renamed if the commit that dropped it gave its text to another name.
-pub fn view(rows: &impl ReadRows, name: &FullName, now: Version) -> io::Result<Option<Arc<View>>> {
+/// A view has no id. It counts as renamed if a commit takes its text from its name, and gives that to another.
+/// What is granted after its text has been replaced does not count for the old text.
+pub fn view_acl(
+    rows: &impl ReadRows,
+    name: &FullName,
+    mut since: Version,
+    now: Version,
+) -> io::Result<Option<Arc<Acl>>> {
     let view_at = |name: &FullName, version| Overlay::default().over(rows, version).view(name);
-    let mut name = name.clone();
-    'renames: loop {
-        let Some(last) = last_version_with(rows, &ObjectKey::View(name.clone()), now)? else { return Ok(None) };
-        let view = view_at(&name, last)?;
-        if last == now {
-            return Ok(view);
+    let Some(mut view) = view_at(name, since)? else { return Ok(None) };
+    let mut before_replacement = None;
+    'names: loop {
+        let key = ObjectKey::View(view.name.clone());
+        for (version, _) in entries_between(rows, &key, since, now)? {
+            let next = view_at(&view.name, version)?;
+            let keeps_text = next.as_ref().is_some_and(|it| it.sql == view.sql);
+            if !keeps_text && let Some(renamed) = renamed(rows, &view, version)? {
+                (view, since) = (renamed, version);
+                continue 'names;
+            } else if have_rights_ended(rows, &key, version)? {
+                return Ok(None);
+            }
+            let Some(next) = next else { break };
+            if !keeps_text {
+                before_replacement.get_or_insert(view.properties.acl());
+            }
+            view = next;
         }
-        let is_same = |other: Option<Arc<View>>| other.zip(view.as_ref()).is_some_and(|(it, view)| it.sql == view.sql);
-        let changes = Space::ObjectChange.key([last.0 + 1]);
-        let changed: Vec<_> =
-            rows.scan::<(ObjectKey, Version)>(changes.clone(), &changes)?.collect::<Result<_, _>>()?;
-        for (_, (key, dropped)) in changed {
-            if let ObjectKey::View(other) = key
-                && is_same(view_at(&other, dropped)?)
-                && !is_same(view_at(&other, last)?)
-            {
-                name = other;
-                continue 'renames;
+        let mut acl = view.properties.acl();
+        if let Some(before) = before_replacement {
+            for item in Arc::make_mut(&mut acl).grants.iter_mut().flatten() {
+                item.privileges = item.privileges & before.held_by(Kind::Table, item.grantee);
             }
         }
-        return Ok(last_version_with_rights(rows, &ObjectKey::View(name), now)?.and(view));
+        return Ok(Some(acl));
     }
 }
 
-/// None if no version has the object with its last rights.
-fn last_version_with_rights(rows: &impl ReadRows, key: &ObjectKey, now: Version) -> io::Result<Option<Version>> {
-    let Some(last) = last_version_with(rows, key, now)? else { return Ok(None) };
-    let mark = if last < now { entry(rows, &ObjectKey::RightsEnded(Box::new(key.clone())), now)? } else { None };
-    Ok(mark.is_none_or(|(_, made, _)| made <= last).then_some(last))
-}
-
-fn last_version_with(rows: &impl ReadRows, key: &ObjectKey, mut version: Version) -> io::Result<Option<Version>> {
-    loop {
-        match entry(rows, key, version)? {
-            Some((.., Some(_))) => return Ok(Some(version)),
-            Some((_, Version(dropped @ 1..), None)) => version = Version(dropped - 1),
-            _ => return Ok(None),
+fn renamed(rows: &impl ReadRows, view: &View, version: Version) -> io::Result<Option<Arc<View>>> {
+    let with_text = |name: &FullName, version| {
+        io::Result::Ok(Overlay::default().over(rows, version).view(name)?.filter(|it| it.sql == view.sql))
+    };
+    let changes = Space::ObjectChange.key([version.0]);
+    let changed: Vec<_> = rows.scan::<(ObjectKey, Version)>(changes.clone(), &changes)?.collect::<Result<_, _>>()?;
+    for (_, (key, _)) in changed {
+        if let ObjectKey::View(other) = key
+            && let Some(renamed) = with_text(&other, version)?
+            && with_text(&other, Version(version.0 - 1))?.is_none()
+        {
+            return Ok(Some(renamed));
         }
     }
+    Ok(None)
+}
+
+/// The last that has the object, whatever has taken its name since. None if no version has its last rights.
+fn last_version(rows: &impl ReadRows, key: &ObjectKey, since: Version, now: Version) -> io::Result<Option<Version>> {
+    for (version, exists) in entries_between(rows, key, since, now)? {
+        if have_rights_ended(rows, key, version)? {
+            return Ok(None);
+        } else if !exists {
+            return Ok(Some(Version(version.0 - 1)));
+        }
+    }
+    Ok(Some(now))
+}
+
+fn have_rights_ended(rows: &impl ReadRows, key: &ObjectKey, version: Version) -> io::Result<bool> {
+    Ok(entry(rows, &ObjectKey::RightsEnded(Box::new(key.clone())), version)?
+        .is_some_and(|(_, made, _)| made == version))
+}
+
+/// The oldest first, each with whether it has an object.
+fn entries_between(
+    rows: &impl ReadRows,
+    key: &ObjectKey,
+    since: Version,
+    mut until: Version,
+) -> io::Result<Vec<(Version, bool)>> {
+    let mut entries = Vec::new();
+    while let Some((_, made, object)) = entry(rows, key, until)?.filter(|(_, made, _)| *made > since) {
+        entries.push((made, object.is_some()));
+        until = Version(made.0 - 1);
+    }
+    entries.reverse();
+    Ok(entries)
 }
