@@ -11,3 +11,6 @@
 **Test.** [dependencies.slt](../../tests/sql/dependencies.slt).
 
 **Wrong guesses.** A fourth kind of `Generated` would have kept the sequence in its column. But the column could then not become `uuid` or an identity column, which is what `DROP DEFAULT` mostly precedes.
+
+An independent test of this fix found three faults in it. A `setval` in the same transaction was lost, since it named a sequence that the catalog did not have yet. `currval` forgot the session's value.
+And during a rolling upgrade we copied the count, which repeated concurrent draws. The change is now refused until the upgrade has ended.

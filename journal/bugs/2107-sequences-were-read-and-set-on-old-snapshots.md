@@ -11,3 +11,4 @@
 **Test.** `a_transaction_sees_how_far_a_sequence_has_counted_and_loses_no_setval` in [dependencies.rs](../../tests/dependencies.rs).
 
 **Wrong guesses.** A restart in a commit of its own would survive a rollback, as in PostgreSQL. But the caller's snapshot would keep the old counter, so its next `nextval` would fail, and so would a dump in one transaction.
+At first such a restart also undid the `setval` of a later row, which an independent test of the fix found.

@@ -23,7 +23,12 @@ use crate::{Coordinator, Scope, Transaction};
 /// The counters of the sequences that a transaction has made or restarted, each with its table's origin. Nobody else can
 /// draw from those, so they stay here until the commit, and one that is rolled back leaves nothing in the catalog.
 #[derive(Clone, Default)]
-pub struct NewCounters(BTreeMap<CounterId, (TableId, Arc<AtomicU64>)>, Restarts);
+pub struct NewCounters {
+    made: BTreeMap<CounterId, (TableId, Arc<AtomicU64>)>,
+    restarts: Restarts,
+    /// Those that it has passed from serial columns to named sequences, each with the table under which the catalog still has it.
+    pub(crate) released: BTreeMap<CounterId, TableId>,
+}
 
 /// The running statement's calls of `setval` with a value that no count stands for, since the increments pass over it.
 /// Each has the sequence's table, the value, and whether that counts as given out.
@@ -31,7 +36,7 @@ type Restarts = Arc<Mutex<BTreeMap<SequenceId, (Arc<Table>, i64, bool)>>>;
 
 /// At the end of a statement, which gives its `outcome`. Those sequences begin anew, as after ALTER SEQUENCE .. RESTART.
 pub async fn apply_restarts<T>(scope: &Scope, transaction: &mut Transaction, outcome: Result<T>) -> Result<T> {
-    let restarts = std::mem::take(&mut *transaction.counters.1.lock());
+    let restarts = std::mem::take(&mut *transaction.counters.restarts.lock());
     let (outcome, mut last) = (outcome?, None::<Arc<Table>>);
     for (SequenceId { origin, position }, (table, value, is_called)) in restarts {
         // A query has not begun to write yet.
@@ -41,7 +46,7 @@ pub async fn apply_restarts<T>(scope: &Scope, transaction: &mut Transaction, out
         new.properties.sequences.entry(position).and_modify(|sequence| sequence.restart(Some(value.into())));
         Box::pin(transaction.counters.supply(&scope.node, &mut new)).await?;
         let counter = new.properties.sequences[&position].counter.expect("it was supplied");
-        transaction.counters.0[&counter].1.store(is_called.into(), Relaxed);
+        transaction.counters.made[&counter].1.store(is_called.into(), Relaxed);
         let new = Arc::<Table>::from(new);
         transaction.annotate(Change::Expect(old), Change::AlterTable(new.clone()));
         last = Some(new);
@@ -56,13 +61,13 @@ impl NewCounters {
             // Any number will do that the catalog never gives out twice.
             let counter = CounterId(node.catalog.reserve_table_id().await?.0);
             sequence.counter = Some(counter);
-            self.0.insert(counter, (table.origin, Arc::default()));
+            self.made.insert(counter, (table.origin, Arc::default()));
         }
         Ok(())
     }
 
     pub fn changes(&self) -> impl Iterator<Item = Change> {
-        self.0.iter().map(|(&counter, (origin, drawn))| Change::CreateCounter {
+        self.made.iter().map(|(&counter, (origin, drawn))| Change::CreateCounter {
             origin: *origin,
             counter,
             drawn: drawn.load(Relaxed),
@@ -72,8 +77,15 @@ impl NewCounters {
     pub fn drawer(&self, node: &Arc<Coordinator>, table: &Arc<Table>, draws: Vec<Draw>) -> Drawer {
         let owners = draws.iter().map(|draw| draw.owner.as_ref().unwrap_or(table));
         let counters = owners.flat_map(|owner| owner.properties.counters());
-        let at_hand = counters.filter_map(|id| Some((id, self.0.get(&id)?.1.clone()))).collect();
-        Drawer { node: node.clone(), table: table.clone(), draws, at_hand, restarts: self.1.clone() }
+        let at_hand = counters.filter_map(|id| Some((id, self.made.get(&id)?.1.clone()))).collect();
+        Drawer {
+            node: node.clone(),
+            table: table.clone(),
+            draws,
+            at_hand,
+            restarts: self.restarts.clone(),
+            released: self.released.clone(),
+        }
     }
 }
 
@@ -85,6 +97,7 @@ pub struct Drawer {
     /// The counters whose next values are this statement's already, so that the catalog need not be asked.
     at_hand: BTreeMap<CounterId, Arc<AtomicU64>>,
     restarts: Restarts,
+    released: BTreeMap<CounterId, TableId>,
 }
 
 /// A draw, with its sequence.
@@ -178,11 +191,14 @@ impl Drawer {
     async fn set(&self, source: &Source<'_>, value: i64, is_called: bool) -> Result<()> {
         let (counter, catalog) = (source.counter, &self.node.catalog);
         let drawn = source.count_before(value)?.map(|count| count.wrapping_add(is_called.into()));
+        // It overrides the call for an earlier row.
+        self.restarts.lock().remove(&source.id());
         match (drawn, self.at_hand.get(&counter)) {
             (None, _) => drop(self.restarts.lock().insert(source.id(), (source.owner.clone(), value, is_called))),
             (Some(drawn), Some(count)) => count.store(drawn, Relaxed),
             (Some(drawn), None) => {
-                let change = Change::CreateCounter { origin: source.owner.origin, counter, drawn };
+                let origin = self.released.get(&counter).copied().unwrap_or(source.owner.origin);
+                let change = Change::CreateCounter { origin, counter, drawn };
                 catalog.commit(&catalog.begin_write().await?, vec![change]).await?;
                 // The commit passes over a counter that a restart has replaced. A draw from one fails.
                 catalog.draw(counter, 0).await?;

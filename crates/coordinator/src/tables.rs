@@ -45,6 +45,7 @@ pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alt
     transaction.counters.supply(&run.scope.node, &mut new).await?;
     transaction.change(Change::Expect(old.clone()));
     for sequence in &mut dependents.released {
+        transaction.counters.released.extend(sequence.properties.counters().map(|counter| (counter, old.origin)));
         transaction.counters.supply(&run.scope.node, sequence).await?;
     }
     dependents::changes(&run.view.snapshot, dependents, false).into_iter().for_each(|it| transaction.change(it));

@@ -57,7 +57,7 @@ impl Binder<'_> {
                 refuse(SqlState::SYNTAX_ERROR, table, "is an identity column")
             }
             (ColumnChange::Default(default), _) => {
-                self.release_sequence(altering, at);
+                self.release_sequence(altering, at)?;
                 let table = &mut altering.new;
                 table.properties.defaults.remove(&at);
                 table.properties.drawn_from.remove(&at);

@@ -67,7 +67,10 @@ impl Binder<'_> {
         self.need_for_call(name, &table);
         if name == "currval" {
             return self
-                .recall(Some(id), &format!("currval of sequence \"{}\"", table.sequence_name(position)))
+                .recall(
+                    Some(self.remembered_id(&table, id)),
+                    &format!("currval of sequence \"{}\"", table.sequence_name(position)),
+                )
                 .map(Some);
         }
         // A subquery may be computed once, or for each row.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::{
-    FullName, Result, SequenceId, Table, TableId,
+    Error, FullName, Result, SequenceId, SqlState, Table, TableId,
     acl::{Acl, AclItem, Privileges},
     dependencies::{Mention, Needed},
 };
@@ -12,17 +12,15 @@ use super::{Binder, alter::Altering, sequences::named_sequence};
 
 impl Binder<'_> {
     /// A serial column gets another default, or none. Its sequence goes on as a named one that the column owns.
-    pub fn release_sequence(&self, Altering { old, new, released, .. }: &mut Altering, at: usize) {
+    pub fn release_sequence(&self, Altering { old, new, released, .. }: &mut Altering, at: usize) -> Result<()> {
         let (name, counter) = (new.sequence_name(at), old.properties.sequences.get(&at).and_then(|it| it.counter));
         let sequence = new.properties.sequences.remove(&at);
         new.properties.sequence_names.remove(&at);
-        // An older cluster has no named sequences.
-        let (Some(mut sequence), Some(counter), true) = (sequence, counter, self.schema.records_owners()) else {
-            return;
-        };
-        if !self.schema.records_needs() && sequence.counter.is_some() {
-            // Some voter would still drop the counter with its column's sequence.
-            sequence.restart(Some(sequence.value(self.schema.drawn(counter))));
+        let (Some(sequence), Some(counter)) = (sequence, counter) else { return Ok(()) };
+        if !self.schema.records_needs() {
+            // Some voter would drop the counter, and a copy of it would repeat what others draw until the commit.
+            let message = "another default for a serial column needs cluster version 4";
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Finish the upgrade first."));
         }
         let mut named = named_sequence(FullName::new(&new.schema, &name), new.columns[at].ty);
         (named.id, named.origin) = (counter.heir(), counter.heir());
@@ -30,6 +28,19 @@ impl Binder<'_> {
         named.properties.acl = new.properties.acl.as_deref().map(acl_of_sequence);
         new.properties.owned_sequences.insert(named.origin, at);
         released.push((at, named));
+        Ok(())
+    }
+
+    /// The id under which the session remembers its last value of a sequence. It may have drawn that before the release.
+    pub fn remembered_id(&self, table: &Table, id: SequenceId) -> SequenceId {
+        let was_released = table.properties.counters().any(|counter| counter.heir() == id.origin);
+        if !was_released || self.environment.last_values.of(Some(id)).is_some() {
+            return id;
+        }
+        let former = |it: Arc<Table>| {
+            Some(SequenceId { origin: it.origin, position: *it.properties.owned_sequences.get(&id.origin)? })
+        };
+        self.schema.tables_mentioning(Mention::Other(id.origin)).find_map(former).unwrap_or(id)
     }
 
     /// After the last action, since any of them may have made a default that names a released sequence.
@@ -78,4 +89,20 @@ fn acl_of_sequence(table: &Acl) -> Arc<Acl> {
         grants
     });
     Arc::new(Acl { grants, ..Acl::owned_by(table.owner) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_serial_column_keeps_its_default_until_an_upgrade_has_ended() {
+        let environment = expression::Environment::default();
+        let mut schema = crate::MemorySchema::new("CREATE TABLE t (id serial)", &environment).unwrap();
+        let sequences = &mut Arc::make_mut(schema.tables.get_mut("t").unwrap()).properties.sequences;
+        sequences.get_mut(&0).unwrap().counter = Some(model::CounterId(2));
+        let alter = &crate::parse("ALTER TABLE t ALTER id DROP DEFAULT").unwrap()[0];
+        let bound = crate::bind(alter, &schema, &environment, crate::Parameters::NONE);
+        assert_eq!(bound.err().map(|error| error.state), Some(SqlState::NOT_IN_PREREQUISITE_STATE));
+    }
 }
