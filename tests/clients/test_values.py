@@ -1,5 +1,6 @@
 """Every type, in every format, with every option and by every way of reading: the exact value, or an error."""
 
+import contextlib
 import csv
 import datetime as dt
 import itertools
@@ -263,6 +264,7 @@ def test_no_statement_passes_over_a_file_in_silence(cluster, db, tmp_path, seen,
     "lines",
     [
         "a,10|b,20|c,30|Total,60",
+        'a,10|b,20|c,30|"Total; all",60|Notes,|One,|Two,|Three,|Four,',
         "Total,60|a,10|b,20|c,30",
         "a,10|b,20|North total,30|c,30|South total,30|Grand Total,60|",
         "a,10|b,20|c,30|TOTAL 2024:,60|Printed on Monday,",
@@ -277,6 +279,31 @@ def test_a_row_of_totals_is_neither_counted_nor_dropped_unasked(cluster, db, tmp
     for options, expected in ({}, None), ({"totals": "skip"}, "60"), ({"totals": "keep"}, str(everything)):
         found = outcomes(cluster, db, path, "csv", "id text, amount int", "(sum(amount) OVER ())", options)
         assert_all({way: sums and sums[0] for way, sums in found.items()}, expected, options)
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected"),
+    [
+        ("a,1,10|Total,1,25|b,1,40|Total 2024,,75", 75),
+        ("a,2,5|b,3,4|Food total,5,9|c,1,2|Paste Total,1,6|d,2,3|Care total,4,11", 20),
+        ("a,1,10400|b,1,20400|Total,,30801", 30800),
+        ("a,1,10|b,1,20|Paste Total,2,7|c,1,5|Total 2024,5,42", None),
+        ("North,,30|a,,10|b,,20|Grand Total,,30", None),
+        ("North total,,30|a,,10|b,,20|South total,,12|c,,5|d,,7", None),
+    ],
+)
+def test_totals_are_skipped_only_if_all_of_them_add_up(db, tmp_path, lines, expected):
+    (tmp_path / "a.csv").write_text("name,n,amount\n" + lines.replace("|", "\n"))
+    with contextlib.nullcontext() if expected else pytest.raises(psycopg.DataError, match="may or may not be a total"):
+        found = db.execute(f"SELECT sum(amount) FROM read_csv('{tmp_path}', totals => 'skip')").fetchone()
+        assert found == (expected,)
+
+
+def test_a_file_that_its_folder_rules_out_need_not_be_readable(db, tmp_path):
+    for day in range(10):
+        write(tmp_path / f"day={day}" / "a.csv", id=[day])
+    (tmp_path / "day=4" / "begun.csv.gz").write_bytes(b"\x1f\x8b\x08")
+    assert db.execute(f"SELECT id FROM read_csv('{tmp_path}') WHERE day = 3").fetchall() == [(3,)]
 
 
 def test_a_firm_may_be_called_total(cluster, db, tmp_path):

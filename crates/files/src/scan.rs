@@ -309,7 +309,8 @@ impl Scan {
         Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), _memory: memory })))
     }
 
-    /// Whether the file has a column that others get from their folders. One that is not in its format has no columns.
+    /// Whether the file has a column that others get from their folders. One that cannot be read, as it is archived or
+    /// still being written, is left to its folders.
     fn overrides_folders(&self, file: &(File, Format)) -> Result<bool> {
         let Shape { columns, from_folders, .. } = &*self.shape;
         let columns = Vec::from_iter(from_folders.iter().map(|&at| columns[at].clone()));
@@ -317,7 +318,7 @@ impl Scan {
         let shape = Arc::new(Shape { columns, defaulted: Vec::new(), from_folders: all.clone().collect(), others });
         match OpenFile::open(file, shape, Vec::new(), &self.options, ProgressBar::hidden()).map_err(for_sql) {
             Ok(opened) => Ok(opened.is_some_and(|(file, _)| all.into_iter().any(|at| file.has_own(at)))),
-            Err(error) if error.state == SqlState::BAD_COPY_FORMAT => Ok(false),
+            Err(error) if matches!(error.state, SqlState::BAD_COPY_FORMAT | SqlState::FILE_UNAVAILABLE) => Ok(false),
             Err(error) => Err(crate::explained(error)),
         }
     }

@@ -23,8 +23,9 @@ const LABELS: [&str; 16] = [
 
 const MOST_LABEL_BYTES: usize = 64;
 
-/// Notes may follow a report's total.
-const CLOSING_ROWS: usize = 4;
+/// Notes may follow a report's total, and a few of them may have numbers.
+const CLOSING_ROWS: usize = 32;
+const CLOSING_ROWS_WITH_NUMBERS: usize = 4;
 
 /// What to do with rows that may be no data.
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -41,84 +42,98 @@ pub struct Totals {
     reading: Reading,
     /// The file's writer uses quotes only where they say something, as ours does for a label that is data.
     quotes_are_rare: bool,
-    lines: OnceLock<model::Result<BTreeSet<u64>>>,
+    found: OnceLock<model::Result<Found>>,
 }
+
+/// What going through the whole file shows.
+#[derive(Default)]
+struct Found {
+    /// Of the rows that have a label and the sum of other rows.
+    lines: BTreeSet<u64>,
+    /// A row at one end of the file that seems to be a total.
+    outer: Option<Labelled>,
+    /// One that does not agree with `lines` being the file's totals, all of them and nothing else.
+    misfit: Option<Labelled>,
+}
+
+/// A row's line and its label.
+type Labelled = (u64, String);
 
 impl Totals {
     pub fn new(file: &File, reading: &Reading, quotes_are_rare: bool) -> Self {
-        Self { file: file.clone(), reading: reading.clone(), quotes_are_rare, lines: OnceLock::new() }
+        Self { file: file.clone(), reading: reading.clone(), quotes_are_rare, found: OnceLock::new() }
     }
 
     /// The block's rows, less those that the user has called totals. This blocks.
     pub fn data_of(&self, block: Block, mark: &OwnMark) -> Result<Records> {
         let (is_first, is_closing) = (block.is_first, block.is_closing);
-        let mut records = block.checked_records()?;
-        records.settle_quotes(mark)?;
-        if is_first {
-            super::units::skip_if_told(&mut records, &self.file, &self.reading)?;
-        }
+        let mut records = self.records_of(block, mark)?;
         let filled = || records.rows().filter(|row| !row.is_empty());
         // Subtotals come with a total at one end of the file. So only a label there is worth reading the file again.
-        let outer = filled().take(is_first.into()).chain(filled().rev().take(CLOSING_ROWS * usize::from(is_closing)));
-        for (row, label) in outer.filter_map(|row| Some((row, self.label(row)?))) {
-            let place = format!("{}, line {}: the row {label:?}", self.file.location, row.line);
-            match self.reading.totals {
-                None if self.lines()?.contains(&row.line) => bail!(
-                    "{place} has the sum of other rows, which sums would then count twice. \
-                     Say --totals skip if it is a row of totals, or --totals keep if it is data"
-                ),
-                Some(OddRows::Skip) if is_bare(label) && !self.lines()?.contains(&row.line) => bail!(
-                    "{place} does not have the sum of other rows. \
-                     Remove it if it is a row of totals, or say --totals keep if it is data"
-                ),
-                _ => {}
+        let mut outer =
+            filled().take(is_first.into()).chain(filled().rev().take(CLOSING_ROWS * usize::from(is_closing)));
+        let has_label = outer.any(|row| self.label(row).is_some());
+        drop(outer);
+        let place = |(line, label): &Labelled| format!("{}, line {line}: the row {label:?}", self.file.location);
+        match self.reading.totals {
+            None if has_label
+                && let Some(row) = &self.found()?.outer
+                && !mark.is_there()? =>
+            {
+                bail!(
+                    "{} seems to have the sum of other rows, which sums would then count twice. \
+                 Say --totals skip if it is a row of totals, or --totals keep if it is data",
+                    place(row)
+                )
             }
-        }
-        if self.reading.totals == Some(OddRows::Skip) {
-            let lines = self.lines()?;
-            records.retain(|line| !lines.contains(&line));
+            Some(OddRows::Skip) => match self.found()? {
+                Found { misfit: Some(row), .. } => bail!(
+                    "{} may or may not be a total, by the sums of the other rows. \
+                     Remove the file's totals yourself, or say --totals keep if it has none",
+                    place(row)
+                ),
+                Found { lines, .. } => records.retain(|line| !lines.contains(&line)),
+            },
+            _ => {}
         }
         Ok(records)
     }
 
     fn label<'a>(&self, row: Row<'a>) -> Option<&'a str> {
-        row.fields().filter(|field| !(field.is_quoted && self.quotes_are_rare)).find_map(|field| as_label(field.text))
+        let heeds_quotes = self.quotes_are_rare && self.reading.totals.is_none();
+        let is_data =
+            |it: &Field| heeds_quotes && it.is_quoted && !it.text.iter().any(|byte| b",;|\t\n\"".contains(byte));
+        row.fields().filter(|field| !is_data(field)).find_map(|field| as_label(field.text))
     }
 
-    fn lines(&self) -> Result<&BTreeSet<u64>> {
-        let lines = self.lines.get_or_init(|| self.find_lines().map_err(for_sql));
-        lines.as_ref().map_err(|error| explained(error.clone()))
+    fn found(&self) -> Result<&Found> {
+        let found = self.found.get_or_init(|| self.search().map_err(for_sql));
+        found.as_ref().map_err(|error| explained(error.clone()))
     }
 
-    fn find_lines(&self) -> Result<BTreeSet<u64>> {
-        let (mut lines, mut first, mut is_first) = (BTreeSet::new(), None, true);
+    fn search(&self) -> Result<Found> {
         let Some(CsvFile { layout, blocks }) = CsvFile::open(&self.file, &self.reading, ProgressBar::hidden())? else {
-            return Ok(lines);
+            return Ok(Found::default());
         };
-        // The sums since the file's start, and then since the last total of each level that is still open.
-        let no_sums = vec![Sum::default(); layout.names.len()];
-        let mut levels = vec![no_sums.clone()];
+        let (width, mark) = (layout.names.len(), OwnMark::of(&self.file));
+        let mut search = Search { levels: vec![vec![Sum::default(); width]], ..Search::default() };
         for block in blocks {
             crate::blocking::check()?;
-            for row in block?.checked_records()?.rows().filter(|row| !row.is_empty()) {
-                let amounts = Vec::from_iter(row.fields().take(no_sums.len()).map(|field| self.amount(field)));
-                let least_rows = self.label(row).map(|label| if is_bare(label) || !lines.is_empty() { 1 } else { 2 });
-                let level = least_rows.and_then(|least| levels.iter().position(|sums| adds_up(&amounts, sums, least)));
-                if std::mem::take(&mut is_first) && least_rows.is_some() {
-                    add(&amounts, &mut levels[0]);
-                    levels.push(no_sums.clone());
-                    first = Some((row.line, amounts, no_sums.clone()));
-                } else if let Some(level) = level {
-                    lines.insert(row.line);
-                    levels.truncate((level + 1).min(MOST_LEVELS - 1));
-                    levels.push(no_sums.clone());
-                } else {
-                    levels.iter_mut().chain(first.iter_mut().map(|it| &mut it.2)).for_each(|sums| add(&amounts, sums));
-                }
+            for row in self.records_of(block?, &mark)?.rows().filter(|row| !row.is_empty()) {
+                let amounts = Vec::from_iter(row.fields().take(width).map(|field| self.amount(field)));
+                search.add(amounts, self.label(row).map(|label| (row.line, label.into())));
             }
         }
-        lines.extend(first.filter(|(_, amounts, below)| adds_up(amounts, below, 2)).map(|it| it.0));
-        Ok(lines)
+        Ok(search.finish())
+    }
+
+    fn records_of(&self, block: Block, mark: &OwnMark) -> Result<Records> {
+        let (is_first, mut records) = (block.is_first, block.checked_records()?);
+        records.settle_quotes(mark)?;
+        if is_first {
+            super::units::skip_if_told(&mut records, &self.file, &self.reading)?;
+        }
+        Ok(records)
     }
 
     /// A number as a report prints it, such as `$1,200.50` or `(7.25)`.
@@ -128,13 +143,91 @@ impl Totals {
         let is_mark = |letter: char| letter == thousands || letter.is_whitespace() || "$€£¥%()'".contains(letter);
         let digits = text.replace(is_mark, "").replace(decimal, ".");
         let value = digits.parse::<f64>().ok().filter(|value| value.is_finite())?;
-        let rounding = digits.split_once('.').map_or(0.0, |(_, places)| 0.5 / 10_f64.powi(places.len() as i32));
+        let rounding = digits.split_once('.').map_or(0.5, |(_, places)| 0.5 / 10_f64.powi(places.len() as i32));
         Some(Sum { value: if text.ends_with(')') { -value } else { value }, rounding, rows: 1 })
     }
 }
 
 /// Of totals within totals.
 const MOST_LEVELS: usize = 16;
+
+#[derive(Default)]
+struct Search {
+    lines: BTreeSet<u64>,
+    /// The sums since the file's start, and then since the last total of each level that is still open.
+    levels: Vec<Vec<Sum>>,
+    has_begun: bool,
+    first: Option<First>,
+    last_total: Option<Labelled>,
+    rows_since_total: usize,
+    last_label: Option<Labelled>,
+    rows_since_label: usize,
+}
+
+/// A first row that has a label.
+struct First {
+    row: Labelled,
+    amounts: Vec<Option<Sum>>,
+    below: Vec<Sum>,
+    /// It has the sum of the rows down to a later label.
+    heads_a_group: bool,
+}
+
+impl Search {
+    fn add(&mut self, amounts: Vec<Option<Sum>>, labelled: Option<Labelled>) {
+        if amounts.iter().all(Option::is_none) {
+            return;
+        }
+        let width = self.levels[0].len();
+        let (no_sums, is_first) = (|| vec![Sum::default(); width], !std::mem::replace(&mut self.has_begun, true));
+        self.rows_since_total += 1;
+        self.rows_since_label += 1;
+        if let Some(row) = &labelled {
+            (self.last_label, self.rows_since_label) = (labelled.clone(), 0);
+            self.first.iter_mut().for_each(|first| first.heads_a_group |= adds_up(&first.amounts, &first.below, 2));
+            let least_rows = if is_bare(&row.1) || !self.lines.is_empty() { 1 } else { 2 };
+            if let Some(level) = self.levels.iter().position(|sums| adds_up(&amounts, sums, least_rows)) {
+                self.lines.insert(row.0);
+                (self.last_total, self.rows_since_total) = (labelled, 0);
+                self.levels.truncate((level + 1).min(MOST_LEVELS - 1));
+                return self.levels.push(no_sums());
+            }
+        }
+        self.levels
+            .iter_mut()
+            .chain(self.first.iter_mut().map(|it| &mut it.below))
+            .for_each(|sums| add(&amounts, sums));
+        if let Some(row) = labelled.filter(|_| is_first) {
+            self.levels.push(no_sums());
+            self.first = Some(First { row, amounts, below: no_sums(), heads_a_group: false });
+        }
+    }
+
+    fn finish(mut self) -> Found {
+        let (opening, heading) = match self.first {
+            Some(first) if adds_up(&first.amounts, &first.below, 2) => (Some(first.row), None),
+            first => (None, first.filter(|it| it.heads_a_group).map(|it| it.row)),
+        };
+        self.lines.extend(opening.as_ref().map(|row| row.0));
+        let closing = self.last_total.clone().filter(|_| self.rows_since_total < CLOSING_ROWS_WITH_NUMBERS);
+        // A row of data that was taken for a total is missing from the sums, so the last real one no longer adds up.
+        let unexplained = self.last_label.filter(|(line, label)| {
+            let most_later = if is_bare(label) || !self.lines.is_empty() { CLOSING_ROWS_WITH_NUMBERS } else { 1 };
+            self.rows_since_label < most_later && !self.lines.contains(line)
+        });
+        // No firm is called so. In a pivot table it does not add up, since the subtotals have no label.
+        let grand = unexplained.clone().filter(|(_, label)| {
+            ["grand total", "gesamtergebnis"].iter().any(|it| label.trim().eq_ignore_ascii_case(it))
+        });
+        let total = closing.or(opening);
+        let stray = self.last_total.filter(|_| total.is_none());
+        Found {
+            lines: self.lines,
+            outer: total.or(grand).or(heading.clone()),
+            misfit: unexplained.or(heading).or(stray),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Sum {
@@ -152,12 +245,15 @@ fn add(amounts: &[Option<Sum>], sums: &mut [Sum]) {
     }
 }
 
-/// One column is enough, since others may have averages.
+/// One column is enough, since others may have averages. But any row may repeat a year or a count of the one before it, so
+/// the total of a single row must repeat all of its numbers.
 fn adds_up(amounts: &[Option<Sum>], sums: &[Sum], least_rows: u64) -> bool {
     let is_total = |total: Sum, sum: &Sum| {
-        let slack = (sum.rounding + total.rounding).clamp(sum.value.abs() * 1e-12, sum.value.abs() * 1e-3);
+        let slack = (sum.rounding + total.rounding).clamp(sum.value.abs() * 1e-12, sum.value.abs() * 5e-3);
         sum.rows >= least_rows && total.value != 0.0 && (total.value - sum.value).abs() <= slack
     };
+    let repeats_all = || amounts.iter().zip(sums).all(|(total, sum)| total.is_none_or(|it| it.value == sum.value));
+    let is_total = |total, sum: &Sum| is_total(total, sum) && (sum.rows > 1 || repeats_all());
     amounts.iter().zip(sums).any(|(total, sum)| sum.value.is_finite() && total.is_some_and(|it| is_total(it, sum)))
 }
 
