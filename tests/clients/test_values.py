@@ -367,9 +367,9 @@ def test_a_row_of_units_makes_no_text_of_numbers_unasked(db, tmp_path):
         read()
     assert (read(", units => 'skip'"), read(", units => 'keep'")) == ((2, 10), (3, "kg"))
     write(tmp_path / "a.csv", part=["pin", "nut"], mass=["kg", 9], size=[3, 1])
-    assert read() == (2, "kg")
-    with pytest.raises(psycopg.DataError, match="no row of units"):
-        read(", units => 'skip'")
+    assert read() == read(", units => 'skip'") == (2, "kg")
+    write(tmp_path / "a.csv", part=["pin", "nut"], mass=[None, 9])
+    assert read(", units => 'skip'") == (2, 9)
 
 
 @pytest.mark.xfail(strict=True, reason="a known bug: such lines have the bytes of a header, or of data")

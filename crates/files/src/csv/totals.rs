@@ -131,7 +131,7 @@ impl Totals {
         let (is_first, mut records) = (block.is_first, block.checked_records()?);
         records.settle_quotes(mark)?;
         if is_first {
-            super::units::skip_if_told(&mut records, &self.file, &self.reading)?;
+            super::units::skip_if_told(&mut records, &self.reading);
         }
         Ok(records)
     }
