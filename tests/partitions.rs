@@ -219,3 +219,18 @@ async fn a_parent_cannot_be_read_while_it_lacks_a_partition_of_its_dump() {
     reader.run(&format!("DROP TABLE nested; CREATE TABLE nested (LIKE t); {}", attach("nested"))).await;
     assert_eq!(reader.row("SELECT count(*) FROM v").await, "2");
 }
+
+#[tokio::test]
+async fn a_reload_commits_beside_that_of_a_partition_for_a_newer_label() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
+    let tables = "CREATE TYPE size AS ENUM ('small'); CREATE TABLE t (size size) PARTITION BY LIST (size);
+        CREATE TABLE low PARTITION OF t FOR VALUES IN ('small')";
+    first.run(tables).await;
+    second.run("BEGIN; TRUNCATE low; INSERT INTO low VALUES ('small')").await;
+    first.run("ALTER TYPE size ADD VALUE 'large'").await;
+    first.run("CREATE TABLE high PARTITION OF t FOR VALUES IN ('large')").await;
+    first.run("TRUNCATE high; INSERT INTO high VALUES ('large')").await;
+    second.run("COMMIT").await;
+    assert_eq!(first.rows("SELECT size FROM t ORDER BY 1").await, ["small", "large"]);
+}

@@ -88,7 +88,13 @@ async fn has_row_within(run: &mut Run, table: &Arc<Table>, rows: Changes, bounds
     if bounds.is_empty() {
         return Ok(false);
     }
-    let types = table.visible().filter_map(|(_, column)| run.view.snapshot.table_by_origin(column.enum_origin()?));
+    // A bound may have a label that this transaction has added, or one that another has added since. None is ever removed.
+    let snapshots = [run.view.snapshot.clone(), run.scope.node.catalog.latest()];
+    let fullest = |origin| {
+        let known = snapshots.iter().filter_map(|snapshot| snapshot.table_by_origin(origin));
+        known.max_by_key(|it| it.properties.labels.as_ref().map(|labels| labels.names().count()))
+    };
+    let types = table.visible().filter_map(|(_, column)| fullest(column.enum_origin()?));
     let query = sql::any_change_within(table, rows, bounds, types)?;
     Ok(first_batch(run, query).await?.is_some())
 }
