@@ -234,3 +234,16 @@ async fn a_reload_commits_beside_that_of_a_partition_for_a_newer_label() {
     second.run("COMMIT").await;
     assert_eq!(first.rows("SELECT size FROM t ORDER BY 1").await, ["small", "large"]);
 }
+
+#[tokio::test]
+async fn a_partition_may_have_another_owner_than_its_parent() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run(&format!("{TABLES}; {OTHERS}; INSERT INTO t VALUES (1), (11); CREATE ROLE keeper")).await;
+    client.run("ALTER TABLE low OWNER TO keeper").await;
+    client.run("SET ROLE keeper").await;
+    assert_eq!(client.rows("SELECT n FROM low").await, ["1"]);
+    for other in ["t", "high"] {
+        assert_eq!(client.state(&format!("SELECT n FROM {other}")).await, "42501");
+    }
+}

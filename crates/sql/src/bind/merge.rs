@@ -26,7 +26,7 @@ impl Binder<'_> {
     pub fn merge(&mut self, merge: &Merge) -> Result<Statement> {
         merge.with.iter().try_for_each(|with| self.with(with))?;
         let (target, mut scan) = self.named_target(&merge.table, &merge.alias)?;
-        let (mut both, source) = (target.scope(), self.joins(&merge.source, &Scope::default())?);
+        let (mut both, source) = (self.in_written_order(target.scope()), self.joins(&merge.source, &Scope::default())?);
         both.append(source.scope.clone())?;
         let (are_few, order) = (is_listed(&source.plan), source.order.breaking_ties_of(&[]));
 

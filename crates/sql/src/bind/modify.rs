@@ -18,7 +18,7 @@ impl Binder<'_> {
             if modify.assignments.is_some() { Privileges::UPDATE } else { Privileges::DELETE },
         );
         let scan = self.changeable_rows(&mut target, scan)?;
-        let (mut scope, others) = (target.scope(), self.tables(&modify.others)?);
+        let (mut scope, others) = (self.in_written_order(target.scope()), self.tables(&modify.others)?);
         scope.append(others.scope.clone())?;
         let mut plan = self.builder.lateral(JoinKind::Inner, scan, others.plan, Expr::TRUE)?;
 

@@ -68,10 +68,11 @@ impl Binder<'_> {
         }
     }
 
-    /// Makes `*` do the same, in a scope that begins with the written table.
+    /// Makes `*` and the whole row do the same, in a scope that begins with the written table.
     pub fn in_written_order(&self, mut scope: Scope) -> Scope {
         if let Some(Partition { view, .. }) = &self.written_partition {
-            for fields in [&mut scope.fields, &mut scope.tables[0].fields] {
+            let item = &mut scope.tables[0];
+            for fields in [&mut scope.fields, &mut item.fields, &mut item.row] {
                 let own = &mut fields[..view.columns.len()];
                 own.sort_by_cached_key(|field| view.columns.iter().position(|column| column.name == field.name));
             }

@@ -407,11 +407,18 @@ fn check_attachable(table: &Table, parent: &Table) -> Result<Vec<usize>> {
     };
     let is_own_key = |key| theirs.enforced_keys().all(|(_, other)| names(parent, other) != names(table, key));
     let is_own_check = |sql: &String| theirs.checks.values().all(|other| other.condition.sql != *sql);
+    let in_parent = |at: &usize| pairs.iter().find(|(own, _)| own == at).map(|&(_, there)| there);
+    let is_own_foreign_key = |key: &ForeignKey| {
+        let columns = key.columns.iter().filter_map(in_parent).collect();
+        let table = key.table.filter(|&origin| origin != parent.origin);
+        !theirs.foreign_keys.values().contains(&ForeignKey { columns, table, ..key.clone() })
+    };
     let extras = [
         (own.partitioned.is_some(), "partitions"),
         (own.row_security.is_some() && own.row_security != policies_for(table, parent), "row policies"),
         (own.sequences.len() + own.owned_sequences.len() > 0, "a sequence"),
-        (own.acting_references > 0 || own.foreign_keys.values().any(|key| key.acts()), "a foreign key's action"),
+        (own.acting_references > 0, "a foreign key's action"),
+        (own.foreign_keys.values().any(is_own_foreign_key), "a foreign key"),
         (pairs.iter().any(|&(at, there)| has_own_default(at, there)), "a default"),
         (own.checks.values().any(|check| is_own_check(&check.condition.sql)), "a CHECK"),
         (own.enforced_keys().any(|(_, key)| is_own_key(key)), "a key"),

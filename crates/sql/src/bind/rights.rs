@@ -97,6 +97,8 @@ impl Binder<'_> {
 
     pub fn need_to_read(&self, named: &Named) {
         match named {
+            // A partition's rows are its own, whoever owns the parent.
+            Named::Table(_) if self.open_views.last().is_some_and(|it| it.properties.partition_bound.is_some()) => {}
             Named::Table(table) => self.need(table, Privileges::SELECT),
             Named::View(view) => self.need_on_view(view, Some(Privileges::SELECT)),
             Named::System(_) | Named::Catalog(_) => {}

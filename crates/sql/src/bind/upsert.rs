@@ -111,8 +111,8 @@ impl Binder<'_> {
         let key = &self.arbiters(&rows, insert, &clause.arbiter)?[0];
         let Proposed { table, mut plan, row, order, is_one, are_few } = rows;
         let (target, mut scan) = self.target(table.clone(), &insert.alias);
-        let (mut scope, is_absent) = (target.scope(), self.absence_from(&mut scan));
-        scope.append(scope_of(&table, Some(&"excluded".into()), &row))?;
+        let (mut scope, is_absent) = (self.in_written_order(target.scope()), self.absence_from(&mut scan));
+        scope.append(self.in_written_order(scope_of(&table, Some(&"excluded".into()), &row)))?;
         plan = tree::join(JoinKind::Left, plan, scan, same_key(key, &row, &target));
 
         let mut statement = self.within(scope, Clause::Plain("UPDATE"), |binder| {
