@@ -40,6 +40,7 @@ async fn races_for_primary_keys_and_serial_columns() {
     race_all_pairs(&[
         "DROP TABLE t",
         "ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, n)",
         "ALTER TABLE t DROP id CASCADE",
         "ALTER TABLE u ADD FOREIGN KEY (n) REFERENCES t",
         "CREATE VIEW v AS SELECT n FROM t GROUP BY id",
@@ -185,6 +186,10 @@ async fn a_write_fails_after_a_restart_of_its_sequence_or_a_new_action_on_its_ro
     writer.run("BEGIN; DELETE FROM t").await;
     other.run("CREATE TABLE u (id bigint REFERENCES t ON DELETE CASCADE); INSERT INTO u VALUES (1)").await;
     assert_eq!(writer.state("COMMIT").await, "40001");
+
+    writer.run("BEGIN; UPDATE t SET id = 9").await;
+    other.run("ALTER TABLE u DROP CONSTRAINT u_id_fkey, ADD FOREIGN KEY (id) REFERENCES t ON UPDATE CASCADE").await;
+    assert_eq!(writer.state("COMMIT").await, "40001");
 }
 
 #[tokio::test]
@@ -199,4 +204,19 @@ async fn a_referenced_table_can_be_loaded_anew() {
     put(&cluster, "t.csv", "id\n1\n3\n");
     tool(&cluster, &["load", "t", "t.csv", "--truncate"]).await.unwrap();
     assert_eq!(client.rows("SELECT * FROM t UNION ALL SELECT * FROM u ORDER BY 1").await, ["1", "1", "3"]);
+}
+
+#[tokio::test]
+async fn setval_is_shown_as_it_was_called_and_outlasts_a_rollback() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE SEQUENCE q INCREMENT 10; SELECT setval('q', 21, false)").await;
+    let shown = client.row("SELECT last_value, is_called FROM q").await;
+    assert_eq!(client.row("SELECT nextval('q')").await, "21");
+    crate::known_bug::shows("a sequence shows that its value has not been given out", shown == "21|f");
+    client.run("BEGIN; SELECT setval('q', 55); ROLLBACK").await;
+    crate::known_bug::shows(
+        "setval between two steps outlasts a rollback",
+        client.row("SELECT nextval('q')").await == "65",
+    );
 }

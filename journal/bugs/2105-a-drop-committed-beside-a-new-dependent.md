@@ -9,3 +9,5 @@
 **Fix.** It checks every changed definition against [the record of dependencies](../2100-one-record-of-dependencies.md), through an index.
 
 **Test.** The tests `races_for_..` in [dependencies.rs](../../tests/dependencies.rs).
+
+**Wrong guesses.** At first any primary key met a view's need. An independent test of the fix replaced the key by one on other columns.

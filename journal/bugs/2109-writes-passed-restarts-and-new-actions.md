@@ -9,3 +9,5 @@
 **Fix.** It also requires that no owned sequence was truncated, which `RESTART IDENTITY` does to them. One that deletes rows requires that no key with an action has come.
 
 **Test.** `a_write_fails_after_a_restart_of_its_sequence_or_a_new_action_on_its_rows` in [dependencies.rs](../../tests/dependencies.rs).
+
+**Wrong guesses.** At first the commit only counted the keys with actions. An independent test of the fix replaced one by another.

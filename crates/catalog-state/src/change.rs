@@ -194,7 +194,7 @@ pub enum Premise {
     NotDropped(TableId),
     /// No column has come to have one of these types, or to draw from one of these sequences.
     SameUsers(Vec<TableId>),
-    /// No more foreign keys with an action reference the table than did then.
+    /// No foreign key with an action has come to reference the table.
     SameActions(TableId),
 }
 

@@ -16,7 +16,7 @@ pub enum Needed {
     /// The key that makes these columns unique.
     Key(TableId, Vec<usize>),
     /// A view needs it if it groups by it, and shows other columns of the table.
-    PrimaryKey(TableId),
+    PrimaryKey(TableId, Vec<usize>),
 }
 
 /// The part of a table's definition that needs something, and that a CASCADE removes.
@@ -41,7 +41,9 @@ pub enum Mention {
 impl Needed {
     pub fn origin(&self) -> TableId {
         match self {
-            Self::Type(origin) | Self::Columns(origin, _) | Self::Key(origin, _) | Self::PrimaryKey(origin) => *origin,
+            Self::Type(origin) | Self::Columns(origin, _) | Self::Key(origin, _) | Self::PrimaryKey(origin, _) => {
+                *origin
+            }
             Self::Sequence(id) => id.origin,
         }
     }
@@ -52,7 +54,7 @@ impl Needed {
             Self::Type(_) => true,
             Self::Sequence(id) => table.properties.sequences.contains_key(&id.position),
             Self::Columns(_, columns) => columns.iter().all(|at| !table.properties.hidden.contains(at)),
-            Self::Key(..) | Self::PrimaryKey(_) => self.key_in(table).is_some(),
+            Self::Key(..) | Self::PrimaryKey(..) => self.key_in(table).is_some(),
         }
     }
 
@@ -69,7 +71,7 @@ impl Needed {
     pub fn key_in<'a>(&self, table: &'a Table) -> Option<(&'a String, &'a UniqueKey)> {
         let serves = |(_, key): &(_, &UniqueKey)| match self {
             Self::Key(_, columns) => key.columns.iter().sorted().eq(columns.iter().sorted()),
-            Self::PrimaryKey(_) => key.kind == KeyKind::Primary,
+            Self::PrimaryKey(_, columns) => key.kind == KeyKind::Primary && key.columns == *columns,
             Self::Type(_) | Self::Sequence(_) | Self::Columns(..) => false,
         };
         table.properties.keys.iter().filter(serves).min_by_key(|(_, key)| (key.made_at, key.kind))
@@ -77,7 +79,13 @@ impl Needed {
 
     /// All that a view can need of the table without reading it by name.
     pub fn by_views(table: &Table) -> Self {
-        if table.properties.labels.is_some() { Self::Type(table.origin) } else { Self::PrimaryKey(table.origin) }
+        let primary = table.properties.keys.values().find(|key| key.kind == KeyKind::Primary);
+        let columns = primary.map(|key| key.columns.clone()).unwrap_or_default();
+        if table.properties.labels.is_some() {
+            Self::Type(table.origin)
+        } else {
+            Self::PrimaryKey(table.origin, columns)
+        }
     }
 }
 
@@ -91,7 +99,7 @@ impl Table {
         let keys = self.properties.foreign_keys.iter().flat_map(|(name, key)| {
             let (origin, columns) = (key.table.unwrap_or(self.origin), &key.referenced);
             let unique = match self.properties.to_primary_key.contains(name) {
-                true => Needed::PrimaryKey(origin),
+                true => Needed::PrimaryKey(origin, columns.clone()),
                 false => Needed::Key(origin, columns.clone()),
             };
             [Needed::Columns(origin, columns.clone()), unique]

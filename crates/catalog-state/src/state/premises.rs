@@ -1,6 +1,6 @@
 //! Whether what a transaction counted on is still so at its commit.
 
-use model::{Table, TableId, Version, View};
+use model::{Table, TableId, Version, View, dependencies::Mention};
 
 use super::{
     Fault,
@@ -71,17 +71,21 @@ fn has_same_names(now: &Table, then: &Table) -> bool {
 }
 
 fn check_actions(rows: &Rows, id: TableId, since: Version) -> Result<(), Fault> {
-    let actions = |table: &Table| {
-        let own = table.properties.foreign_keys.values().filter(|key| key.table.is_none() && key.acts());
-        own.count() + table.properties.acting_references as usize
-    };
-    let at = |version| Overlay::default().over(rows, version).table(id);
-    match at(NEWEST)? {
-        Some(now) if actions(&now) > at(since)?.as_deref().map_or(0, actions) => {
-            Err(conflict(&format!("a foreign key with an action has come to reference \"{}\"", now.full_name())).into())
+    let unchanged = Overlay::default();
+    let (now, then) = (unchanged.over(rows, NEWEST), unchanged.over(rows, since));
+    let Some(table) = now.table(id)? else { return Ok(()) };
+    let others = (table.properties.acting_references > 0).then(|| now.mentioning(&Mention::Other(table.origin)));
+    let own = (!table.properties.foreign_keys.is_empty()).then_some(table.origin);
+    for origin in others.transpose()?.into_iter().flatten().chain(own) {
+        let [before, after] = [then.table_by_origin(origin)?, now.table_by_origin(origin)?]
+            .map(|owner| Vec::from_iter(owner.iter().flat_map(|it| it.properties.foreign_keys.values().cloned())));
+        if after.iter().any(|key| key.acts() && key.table.unwrap_or(origin) == table.origin && !before.contains(key)) {
+            return Err(
+                conflict(&format!("a foreign key with an action has come to reference \"{}\"", table.name)).into()
+            );
         }
-        _ => Ok(()),
     }
+    Ok(())
 }
 
 fn check_columns(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fault> {

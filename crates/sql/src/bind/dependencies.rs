@@ -63,8 +63,9 @@ impl Binder<'_> {
         let mut tables = view.sources.iter().filter_map(|source| source.table);
         !view.properties.needs.is_disjoint(lost)
             || matches!(lost.first(), Some(Needed::Type(_))) && has_type()
-            || tables.any(|origin| lost.contains(&Needed::PrimaryKey(origin)))
-                && !grouped_keys(view, self.schema, &self.environment).is_disjoint(lost)
+            || tables.any(|origin| {
+                lost.range(Needed::PrimaryKey(origin, Vec::new())..).next().is_some_and(|it| it.origin() == origin)
+            }) && !grouped_keys(view, self.schema, &self.environment).is_disjoint(lost)
     }
 
     fn types_named_in(&self, syntax: &impl ast::Visit) -> BTreeSet<Needed> {
@@ -84,7 +85,7 @@ impl Binder<'_> {
 pub fn grouped_keys(view: &Arc<View>, schema: &dyn Schema, environment: &Environment) -> BTreeSet<Needed> {
     let mut tables = view.sources.iter().filter_map(|source| schema.table_by_origin(source.table?));
     let may_group = view.sql.as_bytes().windows("group".len()).any(|word| word.eq_ignore_ascii_case(b"group"));
-    if !may_group || !tables.any(|table| Needed::PrimaryKey(table.origin).is_in(&table)) {
+    if !may_group || !tables.any(|table| Needed::by_views(&table).is_in(&table)) {
         return BTreeSet::new();
     }
     let mut binder = Binder::new(schema, environment, Parameters::NONE);

@@ -119,7 +119,8 @@ impl Binder<'_> {
             if let Some(&origin) = determined.get(&column).filter(|_| !by.keys.contains(&column.into())) {
                 set.push(by.keys.len());
                 by.keys.push(column.into());
-                self.grouped_keys.extend(is_outermost_view.then_some(model::dependencies::Needed::PrimaryKey(origin)));
+                let table = is_outermost_view.then(|| self.schema.table_by_origin(origin)).flatten();
+                self.grouped_keys.extend(table.as_deref().map(model::dependencies::Needed::by_views));
             }
         }
     }
