@@ -146,6 +146,9 @@ impl Binder<'_> {
             binder.written_partition = Some(partition);
             binder.insert_into(parent, insert)
         })?);
+        let cascade = self.drop(RelationKind::Table, std::slice::from_ref(name), false, true)?;
+        let is_needed = matches!(cascade, Statement::Drop { dependents, .. } if !dependents.tables.is_empty());
+        refuse(&[(is_needed, "attaching a table that another table's definition needs")])?;
         let readers = self.readers_by_name(&table);
         steps.push(match &readers[..] {
             [] => self.drop(RelationKind::Table, std::slice::from_ref(name), false, false).map_err(has_dependents)?,
