@@ -92,6 +92,7 @@ async fn a_node_whose_disk_has_no_room_for_a_replicated_table_has_another_read_i
     assert_eq!(client.row("SELECT count(*), sum(n) FROM r").await, "100|5050");
     let mixed = "SELECT sum(n) FROM (SELECT n FROM r UNION ALL SELECT i FROM t JOIN r ON i = n) u";
     assert_eq!(client.row(mixed).await, "10100");
+    client.run("ANALYZE r").await;
 }
 
 #[tokio::test]

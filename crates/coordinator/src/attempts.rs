@@ -8,7 +8,7 @@ use std::{pin::pin, time::Duration};
 use catalog::{Class, Segment, Snapshot, Ticket};
 use executor::Finished;
 use health::Monitor;
-use model::{Error, NodeId, Result, SqlState};
+use model::{Assignment, Error, NodeId, Result, SqlState, plan::Nodes};
 use planner::Technique;
 use timeouts::{Deadline, LEAST_TIME_FOR_COMMIT, STARVED_GIVES_UP_AFTER};
 use tokio::time::{Instant, sleep, timeout};
@@ -159,6 +159,14 @@ impl Run {
                 }
             }
             Work::Analyze(stage, table) => {
+                let stage = &mut stage.clone();
+                // A replicated table is read here, unless this node cannot get its files.
+                if self.lacks_files
+                    && let Nodes::Listed(readers) = &mut stage.jobs[0].nodes
+                {
+                    let assignment = Assignment::new(self.view.snapshot.shard_map(), avoided)?;
+                    readers[0] = assignment.owners().iter().copied().find(|&it| it != readers[0]).unwrap_or(readers[0]);
+                }
                 let mut attempt = self.start_attempt(Class::Heavy, avoided, None, None, &[*table])?;
                 tokio::select! {
                     finished = attempt.run(stage) => Ok(finished?),
