@@ -164,8 +164,11 @@ async fn a_transaction_sees_how_far_a_sequence_has_counted_and_loses_no_setval()
     let cluster = Cluster::start(1).await;
     let (ours, theirs) = (cluster.connect(1).await, cluster.connect(1).await);
     ours.run("CREATE SEQUENCE q").await;
+    let definition = "SELECT * FROM shardline.definition_of('q')";
+    let saved = ours.row(definition).await;
     ours.run("BEGIN; SELECT nextval('q')").await;
     theirs.run("SELECT nextval('q')").await;
+    assert_eq!(ours.row(definition).await, saved, "a backup must get the count of its snapshot");
     assert_eq!(ours.rows("SELECT last_value FROM q UNION ALL SELECT last_value FROM pg_sequences").await, ["2"; 2]);
     theirs.run("ALTER SEQUENCE q RESTART").await;
     assert_eq!(ours.state("SELECT setval('q', 70)").await, "40001");

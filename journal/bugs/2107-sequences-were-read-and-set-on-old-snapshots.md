@@ -12,3 +12,4 @@
 
 **Wrong guesses.** A restart in a commit of its own would survive a rollback, as in PostgreSQL. But the caller's snapshot would keep the old counter, so its next `nextval` would fail, and so would a dump in one transaction.
 At first such a restart also undid the `setval` of a later row, which an independent test of the fix found.
+Another found that backups got the newest count too, which a `setval` may have put behind their rows. Definitions keep the snapshot's.

@@ -88,7 +88,12 @@ pub trait Schema {
         None
     }
 
-    /// How many values a sequence has given out.
+    /// As `drawn`, with all draws since the snapshot too.
+    fn drawn_by_now(&self, counter: CounterId) -> u64 {
+        self.drawn(counter)
+    }
+
+    /// How many values a sequence had given out at the snapshot. A backup saves this, since it matches the rows.
     fn drawn(&self, _counter: CounterId) -> u64 {
         0
     }

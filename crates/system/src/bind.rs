@@ -219,9 +219,13 @@ impl Schema for Visible<'_> {
     }
 
     fn drawn(&self, counter: CounterId) -> u64 {
+        self.facts.view.snapshot.drawn(counter)
+    }
+
+    fn drawn_by_now(&self, counter: CounterId) -> u64 {
         *self.reads_a_count.lock() = true;
         let now = self.counts.as_ref().and_then(|pin| pin.snapshot().count_of(counter));
-        now.unwrap_or_else(|| self.facts.view.snapshot.drawn(counter))
+        now.unwrap_or_else(|| self.drawn(counter))
     }
 
     fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {

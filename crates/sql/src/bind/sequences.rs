@@ -39,7 +39,8 @@ impl Found {
     /// Its last value and true, or else the next one and false.
     pub fn state(&self, schema: &dyn Schema) -> (i64, bool) {
         let (sequence, ty) = (self.sequence(), self.table.columns[self.position].ty);
-        let (drawn, (min, max)) = (sequence.counter.map_or(0, |counter| schema.drawn(counter)), sequence.limits(ty));
+        let (drawn, (min, max)) =
+            (sequence.counter.map_or(0, |counter| schema.drawn_by_now(counter)), sequence.limits(ty));
         let valid = |drawn| i64::try_from(sequence.value(drawn)).ok().filter(|value| (min..=max).contains(value));
         match (valid(drawn.wrapping_sub(1)), valid(drawn)) {
             (Some(last), next) if drawn != 0 || next.is_none() => (last, true),
