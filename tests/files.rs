@@ -118,7 +118,7 @@ async fn every_type_comes_back_from_an_export() {
     let rows = async |table: &str| client.rows(&format!("SELECT * FROM {table} ORDER BY id")).await;
     let definition = async |table: &str| {
         let text = client.row(&format!("SELECT statement FROM shardline.definitions WHERE name = '{table}'")).await;
-        text.replace(" NOT NULL", "").replace(" IMPLIED", "").replacen(table, "", 1)
+        text.replace(" NOT NULL", "").replacen(table, "", 1)
     };
 
     assert!(tool(&cluster, &["export", "SELECT * FROM every", "out"]).await.unwrap().starts_with("Exported 3 rows"));

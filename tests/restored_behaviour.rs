@@ -118,3 +118,17 @@ async fn without_views_an_unfilled_materialized_one_is_no_empty_table() {
     let client = new.connect(1).await;
     assert_eq!([client.row("TABLE filled").await, client.state("TABLE unfilled").await], ["1", "42P01"]);
 }
+
+/// The tools of earlier releases parse it.
+#[tokio::test]
+async fn the_plain_definition_needs_no_words_that_only_backups_have() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client
+        .run("CREATE TABLE t (id serial); ALTER SEQUENCE t_id_seq INCREMENT 5 RESTART; INSERT INTO t DEFAULT VALUES")
+        .await;
+    let definition = client.row("SELECT * FROM shardline.definition_of('t')").await;
+    assert!(["IMPLIED", "SEQUENCE (", "nextval"].iter().all(|words| !definition.contains(words)), "{definition}");
+    client.run(&format!("DROP TABLE t; {definition}")).await;
+    assert_eq!(client.row("INSERT INTO t VALUES (DEFAULT), (DEFAULT); SELECT min(id), max(id) FROM t").await, "6|11");
+}

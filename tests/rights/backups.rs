@@ -18,10 +18,18 @@ pub async fn restored(old: &Cluster, new: &Cluster) -> Client {
 #[tokio::test]
 async fn grants_on_sequences_come_back() {
     let (old, new) = tokio::join!(Cluster::start(1), Cluster::start(1));
-    with_roles(&old).await.0.run("CREATE SEQUENCE s; GRANT USAGE ON SEQUENCE s TO ann").await;
+    with_roles(&old)
+        .await
+        .0
+        .run(
+            "CREATE TABLE t (id serial); GRANT UPDATE ON ALL SEQUENCES IN SCHEMA public TO ann;
+        CREATE SEQUENCE s; GRANT USAGE ON SEQUENCE s TO ann",
+        )
+        .await;
     restored(&old, &new).await;
     let ann = log_in(&new, 1, "ann", "pw").await.unwrap();
     assert_eq!([ann.row("SELECT nextval('s')").await, ann.state("SELECT setval('s', 9)").await], ["1", "42501"]);
+    assert_eq!([ann.row("SELECT setval('t_id_seq', 9)").await, ann.state("TABLE t").await], ["9", "42501"]);
 }
 
 #[tokio::test]

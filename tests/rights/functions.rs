@@ -12,6 +12,13 @@ async fn no_grant_on_a_table_lets_a_role_set_its_sequence() {
     assert_eq!(ann.state(set).await, "42501");
     assert_eq!(ann.row("INSERT INTO t DEFAULT VALUES; SELECT lastval()").await, "1");
     assert_eq!(ann.state("SELECT nextval('s'); SELECT lastval()").await, "42501");
+    for undo in ["REVOKE UPDATE ON ALL SEQUENCES IN SCHEMA public FROM analysts", "DROP OWNED BY analysts"] {
+        admin.run("GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO analysts").await;
+        assert_eq!(ann.row(set).await, "7");
+        assert!(!admin.row("SELECT relacl FROM pg_class WHERE relname = 't'").await.contains("analysts"));
+        admin.run(undo).await;
+        assert_eq!(ann.state(set).await, "42501");
+    }
     admin.run("ALTER TABLE t OWNER TO ann").await;
     assert_eq!(ann.row(set).await, "7");
 }

@@ -32,6 +32,14 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
     for (read, steps) in [
         ("t", &["REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"][..]),
         ("t", &["ALTER TABLE t ALTER a TYPE bigint", "REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"]),
+        (
+            "t",
+            &[
+                "DROP VIEW v; CREATE TABLE p (a int) PARTITION BY LIST (a)",
+                "ALTER TABLE p ATTACH PARTITION t DEFAULT",
+                "REVOKE ALL ON t FROM ann",
+            ],
+        ),
         ("t", &["REVOKE ALL ON t FROM ann; DROP TABLE t CASCADE"]),
         ("v", &["REVOKE ALL ON v FROM ann; DROP TABLE t CASCADE"]),
         ("v", &["REVOKE ALL ON v FROM ann", "DROP VIEW v"]),

@@ -40,6 +40,13 @@ async fn a_detached_partition_keeps_its_parents_policies() {
     );
     admin.run("ALTER TABLE notes ATTACH PARTITION recent FOR VALUES IN (1)").await;
     assert_eq!(ann.rows("TABLE recent").await, ["1|1|ann"]);
+    admin.run("ALTER TABLE notes DETACH PARTITION recent; CREATE TABLE archive (LIKE notes INCLUDING ALL) PARTITION BY LIST (year)").await;
+    admin.run("ALTER TABLE archive ATTACH PARTITION recent FOR VALUES IN (1)").await;
+    assert_eq!([ann.state("TABLE recent").await, ann.state("DELETE FROM recent").await], ["0A000"; 2]);
+    ann.run("CREATE VIEW mine AS TABLE recent").await;
+    assert_eq!(admin.state("DROP USER ann").await, "2BP01");
+    admin.run("DROP VIEW mine; ALTER TABLE archive DETACH PARTITION recent").await;
+    assert_eq!(ann.rows("TABLE recent").await, ["1|1|ann"]);
 }
 
 #[tokio::test]

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use catalog::Snapshot;
 use model::{
     Result, Right,
-    acl::Acl,
-    role::{Actor, Roles, denied},
+    acl::{Acl, Privileges},
+    role::{Actor, EVERYBODY, Roles, denied},
 };
 use sql::rights::{Need, Newer, Secured, Terms};
 
@@ -51,8 +51,24 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
         return None;
     }
     // If its last grants are not known, it has none.
-    let acl = last.or_else(|| Some(Acl::owned_by(acl_of(pinned, object)?.owner).into()))?;
+    let mut acl = last.or_else(|| Some(Acl::owned_by(acl_of(pinned, object)?.owner).into()))?;
+    successor(object, pinned, latest).inspect(|other| Arc::make_mut(&mut acl).limit_to(other));
     Some(Newer { acl, table })
+}
+
+/// ATTACH turns a table into a view of the same name, and DETACH the reverse. Gives the grants of that.
+fn successor(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<Arc<Acl>> {
+    let partition = |snapshot: &Snapshot, name: &model::FullName| {
+        snapshot.view(name).filter(|it| it.properties.partition_bound.is_some())
+    };
+    match object {
+        Secured::Table(origin) if latest.table_by_origin(*origin).is_none() => {
+            let name = pinned.table_by_origin(*origin)?.full_name();
+            Some(partition(latest, &name)?.properties.acl())
+        }
+        Secured::View(name) => Some(partition(pinned, name).and(latest.table(name))?.properties.acl()),
+        _ => None,
+    }
 }
 
 fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {
@@ -60,6 +76,12 @@ fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<
     let (actor, kind, name) = (owner_of_view.as_ref().unwrap_or(actor), need.object.kind_name(), &need.name);
     let (is_met, refusal) = match need.privileges {
         None => (actor.role.right >= Right::Write || actor.owns(acl), "must be owner of"),
+        Some(wanted @ Privileges::SET_SEQUENCES) => {
+            let mut grantees = actor.inherited.iter().chain([&EVERYBODY]);
+            let is_granted = grantees.any(|&id| acl.held_by(need.object.kind(), id).contains(wanted));
+            let sets_any = actor.owns(acl) || actor.on_everything().contains(Privileges::UPDATE);
+            (is_granted || sets_any, "permission denied for the sequences of")
+        }
         Some(wanted) => (
             actor.on_everything().contains(wanted) || actor.privileges(need.object.kind(), acl).contains(wanted),
             "permission denied for",

@@ -78,6 +78,11 @@ impl<'a> Edit<'a> {
     }
 
     fn grant(&mut self, granting: &Granting) -> Result<()> {
+        if let Secured::Sequence(origin) = self.object
+            && self.snapshot.table_by_origin(*origin).is_some_and(|it| it.properties.is_of_table())
+        {
+            return self.grant_on_columns_sequences(granting);
+        }
         let (kind, actor) = (self.object.kind(), &self.identity.actor);
         let wanted = granting.privileges.unwrap_or(kind.privileges());
         let mut list = self.list(self.acl.owner, self.acl.items(kind).into());
@@ -92,6 +97,24 @@ impl<'a> Edit<'a> {
         }
         self.change_list(&mut list, granting, grantor, privileges)?;
         self.acl.grants = Some(list.items);
+        Ok(())
+    }
+
+    /// Only UPDATE is recorded, without a grant option. The privileges on the table stand for the others.
+    fn grant_on_columns_sequences(&mut self, granting: &Granting) -> Result<()> {
+        if !self.identity.actor.owns(&self.acl) {
+            return Err(self.refusal("must be owner of"));
+        }
+        let (owner, before) = (self.acl.owner, self.acl.items(Kind::Table).into_owned());
+        let mut list = self.list(owner, before.clone());
+        let is_of_option = granting.revokes && granting.grant_option;
+        if granting.privileges.is_none_or(|it| it.contains(Privileges::UPDATE)) && !is_of_option {
+            let plain = Granting { grant_option: false, ..granting.clone() };
+            self.change_list(&mut list, &plain, owner, Privileges::SET_SEQUENCES)?;
+        }
+        if list.items != before {
+            self.acl.grants = Some(list.items);
+        }
         Ok(())
     }
 
@@ -143,6 +166,9 @@ impl<'a> Edit<'a> {
             Granting { revokes: true, privileges: None, grantees, grant_option: false, grantor: None, cascade: true };
         self.acl.defaults.retain(|it| !ids.contains(&it.creator));
         self.acl.defaults.clone().iter().try_for_each(|it| self.change_defaults(it.creator, it.kind, &all))?;
+        if matches!(self.object, Secured::Table(_)) && self.identity.actor.owns(&self.acl) {
+            self.grant_on_columns_sequences(&all)?;
+        }
         let names_one = |item: &AclItem| ids.contains(&item.grantee) || ids.contains(&item.grantor);
         if self.acl.grants.iter().flatten().any(names_one) { self.grant(&all) } else { Ok(()) }
     }

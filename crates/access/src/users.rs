@@ -230,6 +230,12 @@ impl Edit<'_> {
     fn check_no_view_opens(&mut self, role: &Role) -> Result<()> {
         let (snapshot, owner) = (self.snapshot.clone(), self.actor.other(role.id));
         let mut read = BTreeSet::new();
+        let is_closed = |source: &model::ViewSource| {
+            let partition = snapshot.view(&source.name).filter(|_| source.table.is_none());
+            partition.is_some_and(|it| {
+                it.properties.row_security.iter().any(|own| own.restricts(&owner, &it.properties.acl()))
+            })
+        };
         for view in snapshot.views().inspect(|_| model::interrupt::poll()) {
             let acl = snapshot.table(&view.name).map_or_else(|| view.properties.acl(), |rows| rows.properties.acl());
             if acl.owner != role.id || view.properties.partition_bound.is_some() {
@@ -238,15 +244,15 @@ impl Edit<'_> {
             let parent =
                 |name| snapshot.view(name).filter(|it| it.properties.partition_bound.is_some())?.sources[0].table;
             let origins = view.sources.iter().filter_map(|source| source.table.or_else(|| parent(&source.name)));
-            for table in origins.filter(|&it| read.insert(it)).filter_map(|it| snapshot.table_by_origin(it)) {
-                if table.restricts(&owner) {
+            for table in origins.filter_map(|it| snapshot.table_by_origin(it)) {
+                if table.restricts(&owner) || view.sources.iter().any(is_closed) {
                     let message = format!("role \"{}\" cannot be dropped because some objects depend on it", role.name);
                     return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                         .with_detail(format!("Its view {} reads {} under row policies.", view.name, table.full_name()))
                         .with_hint("Drop the view, or give it an owner whose rows its readers may see."));
                 }
                 // The table must not get policies before the commit.
-                self.changes.push(Change::Expect(table));
+                self.changes.extend(read.insert(table.origin).then_some(Change::Expect(table)));
             }
         }
         Ok(())

@@ -71,10 +71,12 @@ impl Backup {
     }
 
     async fn save(&self, connection: &Connection, root: &Location, outputs: &mut Vec<Output>) -> Result<Manifest> {
+        // A node of an earlier release has only the plain form.
+        let has_exact = connection.client.prepare("SELECT * FROM shardline.definition_of('t', 'exact')").await.is_ok();
         connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
         connection.run("SET LOCAL row_security = off").await?;
         let objects = Objects::list(connection).await?;
-        let mut manifest = without_rows(connection, &objects).await?;
+        let mut manifest = without_rows(connection, &objects, has_exact).await?;
         let left_out = self.without.apply(&mut manifest)?;
         expression::set_value_limit(connection.value_limits_bytes().await?[1]);
         definitions::set_broken_views_aside(&mut manifest)?;
@@ -127,7 +129,7 @@ impl Backup {
 }
 
 /// Each statement is asked for by itself, since together they may be larger than a node's memory.
-async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Manifest> {
+async fn without_rows(connection: &Connection, objects: &Objects, has_exact: bool) -> Result<Manifest> {
     let (taken_at, (schemas, types_and_sequences, tables, views)) =
         (connection.value("SELECT now()").await?, Default::default());
     let rights = SavedRights::read(connection).await?;
@@ -150,6 +152,9 @@ async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Mani
                 (format!("{name}, 'schema'"), format!("{name}, 'schema rights'"), String::new())
             }
             ("materialized view", name) => (format!("{}, '{kind}'", literal(&name)), String::new(), name),
+            ("table" | "sequence", name) if has_exact => {
+                (format!("{}, 'exact'", literal(&name)), format!("{}, 'rights'", literal(&name)), name)
+            }
             (_, name) => (literal(&name), format!("{}, 'rights'", literal(&name)), name),
         };
         let definition = async |arguments: &str| {

@@ -69,6 +69,8 @@ impl Privileges {
     pub const CREATE: Self = Self(1 << 9);
     pub const TEMPORARY: Self = Self(1 << 10);
     pub const CONNECT: Self = Self(1 << 11);
+    /// In a table's list, UPDATE on the sequences of its serial and identity columns. It is no privilege on the table.
+    pub const SET_SEQUENCES: Self = Self(1 << 14);
     /// Of a role, as `pg_has_role` asks. No list has it.
     pub const MEMBER: Self = Self(1 << 15);
 
@@ -239,6 +241,13 @@ impl Acl {
     pub fn held_by(&self, kind: Kind, role: RoleId) -> Privileges {
         let implied = kind.privileges().options().only_if(role == self.owner);
         self.items(kind).iter().filter(|it| it.grantee == role).fold(implied, |all, it| all | it.privileges)
+    }
+
+    /// Takes from a table's or a view's grants what `other` does not grant too.
+    pub fn limit_to(&mut self, other: &Self) {
+        for item in self.grants.iter_mut().flatten() {
+            item.privileges = item.privileges & other.held_by(Kind::Table, item.grantee);
+        }
     }
 
     /// Those that cannot be dropped while it stands. Some come more than once.

@@ -238,7 +238,7 @@ impl Properties {
             in_c,
             missing_partitions,
         } = self;
-        if !missing_partitions.is_empty() {
+        if !missing_partitions.is_empty() || row_security.is_some() && partition_bound.is_some() {
             return ClusterVersion::V4;
         }
         if !needs.is_empty()

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use model::{
     Properties,
-    acl::{Acl, AclItem},
+    acl::{Acl, AclItem, Privileges},
     role::{Attribute, Role, RoleId, Roles},
 };
 
@@ -46,6 +46,14 @@ pub fn relation_rights(name: &str, properties: &Properties, roles: &Roles) -> St
     let (acl, kind) = (&properties.acl(), if properties.is_sequence { "SEQUENCE" } else { "TABLE" });
     let owner = format!("ALTER TABLE {name} OWNER TO {}", role_text(roles, acl.owner));
     [owner].into_iter().chain(grants(&format!("{kind} {name}"), acl, roles)).join(";\n")
+}
+
+/// The grants on the sequences of the table's own columns.
+pub fn sequence_grants(table: &model::Table, roles: &Roles) -> Vec<String> {
+    let Some(&at) = table.properties.sequences.keys().next() else { return Vec::new() };
+    let (name, acl) = (crate::script::column_name(table, at), table.properties.acl());
+    let items = acl.grants.iter().flatten().filter(|it| it.privileges.contains(Privileges::SET_SEQUENCES));
+    items.map(|it| format!("GRANT UPDATE ON SEQUENCE {name} TO {}", role_text(roles, it.grantee))).collect()
 }
 
 /// A policy whose roles have all been dropped, by a race, holds for nobody.

@@ -21,11 +21,21 @@ pub fn schema_definition(name: &str, schema: &dyn Schema) -> String {
 }
 
 pub fn table_definition(table: &Table, schema: &dyn Schema) -> String {
-    table_statements(table, |counter| schema.drawn(counter), schema).join(";\n")
+    table_statements(table, |counter| schema.drawn(counter), schema, false).join(";\n")
+}
+
+/// It also keeps sequences' last values, and a distribution undeclared. The tools of earlier releases cannot parse that.
+pub(crate) fn exact_definition(table: &Table, schema: &dyn Schema) -> String {
+    table_statements(table, |counter| schema.drawn(counter), schema, true).join(";\n")
 }
 
 /// CREATE TABLE, and then what that cannot say.
-fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dyn Schema) -> Vec<String> {
+fn table_statements(
+    table: &Table,
+    drawn: impl Fn(CounterId) -> u64,
+    schema: &dyn Schema,
+    is_exact: bool,
+) -> Vec<String> {
     let (name, properties) = (quote_full_name(&table.full_name()), &table.properties);
     if let Some(labels) = &properties.labels {
         let labels = labels.names().map(|label| format!("'{}'", label.replace('\'', "''"))).join(", ");
@@ -33,7 +43,7 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
             .concat();
     } else if properties.is_sequence {
         let (ty, sequence) = (table.columns[0].ty, &properties.sequences[&0]);
-        let (first, draw) = resumption(table, 0, &drawn);
+        let (first, draw) = resumption(table, 0, &drawn, is_exact);
         let create = format!("CREATE SEQUENCE {name} AS {ty} {} RESTART WITH {first}", sequence_options(sequence));
         return [create]
             .into_iter()
@@ -45,12 +55,12 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
     for (at, column) in table.visible() {
         let mut alter =
             |change| later.push(format!("ALTER TABLE {name} ALTER COLUMN {} {change}", quote(&column.name)));
-        let sequence = properties.sequences.get(&at);
+        let (sequence, mut later_options) = (properties.sequences.get(&at), None);
         let mut default = crate::bind::default_as_written_now(table, at, schema, |name| {
             let id = properties.drawn_from[&at];
             let mut namesakes = schema.tables_mentioning(Mention::Part(name.clone())).chain(schema.table(name));
             let is_shared = namesakes.any(|other| other.origin != id.origin) || schema.view(name).is_some();
-            let owner = schema.table_by_origin(id.origin).filter(|_| is_shared);
+            let owner = schema.table_by_origin(id.origin).filter(|_| is_shared && is_exact);
             owner.map_or_else(|| quote_full_name(name), |owner| column_name(&owner, id.position))
         });
         if let Some(default) =
@@ -65,7 +75,8 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
                 }
                 let options = Some(sequence_options(sequence))
                     .filter(|it| *it != sequence_options(&Sequence::new(Generated::Serial)));
-                let options = options.map(|it| format!(" SEQUENCE ({it})")).unwrap_or_default();
+                later_options = options.clone().filter(|_| !is_exact);
+                let options = options.filter(|_| is_exact).map(|it| format!(" SEQUENCE ({it})")).unwrap_or_default();
                 format!("{} serial{}{options}", quote(&column.name), expression::oids::length(column.ty))
             }
             (Some(sequence), _) => format!("{} {}", column_text(column, schema), identity_text(sequence)),
@@ -82,8 +93,11 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
             *element += &format!(" SEQUENCE NAME {}", quote(own));
         }
         if let Some(sequence) = sequence {
-            let (first, draw) = resumption(table, at, &drawn);
-            if first != sequence.start.into() {
+            let (first, draw) = resumption(table, at, &drawn, is_exact);
+            if let Some(options) = later_options {
+                let own = quote_full_name(&FullName::new(&table.schema, &table.sequence_name(at)));
+                later.push(format!("ALTER SEQUENCE {own} {options} RESTART WITH {first}"));
+            } else if first != sequence.start.into() {
                 alter(format!("RESTART WITH {first}"));
             }
             later.extend(draw);
@@ -118,8 +132,11 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
         let strategy = if scheme.strategy == PartitionStrategy::Range { "RANGE" } else { "LIST" };
         create += &format!(" PARTITION BY {strategy} ({})", column_list(table, &scheme.columns));
     }
-    let implied = if properties.has_undeclared_distribution { " IMPLIED" } else { "" };
-    create += &format!(" DISTRIBUTED {}{implied}", distribution_text(table));
+    let implied = if is_exact && properties.has_undeclared_distribution { " IMPLIED" } else { "" };
+    // Keys that lack the distribution key are accepted only where that is not declared.
+    if is_exact || properties.enforced_keys().all(|(_, key)| table.keeps_together(&key.columns)) {
+        create += &format!(" DISTRIBUTED {}{implied}", distribution_text(table));
+    }
     if !properties.cluster_by.is_empty() {
         create += &format!(" CLUSTER BY ({})", column_list(table, &properties.cluster_by));
     }
@@ -127,17 +144,17 @@ fn table_statements(table: &Table, drawn: impl Fn(CounterId) -> u64, schema: &dy
 }
 
 /// Where a sequence is to restart. If that is its last value, also the statement that draws it again.
-fn resumption(table: &Table, at: usize, drawn: impl Fn(CounterId) -> u64) -> (i128, Option<String>) {
+fn resumption(table: &Table, at: usize, drawn: impl Fn(CounterId) -> u64, is_exact: bool) -> (i128, Option<String>) {
     let sequence = &table.properties.sequences[&at];
     let (drawn, (min, max)) = (sequence.counter.map_or(0, drawn), sequence.limits(table.columns[at].ty));
     let last = sequence.value(drawn.wrapping_sub(1));
-    match drawn != 0 && (min.into()..=max.into()).contains(&last) {
+    match is_exact && drawn != 0 && (min.into()..=max.into()).contains(&last) {
         true => (last, Some(format!("SELECT nextval('{}')", column_name(table, at).replace('\'', "''")))),
         false => (sequence.value(drawn), None),
     }
 }
 
-fn column_name(table: &Table, at: usize) -> String {
+pub(crate) fn column_name(table: &Table, at: usize) -> String {
     format!("{}.{}", quote_full_name(&table.full_name()), quote(&table.columns[at].name))
 }
 
@@ -251,8 +268,12 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
         let order = if is_in_order { String::new() } else { format!(" ({})", own().join(", ")) };
         let [name, parent] = [&view.name, &parent.full_name()].map(quote_full_name);
         let create = format!("CREATE TABLE {name} PARTITION OF {parent}{order} {}", bound_text(bound));
-        let closing =
-            view.properties.row_security.as_ref().map(|_| format!("ALTER TABLE {name} ENABLE ROW LEVEL SECURITY"));
+        let closing = view
+            .properties
+            .row_security
+            .as_ref()
+            .filter(|it| it.is_enabled)
+            .map(|_| format!("ALTER TABLE {name} ENABLE ROW LEVEL SECURITY"));
         return [create]
             .into_iter()
             .chain(closing)
@@ -301,8 +322,9 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
         }
         Ok(())
     };
-    let check_table =
-        |table| check(table_statements(table, |_| i64::MAX as u64, &crate::MemorySchema::default()), MAX_PIECE_BYTES);
+    let check_table = |table| {
+        check(table_statements(table, |_| i64::MAX as u64, &crate::MemorySchema::default(), true), MAX_PIECE_BYTES)
+    };
     match statement {
         Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),
         Statement::Steps { steps, .. } => steps.iter().try_for_each(|step| check_restorable(step, most_bytes)),

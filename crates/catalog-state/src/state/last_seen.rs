@@ -3,10 +3,7 @@
 
 use std::{io, sync::Arc};
 
-use model::{
-    FullName, Table, TableId, Version, View,
-    acl::{Acl, Kind},
-};
+use model::{FullName, Table, TableId, Version, View, acl::Acl};
 
 use super::{
     objects::{NEWEST, ObjectKey, Overlay, entry},
@@ -77,9 +74,7 @@ pub fn view_acl(
         }
         let mut acl = view.properties.acl();
         if let Some(before) = before_replacement {
-            for item in Arc::make_mut(&mut acl).grants.iter_mut().flatten() {
-                item.privileges = item.privileges & before.held_by(Kind::Table, item.grantee);
-            }
+            Arc::make_mut(&mut acl).limit_to(&before);
         }
         return Ok(Some(acl));
     }

@@ -7,7 +7,7 @@ use model::{Error, Expr, FullName, Result, Type, Value, logical::Logical};
 use super::{Binder, relations::Named, scope::Field};
 use crate::{
     parse::{Name, relation_name},
-    rights_script::{container_rights, policies, relation_rights},
+    rights_script::{container_rights, policies, relation_rights, sequence_grants},
 };
 
 const FIELDS: [(&str, Type); 6] = [
@@ -42,6 +42,7 @@ impl Binder<'_> {
     }
 
     /// The statement of `shardline.definitions`, or no row. With `'schema'` as a second argument, the name is a schema's.
+    /// With `'exact'`, a table's or a sequence's statements are those of a backup.
     /// With `'rights'`, `'schema rights'` or `'database rights'`, the statements are those for its owner and grants.
     pub fn definition_of(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
         let statement = match args {
@@ -55,8 +56,7 @@ impl Binder<'_> {
             }
             _ => match self.described("shardline.definition_of", args)? {
                 Some((_, Named::Table(table))) => {
-                    let create = [crate::table_definition(&table, self.schema)];
-                    Some([&create[..], &crate::foreign_key_statements(&table, self.schema)].concat().join(";\n"))
+                    Some(self.with_foreign_keys(crate::table_definition(&table, self.schema), &table))
                 }
                 Some((_, Named::View(view))) => Some(crate::view_definition(&view, self.schema)),
                 _ => None,
@@ -66,7 +66,15 @@ impl Binder<'_> {
         Ok(self.description(label, &[("statement", Type::Text)], rows))
     }
 
+    fn with_foreign_keys(&self, definition: String, table: &model::Table) -> String {
+        [vec![definition], crate::foreign_key_statements(table, self.schema)].concat().join(";\n")
+    }
+
     fn definition_of_kind(&self, name: Name, kind: &str) -> Result<Option<String>> {
+        if kind == "exact" {
+            let Some((_, Named::Table(table))) = self.look_up(&name) else { return Ok(None) };
+            return Ok(Some(self.with_foreign_keys(crate::script::exact_definition(&table, self.schema), &table)));
+        }
         if kind == "materialized view" {
             let query = self.look_up(&name).and_then(|(full, _)| self.schema.view(&full));
             return Ok(query.map(|view| crate::view_definition(&view, self.schema)));
@@ -76,7 +84,11 @@ impl Binder<'_> {
         Ok(match kind {
             "rights" => self.look_up(&name).filter(|(full, _)| !full.is_system()).map(|(full, named)| {
                 let grants = relation_rights(&crate::quote_full_name(&full), &named.properties(), roles);
-                let policies = if let Named::Table(table) = named { policies(&table, roles) } else { Vec::new() };
+                let policies = if let Named::Table(table) = named {
+                    [sequence_grants(&table, roles), policies(&table, roles)].concat()
+                } else {
+                    Vec::new()
+                };
                 [vec![grants], policies].concat().join(";\n")
             }),
             "schema rights" => self.schema.has_schema(&name.name).then(|| of_container(Some(&name.name))),

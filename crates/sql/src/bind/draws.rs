@@ -113,12 +113,8 @@ impl Binder<'_> {
         }
     }
 
-    /// A column's sequence has no privileges of its own, and goes by those on its table. No grant on that lets a role set it.
+    /// A column's sequence has no privileges of its own, and goes by those on its table. Setting it takes one apart.
     fn need_for_call(&self, function: &str, table: &Table) {
-        let sets_any = self.schema.identity().is_some_and(|it| it.actor.on_everything().contains(Privileges::UPDATE));
-        if function == "setval" && !table.properties.is_sequence && !sets_any {
-            return self.need(table, None);
-        }
         let acl = table.properties.acl();
         let held =
             self.schema.identity().map(|it| it.actor.privileges(model::acl::Kind::Sequence, &acl)).unwrap_or_default();
@@ -127,6 +123,7 @@ impl Binder<'_> {
             match (function, table.properties.is_sequence) {
                 ("nextval" | "currval", true) if held.contains(Privileges::USAGE) => Privileges::USAGE,
                 ("nextval", false) => Privileges::INSERT,
+                ("setval", false) => Privileges::SET_SEQUENCES,
                 ("currval", _) => Privileges::SELECT,
                 _ => Privileges::UPDATE,
             },

@@ -39,9 +39,7 @@ impl Binder<'_> {
                     .try_for_each(|(kind, (_, named))| named.check_kind(name, **kind))?;
                 vec![self.secured(name)?]
             }
-            Targets::Sequences(names) => {
-                names.iter().map(|name| self.sequence(name).and_then(|_| self.secured(name))).try_collect()?
-            }
+            Targets::Sequences(names) => names.iter().map(|name| self.secured_sequence(name)).try_collect()?,
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
             Targets::Schemas(names) => {
                 names.iter().try_for_each(|name| self.check_permanent_schema(name, "changing the privileges of"))?;
@@ -80,6 +78,14 @@ impl Binder<'_> {
         Ok(Statement::Acl { tag, command: Box::new(command.clone()), objects, dropped })
     }
 
+    /// A backup names that of a column by the column.
+    fn secured_sequence(&mut self, name: &Name) -> Result<Secured> {
+        match self.sequence_by_column(name) {
+            Some(found) => Ok(Secured::Sequence(found.table.origin)),
+            None => self.sequence(name).and_then(|_| self.secured(name)),
+        }
+    }
+
     fn secured(&mut self, name: &Name) -> Result<Secured> {
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
         self.refuse_sequence_of_column(name, "an owner or a privilege for")?;
@@ -97,7 +103,14 @@ impl Binder<'_> {
         }
         let found =
             self.all_relations().filter(|(object, name, _)| object.kind() == kind && schemas.contains(&name.schema));
-        Ok(found.map(|(object, ..)| object).collect())
+        let has_own_sequence = |table: &Arc<model::Table>| {
+            let is_owner = self.schema.identity().is_some_and(|it| it.actor.owns(&table.properties.acl()));
+            is_owner && !table.properties.sequences.is_empty() && schemas.contains(&table.schema)
+        };
+        let tables = (kind == Kind::Sequence).then(|| self.schema.tables()).into_iter().flatten();
+        let of_columns =
+            tables.inspect(|_| interrupt::poll()).filter(has_own_sequence).map(|it| Secured::Sequence(it.origin));
+        Ok(found.map(|(object, ..)| object).chain(of_columns).collect())
     }
 
     fn all_relations(&self) -> impl Iterator<Item = (Secured, FullName, Arc<Acl>)> {

@@ -30,6 +30,7 @@ impl Binder<'_> {
     pub fn written_table(&mut self, name: &Name) -> Result<Arc<Table>> {
         self.table(name).or_else(|error| {
             let partition = self.partition_named(name).ok_or(error)?;
+            self.check_not_closed(&partition.view)?;
             self.note_partition_use(&partition.parent, PartitionUse::Names(partition.bound.clone()));
             Ok(self.written_partition.insert(partition).parent.clone())
         })

@@ -21,7 +21,7 @@ use super::{
     create_table::positions,
     fail,
     partition_bounds::{condition, scheme_of},
-    policies::policies_for,
+    policies::{kept_as_partition, policies_for},
     refuse,
     relations::Named,
 };
@@ -135,7 +135,12 @@ impl Binder<'_> {
         self.need(&table, None);
         let place = |column: usize| table.visible().position(|(at, _)| at == column);
         let comments = table.properties.comments.iter().map(|(on, text)| (on.and_then(place), text.clone())).collect();
-        let kept = Properties { acl: table.properties.acl.clone(), comments, ..Default::default() };
+        let kept = Properties {
+            acl: table.properties.acl.clone(),
+            row_security: kept_as_partition(&table, &old),
+            comments,
+            ..Default::default()
+        };
         let outline = Outline { name: table.full_name(), order, properties: kept };
         let (mut steps, partition) = self.add_bound(old, outline, bound, true)?;
         let (view, parent) = (partition.view.clone(), partition.parent.clone());
@@ -418,7 +423,6 @@ fn check_attachable(table: &Table, parent: &Table) -> Result<Vec<usize>> {
     };
     let extras = [
         (own.partitioned.is_some(), "partitions"),
-        (own.row_security.is_some() && own.row_security != policies_for(table, parent), "row policies"),
         (own.sequences.len() + own.owned_sequences.len() > 0, "a sequence"),
         (own.acting_references > 0, "a foreign key's action"),
         (own.foreign_keys.values().any(is_own_foreign_key), "a foreign key"),

@@ -194,7 +194,7 @@ impl Binder<'_> {
         let is_closed = security.restricts(owner.as_ref().unwrap_or(&identity.actor), &view.properties.acl());
         match is_closed && self.reads_rows() {
             true => {
-                Err(Error::unsupported(format!("reading partition \"{}\" under its own row security", view.name.name))
+                Err(Error::unsupported(format!("using partition \"{}\" under its own row security", view.name.name))
                     .with_hint(
                         "Name the parent. Or give that the policies, and disable row security on the partition.",
                     ))
@@ -225,6 +225,18 @@ pub fn policies_for(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
             condition.columns.iter().filter_map(|&at| table.position(&parent.columns[at].name)).collect();
     }
     Some(Arc::new(security))
+}
+
+/// What a table keeps of its row security as a partition of `parent`: nothing, if that has its policies too.
+pub fn kept_as_partition(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
+    let own = table.properties.row_security.as_ref()?;
+    let has_all = |theirs: Arc<RowSecurity>| {
+        theirs.is_enabled == own.is_enabled
+            && own.policies.is_empty() == theirs.policies.is_empty()
+            && own.policies.iter().all(|(name, it)| theirs.policies.get(name) == Some(it))
+    };
+    let as_view = Table::new(table.id, table.full_name(), table.visible_columns(), table.distribution.clone());
+    policies_for(&as_view, table).filter(|_| !policies_for(table, parent).is_some_and(has_all))
 }
 
 /// It counts as naming every column that its text may name, so that no change of those gives it another meaning.

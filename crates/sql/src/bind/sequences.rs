@@ -199,7 +199,7 @@ impl Binder<'_> {
     }
 
     /// A backup says `schema.table.column`, since earlier releases let a column's sequence share its name.
-    fn sequence_by_column(&self, Name { database, schema, name }: &Name) -> Option<Found> {
+    pub fn sequence_by_column(&self, Name { database, schema, name }: &Name) -> Option<Found> {
         let table = Name { database: None, schema: Some(database.clone()?), name: schema.clone()? };
         let (_, Named::Table(table)) = self.look_up(&table)? else { return None };
         let position = table.position(name).filter(|at| table.properties.sequences.contains_key(at))?;

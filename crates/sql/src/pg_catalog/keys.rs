@@ -269,11 +269,13 @@ fn index_definition(table: &Table, name: &str, key: &UniqueKey) -> String {
 fn acl_of_columns_sequence(table: &Properties, position: usize) -> Acl {
     let (of_table, owner) = (table.acl(), table.acl().owner);
     let mut acl = Acl::owned_by(owner);
-    let draws = |it: &&AclItem| it.grantee != owner && it.privileges.contains(Privileges::INSERT);
-    if table.sequences[&position].generated == Generated::Serial {
-        for &AclItem { grantee, .. } in of_table.items(Kind::Table).iter().filter(draws) {
+    let is_serial = table.sequences[&position].generated == Generated::Serial;
+    for &AclItem { grantee, privileges: held, .. } in of_table.items(Kind::Table).iter() {
+        let privileges = Privileges::USAGE.only_if(is_serial && held.contains(Privileges::INSERT))
+            | Privileges::UPDATE.only_if(held.contains(Privileges::SET_SEQUENCES));
+        if grantee != owner && !privileges.is_empty() {
             let grants = acl.grants.get_or_insert_with(|| Kind::Sequence.first_grants(owner));
-            AclItem { grantee, grantor: owner, privileges: Privileges::USAGE }.add_to(grants);
+            AclItem { grantee, grantor: owner, privileges }.add_to(grants);
         }
     }
     acl

@@ -36,7 +36,10 @@ impl Directory<'_> {
             let letters = item.privileges.each().flat_map(|(_, letter, option)| [Some(letter), option.then_some('*')]);
             format!("{}={}/{}", name(item.grantee), String::from_iter(letters.flatten()), name(item.grantor))
         };
-        grants.map_or(NO_VALUE.into(), |all| array_text(all.iter().map(item).collect_vec().iter().map(String::as_str)))
+        let is_shown = |item: &&AclItem| item.privileges != Privileges::SET_SEQUENCES;
+        grants.map_or(NO_VALUE.into(), |all| {
+            array_text(all.iter().filter(is_shown).map(item).collect_vec().iter().map(String::as_str))
+        })
     }
 
     /// None if the table is about something else.
