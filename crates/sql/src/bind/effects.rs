@@ -153,7 +153,7 @@ impl Binder<'_> {
             kept.extend(plan.columns().into_iter().filter(|&column| others.has(column)));
         }
         self.draw(&mut plan, values.iter_mut(), (&kept, &order))?;
-        let new = self.compute(&mut plan, values)?;
+        let new = self.compute_row(table, &mut plan, values)?;
         let only_deletes = adds == Expr::FALSE;
         let is_added =
             if only_deletes { adds } else { tree::choose(adds, self.checked(Expr::TRUE, table, &new)?, Expr::FALSE) };

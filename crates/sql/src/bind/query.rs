@@ -263,12 +263,27 @@ impl Binder<'_> {
     }
 }
 
+/// Whether to wait for `count` rows of a later side, which PostgreSQL may never start. It must not fail, nor cost more than a scan.
+fn is_harmless(side: &Logical, count: u64) -> bool {
+    let itself = match side {
+        Logical::Map { exprs, .. } => !exprs.iter().any(|(_, it)| expression::can_fail(&expression::fold(it.clone()))),
+        // It may read the whole table, which only a fallback for one missing row is worth.
+        Logical::Filter { condition, .. } => count == 1 && !expression::can_fail(&expression::fold(condition.clone())),
+        Logical::Union { .. } | Logical::Scan { .. } | Logical::Values { .. } | Logical::Series(_) => true,
+        Logical::Unnest { unnest, .. } => unnest.is_regular,
+        _ => false,
+    };
+    itself && side.inputs().into_iter().all(|input| is_harmless(input, count))
+}
+
 /// If `plan` is a UNION ALL whose sides `number` tells apart, lets each stop after `count` rows. A LIMIT can then afford to
 /// prefer the earlier sides, as `.. UNION ALL SELECT 'default' LIMIT 1` expects.
 fn limit_each_side(plan: &mut Logical, number: Column, count: u64) -> bool {
     match plan {
         Logical::Map { input, .. } => limit_each_side(input, number, count),
-        Logical::Union { inputs, columns } if columns.contains(&number) => {
+        Logical::Union { inputs, columns }
+            if columns.contains(&number) && inputs.iter().skip(1).all(|(side, _)| is_harmless(side, count)) =>
+        {
             for (side, _) in
                 inputs.iter_mut().filter(|(side, _)| !is_listed(side) && tree::outer_columns(side).is_empty())
             {

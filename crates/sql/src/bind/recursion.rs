@@ -66,7 +66,9 @@ impl Binder<'_> {
         let [latest_columns, all_columns] = [(); 2].map(|()| {
             let own = izip!(&names, &types).map(|(name, &ty)| (name.as_str(), ty));
             let own = own.chain(keys.iter().map(|key| ("start", key.ty))).chain([("round", Type::BigInt)]);
-            own.map(|(name, ty)| self.builder.names.column(name, ty)).collect_vec()
+            let own = own.map(|(name, ty)| self.builder.names.column(name, ty)).collect_vec();
+            izip!(&columns, &own).for_each(|(&first, &own)| self.builder.pass_on_collation(&[first.into()], own));
+            own
         });
 
         let (plan, own) =

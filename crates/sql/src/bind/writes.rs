@@ -268,6 +268,21 @@ impl Binder<'_> {
         (0..table.columns.len()).map(|at| values.remove(&at).map_or_else(|| self.default_of(table, at), Ok)).collect()
     }
 
+    /// Columns that hold `values`, with the collations of the table's columns, whatever they are made from.
+    pub fn compute_row(&mut self, table: &Table, plan: &mut Logical, values: Vec<Expr>) -> Result<Vec<Column>> {
+        let (mut row, mut copies) = (self.compute(plan, values)?, Vec::new());
+        for (at, column) in row.iter_mut().enumerate() {
+            let is_in_c = table.properties.in_c.contains(&at);
+            if self.builder.in_c.contains(column) != is_in_c {
+                let own = self.builder.names.column(&table.columns[at].name, column.ty);
+                self.builder.in_c.extend(is_in_c.then_some(own));
+                copies.push((own, std::mem::replace(column, own).into()));
+            }
+        }
+        *plan = tree::map(tree::take(plan), copies);
+        Ok(row)
+    }
+
     fn checked_row(
         &mut self,
         table: &Table,
@@ -276,7 +291,7 @@ impl Binder<'_> {
         tests_nulls: bool,
     ) -> Result<Vec<Column>> {
         let values = self.with_defaults(table, values)?;
-        let mut row = self.compute(plan, values)?;
+        let mut row = self.compute_row(table, plan, values)?;
         // One column carries the tests. In the key, it would hide from the planner that rows are on their shards already.
         let carrier = (0..row.len()).find(|at| !table.key().contains(at)).unwrap_or(0);
         let has_value = |(at, TableColumn { name, .. }): (usize, &TableColumn)| {
