@@ -41,6 +41,9 @@ const PIECE_SEGMENTS: usize = 256;
 const PIECE_DEFINITION_BYTES: usize = 256 << 10;
 const PIECE_STATISTICS_BYTES: usize = 2 << 20;
 
+/// A smaller write wins its share of races without making others wait.
+const LEAST_ROWS_FOR_TURN: u64 = 256;
+
 /// One snapshot, and the changes that will be committed together. Dropping it undoes them.
 #[derive(Default)]
 pub struct Transaction {
@@ -193,10 +196,11 @@ impl Transaction {
         self.partition_uses.iter().any(|(_, it)| matches!(it, PartitionUse::Causes(PartitionEvent::Truncated(_))))
     }
 
-    /// The table for whose rows it races with others, if it adds keys or truncates a partition.
+    /// The table for whose rows it races with others, if it adds many keys or truncates a partition.
     pub fn contested_table(&self) -> Option<TableId> {
         let truncated = self.writes.first().filter(|_| self.truncates_partition());
-        self.claims.first_table().or(truncated.map(|(table, _)| table.id))
+        let is_large = self.writes.iter().any(|(_, written)| written.rows >= LEAST_ROWS_FOR_TURN);
+        self.claims.first_table().filter(|_| is_large).or(truncated.map(|(table, _)| table.id))
     }
 
     /// For each partitioned table that it has changed, by origin.

@@ -130,6 +130,8 @@ struct Checker {
     turn: Duration,
     /// The refusal that names another writer's turn, and when it first came.
     waiting: Option<(Error, Instant)>,
+    /// When it first met any of the turns that have held it up in a row.
+    held_up: Option<Instant>,
 }
 
 struct Claimed {
@@ -164,12 +166,13 @@ pub fn checker(
     let (tables, checked) = (origins.into_iter().filter_map(claimed).collect(), view.snapshot.version());
     let id = QueryId(remix(view.intent.unwrap_or_default().0, 0));
     let run = Run::new(scope.clone(), view, None, id);
-    Box::new(Checker { run, tables, checked, checks: 0, turn: Duration::ZERO, waiting: None })
+    Box::new(Checker { run, tables, checked, checks: 0, turn: Duration::ZERO, waiting: None, held_up: None })
 }
 
 impl KeyChecker for Checker {
     fn claims(&self) -> Vec<Change> {
         let waited = self.waiting.as_ref().map_or(Duration::ZERO, |(_, since)| since.elapsed());
+        let waited = self.held_up.map(|since| since.elapsed()).filter(|&all| all >= LONGEST_TURN).unwrap_or(waited);
         let (checked, turn_millis, waited_millis) =
             (self.checked, self.turn.as_millis() as u32, waited.as_millis() as u32);
         let claim =
@@ -188,10 +191,12 @@ impl KeyChecker for Checker {
             if refusal.state == SqlState::NOT_ITS_TURN {
                 // The holder of the turn may need this ticket.
                 self.run.ticket.release();
+                self.held_up.get_or_insert_with(Instant::now);
                 let waited = self.waiting.get_or_insert((refusal, Instant::now())).1.elapsed();
                 sleep((waited / 2).clamp(PAUSES.0, PAUSES.1)).await;
                 return Ok(());
             }
+            self.held_up = None;
             self.checks += 1;
             if self.checks > MOST_CHECKS {
                 return Err(

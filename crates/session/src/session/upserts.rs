@@ -16,8 +16,9 @@ use super::{Block, Session};
 /// It gives up with 40001 if it loses every race for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// After this long, each try has the table's other writers wait. A long one would never win against a stream of short ones.
-const PATIENCE_WITHOUT_TURN: Duration = Duration::from_secs(1);
+/// A large write would never win against a stream of small ones. So whenever it has lost for this long, one try has the
+/// table's other writers wait. If every try did, they would find no gap between the turns.
+const PATIENCE_WITHOUT_TURN: Duration = Duration::from_secs(5);
 
 /// The pause before the next try is drawn from a span that doubles, up to this many times what a try takes. So about as
 /// many writers of one key seldom meet.
@@ -31,6 +32,8 @@ pub struct Retries {
     arrived: Instant,
     /// When the latest began.
     tried: Instant,
+    /// Since when it has tried without asking for a turn. None during a try that has asked.
+    without_turn: Option<Instant>,
     span: u32,
 }
 
@@ -62,13 +65,14 @@ impl Session {
             began: now,
             arrived: self.arrived.unwrap_or(now),
             tried: now,
+            without_turn: Some(now),
             span: 1,
         })
     }
 
     /// Pauses after a try that has lost a race. It gives any other error back.
     pub async fn before_retry(&mut self, retries: &mut Retries, error: Error) -> Result<()> {
-        let Retries { began, arrived, tried, span } = *retries;
+        let Retries { began, arrived, tried, span, .. } = *retries;
         if error.state != SqlState::SERIALIZATION_FAILURE || began.elapsed() >= PATIENCE {
             return Err(error);
         }
@@ -80,7 +84,9 @@ impl Session {
         let paused = self.scope().guard(sleep(pause).map(Ok)).await;
         (retries.tried, retries.span) = (Instant::now(), MOST_TRIES_PER_PAUSE.min(2 * span));
         paused.inspect_err(|_| self.arrived = None)?;
-        let table = self.contested_table.take().filter(|_| began.elapsed() >= PATIENCE_WITHOUT_TURN);
+        let is_due = retries.without_turn.get_or_insert_with(Instant::now).elapsed() >= PATIENCE_WITHOUT_TURN;
+        let table = self.contested_table.take().filter(|_| is_due);
+        retries.without_turn.take_if(|_| table.is_some());
         self.transaction.work.wanted_turn = table.map(|table| (table, took));
         Ok(())
     }
