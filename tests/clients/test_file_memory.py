@@ -33,11 +33,12 @@ def test_many_statements_look_into_their_files_within_the_budget(cluster, tmp_pa
         list(pool.map(ask, range(200)))
 
 
-def test_statements_take_turns_for_the_windows_of_zstandard(cluster, tmp_path):
+@pytest.mark.parametrize("ending", ["zst", "zstd"])
+def test_statements_take_turns_for_the_windows_of_zstandard(cluster, tmp_path, ending):
     text = "id,body\n" + "".join(f"{number},{'abc def ' * 100}\n" for number in range(12_000))
     packed = pa.Codec("zstd", compression_level=19).compress(text.encode(), asbytes=True)
     for number in range(4):
-        (tmp_path / f"{number}.csv.zst").write_bytes(packed)
+        (tmp_path / f"{number}.csv.{ending}").write_bytes(packed)
     query = f"SELECT count(id) FROM read_csv('{tmp_path}') AS f (id bigint)"
     with ThreadPoolExecutor(12) as pool:
         assert list(pool.map(lambda _: rows(cluster, query), range(24))) == [[(48_000,)]] * 24

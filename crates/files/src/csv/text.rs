@@ -9,7 +9,7 @@ pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// What the decoder of a file of this name is expected to keep of the text that it has given.
 pub fn window_bytes(name: &str) -> usize {
-    if name.to_lowercase().ends_with(".zst") { 8 << 20 } else { 0 }
+    if [".zst", ".zstd"].iter().any(|end| name.to_lowercase().ends_with(end)) { 8 << 20 } else { 0 }
 }
 
 /// Undoes gzip or Zstandard, whatever the file is called.
