@@ -165,6 +165,8 @@ struct Binder<'a> {
     grouped_keys: BTreeSet<Needed>,
     /// Those of the columns that the statement defines. They hide others of their names, but cannot be drawn from yet.
     new_sequences: Vec<FullName>,
+    /// Those that it takes out of serial columns. They keep their names.
+    released_sequences: Vec<FullName>,
     /// What its definition says that names in that text mean.
     listed_sources: Vec<ListedSource>,
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
@@ -214,6 +216,7 @@ impl<'a> Binder<'a> {
             column_uses: None,
             grouped_keys: BTreeSet::new(),
             new_sequences: Vec::new(),
+            released_sequences: Vec::new(),
             listed_sources: Vec::new(),
             is_outlining: false,
             is_in_formula: false,

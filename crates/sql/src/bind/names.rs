@@ -28,6 +28,7 @@ impl Binder<'_> {
             let name = FullName::new(&table.schema, name);
             // A restore takes the names as they are.
             !self.schema.is_being_restored() && self.is_taken_beside(&table.name, &name)
+                || self.released_sequences.contains(&name)
                 || own.contains(&Mention::Part(name))
         };
         let columns = columns.iter().map(|&at| &table.columns[at].name).join("_");

@@ -12,7 +12,7 @@ use super::{Binder, alter::Altering, sequences::named_sequence};
 
 impl Binder<'_> {
     /// A serial column gets another default, or none. Its sequence goes on as a named one that the column owns.
-    pub fn release_sequence(&self, Altering { old, new, released, .. }: &mut Altering, at: usize) -> Result<()> {
+    pub fn release_sequence(&mut self, Altering { old, new, released, .. }: &mut Altering, at: usize) -> Result<()> {
         let (name, counter) = (new.sequence_name(at), old.properties.sequences.get(&at).and_then(|it| it.counter));
         let sequence = new.properties.sequences.remove(&at);
         new.properties.sequence_names.remove(&at);
@@ -27,6 +27,9 @@ impl Binder<'_> {
         named.properties.sequences.insert(0, sequence);
         named.properties.acl = new.properties.acl.as_deref().map(acl_of_sequence);
         new.properties.owned_sequences.insert(named.origin, at);
+        // An earlier release may have let another sequence have its name.
+        self.index_name(new, Some(name), &[], "").map_err(|error| error.with_hint("Rename one of the two."))?;
+        self.released_sequences.push(named.full_name());
         released.push((at, named));
         Ok(())
     }
@@ -48,9 +51,6 @@ impl Binder<'_> {
         released.retain(|(_, named)| new.properties.owned_sequences.contains_key(&named.origin));
         for (position, named) in released.drain(..) {
             let before = SequenceId { origin: old.origin, position };
-            // An earlier release may have let another sequence have its name.
-            self.index_name(new, Some(named.name.clone()), &[], "")
-                .map_err(|it| it.with_hint("Rename one of the two."))?;
             redirect(new, before, named.origin);
             for other in self.schema.tables_mentioning(Mention::Other(old.origin)) {
                 if other.needs().any(|needed| needed == Needed::Sequence(before)) {
