@@ -311,13 +311,9 @@ async fn long_writes_get_their_turn_among_streams_of_short_ones() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
     let tables = "CREATE TABLE t (k bigint PRIMARY KEY, v bigint) PARTITION BY RANGE (k);
-        CREATE TABLE part PARTITION OF t DEFAULT";
+        CREATE TABLE part PARTITION OF t DEFAULT; INSERT INTO t SELECT generate_series(1, 20000), 1";
     client.run(tables).await;
-    for (long, left) in [
-        (format!("INSERT INTO t SELECT generate_series(1, 20000), 1 {UPSERT}"), "10000"),
-        ("UPDATE t SET v = 2 WHERE k % 2 = 0".into(), "20000"),
-        ("TRUNCATE part".into(), "0"),
-    ] {
+    for (long, left) in [("UPDATE t SET v = 2 WHERE k % 2 = 0", "20000"), ("TRUNCATE part", "0")] {
         let is_over = std::cell::Cell::new(false);
         let stream = async |key: u32| {
             let client = cluster.connect(1).await;
@@ -326,7 +322,7 @@ async fn long_writes_get_their_turn_among_streams_of_short_ones() {
             }
         };
         let long = async {
-            client.run(&long).await;
+            client.run(long).await;
             is_over.set(true);
         };
         tokio::join!(join_all([5001, 10001, 15001].map(stream)), long);

@@ -192,7 +192,7 @@ impl Transaction {
         !self.is_interactive && (self.changes.is_empty() || !self.truncates_partition())
     }
 
-    fn truncates_partition(&self) -> bool {
+    pub fn truncates_partition(&self) -> bool {
         self.partition_uses.iter().any(|(_, it)| matches!(it, PartitionUse::Causes(PartitionEvent::Truncated(_))))
     }
 

@@ -48,8 +48,8 @@ pub struct Session {
     is_hidden: bool,
     /// The latest statement has committed, although its client has yet to get all of its answer.
     has_committed_early: bool,
-    /// As `Transaction::contested_table`, for the latest commit.
-    contested_table: Option<model::TableId>,
+    /// As `Transaction::contested_table`, for the latest commit, with whether that truncated a partition.
+    contested_table: Option<(model::TableId, bool)>,
     is_in_script: bool,
     last_values: expression::LastValues,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
@@ -364,7 +364,8 @@ impl Session {
             Block::Statement => {
                 let transaction = mem::replace(&mut self.transaction, UserTransaction::new(&self.temporary));
                 let temporary = transaction.work.temporary.clone();
-                self.contested_table = transaction.work.contested_table();
+                self.contested_table =
+                    transaction.work.contested_table().zip(Some(transaction.work.truncates_partition()));
                 let committed = Box::pin(transaction.commit(&self.engine, &self.login, scope)).await;
                 if committed.is_ok() {
                     self.temporary = temporary;

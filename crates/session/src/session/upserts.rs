@@ -20,6 +20,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// table's other writers wait. If every try did, they would find no gap between the turns.
 const PATIENCE_WITHOUT_TURN: Duration = Duration::from_secs(5);
 
+/// For an upsert, a turn is the last resort. Large ones that only lose to each other all win in the end without any.
+const UPSERT_PATIENCE_WITHOUT_TURN: Duration = Duration::from_secs(45);
+
 /// The pause before the next try is drawn from a span that doubles, up to this many times what a try takes. So about as
 /// many writers of one key seldom meet.
 const MOST_TRIES_PER_PAUSE: u32 = 32;
@@ -85,7 +88,9 @@ impl Session {
         (retries.tried, retries.span) = (Instant::now(), MOST_TRIES_PER_PAUSE.min(2 * span));
         paused.inspect_err(|_| self.arrived = None)?;
         let is_due = retries.without_turn.get_or_insert_with(Instant::now).elapsed() >= PATIENCE_WITHOUT_TURN;
-        let table = self.contested_table.take().filter(|_| is_due);
+        let table = self.contested_table.take().and_then(|(table, truncates)| {
+            (is_due && (truncates || began.elapsed() >= UPSERT_PATIENCE_WITHOUT_TURN)).then_some(table)
+        });
         retries.without_turn.take_if(|_| table.is_some());
         self.transaction.work.wanted_turn = table.map(|table| (table, took));
         Ok(())
