@@ -113,3 +113,19 @@ async fn write_gathered(raft: Raft, disk: Disk) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_two_slow_writes_in_a_row_excuse_silence() {
+        let pace = Pace::default();
+        for (took, slack) in
+            [(5, 0), (60_000, 0), (400, 0), (2000, 0), (2000, 6000), (9000, 6000), (9000, 8000), (5, 0)]
+        {
+            pace.note_entries_written(Duration::from_millis(took));
+            assert_eq!(pace.slack(), Duration::from_millis(slack), "{took}");
+        }
+    }
+}
