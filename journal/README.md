@@ -389,3 +389,15 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 **Where it stands**
 - [1860](1860-where-it-stands.md) Where it stands
+
+**Rules behind the fixes since 7cc14ac4**
+- [2050](2050-a-partition-has-the-conflicts-of-a-table.md) A partition has the conflicts of a table
+- [2100](2100-one-record-of-dependencies.md) One record of dependencies, and one index of names
+- [2150](2150-which-state-decides-rights.md) Which state of the catalog decides a statement's rights
+- [2200](2200-one-conversion-for-every-file.md) One conversion for every file
+- [2201](2201-rows-of-totals.md) Rows of totals
+- [2202](2202-warnings-of-a-statement.md) Warnings of a statement
+- [2203](2203-memory-for-reading-files.md) Memory for reading files
+- [2204](2204-errands-of-a-commit.md) Errands of a commit
+- [2205](2205-the-mark-of-our-files.md) The mark of our files
+- [2206](2206-packed-extremes.md) The least and greatest texts of many groups share an allocation

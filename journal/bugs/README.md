@@ -453,3 +453,107 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [1782](1782-two-refusals-on-derived-tables.md) Two statements on derived tables were refused without reason
 - [1860](1860-replicas-that-restart-in-turn-were-taken-for-an-outage.md) Replicas that restart in turn were taken for an outage
 - [1861](1861-short-statements-used-up-the-tries-alone.md) Short statements used up a query's tries alone
+
+**Since 7cc14ac4**
+- [2000](2000-shared-join-repeated-rows.md) A shared join repeated rows when one reader joined a table twice
+- [2001](2001-lookup-dropped-a-key-with-an-equal-hash.md) A lookup dropped a key that hashed like another
+- [2002](2002-rollup-outlived-a-not-null.md) A rollup outlived the NOT NULL that it relied on
+- [2003](2003-early-sum-overflowed-on-a-dropped-row.md) Summing up early overflowed on a row that the join drops
+- [2004](2004-union-all-lost-its-order.md) UNION ALL lost the order of its sides
+- [2005](2005-short-selects-were-syntax-errors.md) Short forms of SELECT were syntax errors
+- [2006](2006-flight-sent-the-end-of-the-day-as-midnight.md) Flight sent 24:00 as midnight, and saved a write whose rows it could not send
+- [2007](2007-sliding-sum-depended-on-the-size-of-the-table.md) A sliding sum of floats depended on the size of the table
+- [2008](2008-table-hid-the-catalog.md) A user's table hid the catalog's
+- [2009](2009-limit-did-not-end-a-recursion.md) A LIMIT did not end a recursion
+- [2010](2010-asyncpg-could-not-use-arrays.md) asyncpg could not send or read arrays
+- [2011](2011-whole-row-kept-old-columns.md) A whole row kept the columns of an earlier day
+- [2012](2012-record-kept-escapes.md) `json_to_record` kept the escapes of a string
+- [2013](2013-parameter-for-two-columns-was-cut.md) A parameter for two columns was cut to the first one's type
+- [2014](2014-index-columns-were-counted-from-one.md) An index's columns were counted from one
+- [2015](2015-catalog-made-up-comments.md) The catalog made up comments, and left out NOT NULL
+- [2016](2016-rare-statements-differed.md) Eight rare statements differed from PostgreSQL
+- [2017](2017-ingest-dropped-a-namesake.md) An ingest dropped a table of the same name in another schema
+- [2018](2018-ingest-cut-or-refused-arrays.md) An ingest cut or refused arrays
+- [2019](2019-flight-denied-all-keys.md) Flight SQL denied all keys
+- [2020](2020-portal-could-not-be-moved.md) A portal could not be moved, and a seed could not be a parameter
+- [2021](2021-new-table-lost-a-collation.md) CREATE TABLE AS lost a collation
+- [2022](2022-partitions-were-shown-as-views.md) Partitions were shown as views, and dumped without their rows
+- [2023](2023-name-was-taken-for-a-varchar.md) A name was taken for a varchar
+- [2050](2050-a-trimmed-log-passed-for-one-without-conflicts.md) A trimmed log passed for one without conflicts
+- [2051](2051-a-partition-was-taken-for-the-view-that-stores-it.md) A partition was taken for the view that stores it
+- [2052](2052-a-staged-copy-skipped-every-check.md) A staged COPY skipped every CHECK
+- [2053](2053-races-on-partitions-lost-and-doubled-rows.md) Races on partitions lost and doubled rows
+- [2054](2054-a-keyed-write-failed-beside-add-column.md) A keyed write failed beside ADD COLUMN
+- [2055](2055-a-partition-that-was-left-out-kept-its-rows.md) A partition that was left out kept its rows
+- [2056](2056-a-dump-left-a-parent-short-of-rows.md) A dump left a parent short of rows
+- [2057](2057-some-whole-upserts-were-not-run-again.md) Some whole upserts were not run again
+- [2058](2058-long-writes-starved-among-short-ones.md) Long writes starved among short ones
+- [2100](2100-a-self-reference-meant-a-namesake.md) A table's reference to itself meant a namesake
+- [2101](2101-a-foreign-key-outlived-what-it-referenced.md) A foreign key outlived what it referenced
+- [2102](2102-a-new-default-dropped-a-sequence.md) A new default dropped a serial column's sequence
+- [2103](2103-names-of-parts-were-outside-their-schema.md) The names of keys and sequences were outside their schema's names
+- [2104](2104-views-and-checks-lost-their-types-and-keys.md) Views and checks lost their types and keys
+- [2105](2105-a-drop-committed-beside-a-new-dependent.md) A drop committed beside a new dependent
+- [2106](2106-a-materialized-view-could-not-be-rewritten.md) A materialized view could not be rewritten or given away
+- [2107](2107-sequences-were-read-and-set-on-old-snapshots.md) Sequences were read and set on old snapshots
+- [2108](2108-the-catalog-denied-foreign-keys.md) The catalog denied foreign keys
+- [2109](2109-writes-passed-restarts-and-new-actions.md) Writes passed restarts and new actions
+- [2110](2110-an-enum-ran-out-of-ranks.md) An enum type ran out of ranks
+- [2111](2111-a-new-view-took-a-namesakes-comments.md) A new view took its namesake's comments
+- [2150](2150-a-new-user-read-every-table.md) A new user read every table
+- [2151](2151-an-open-transaction-escaped-a-revoke.md) An open transaction escaped a REVOKE
+- [2152](2152-a-new-membership-met-old-policies.md) A new membership met old policies
+- [2153](2153-createrole-set-an-admins-password.md) CREATEROLE set an admin's password
+- [2154](2154-a-partition-showed-hidden-rows.md) A partition showed the rows that its parent hid
+- [2155](2155-drop-user-opened-a-view.md) DROP USER opened the rows behind a view
+- [2156](2156-a-doubled-key-quoted-a-hidden-row.md) A doubled key quoted a hidden row
+- [2157](2157-a-refused-policy-left-its-table-open.md) A refused policy left its table open
+- [2158](2158-functions-of-sequences-asked-too-little.md) The functions of sequences asked for too little
+- [2159](2159-a-refresh-read-the-catalog-as-its-sender.md) A refresh read the catalog as its sender
+- [2160](2160-a-grant-on-a-sequence-stopped-backups.md) A grant on a sequence stopped every backup
+- [2161](2161-a-restore-gave-tables-to-a-namesake.md) A restore gave tables to a namesake of a built-in role
+- [2162](2162-a-broken-policy-stopped-a-restore.md) A broken policy stopped a restore
+- [2163](2163-an-export-failed-under-a-policy.md) An export failed under a row policy
+- [2164](2164-a-restore-forgot-a-serials-options.md) A restore forgot a serial's options
+- [2165](2165-a-restored-table-refused-a-key.md) A restored table refused a second key
+- [2166](2166-the-check-refused-values-of-enums.md) The check of a backup refused values of enums
+- [2167](2167-the-tools-believed-any-server.md) The tools believed any server
+- [2168](2168-a-dump-changed-the-meaning-of-stored-text.md) A dump changed the meaning of stored text
+- [2169](2169-a-dump-lost-the-right-to-insert.md) A dump lost the right to insert
+- [2170](2170-a-wide-table-could-not-be-restored.md) A wide table could not be restored
+- [2171](2171-a-partition-lost-its-protection.md) A partition lost its protection
+- [2172](2172-a-restore-gave-a-sequence-away.md) A restore gave a sequence away
+- [2173](2173-the-check-refused-a-null-serial.md) The check of a backup refused a NULL in a serial column
+- [2174](2174-a-restore-gave-back-a-revoked-privilege.md) A restore gave back a privilege that was revoked
+- [2175](2175-a-restored-sequence-had-no-last-value.md) A restored sequence had no last value
+- [2176](2176-a-restored-default-drew-from-a-namesake.md) A restored default drew from a namesake
+- [2177](2177-a-broken-definition-stopped-backups.md) A broken definition stopped every backup
+- [2178](2178-an-unfilled-view-became-an-empty-table.md) An unfilled materialized view became an empty table
+- [2179](2179-an-odd-folder-stopped-a-restore.md) An odd folder stopped a restore
+- [2180](2180-a-former-owner-could-still-hand-over.md) A former owner could still hand a table over
+- [2200](2200-day-and-month-were-swapped.md) A load swapped day and month, and rounded the members of arrays
+- [2201](2201-sampled-files-rounded-the-others.md) The sampled files of a query rounded the values of the others
+- [2202](2202-a-folder-overrode-the-files-own-column.md) A folder's name overrode a file's own column
+- [2203](2203-copy-passed-over-files-in-silence.md) COPY passed over files in silence
+- [2204](2204-a-total-was-loaded-as-data.md) A row of totals was loaded as data
+- [2205](2205-a-column-of-nulls-chose-the-type.md) A column of NULLs chose the type
+- [2206](2206-looking-into-files-passed-the-budget.md) Statements that looked into their files passed the budget
+- [2207](2207-zstandard-left-an-idle-node-full.md) Reading Zstandard left an idle node full
+- [2208](2208-a-page-of-lz4-expanded-without-a-bound.md) A page of LZ4 could expand 255 times
+- [2209](2209-long-values-together-got-53200.md) Long values that lay together got 53200 on an idle node
+- [2210](2210-a-json-column-of-parquet-got-22p04.md) A JSON column of Parquet got 22P04
+- [2211](2211-a-commit-through-a-full-node-failed.md) A commit through a node with a full disk failed
+- [2212](2212-a-failed-export-passed-for-whole.md) A failed export left a part that passed for the whole
+- [2213](2213-our-own-csv-needed-an-option.md) Our own CSV loaded back only with an option
+- [2214](2214-a-load-missed-a-default-that-draws.md) A load stored NULL for a default that draws from its own table
+- [2215](2215-a-row-of-units-was-loaded-as-data.md) A row of units was loaded as data
+- [2216](2216-padded-arrays-took-a-copy-past-the-budget.md) Padded arrays took a COPY past the budget
+- [2217](2217-a-copy-failed-when-its-nodes-disk-filled.md) A COPY failed when its node's disk filled
+- [2218](2218-exports-to-a-stalled-store-ran-out-of-memory.md) Exports to a stalled store ran out of memory
+- [2219](2219-a-canceled-export-left-its-file.md) A canceled export and a failed backup left files
+- [2250](2250-other-programs-starved-heavy-work.md) Other programs starved heavy work
+- [2251](2251-inlined-rows-swelled-when-decoded.md) Inlined rows swelled when they were decoded
+- [2252](2252-a-slow-log-held-up-a-stop.md) A slow log held up a stop
+- [2253](2253-a-drain-waited-for-a-paused-derived-table.md) A drain waited for a paused derived table
+- [2254](2254-a-sweep-failed-on-a-file-that-was-gone.md) A sweep failed on a file that was gone
+- [2255](2255-slow-syncs-starved-proposals.md) Slow syncs starved proposals (mended in part)
