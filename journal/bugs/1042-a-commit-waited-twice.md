@@ -14,3 +14,6 @@ Then it asked the catalog for a stand-in, with all of its 20 seconds left. [712]
 
 **What is left.** The check counts its 30 seconds from the sending of a statement. A commit that has copied files for over 10 seconds when the disks freeze can still pass that, since a hang without a verdict takes 16 seconds
 to be known, and a lost catalog 20. It takes a very slow machine: alone, such a commit took 1.4 seconds. The check was left as it is.
+
+**A later attempt that failed.** On the check's overloaded cores, commits of 2,000 small files took 16 to 25 seconds to follow a move, against 0.4 on idle ones. We guessed at round trips, and copied 32 files at once instead of 8.
+The slowest then took 27 seconds. So the cost is probably the CPU for each file, and the change was taken back.

@@ -1,6 +1,5 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -51,9 +50,8 @@ const LEAST_TIME_TO_ABORT: Duration = Duration::from_secs(2);
 /// It is in a race with other writers, so its client must be ready to run it again anyway.
 const COMPARISON_PATIENCE: Duration = timeouts::PROBE_STALLED_AFTER.saturating_add(timeouts::UNWELL_WAIT);
 
-/// Segments that are being topped up at once. Small ones cost only round trips and syncs, so more of them go together.
-const TOP_UPS: RangeInclusive<u64> = 8..=32;
-const TOP_UP_BYTES: u64 = 2 << 20;
+/// Segments that are being topped up at once.
+const TOP_UPS: usize = 8;
 
 /// The side of a transaction that answers for its unique keys, which takes queries.
 pub trait KeyChecker: Send {
@@ -296,11 +294,9 @@ impl Shards {
                 false => pieces.push(segment),
             }
         }
-        let largest = pieces.iter().map(|piece| piece.bytes).fold(1, u64::max);
-        let at_once = (TOP_UP_BYTES / largest).clamp(*TOP_UPS.start(), *TOP_UPS.end());
         *segments = stream::iter(pieces)
             .map(|segment| self.top_up(segment, confirmed, latest, false))
-            .buffered(at_once as usize)
+            .buffered(TOP_UPS)
             .try_collect()
             .await?;
         Ok(())
