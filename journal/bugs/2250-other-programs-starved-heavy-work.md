@@ -15,7 +15,8 @@
 
 Only root, or a process with `RLIMIT_NICE`, may lower a niceness again. The package's unit now has that limit. Any other process takes the third option, with a niceness of 3.
 
-**Result.** RESULT
+**Result.** In two runs on five cores, the slowest joins took 42 and 84 seconds. One of the two still failed, by a join's error after 33 seconds: it avoided replicas that had long been back ([1860](1860-replicas-that-restart-in-turn-were-taken-for-an-outage.md)).
+A first version gave equal turns half of the time. Its two runs shared their cores with a compiler and were cut short, so they prove nothing. Short statements failed in them, and we took the gentler share.
 
 **Cost.** A thread cannot tell whom it has waited for. Where hundreds of nodes share a machine, their heavy threads wait for each other, and short statements then have precedence for only two thirds of a long load.
 

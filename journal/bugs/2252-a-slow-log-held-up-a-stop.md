@@ -6,4 +6,7 @@
 
 **Fix.** That wait ends three seconds after the grace at the latest. A node that ends for any other reason still waits for five.
 
+**Perhaps a wrong guess.** A later stop took 18.9 seconds on overloaded cores, of which 3.3 came after its last line. A process ends only when its nice threads have had a core too.
+So they now get their usual priority back first ([2250](2250-other-programs-starved-heavy-work.md)). Neither cause is proved.
+
 **Test.** `a_log_that_is_behind_holds_up_no_stop_beyond_its_promise` in `logging/mod.rs`. It checks the limit, and times no process.

@@ -81,6 +81,13 @@ impl GivingWay {
         }
     }
 
+    /// A process ends only when each of its threads has had a core, and the last of them frees all of its memory.
+    pub fn end(&self) {
+        for thread in std::mem::take(&mut self.threads.lock().unwrap().waited).into_keys() {
+            set_niceness(thread, self.usual);
+        }
+    }
+
     fn end_period(&self, waited_by: impl Fn(Thread) -> Option<Duration>) {
         let (mut threads, mut longest) = (self.threads.lock().unwrap(), Duration::ZERO);
         for (&thread, before) in &mut threads.waited {
@@ -155,6 +162,9 @@ mod tests {
                 giving_way.end_period(|_| Some(waited));
                 assert_eq!(niceness_of(0), expected);
             }
+            giving_way.end();
+            giving_way.end_period(|_| Some(waited));
+            assert_eq!(niceness_of(0), usual);
         };
         thread::spawn(follow).join().unwrap();
     }

@@ -53,6 +53,7 @@ pub struct Runtimes {
     heavy: Runtime,
     /// Only the probes of the disk and the CPU.
     probe: Runtime,
+    giving_way: Arc<GivingWay>,
 }
 
 impl Runtimes {
@@ -102,6 +103,7 @@ impl Runtimes {
                 .build()
         };
         let session_turns = threads + SPARE_SESSION_THREADS + LONG_SESSION_TURNS_PER_THREAD * threads;
+        let giving_way = GivingWay::start()?;
         Ok(Self {
             control: builder("control").enable_io().build()?,
             listener: builder("listener")
@@ -122,8 +124,9 @@ impl Runtimes {
                 .enable_io()
                 .build()?,
             short: workers("short", None)?,
-            heavy: workers("heavy", Some(GivingWay::start()?))?,
+            heavy: workers("heavy", Some(giving_way.clone()))?,
             probe: builder("probe").worker_threads(1).build()?,
+            giving_way,
         })
     }
 
@@ -145,6 +148,7 @@ impl Runtimes {
 
     pub fn run<T>(self, node: impl Future<Output = T>) -> T {
         let outcome = self.control.block_on(node);
+        self.giving_way.end();
         // Whatever was acknowledged is on disk already, so there is nothing to wait for.
         [self.listener, self.session, self.control, self.short, self.heavy, self.probe]
             .into_iter()
