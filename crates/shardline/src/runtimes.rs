@@ -139,7 +139,7 @@ impl Runtimes {
     }
 
     pub fn probed(&self) -> ProbedThreads {
-        let Self { control, listener, session, short, heavy, probe } = self;
+        let Self { control, listener, session, short, heavy, probe, .. } = self;
         let pools =
             [("control", control), ("listener", listener), ("session", session), ("short", short), ("heavy", heavy)];
         let pools = pools.map(|(name, runtime)| (name, runtime.handle().clone())).into();
