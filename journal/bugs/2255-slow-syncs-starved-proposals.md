@@ -28,5 +28,5 @@ A sound disk, a single stall and a disk that hangs change nothing.
 **Left.** From about 2.5 seconds a sync, two proposals use up a statement's 20 seconds, and the first slow writes can still start an election.
 A cure needs syncs outside Raft's core, and a deadline that counts the catalog's progress as the statement's. The replacement of a leader whose disk hangs relies on today's behaviour.
 
-**Tests.** `only_two_slow_writes_in_a_row_excuse_silence` holds the bounds. No test in CI shows the gain, since it has too little margin for a busy machine.
-`writes_wait_for_voters_whose_disks_are_slow` was written to show it, and failed: the simulation delays reads too. It now reports the open bug.
+**Tests.** `only_two_slow_writes_in_a_row_excuse_silence` holds the bounds, and `proposals_that_are_gathered_for_a_slow_disk_each_get_their_own_outcome` runs the gathering. No test in CI fails without the fix, since the gain has too little margin for a busy machine.
+`writes_wait_for_voters_whose_disks_are_slow` was written to show it, and fails alike with and without the fix. The simulation delays all work on a disk, and from 0.6 seconds a piece the nodes say that their disks hang. It is now expected to fail.

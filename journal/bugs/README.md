@@ -479,6 +479,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2021](2021-new-table-lost-a-collation.md) CREATE TABLE AS lost a collation
 - [2022](2022-partitions-were-shown-as-views.md) Partitions were shown as views, and dumped without their rows
 - [2023](2023-name-was-taken-for-a-varchar.md) A name was taken for a varchar
+- [2024](2024-limit-waited-for-every-side.md) A LIMIT waited for every side of a UNION ALL
+- [2025](2025-written-row-kept-its-sources-collation.md) A written row kept the collation of its source
 - [2050](2050-a-trimmed-log-passed-for-one-without-conflicts.md) A trimmed log passed for one without conflicts
 - [2051](2051-a-partition-was-taken-for-the-view-that-stores-it.md) A partition was taken for the view that stores it
 - [2052](2052-a-staged-copy-skipped-every-check.md) A staged COPY skipped every CHECK
@@ -488,6 +490,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2056](2056-a-dump-left-a-parent-short-of-rows.md) A dump left a parent short of rows
 - [2057](2057-some-whole-upserts-were-not-run-again.md) Some whole upserts were not run again
 - [2058](2058-long-writes-starved-among-short-ones.md) Long writes starved among short ones
+- [2059](2059-a-commit-could-not-read-a-newer-bound.md) A commit could not read a newer bound
+- [2060](2060-more-gaps-of-partitions-as-views.md) More gaps of partitions as views
 - [2100](2100-a-self-reference-meant-a-namesake.md) A table's reference to itself meant a namesake
 - [2101](2101-a-foreign-key-outlived-what-it-referenced.md) A foreign key outlived what it referenced
 - [2102](2102-a-new-default-dropped-a-sequence.md) A new default dropped a serial column's sequence
@@ -531,6 +535,10 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2178](2178-an-unfilled-view-became-an-empty-table.md) An unfilled materialized view became an empty table
 - [2179](2179-an-odd-folder-stopped-a-restore.md) An odd folder stopped a restore
 - [2180](2180-a-former-owner-could-still-hand-over.md) A former owner could still hand a table over
+- [2181](2181-a-namesakes-grants-opened-a-revoked-view.md) A namesake's grants opened a revoked view
+- [2182](2182-older-tools-could-not-parse-definitions.md) Older tools could not parse definitions
+- [2183](2183-no-grant-allowed-setval-of-a-serial.md) No grant allowed the setval of a serial
+- [2184](2184-gaps-in-the-row-security-of-partitions.md) Gaps in the row security of partitions
 - [2200](2200-day-and-month-were-swapped.md) A load swapped day and month, and rounded the members of arrays
 - [2201](2201-sampled-files-rounded-the-others.md) The sampled files of a query rounded the values of the others
 - [2202](2202-a-folder-overrode-the-files-own-column.md) A folder's name overrode a file's own column
@@ -551,6 +559,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2217](2217-a-copy-failed-when-its-nodes-disk-filled.md) A COPY failed when its node's disk filled
 - [2218](2218-exports-to-a-stalled-store-ran-out-of-memory.md) Exports to a stalled store ran out of memory
 - [2219](2219-a-canceled-export-left-its-file.md) A canceled export and a failed backup left files
+- [2220](2220-skipping-totals-dropped-a-row-of-data.md) Skipping totals dropped a row of data
+- [2221](2221-analyze-failed-through-a-full-node.md) ANALYZE of a replicated table failed through a full node
 - [2250](2250-other-programs-starved-heavy-work.md) Other programs starved heavy work
 - [2251](2251-inlined-rows-swelled-when-decoded.md) Inlined rows swelled when they were decoded
 - [2252](2252-a-slow-log-held-up-a-stop.md) A slow log held up a stop

@@ -107,7 +107,8 @@ fn writes_succeed_on_slow_disks(seed: u64, root: &std::path::Path, delay: Durati
 #[test]
 fn writes_wait_for_voters_whose_disks_are_slow() {
     Runner::new(0..2).expect_no_failure(|seed, root| {
-        let have_succeeded = writes_succeed_on_slow_disks(seed, root, Duration::from_millis(1700));
-        known_bug::may_show("writes succeed while a majority of voters makes progress", have_succeeded);
+        let delay = Duration::from_millis([1700, 6000][seed as usize % 2]);
+        let have_succeeded = writes_succeed_on_slow_disks(seed, root, delay);
+        known_bug::shows("writes succeed while a majority of voters makes progress", have_succeeded);
     });
 }

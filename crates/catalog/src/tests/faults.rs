@@ -302,6 +302,18 @@ async fn a_lone_voter_is_elected_although_its_syncs_are_slow() {
 }
 
 #[tokio::test]
+async fn proposals_that_are_gathered_for_a_slow_disk_each_get_their_own_outcome() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.stop(0).await;
+    cluster.sync_delay = std::time::Duration::from_millis(300);
+    cluster.restart(&[0]).await;
+    cluster.create_table(0, "first").await;
+    let names = ["a", "b", "c", "d", "e", "f"];
+    let tables = futures::future::join_all(names.map(|name| cluster.create_table(0, name))).await;
+    assert_eq!(Vec::from_iter(tables.iter().map(|table| &table.name[..])), names);
+}
+
+#[tokio::test]
 async fn a_voter_with_a_damaged_file_rebuilds_it() {
     let mut cluster = Cluster::start(3).await;
     let table = cluster.create_table(0, "orders").await;
