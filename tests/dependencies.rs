@@ -223,3 +223,42 @@ async fn setval_is_shown_as_it_was_called_and_outlasts_a_rollback() {
         client.row("SELECT nextval('q')").await == "65",
     );
 }
+
+#[tokio::test]
+async fn a_cascade_stops_at_an_old_key_that_may_mean_its_own_table() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let key = "ADD CONSTRAINT k FOREIGN KEY (boss) REFERENCES public.staff";
+    // A restored key is of unknown age.
+    client.run("BEGIN STAGED; CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE staff (id int PRIMARY KEY)").await;
+    client.run("CREATE TABLE b.staff (id int PRIMARY KEY REFERENCES public.staff)").await;
+    client
+        .run(&format!("CREATE TABLE a.staff (id int PRIMARY KEY, boss int); ALTER TABLE a.staff {key}; COMMIT"))
+        .await;
+    for change in
+        ["INSERT INTO a.staff VALUES (1, 1)", "ALTER TABLE a.staff ADD n int", "ALTER TABLE a.staff RENAME TO crew"]
+    {
+        client.run(change).await;
+        assert_eq!(client.state("TRUNCATE staff CASCADE").await, "0A000", "{change}");
+    }
+    client.run("BEGIN; TRUNCATE staff, a.crew CASCADE; ROLLBACK").await;
+    client.run(&format!("ALTER TABLE a.crew DROP CONSTRAINT k, {key}")).await;
+    assert_eq!(client.row("TRUNCATE staff CASCADE; SELECT count(*) FROM a.crew").await, "0");
+}
+
+#[tokio::test]
+async fn the_columns_of_a_foreign_key_keep_types_that_match() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int REFERENCES t)").await;
+    client.run("CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree)").await;
+    for change in ["t ALTER id TYPE text", "u ALTER id TYPE text", "u ALTER id TYPE numeric", "tree ALTER id TYPE text"]
+    {
+        assert_eq!(client.state(&format!("ALTER TABLE {change}")).await, "42804", "{change}");
+    }
+    for change in
+        ["u ALTER id TYPE bigint", "t ALTER id TYPE numeric(20)", "tree ALTER id TYPE varchar(9), ALTER up TYPE text"]
+    {
+        client.run(&format!("ALTER TABLE {change}")).await;
+    }
+}

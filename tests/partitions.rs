@@ -85,6 +85,8 @@ async fn a_staged_transaction_tests_its_rows() {
         ("(n integer CHECK (n < 10))", "text", b"77\n".to_vec()),
         ("(n integer CHECK (n < 10 AND now() IS NOT NULL))", "csv", b"77\n".to_vec()),
         ("(n integer) PARTITION BY LIST (n)", "text", b"77\n".to_vec()),
+        ("(n integer CHECK (n < 10 AND now() IS NOT NULL))", "binary", binary.clone()),
+        ("(n integer) PARTITION BY LIST (n)", "binary", binary.clone()),
         ("(n integer CHECK (abs(n) < 10))", "binary", binary),
     ] {
         client.run(&format!("BEGIN STAGED; CREATE TABLE t {table}")).await;
@@ -245,5 +247,32 @@ async fn a_partition_may_have_another_owner_than_its_parent() {
     assert_eq!(client.rows("SELECT n FROM low").await, ["1"]);
     for other in ["t", "high"] {
         assert_eq!(client.state(&format!("SELECT n FROM {other}")).await, "42501");
+    }
+}
+
+#[tokio::test]
+async fn a_partition_has_the_collations_of_its_parent() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE whole (a text, b text COLLATE \"C\") PARTITION BY LIST (a)").await;
+    let shown =
+        "SELECT column_name FROM information_schema.columns WHERE table_name = 'whole' AND collation_name = 'C'";
+    assert_eq!(client.rows(shown).await, ["b"]);
+    let attach = |columns| format!("CREATE TABLE t ({columns}); ALTER TABLE whole ATTACH PARTITION t DEFAULT");
+    assert_eq!(client.state(&attach("a text, b text")).await, "42P21");
+    assert_eq!(client.state(&attach("a text COLLATE \"C\", b text COLLATE \"C\"")).await, "42P21");
+    client.run(&attach("b text COLLATE \"C\", a text")).await;
+}
+
+#[tokio::test]
+async fn a_rename_answers_with_the_words_of_its_statement() {
+    let cluster = Cluster::start(1).await;
+    let setup = "CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE p PARTITION OF whole DEFAULT;
+        CREATE VIEW v AS SELECT 1; CREATE MATERIALIZED VIEW m AS SELECT 1";
+    cluster.connect(1).await.run(setup).await;
+    let mut client = crate::raw_client::RawClient::connect(&cluster).await;
+    for (kind, name) in [("TABLE", "p"), ("VIEW", "v"), ("VIEW", "absent"), ("MATERIALIZED VIEW", "m")] {
+        let reply = client.ask(&[format!("QALTER {kind} IF EXISTS {name} RENAME TO {name}2\0").as_bytes()]).await;
+        assert!(reply.contains(&format!("ALTER {kind}")), "{reply}");
     }
 }

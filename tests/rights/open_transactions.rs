@@ -50,6 +50,14 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
         ("v", &[&format!("REVOKE ALL ON v FROM ann; DROP VIEW v; {NARROWER}")]),
         ("v", &["REVOKE ALL ON v FROM ann", NARROWER]),
         ("v", &["ALTER VIEW v OWNER TO bob"]),
+        ("v", &["ALTER VIEW v RENAME TO w; REVOKE ALL ON w FROM ann; DROP VIEW w"]),
+        (
+            "v",
+            &[
+                "ALTER VIEW v RENAME TO w; ALTER VIEW w SET SCHEMA hr; REVOKE ALL ON hr.w FROM ann; DROP TABLE t CASCADE",
+            ],
+        ),
+        ("v", &["ALTER VIEW v RENAME TO w; CREATE OR REPLACE VIEW w AS SELECT 2 FROM t; REVOKE ALL ON w FROM ann"]),
     ] {
         admin
             .run("CREATE TABLE t AS SELECT 1 AS a; CREATE VIEW v AS SELECT 1 FROM t; GRANT SELECT ON t, v TO ann")
@@ -147,4 +155,43 @@ async fn the_right_to_manage_a_role_must_last_until_the_commit() {
     ann.run("BEGIN; SET ROLE boss; ALTER ROLE bob SUPERUSER").await;
     admin.run("REVOKE boss FROM ann").await;
     assert_eq!(ann.state("COMMIT").await, "40001");
+}
+
+#[tokio::test]
+async fn what_has_been_moved_takes_usage_on_its_new_schema() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    for (kind, definition, sql) in [
+        ("TABLE", "(a int)", "TABLE x"),
+        ("TABLE", "(a int)", "INSERT INTO x VALUES (1)"),
+        ("VIEW", "AS SELECT 1", "TABLE x"),
+        ("MATERIALIZED VIEW", "AS SELECT 1", "TABLE x"),
+        ("SEQUENCE", "", "SELECT nextval('x')"),
+    ] {
+        admin.run(&format!("CREATE {kind} x {definition}; GRANT ALL ON x TO ann")).await;
+        ann.run(BEGIN).await;
+        admin.run(&format!("CREATE SCHEMA vault; ALTER {kind} x SET SCHEMA vault")).await;
+        assert_eq!(refused(&ann, sql).await, "42501", "{kind}");
+        admin.run("GRANT USAGE ON SCHEMA vault TO ann").await;
+        ann.run(sql).await;
+        admin.run("REVOKE USAGE ON SCHEMA vault FROM ann").await;
+        admin.run("DROP SCHEMA vault CASCADE").await;
+        assert_eq!(refused(&ann, sql).await, "42501", "{kind}");
+        ann.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn a_session_does_not_become_the_namesake_of_its_dropped_role() {
+    let cluster = Cluster::start(1).await;
+    let (admin, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    admin.run("CREATE ROLE r").await;
+    for set in ["SET ROLE r", "SET SESSION AUTHORIZATION r", "BEGIN; SELECT set_config('role', 'r', false); COMMIT"] {
+        other.run(set).await;
+        admin.run("DROP ROLE r; CREATE ROLE r").await;
+        assert_eq!(other.state("SELECT current_user").await, "42704", "{set}");
+        other.run(set).await;
+        assert_eq!(other.row("SELECT current_user").await, "r");
+        other.run("RESET SESSION AUTHORIZATION").await;
+    }
 }

@@ -31,15 +31,24 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
     if since >= latest.version() {
         return None;
     }
+    let mut moved_to = None;
+    let mut note_place = |old: &str, new: &str, version| {
+        let acl = || latest.last_seen_schema_acl(new, version).unwrap_or_default();
+        moved_to = (old != new).then(|| (new.to_owned(), acl()));
+    };
     let (is_same, last, table) = match object {
         Secured::Table(origin) | Secured::Sequence(origin) => {
-            let is_same = Some(pinned.table_by_origin(*origin)?) == latest.table_by_origin(*origin);
+            let old = pinned.table_by_origin(*origin)?;
+            let is_same = latest.table_by_origin(*origin).as_ref() == Some(&old);
             let last = if is_same { None } else { latest.last_seen_table(*origin, since) };
+            let last = last.inspect(|(it, version)| note_place(&old.schema, &it.schema, *version)).map(|it| it.0);
             (is_same, last.as_ref().map(|it| it.properties.acl()), last)
         }
         Secured::View(name) => {
             let is_same = Some(pinned.view(name)?) == latest.view(name);
-            (is_same, latest.last_seen_view_acl(name, since), None)
+            let last = latest.last_seen_view(name, since);
+            let last = last.inspect(|(it, version)| note_place(&name.schema, &it.name.schema, *version));
+            (is_same, last.map(|(it, _)| it.properties.acl()), None)
         }
         Secured::Schema(name) => {
             let last = latest.last_seen_schema_acl(name, since);
@@ -53,7 +62,7 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
     // If its last grants are not known, it has none.
     let mut acl = last.or_else(|| Some(Acl::owned_by(acl_of(pinned, object)?.owner).into()))?;
     successor(object, pinned, latest).inspect(|other| Arc::make_mut(&mut acl).limit_to(other));
-    Some(Newer { acl, table })
+    Some(Newer { acl, table, moved_to })
 }
 
 /// ATTACH turns a table into a view of the same name, and DETACH the reverse. Gives the grants of that.

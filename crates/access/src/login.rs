@@ -7,7 +7,7 @@ use memory::TheNode;
 use model::{
     Error, Result, Right, SqlState,
     acl::{Kind, Privileges},
-    role::{Actor, Attribute, Role, Roles, denied},
+    role::{Actor, Attribute, Role, RoleId, Roles, denied},
 };
 use sql::rights::Identity;
 use tokio::{
@@ -200,17 +200,23 @@ impl Login {
         }
     }
 
-    /// Who it is among `roles` after SET SESSION AUTHORIZATION and SET ROLE. Both must still be allowed.
+    /// Who it is among `roles` after SET SESSION AUTHORIZATION and SET ROLE, each with a name and an id. Both must still be allowed.
     pub fn identity(
         &self,
         authenticator: &Authenticator,
         roles: &Arc<Roles>,
-        [session_user, role]: [Option<&str>; 2],
+        ([session_user, role], ids): ([Option<&str>; 2], [Option<RoleId>; 2]),
     ) -> Result<Identity> {
         let mut actor = match self.role(authenticator)? {
             Some(own) => Actor::new(own, roles.clone()),
             None => Actor::trusted(&self.name, roles.clone()),
         };
+        for (name, id) in [session_user, role].into_iter().zip(ids).filter_map(|(name, id)| name.zip(id)) {
+            if roles.get(id).is_none() {
+                return Err(Error::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" was dropped"))
+                    .with_hint("Say RESET ROLE or RESET SESSION AUTHORIZATION."));
+            }
+        }
         if let Some(name) = session_user.filter(|name| *name != actor.role.name) {
             let other = roles.named(name)?.clone();
             actor = actor.require(Right::Admin).map(|()| Actor::new(other, roles.clone()))?;
@@ -228,7 +234,7 @@ impl Login {
     /// For a new connection, once its password has been accepted.
     pub fn check_may_connect(&self, authenticator: &Authenticator) -> Result<()> {
         let latest = authenticator.catalog.latest();
-        let actor = self.identity(authenticator, latest.roles(), [None; 2])?.actor;
+        let actor = self.identity(authenticator, latest.roles(), Default::default())?.actor;
         let granted = || model::interrupt::caught(|| actor.privileges(Kind::Database, &latest.acl(None)));
         if actor.on_everything().contains(Privileges::CONNECT) || granted()?.contains(Privileges::CONNECT) {
             return Ok(());

@@ -16,6 +16,7 @@ mod node;
 mod outcome;
 mod part;
 mod premises;
+mod renamed_views;
 mod replay;
 mod replica_groups;
 mod retry;

@@ -156,7 +156,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::CreateView { view, or_replace } => {
             change_all(vec![Change::CreateView { view, replace: or_replace }], "CREATE VIEW")
         }
-        Statement::RenameView { old, new, readers } => {
+        Statement::RenameView { tag, old, new, readers } => {
             let follow = |reader| {
                 let text = TextDigest::of(&*run.view.snapshot.view(&reader)?);
                 let (old, new) = (old.name.clone(), new.name.clone());
@@ -164,7 +164,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             };
             let follow: Vec<_> = readers.into_iter().filter_map(follow).collect();
             let (drop, create) = (Change::DropView(old.name.clone()), Change::CreateView { view: new, replace: false });
-            change_all([Change::ExpectView(old), create, drop].into_iter().chain(follow).collect(), "ALTER VIEW")
+            change_all([Change::ExpectView(old), create, drop].into_iter().chain(follow).collect(), tag)
         }
         Statement::DrainNode { name, id } => {
             let node = node_named(run.view.snapshot.members(), &name, id)?;

@@ -457,7 +457,8 @@ impl Transaction {
         let view = if claims_nothing { None } else { Some(Box::pin(scope.guard(self.peek(node))).await?) };
         let checker = || Ok(view.map(|view| keys::checker(scope, view, (self.claims, reliances), &self.writes)));
         let checker = interrupt::watched(canceller.watch(*deadline), checker)?;
-        changes.extend(self.changes.into_iter().chain(self.counters.changes()));
+        let own = || Ok(crate::renamed_views::with_last_grants(pin.snapshot(), self.changes));
+        changes.extend(interrupt::watched(canceller.watch(*deadline), own)?.into_iter().chain(self.counters.changes()));
         let stop = || canceller.stopped(*deadline);
         let commit = node.shards.commit_unless(intent, pin.snapshot().version(), self.writes, changes, checker, stop);
         let committed = unless_starved(scope, Deadline::current().within(commit)).await;

@@ -13,6 +13,12 @@ pub struct View {
 }
 
 impl View {
+    /// Roles go by the latest catalog, with the transaction's own changes.
+    pub fn roles_in(&self, latest: &Arc<Snapshot>) -> model::Result<Arc<model::role::Roles>> {
+        let own = Vec::from_iter(self.uncommitted.iter().filter(|it| matches!(it, Change::User(_))).cloned());
+        Ok(latest.with_uncommitted(&own)?.roles().clone())
+    }
+
     /// The nodes that were down when the snapshot was taken.
     pub fn down(&self) -> &[NodeId] {
         self.pin.down()

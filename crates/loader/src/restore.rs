@@ -145,6 +145,11 @@ async fn write(
     on_nodes: bool,
 ) -> Result<()> {
     connection.run("SET search_path = public").await?;
+    match connection.client.execute("SET shardline.restores_rows = on", &[]).await {
+        // A node that lacks the setting takes every staged COPY for a restore's.
+        Err(error) if error.code() != Some(&SqlState::UNDEFINED_OBJECT) => return Err(refusal(error)),
+        _ => {}
+    }
     let started = Instant::now();
     while let Some((statement, error)) = begin_and_create(connection, manifest).await? {
         if error.code() != Some(&SqlState::OBJECT_IN_USE) || started.elapsed() > NAME_PATIENCE {

@@ -139,8 +139,11 @@ impl Session {
 
     /// A setting that arrives with the connection.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
-        self.change_settings(false, |settings| settings.set(name, value))?;
-        self.startup.set(name, value)
+        let latest = self.engine.catalog().latest();
+        let id_of = |name: &str| Some(latest.roles().named(name).ok()?.id);
+        let change = |settings: &mut Settings| settings.set(name, value).map(|()| settings.identify_roles(id_of));
+        self.change_settings(false, change)?;
+        change(&mut self.startup)
     }
 
     /// Whatever a listener keeps for this session is counted here too.
@@ -405,6 +408,7 @@ impl Session {
     fn request(&self) -> Request {
         let settings = self.settings.clone();
         Request {
+            role_ids: self.settings.role_ids,
             allows_reuse: !self.settings.forbids_reuse,
             engine: self.engine.clone(),
             login: self.login(),

@@ -1,7 +1,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use expression::TimeZone;
-use model::{Error, PUBLIC, Result, SYSTEM_SCHEMAS, SqlState};
+use model::{Error, PUBLIC, Result, SYSTEM_SCHEMAS, SqlState, role::RoleId};
 use planner::JoinStrategy;
 
 /// Every session keeps its settings. Every name in every statement is also looked for in each schema of the search path.
@@ -29,6 +29,8 @@ pub struct Settings {
     /// Each statement checks anew that the user may take these on.
     pub session_user: Option<String>,
     pub role: Option<String>,
+    /// The roles that had those two names when they were set. A new role may take a dropped one's name.
+    pub role_ids: [Option<RoleId>; 2],
     pub refuses_policies: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
@@ -129,6 +131,14 @@ const SETTINGS: &[Setting] = &[
         expected: "on or off",
         apply: |settings, value| switch(&mut settings.planner.stops_at_random, value),
     },
+    // Lets a staged binary COPY take back rows that were valid when they were written, though a CHECK that reads the
+    // clock would refuse them now. Off because new rows must pass every test. Only a restore turns it on (journal bugs/2341).
+    Setting {
+        name: "shardline.restores_rows",
+        default: "off",
+        expected: "on or off",
+        apply: |_, value| switch(&mut true, value),
+    },
     Setting {
         name: "shardline.size_scale",
         default: "1",
@@ -207,6 +217,7 @@ const SETTINGS: &[Setting] = &[
         expected: "a role",
         apply: |settings, value| {
             settings.session_user = (value != NO_ROLE).then(|| value.into());
+            settings.role_ids[0] = None;
             settings.set(ROLE, NO_ROLE).ok().map(|()| value.into())
         },
     },
@@ -215,7 +226,7 @@ const SETTINGS: &[Setting] = &[
         default: NO_ROLE,
         expected: "a role",
         apply: |settings, value| {
-            settings.role = (value != NO_ROLE).then(|| value.into());
+            (settings.role, settings.role_ids[1]) = ((value != NO_ROLE).then(|| value.into()), None);
             Some(value.into())
         },
     },
@@ -305,6 +316,18 @@ impl Settings {
         })?;
         self.texts.insert(setting.name, text);
         Ok(())
+    }
+
+    /// Fixes which role is meant by a name that has just been set.
+    pub fn identify_roles(&mut self, id_of: impl Fn(&str) -> Option<RoleId>) {
+        for (id, name) in self.role_ids.iter_mut().zip([&self.session_user, &self.role]) {
+            *id = id.or_else(|| id_of(name.as_ref()?));
+        }
+    }
+
+    pub fn id_of_role(&self, name: &str) -> Option<RoleId> {
+        let mut set = self.role_ids.into_iter().zip([&self.session_user, &self.role]);
+        set.find_map(|(id, own)| id.filter(|_| own.as_deref() == Some(name)))
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -26,6 +26,8 @@ pub struct Request {
     pub engine: Arc<Engine>,
     pub login: Login,
     pub caller: Caller,
+    /// As in `Settings`.
+    pub role_ids: [Option<model::role::RoleId>; 2],
     pub allows_reuse: bool,
 }
 

@@ -80,6 +80,7 @@ pub enum Statement {
         or_replace: bool,
     },
     RenameView {
+        tag: &'static str,
         old: Arc<View>,
         new: Arc<View>,
         /// The views that name it.

@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use catalog_state::state::last_seen;
-use model::{FullName, Table, TableId, Version, acl::Acl};
+use model::{FullName, Table, TableId, Version, View, acl::Acl};
 
 use super::Snapshot;
 
 impl Snapshot {
-    pub fn last_seen_table(&self, origin: TableId, since: Version) -> Option<Arc<Table>> {
+    pub fn last_seen_table(&self, origin: TableId, since: Version) -> Option<(Arc<Table>, Version)> {
         self.read_rows(|rows| last_seen::table(rows, origin, since, self.version))
     }
 
-    pub fn last_seen_view_acl(&self, name: &FullName, since: Version) -> Option<Arc<Acl>> {
-        self.read_rows(|rows| last_seen::view_acl(rows, name, since, self.version))
+    pub fn last_seen_view(&self, name: &FullName, since: Version) -> Option<(Arc<View>, Version)> {
+        self.read_rows(|rows| last_seen::view(rows, name, since, self.version))
     }
 
     pub fn last_seen_schema_acl(&self, name: &str, since: Version) -> Option<Arc<Acl>> {

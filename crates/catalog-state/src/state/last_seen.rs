@@ -34,9 +34,15 @@ pub(super) fn before(change: &Change, rows: &impl ReadRows, draft: &mut Overlay)
     Ok(())
 }
 
-pub fn table(rows: &impl ReadRows, origin: TableId, since: Version, now: Version) -> io::Result<Option<Arc<Table>>> {
+/// With the last version that has it.
+pub fn table(
+    rows: &impl ReadRows,
+    origin: TableId,
+    since: Version,
+    now: Version,
+) -> io::Result<Option<(Arc<Table>, Version)>> {
     let Some(last) = last_version(rows, &ObjectKey::TableOrigin(origin), since, now)? else { return Ok(None) };
-    Overlay::default().over(rows, last).table_by_origin(origin)
+    Ok(Overlay::default().over(rows, last).table_by_origin(origin)?.map(|table| (table, last)))
 }
 
 pub fn schema_acl(rows: &impl ReadRows, name: &str, since: Version, now: Version) -> io::Result<Option<Arc<Acl>>> {
@@ -46,12 +52,13 @@ pub fn schema_acl(rows: &impl ReadRows, name: &str, since: Version, now: Version
 
 /// A view has no id. It counts as renamed if a commit takes its text from its name, and gives that to another.
 /// What is granted after its text has been replaced does not count for the old text.
-pub fn view_acl(
+/// It comes with a version in which it had its last name.
+pub fn view(
     rows: &impl ReadRows,
     name: &FullName,
     mut since: Version,
     now: Version,
-) -> io::Result<Option<Arc<Acl>>> {
+) -> io::Result<Option<(Arc<View>, Version)>> {
     let view_at = |name: &FullName, version| Overlay::default().over(rows, version).view(name);
     let Some(mut view) = view_at(name, since)? else { return Ok(None) };
     let mut before_replacement = None;
@@ -72,11 +79,10 @@ pub fn view_acl(
             }
             view = next;
         }
-        let mut acl = view.properties.acl();
         if let Some(before) = before_replacement {
-            Arc::make_mut(&mut acl).limit_to(&before);
+            Arc::make_mut(Arc::make_mut(&mut view).properties.acl.get_or_insert_default()).limit_to(&before);
         }
-        return Ok(Some(acl));
+        return Ok(Some((view, since)));
     }
 }
 

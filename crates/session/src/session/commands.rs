@@ -18,11 +18,6 @@ impl Session {
         if !matches!(command, SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) {
             self.check_not_failed()?;
         }
-        if let SessionCommand::Set { name, value, .. } | SessionCommand::SetConfig { name, value, .. } = command
-            && is_identity(name)
-        {
-            self.check_may_become(name, value).await?;
-        }
         let tag = match command {
             SessionCommand::Show { name: Some(name) } => {
                 let (name, value) = self.shown(name)?;
@@ -33,19 +28,19 @@ impl Session {
                 return text_rows(&["name", "setting"], rows);
             }
             SessionCommand::Set { name, value, local } => {
-                self.change_settings(*local, |settings| settings.set(name, value))?;
+                self.set_by_statement(name, value, *local).await?;
                 "SET"
             }
             SessionCommand::SetConfig { name, value, local } => {
-                let mut changed = self.settings.clone();
-                changed.set(name, value)?;
-                self.change_settings(*local, |settings| settings.set(name, value))?;
+                let changed = self.set_by_statement(name, value, *local).await?;
                 return text_rows(&["set_config"], [vec![changed.show(name)?.1.into()]]);
             }
             SessionCommand::Reset { name } => {
                 let startup = self.startup.clone();
                 self.change_settings(false, |settings| match name {
-                    Some(name) => settings.set(name, startup.show(name)?.1),
+                    Some(name) => settings
+                        .set(name, startup.show(name)?.1)
+                        .map(|()| settings.identify_roles(|it| startup.id_of_role(it))),
                     None => startup.all().try_for_each(|(name, value)| settings.set(name, value)),
                 })?;
                 "RESET"
@@ -151,14 +146,25 @@ impl Session {
         Ok(Outcome::done(tag))
     }
 
-    async fn check_may_become(&mut self, setting: &str, value: &str) -> Result<()> {
-        let (mut changed, Scope { canceller, deadline, .. }) = (self.settings.clone(), self.scope());
-        changed.set(setting, value)?;
-        let snapshot = canceller.guard(deadline, crate::turns::in_turn(self.snapshot())).await?;
-        let names = [changed.session_user.as_deref(), changed.role.as_deref()];
-        self.login.identity(self.engine.authenticator(), snapshot.roles(), names).map(drop).map_err(|error| match error
-            .state
-        {
+    /// Gives the settings with that change, even if it is `local` outside a block.
+    async fn set_by_statement(&mut self, name: &str, value: &str, local: bool) -> Result<Settings> {
+        let mut changed = self.settings.clone();
+        changed.set(name, value)?;
+        if is_identity(changed.show(name)?.0) {
+            self.check_may_become(&mut changed).await?;
+        }
+        let id_of = |role: &str| changed.id_of_role(role);
+        self.change_settings(local, |settings| settings.set(name, value).map(|()| settings.identify_roles(id_of)))?;
+        Ok(changed)
+    }
+
+    async fn check_may_become(&mut self, changed: &mut Settings) -> Result<()> {
+        let Scope { canceller, deadline, .. } = self.scope();
+        let view = crate::turns::in_turn(self.transaction.work.peek(&self.engine.coordinator));
+        let roles = canceller.guard(deadline, view).await?.roles_in(&self.engine.catalog().latest())?;
+        changed.identify_roles(|name| Some(roles.named(name).ok()?.id));
+        let assumed = ([changed.session_user.as_deref(), changed.role.as_deref()], changed.role_ids);
+        self.login.identity(self.engine.authenticator(), &roles, assumed).map(drop).map_err(|error| match error.state {
             SqlState::UNDEFINED_OBJECT => Error::new(SqlState::INVALID_PARAMETER_VALUE, &error.message),
             _ => error,
         })

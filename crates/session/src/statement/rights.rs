@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use access::{grants, locations, users};
-use catalog::{Change, Snapshot};
+use catalog::Snapshot;
 use coordinator::{Outcome, View};
 use model::{
     Error, Result, Right,
@@ -33,12 +33,10 @@ impl Request {
         self.identity_in(&self.engine.catalog().latest(), view)
     }
 
-    /// Roles go by the latest catalog, with the transaction's own changes.
     fn identity_in(&self, latest: &Arc<Snapshot>, view: &View) -> Result<Identity> {
-        let own = Vec::from_iter(view.uncommitted.iter().filter(|it| matches!(it, Change::User(_))).cloned());
-        let (latest, environment) = (latest.with_uncommitted(&own)?, &self.caller.environment);
-        let names = [environment.session_user.as_deref(), environment.role.as_deref()];
-        let identity = self.login.identity(self.engine.authenticator(), latest.roles(), names)?;
+        let environment = &self.caller.environment;
+        let assumed = ([environment.session_user.as_deref(), environment.role.as_deref()], self.role_ids);
+        let identity = self.login.identity(self.engine.authenticator(), &view.roles_in(latest)?, assumed)?;
         Ok(Identity { is_restoring: view.snapshot.is_staged(), ..identity })
     }
 

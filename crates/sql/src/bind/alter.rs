@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Alteration, Dependents, OldRows, Statement,
     lower::tree,
-    parse::{self, Action, ColumnChange, Distributed, Name},
+    parse::{self, Action, ColumnChange, Distributed, Name, RelationKind},
 };
 
 /// An ALTER TABLE, some of whose actions have been applied.
@@ -45,27 +45,28 @@ pub struct Altering<'a> {
 impl Binder<'_> {
     pub fn alter_table(
         &mut self,
-        only_view: bool,
+        said: RelationKind,
         name: &Name,
         if_exists: bool,
         actions: &[Action],
     ) -> Result<Statement> {
         self.check_database(name)?;
+        let tag = ["ALTER TABLE", "ALTER VIEW", "ALTER MATERIALIZED VIEW"][said as usize];
         if if_exists && self.look_up(name).is_none() {
-            return Ok(Statement::AlterTable(None));
+            return Ok(Statement::Steps { tag, steps: Vec::new() });
         }
         if let Some((_, Named::View(view))) = self.look_up(name) {
             if self.as_partition(view.clone()).is_some_and(|it| actions.iter().all(|action| it.has_already(action))) {
                 return Ok(Statement::AlterTable(None));
             }
-            return self.rename_view(view, actions);
+            return self.rename_view(tag, view, actions);
         }
         let old = self.stored_relation(name)?;
         super::materialized::check_actions(&old, actions)?;
-        if only_view {
+        if matches!(said, RelationKind::View) {
             return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
         }
-        self.alteration("ALTER TABLE", old, actions)
+        self.alteration(tag, old, actions)
     }
 
     pub fn alteration(&mut self, tag: &'static str, old: Arc<Table>, actions: &[Action]) -> Result<Statement> {
@@ -74,6 +75,9 @@ impl Binder<'_> {
         let (dependents, released, constraints) = Default::default();
         let mut altering = Altering { old, new, row, values, rewrites: false, dependents, released, constraints };
         actions.iter().sorted_by_key(|action| pass(action)).try_for_each(|action| self.apply(action, &mut altering))?;
+        if actions.iter().any(|it| matches!(it, Action::AlterColumn { change: ColumnChange::Type { .. }, .. })) {
+            self.check_references_still_match(&altering.old, &altering.new, &altering.dependents)?;
+        }
         self.add_constraints(&mut altering.new, &altering.constraints)?;
         let adds_key = altering.constraints.iter().any(|it| matches!(it, parse::Constraint::Key(_)));
         if adds_key || altering.new.distribution != altering.old.distribution {
@@ -101,10 +105,12 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn rename_view(&self, old: Arc<View>, actions: &[Action]) -> Result<Statement> {
+    fn rename_view(&self, tag: &'static str, old: Arc<View>, actions: &[Action]) -> Result<Statement> {
         let name = match actions {
             [Action::Rename(name)] => FullName::new(&old.name.schema, name),
-            [Action::SetSchema(schema)] if *schema == old.name.schema => return Ok(Statement::AlterTable(None)),
+            [Action::SetSchema(schema)] if *schema == old.name.schema => {
+                return Ok(Statement::Steps { tag, steps: Vec::new() });
+            }
             [Action::SetSchema(schema)] => {
                 self.check_permanent_schema(schema, "a view in").map(|()| FullName::new(schema, &old.name.name))?
             }
@@ -114,7 +120,7 @@ impl Binder<'_> {
         // Views find a table again by its id, but another view only by its name.
         let views = self.schema.views().inspect(|_| model::interrupt::poll());
         let readers = views.filter(|view| view.reads_view(&old.name)).map(|view| view.name.clone()).collect();
-        Ok(Statement::RenameView { new: Arc::new(View { name, ..View::clone(&old) }), old, readers })
+        Ok(Statement::RenameView { tag, new: Arc::new(View { name, ..View::clone(&old) }), old, readers })
     }
 
     fn apply<'a>(&mut self, action: &'a Action, altering: &mut Altering<'a>) -> Result<()> {

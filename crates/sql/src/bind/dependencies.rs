@@ -39,7 +39,9 @@ impl Binder<'_> {
                 let other = self.schema.table_by_origin(needed.origin()).filter(|it| it.origin != table.origin);
                 other.is_some_and(|other| needed.is_in(&other) && !is_temporary(&other.schema))
             };
-            table.properties.needs = self.dependencies_of(table).into_iter().map(|it| it.1).filter(is_there).collect();
+            let stays_in_doubt = |dependent: &Dependent| matches!(dependent, Dependent::ForeignKey(it) if self.may_mean_own_table(table, &table.properties.foreign_keys[it]));
+            let certain = self.dependencies_of(table).into_iter().filter(|(dependent, _)| !stays_in_doubt(dependent));
+            table.properties.needs = certain.map(|it| it.1).filter(is_there).collect();
         }
     }
 

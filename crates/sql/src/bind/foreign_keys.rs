@@ -7,7 +7,7 @@ use std::{
 };
 
 use model::{
-    Error, FullName, KeyKind, Result, SqlState, Table,
+    Error, FullName, KeyKind, Result, SqlState, Table, Type,
     acl::Privileges,
     dependencies::{Mention, Needed},
     foreign_keys::{ForeignKey, KeyAction},
@@ -61,7 +61,51 @@ impl Binder<'_> {
             false => table.properties.to_primary_key.remove(&name),
         };
         let key = ForeignKey { columns, table: other.map(|other| other.origin), referenced, on_delete, on_update };
+        // A backup does not say which release made the key.
+        if self.schema.records_needs() && !self.schema.is_being_restored() {
+            table.properties.needs.extend(key.table.map(|origin| Needed::Columns(origin, key.referenced.clone())));
+        }
         table.properties.foreign_keys.insert(name, key);
+        Ok(())
+    }
+
+    /// Before cluster version 4, a new table's reference to itself was bound to a namesake in the search path, if there was one.
+    /// Says whether `key` could have come about so. Only a newer key has its referenced columns in `Properties::needs`.
+    pub fn may_mean_own_table(&self, owner: &Table, key: &ForeignKey) -> bool {
+        let is_old = |&origin: &_| !owner.properties.needs.contains(&Needed::Columns(origin, key.referenced.clone()));
+        let Some(other) = key.table.filter(is_old).and_then(|origin| self.schema.table_by_origin(origin)) else {
+            return false;
+        };
+        // A key keeps its name, such as `staff_pkey`, when its table is renamed.
+        let keys = &owner.properties.keys;
+        let were_namesakes = other.name == owner.name || keys.keys().any(|it| other.properties.keys.contains_key(it));
+        let by_names = key.referenced.iter().map(|&at| owner.position(&other.columns[at].name)).collect();
+        let mut targets = keys.values().map(|it| Some(it.columns.clone())).chain([by_names]).flatten();
+        were_namesakes && targets.any(|columns| columns.len() == key.columns.len() && columns != key.columns)
+    }
+
+    /// For a column that has got a new type in `new`. A foreign key whose types never matched holds nothing up.
+    pub fn check_references_still_match(&self, old: &Table, new: &Table, dependents: &Dependents) -> Result<()> {
+        let others = Vec::from_iter(self.schema.tables_mentioning(Mention::Other(old.origin)));
+        for owner in others.iter().map(|it| dependents.latest(it)).filter(|it| it.origin != old.origin).chain([new]) {
+            for (name, key) in &owner.properties.foreign_keys {
+                let Some(target) = referenced_by(owner, key, self.schema) else { continue };
+                for (&own, &theirs) in key.columns.iter().zip(&key.referenced) {
+                    let types = |altered: &Table| {
+                        [(owner, own), (&target, theirs)]
+                            .map(|(table, at)| if table.origin == old.origin { altered } else { table }.columns[at].ty)
+                    };
+                    if can_reference(types(old)) && !can_reference(types(new)) {
+                        let ([from, to], message) =
+                            (types(new), format!("foreign key constraint \"{name}\" cannot be implemented"));
+                        return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_detail(format!(
+                            "Key columns \"{}\" and \"{}\" are of incompatible types: {from} and {to}.",
+                            owner.columns[own].name, target.columns[theirs].name
+                        )));
+                    }
+                }
+            }
+        }
         Ok(())
     }
 
@@ -128,7 +172,9 @@ impl Binder<'_> {
                 for (name, key) in other.properties.foreign_keys.iter().filter(|it| self.refers(&other, it.1, &table)) {
                     if !Needed::Key(table.origin, key.referenced.clone()).is_in(&table) {
                         // An earlier release may have kept it when it was dropped together with its unique key.
-                        doubtful.extend(cascade.then(|| (other.clone(), name.clone())));
+                        doubtful.extend(cascade.then(|| (other.clone(), name.clone(), "references no unique key")));
+                    } else if cascade && self.may_mean_own_table(&other, key) {
+                        doubtful.push((other.clone(), name.clone(), "may have been meant for its own table"));
                     } else if listed.insert(other.origin) {
                         if !cascade {
                             let message = "cannot truncate a table referenced in a foreign key constraint";
@@ -142,15 +188,28 @@ impl Binder<'_> {
             }
             next += 1;
         }
-        let Some((other, name)) = doubtful.iter().find(|it| !listed.contains(&it.0.origin)) else { return Ok(()) };
-        Err(Error::unsupported("TRUNCATE .. CASCADE along a foreign key that references no unique key")
+        let Some((other, name, doubt)) = doubtful.iter().find(|it| !listed.contains(&it.0.origin)) else {
+            return Ok(());
+        };
+        Err(Error::unsupported(format!("TRUNCATE .. CASCADE along a foreign key that {doubt}"))
             .with_detail(format!("That is \"{name}\" of table {}.", other.full_name()))
-            .with_hint("Name that table too, or drop the constraint."))
+            .with_hint("Name that table too, or drop the constraint and add it as it is meant."))
     }
 
     fn refers(&self, owner: &Table, key: &ForeignKey, table: &Table) -> bool {
         key.table.unwrap_or(owner.origin) == table.origin && referenced_by(owner, key, self.schema).is_some()
     }
+}
+
+/// As in PostgreSQL: one family of operators compares the two, or the first becomes the second without a cast.
+fn can_reference(types: [Type; 2]) -> bool {
+    use Type::{BigInt, Date, Double, Integer, Real, SmallInt, Timestamp, TimestampTz};
+    let [from, to] = types.map(|ty| ty.unrounded().unmodified());
+    let families: [&[Type]; 3] = [&[SmallInt, Integer, BigInt], &[Real, Double], &[Date, Timestamp, TimestampTz]];
+    families.iter().any(|family| family.contains(&from) && family.contains(&to))
+        || from.is_string() && to.is_string()
+        || from.is_numeric() && to.is_numeric()
+        || expression::least_coercion(from, to) == Some(expression::Coercion::Implicit)
 }
 
 /// None if the key is gone.

@@ -159,7 +159,7 @@ impl Binder<'_> {
             return Err(Error::unsupported("this form of ALTER MATERIALIZED VIEW"));
         };
         self.look_up(name).iter().try_for_each(|(_, named)| named.check_kind(name, RelationKind::Materialized))?;
-        self.alter_table(false, name, *if_exists, actions)
+        self.alter_table(RelationKind::Materialized, name, *if_exists, actions)
     }
 }
 

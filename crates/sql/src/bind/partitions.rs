@@ -404,6 +404,11 @@ fn check_attachable(table: &Table, parent: &Table) -> Result<Vec<usize>> {
             .with_detail("Their names, types and NOT NULL must be the same."));
     }
     let (own, theirs) = (&table.properties, &parent.properties);
+    if let Some(&(at, _)) = pairs.iter().find(|(at, there)| own.in_c.contains(at) != theirs.in_c.contains(there)) {
+        let column = &table.columns[at].name;
+        let message = format!("child table \"{}\" has different collation for column \"{column}\"", table.name);
+        return fail(SqlState::COLLATION_MISMATCH, message);
+    }
     // A dump gives the parent the default of a serial column only later.
     let has_own_default = |at, there| match own.drawn_from.get(&at) {
         Some(sequence) if theirs.owned_sequences.get(&sequence.origin) == Some(&there) => false,

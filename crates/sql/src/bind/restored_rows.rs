@@ -15,9 +15,10 @@ use crate::{
 };
 
 impl Binder<'_> {
-    /// The table with the constraints that a COPY tests. A restore sends only binary formats.
+    /// The table with the constraints that a COPY tests. A restore says that it is one, and sends only binary formats.
     pub fn as_copied(&self, table: &Arc<Table>, is_binary: bool) -> Arc<Table> {
-        if !(is_binary && self.schema.is_being_restored()) {
+        let is_said = |(name, value): &(String, String)| name == "shardline.restores_rows" && value == "on";
+        if !(is_binary && self.schema.is_being_restored() && self.schema.surroundings().settings.iter().any(is_said)) {
             return table.clone();
         }
         let mut copied = Table::clone(table);

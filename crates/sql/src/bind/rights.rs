@@ -70,21 +70,28 @@ impl Binder<'_> {
     }
 
     /// A name was found by the newest USAGE. The snapshot may have to allow that too.
-    fn rely_on_usage(&self, schema: &str) {
-        if self.open_views.is_empty() && !is_temporary(schema) && may_use(self.schema, schema) {
-            self.need_on_schema(schema, Some(Privileges::USAGE));
+    /// An object that has been moved since takes USAGE on its new schema as well.
+    fn rely_on_usage(&self, object: &Secured, schema: &str) {
+        if !self.open_views.is_empty() || is_temporary(schema) || !may_use(self.schema, schema) {
+            return;
         }
+        let (acl, usage) = (self.schema.acl(Some(schema)), Some(Privileges::USAGE));
+        let need = self.new_need(Secured::Schema(schema.into()), schema, acl, usage);
+        let moved = self.schema.newer(object).and_then(|it| it.moved_to);
+        let moved =
+            moved.map(|(name, acl)| Need { name, newer_terms: Some(Terms { role: None, acl }), ..need.clone() });
+        self.rights.needs.borrow_mut().extend([need].into_iter().chain(moved));
     }
 
     pub fn need(&self, table: &Table, privileges: impl Into<Option<Privileges>>) {
         let need = self.new_need(Secured::of(table), &table.name, table.properties.acl(), privileges.into());
         self.rights.needs.borrow_mut().push(Need { is_policed: self.is_policed(table), ..need });
-        self.rely_on_usage(&table.schema);
+        self.rely_on_usage(&Secured::of(table), &table.schema);
     }
 
     pub fn need_on_view(&self, view: &View, privileges: Option<Privileges>) {
         self.need_on(Secured::View(view.name.clone()), &view.name.name, view.properties.acl(), privileges);
-        self.rely_on_usage(&view.name.schema);
+        self.rely_on_usage(&Secured::View(view.name.clone()), &view.name.schema);
     }
 
     fn need_on_schema(&self, name: &str, privileges: Option<Privileges>) {

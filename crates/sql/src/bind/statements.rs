@@ -68,7 +68,8 @@ impl Binder<'_> {
             Syntax::AlterMaterialized(syntax) => self.alter_materialized(syntax),
             Syntax::Drop { kind, names, if_exists, cascade } => self.drop(*kind, names, *if_exists, *cascade),
             Syntax::AlterTable { only_view, name, if_exists, actions } => {
-                self.alter_table(*only_view, name, *if_exists, actions)
+                use crate::parse::RelationKind::{Table, View};
+                self.alter_table(if *only_view { View } else { Table }, name, *if_exists, actions)
             }
             Syntax::CreateSchema { name, .. } if name.starts_with("pg_") || SYSTEM_SCHEMAS.contains(&name.as_str()) => {
                 fail(SqlState::RESERVED_NAME, format!("unacceptable schema name \"{name}\""))

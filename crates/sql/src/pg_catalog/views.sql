@@ -81,7 +81,8 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
         WHEN typname = 'numeric' AND atttypmod >= 0 THEN (atttypmod - 4) % 65536 END)::int AS numeric_scale,
     (CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') AND atttypmod >= 0 THEN atttypmod % 65536
         WHEN typcategory IN ('D', 'T') THEN 6 END)::int AS datetime_precision,
-    NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
+    NULL::text AS interval_type, NULL::text AS character_set_name,
+    CASE attcollation WHEN 950 THEN 'C' END AS collation_name,
     NULL::text AS domain_schema, NULL::text AS domain_name,
     current_database() AS udt_catalog, _look_up('schema name', typnamespace) AS udt_schema, typname AS udt_name,
     CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
