@@ -124,3 +124,43 @@ async fn a_restrictive_policy_that_cannot_be_applied_closes_its_table() {
         assert_eq!(ann.row("SELECT count(*) FROM notes").await, "1");
     }
 }
+
+#[tokio::test]
+async fn attaching_a_table_keeps_the_rows_that_its_owner_cannot_see() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    let setup = "CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE t AS SELECT generate_series(1, 5) AS n;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE t FORCE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (n = 1)";
+    ann.run(setup).await;
+    assert_eq!(ann.state("ALTER TABLE whole ATTACH PARTITION t FOR VALUES IN (1)").await, "23514");
+    ann.run("ALTER TABLE whole ATTACH PARTITION t DEFAULT").await;
+    assert_eq!(admin.row("SELECT count(*) FROM whole").await, "5");
+}
+
+#[tokio::test]
+async fn no_handover_shows_the_readers_of_a_view_more_rows() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    let setup = "CREATE ROLE old; CREATE ROLE peer; CREATE ROLE wide; CREATE ROLE exempt BYPASSRLS;
+        GRANT SELECT ON notes, recent TO PUBLIC; CREATE POLICY everything ON notes TO wide USING (true)";
+    admin.run(setup).await;
+    for source in ["notes", "recent"] {
+        admin
+            .run(&format!("CREATE VIEW v AS TABLE {source}; GRANT SELECT ON v TO ann; ALTER VIEW v OWNER TO old"))
+            .await;
+        for handover in [
+            "ALTER VIEW v OWNER TO exempt",
+            "ALTER VIEW v OWNER TO wide",
+            "ALTER TABLE notes OWNER TO old",
+            "REASSIGN OWNED BY old TO exempt",
+            "REVOKE ALL ON v FROM ann; REASSIGN OWNED BY old TO exempt",
+        ] {
+            assert_eq!(admin.state(handover).await, "2BP01", "{handover}, of {source}");
+        }
+        admin.run("REASSIGN OWNED BY old TO peer").await;
+        assert_eq!(ann.row("SELECT count(*) FROM v").await, "1");
+        admin.run("REVOKE ALL ON v FROM ann; ALTER VIEW v OWNER TO wide; GRANT SELECT ON v TO ann").await;
+        assert_eq!(ann.row("SELECT count(*) FROM v").await, "3");
+        admin.run("DROP VIEW v").await;
+    }
+}

@@ -11,7 +11,11 @@ use model::{
 };
 use sql::rights::{AclCommand, DATABASE, Granting, Identity, Newer, RoleName, Secured};
 
-use crate::{check::acl_of, grant_list::GrantList};
+use crate::{
+    check::acl_of,
+    grant_list::GrantList,
+    handover::{self, Handover},
+};
 
 /// Every use of a schema may read them all.
 const MAX_DEFAULT_GRANTS: usize = 2000;
@@ -21,7 +25,7 @@ pub fn changes(
     command: &AclCommand,
     objects: &[Secured],
     identity: &Identity,
-    snapshot: &Snapshot,
+    snapshot: &Arc<Snapshot>,
     newer: &dyn Fn(&Secured) -> Option<Newer>,
 ) -> Result<Vec<(Option<Change>, Change)>> {
     if let AclCommand::Grant(granting) = command {
@@ -37,6 +41,15 @@ pub fn changes(
         let mut edit = edit_of(&old);
         edit.apply(command)?;
         changes.extend((edit.acl != *old).then(|| edit.into_change(old)).flatten());
+    }
+    let kind = match command {
+        AclCommand::SetOwner(_) => Some(Handover::Named),
+        AclCommand::ReassignOwned { .. } => Some(Handover::All),
+        _ => None,
+    };
+    // Nobody has read what a restore makes.
+    if let Some(kind) = kind.filter(|_| !snapshot.is_staged()) {
+        handover::check(kind, &Vec::from_iter(changes.iter().map(|it| it.1.clone())), snapshot, &identity.actor)?;
     }
     Ok(changes)
 }

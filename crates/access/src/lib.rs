@@ -7,6 +7,7 @@
 mod check;
 mod grant_list;
 pub mod grants;
+mod handover;
 pub mod locations;
 mod login;
 mod password;

@@ -10,7 +10,12 @@ use model::{
 };
 use sql::rights::{AclCommand, Identity, Password, RoleName, RoleOptions, Secured, UserCommand, is_reserved};
 
-use crate::{check::acl_of, grants, password::new_verifier};
+use crate::{
+    check::acl_of,
+    grants,
+    handover::{self, Handover},
+    password::new_verifier,
+};
 
 /// Ids below this are the built-in roles'.
 const FIRST_ID: RoleId = 1 << 32;
@@ -198,7 +203,6 @@ impl Edit<'_> {
         // DROP USER has always left the tables of a user with rights in the whole cluster, who may also be its sender.
         // They pass to the role `cluster`.
         if says_user && role.right != Right::None {
-            self.check_no_view_opens(&role)?;
             let actor = Actor::trusted("", self.actor.roles.clone());
             let heir = Identity { actor, session: role.clone(), is_restoring: false };
             let command = AclCommand::ReassignOwned { from: vec![RoleName::Session], to: RoleName::Current };
@@ -206,6 +210,7 @@ impl Edit<'_> {
                 grants::changes(&command, &Vec::from_iter(self.naming(role.id)), &heir, &self.snapshot, &|_| None)?;
             let changes =
                 Vec::from_iter(changes.into_iter().flat_map(|(expected, it)| expected.into_iter().chain([it])));
+            self.changes.extend(handover::check(Handover::Implied, &changes, &self.snapshot, self.actor)?);
             self.snapshot = self.snapshot.with_uncommitted(&changes)?;
             self.changes.extend(changes);
         } else if [self.actor.role.id, self.identity.session.id].contains(&role.id) {
@@ -224,38 +229,6 @@ impl Edit<'_> {
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
         }
         self.change(Change::User(UserChange::Drop { name, id: role.id }))
-    }
-
-    /// A view reads as its owner, so in the hands of `cluster` it would show the rows that policies hide from this role.
-    fn check_no_view_opens(&mut self, role: &Role) -> Result<()> {
-        let (snapshot, owner) = (self.snapshot.clone(), self.actor.other(role.id));
-        let mut read = BTreeSet::new();
-        let is_closed = |source: &model::ViewSource| {
-            let partition = snapshot.view(&source.name).filter(|_| source.table.is_none());
-            partition.is_some_and(|it| {
-                it.properties.row_security.iter().any(|own| own.restricts(&owner, &it.properties.acl()))
-            })
-        };
-        for view in snapshot.views().inspect(|_| model::interrupt::poll()) {
-            let acl = snapshot.table(&view.name).map_or_else(|| view.properties.acl(), |rows| rows.properties.acl());
-            if acl.owner != role.id || view.properties.partition_bound.is_some() {
-                continue;
-            }
-            let parent =
-                |name| snapshot.view(name).filter(|it| it.properties.partition_bound.is_some())?.sources[0].table;
-            let origins = view.sources.iter().filter_map(|source| source.table.or_else(|| parent(&source.name)));
-            for table in origins.filter_map(|it| snapshot.table_by_origin(it)) {
-                if table.restricts(&owner) || view.sources.iter().any(is_closed) {
-                    let message = format!("role \"{}\" cannot be dropped because some objects depend on it", role.name);
-                    return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                        .with_detail(format!("Its view {} reads {} under row policies.", view.name, table.full_name()))
-                        .with_hint("Drop the view, or give it an owner whose rows its readers may see."));
-                }
-                // The table must not get policies before the commit.
-                self.changes.extend(read.insert(table.origin).then_some(Change::Expect(table)));
-            }
-        }
-        Ok(())
     }
 
     /// The objects whose owner or grants name the role.

@@ -184,6 +184,8 @@ struct Binder<'a> {
     has_found_partitioned: std::cell::Cell<bool>,
     /// The kind of a write whose plan applies its table's row policies.
     policed: Option<Privileges>,
+    /// The text is our own, and moves rows for a change of a definition. It must find all of them, whatever policies hide.
+    moves_rows: bool,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
@@ -228,6 +230,7 @@ impl<'a> Binder<'a> {
             incomplete_parent: None,
             has_found_partitioned: false.into(),
             policed: None,
+            moves_rows: false,
             deferred: HashMap::new(),
             written_out_bytes: 0,
         }

@@ -325,7 +325,9 @@ impl Binder<'_> {
 
     /// Binds a part of the statement from text of our own. The caller asks for the privileges.
     fn step<T>(&self, sql: &str, bind: impl FnOnce(&mut Binder, &Syntax) -> Result<T>) -> Result<T> {
-        bind(&mut Binder::new(self.schema, &self.environment, Parameters::NONE), parse(sql)?[0].syntax())
+        let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
+        binder.moves_rows = true;
+        bind(&mut binder, parse(sql)?[0].syntax())
     }
 
     pub fn partition_by(

@@ -116,7 +116,7 @@ impl Binder<'_> {
         };
         let newer = self.schema.newer(&Secured::of(table)).and_then(|it| it.table);
         let is_restoring = self.schema.is_being_restored() && own.owns(&table.properties.acl());
-        if is_restoring || newer.is_none() && table.properties.row_security.is_none() {
+        if is_restoring || self.moves_rows || newer.is_none() && table.properties.row_security.is_none() {
             return Vec::new();
         }
         // A partition is only another name for its parent's rows.

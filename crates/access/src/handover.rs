@@ -1,0 +1,136 @@
+//! A view reads as its owner. So a new owner, of the view or of its table, can show the view's readers rows that were hidden
+//! from them. PostgreSQL lets that happen in silence. Here it takes a GRANT after the handover.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use catalog::{Change, Snapshot};
+use model::{
+    Error, Result, SqlState, Table, View, ViewSource,
+    acl::{Acl, Kind, Privileges},
+    interrupt,
+    role::Actor,
+};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Handover {
+    /// OWNER TO.
+    Named,
+    /// REASSIGN OWNED.
+    All,
+    /// DROP USER, whose sender has chosen no new owner.
+    Implied,
+}
+
+/// What a view's owner gets of one of its sources.
+struct Sight {
+    may_select: bool,
+    /// The name of a partition with row security of its own gives no row.
+    is_closed: bool,
+    /// The names of the permissive and of the restrictive policies that apply. None if it is exempt.
+    policies: Option<[BTreeSet<String>; 2]>,
+}
+
+/// Fails if `changes` would open a view. Gives the changes that keep its tables from getting policies before the commit.
+pub fn check(handover: Handover, changes: &[Change], before: &Arc<Snapshot>, actor: &Actor) -> Result<Vec<Change>> {
+    let (after, mut read) = (before.with_uncommitted(changes)?, BTreeMap::new());
+    for view in affected_views(changes, before).filter(|view| view.properties.partition_bound.is_none()) {
+        let [old, new] = [before, &after].map(|snapshot| acl_of(snapshot, &view));
+        let is_shared = new
+            .items(Kind::Table)
+            .iter()
+            .any(|it| it.grantee != new.owner && it.privileges.contains(Privileges::SELECT));
+        let has_readers = || match handover {
+            Handover::Named => is_shared,
+            Handover::All => is_shared || has_other_readers(before, &view, actor),
+            Handover::Implied => true,
+        };
+        for source in &view.sources {
+            let Some((table, then)) = sight(before, source, &actor.other(old.owner)) else { continue };
+            let Some((_, now)) = sight(&after, source, &actor.other(new.owner)) else { continue };
+            // Whoever hands objects over one by one leaves a view without its table's privileges for a moment.
+            if now.exceeds(&then) && (then.may_select || handover != Handover::Named) && has_readers() {
+                let message =
+                    format!("after this change of owners, view {} would show rows that it hides now", view.name);
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                    .with_detail(format!("It reads {} under row policies.", table.full_name()))
+                    .with_hint("Revoke SELECT on the view, name the new owner with OWNER TO, and grant it again to those who may see these rows."));
+            }
+            read.extend((old.owner != new.owner && handover == Handover::Implied).then_some((table.origin, table)));
+        }
+    }
+    Ok(read.into_values().map(Change::Expect).collect())
+}
+
+fn affected_views<'a>(changes: &'a [Change], snapshot: &'a Snapshot) -> impl Iterator<Item = Arc<View>> + 'a {
+    let (mut names, mut policed) = (BTreeSet::new(), BTreeSet::new());
+    for change in changes {
+        match change {
+            Change::CreateView { view, .. } => {
+                names.insert(view.name.clone());
+                policed.extend(view.properties.row_security.iter().filter_map(|_| view.sources[0].table));
+            }
+            Change::AlterTable(table) => {
+                names.extend(table.properties.materialized.map(|_| table.full_name()));
+                policed.extend(table.properties.row_security.iter().map(|_| table.origin));
+            }
+            _ => {}
+        }
+    }
+    let all = (!policed.is_empty()).then(|| snapshot.views()).into_iter().flatten().inspect(|_| interrupt::poll());
+    let is_policed = |source: &ViewSource| origin_of(snapshot, source).is_some_and(|it| policed.contains(&it));
+    names.extend(all.filter(|view| view.sources.iter().any(is_policed)).map(|view| view.name.clone()));
+    names.into_iter().inspect(|_| interrupt::poll()).filter_map(|name| snapshot.view(&name))
+}
+
+/// Those who need no grant on it: the readers of a view above it, and roles that may read everything within its policies.
+fn has_other_readers(snapshot: &Snapshot, view: &View, actor: &Actor) -> bool {
+    let reads_all = |other: Actor| !other.is_admin() && other.on_everything().contains(Privileges::SELECT);
+    actor.roles.all().iter().filter(|role| !role.is_built_in()).any(|role| reads_all(actor.other(role.id)))
+        || snapshot.views().inspect(|_| interrupt::poll()).any(|above| above.reads_view(&view.name))
+}
+
+/// That of a materialized view is with its rows.
+fn acl_of(snapshot: &Snapshot, view: &View) -> Arc<Acl> {
+    let rows = snapshot.table(&view.name).map(|rows| rows.properties.acl());
+    rows.or_else(|| snapshot.view(&view.name).map(|it| it.properties.acl())).unwrap_or_default()
+}
+
+fn partition_of(snapshot: &Snapshot, source: &ViewSource) -> Option<Arc<View>> {
+    source.table.is_none().then(|| snapshot.view(&source.name))?.filter(|it| it.properties.partition_bound.is_some())
+}
+
+fn origin_of(snapshot: &Snapshot, source: &ViewSource) -> Option<model::TableId> {
+    source.table.or_else(|| partition_of(snapshot, source)?.sources[0].table)
+}
+
+/// With the table that has the rows. None if the source is another view, which reads as its own owner.
+fn sight(snapshot: &Snapshot, source: &ViewSource, owner: &Actor) -> Option<(Arc<Table>, Sight)> {
+    let (table, partition) = (snapshot.table_by_origin(origin_of(snapshot, source)?)?, partition_of(snapshot, source));
+    let acl = partition.as_ref().map_or_else(|| table.properties.acl(), |it| it.properties.acl());
+    let applying = |is_permissive| {
+        let governing = table.policies().filter(|(_, it)| it.governs(owner, Privileges::SELECT) && it.using.is_some());
+        governing.filter(|(_, it)| it.is_permissive == is_permissive).map(|(name, _)| name.clone()).collect()
+    };
+    let sight = Sight {
+        may_select: owner.privileges(Kind::Table, &acl).contains(Privileges::SELECT),
+        is_closed: partition.iter().flat_map(|it| &it.properties.row_security).any(|it| it.restricts(owner, &acl)),
+        policies: table.restricts(owner).then(|| [true, false].map(applying)),
+    };
+    Some((table, sight))
+}
+
+impl Sight {
+    fn exceeds(&self, old: &Self) -> bool {
+        let has_wider_policies = match (&self.policies, &old.policies) {
+            (_, None) => false,
+            (None, Some(_)) => true,
+            (Some([allowing, limiting]), Some([allowed, limited])) => {
+                !(allowing.is_empty() || allowing.is_subset(allowed) && limiting.is_superset(limited))
+            }
+        };
+        self.may_select && !self.is_closed && (old.is_closed || has_wider_policies)
+    }
+}
