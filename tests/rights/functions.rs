@@ -36,3 +36,16 @@ async fn a_refresh_reads_the_information_schema_as_the_owner() {
     admin.run("REFRESH MATERIALIZED VIEW m").await;
     assert_eq!(ann.rows("TABLE m").await, ["total"]);
 }
+
+#[tokio::test]
+async fn the_right_to_set_a_serial_comes_by_default_and_outlasts_a_new_default() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = super::with_roles(&cluster).await;
+    admin.run("ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO ann; CREATE TABLE a (id serial); CREATE TABLE b (n int)").await;
+    admin.run("ALTER TABLE b ADD id serial; GRANT SELECT, UPDATE ON a, b TO bob").await;
+    for (table, change) in [("a", "SET NOT NULL"), ("b", "SET NOT NULL"), ("a", "DROP DEFAULT")] {
+        admin.run(&format!("ALTER TABLE {table} ALTER id {change}")).await;
+        let set = format!("SELECT setval('{table}_id_seq', 5)");
+        assert_eq!([ann.row(&set).await, admin.state(&format!("SET ROLE bob; {set}")).await], ["5", "42501"]);
+    }
+}

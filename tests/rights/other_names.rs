@@ -164,3 +164,22 @@ async fn no_handover_shows_the_readers_of_a_view_more_rows() {
         admin.run("DROP VIEW v").await;
     }
 }
+
+#[tokio::test]
+async fn a_laxer_parent_does_not_open_an_attached_table() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    let policed =
+        |table| format!("ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON {table} USING (n = 1)");
+    for difference in [
+        "CREATE POLICY more ON whole USING (n = 2)",
+        "ALTER TABLE whole OWNER TO ann",
+        "ALTER TABLE whole OWNER TO ann; ALTER TABLE t OWNER TO ann; ALTER TABLE t FORCE ROW LEVEL SECURITY",
+    ] {
+        admin.run("CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE t AS SELECT 2 AS n").await;
+        admin.run(&format!("{}; {}; {difference}", policed("whole"), policed("t"))).await;
+        admin.run("ALTER TABLE whole ATTACH PARTITION t DEFAULT").await;
+        assert_eq!(ann.state("TABLE t").await, "0A000", "{difference}");
+        admin.run("DROP TABLE whole").await;
+    }
+}

@@ -221,7 +221,7 @@ impl Source<'_> {
     }
 
     fn note(&self, value: i64) {
-        self.draw.session.note(self.id(), value);
+        self.draw.session.note((self.id(), self.counter), value);
     }
 
     fn value(&self, drawn: u64) -> Result<i64> {

@@ -51,13 +51,16 @@ impl KnownEnums {
 
 /// What each sequence last gave a session, for `currval` and `lastval`. The latest comes last.
 #[derive(Clone, Debug, Default)]
-pub struct LastValues(Arc<Mutex<Vec<(SequenceId, i64)>>>);
+pub struct LastValues(Arc<Mutex<Vec<(DrawnFrom, i64)>>>);
+
+/// A sequence, and the counter that it had at the time.
+type DrawnFrom = (SequenceId, model::CounterId);
 
 impl LastValues {
     /// Beyond this, the session forgets the sequences that it has not used for longest.
     const MOST_SEQUENCES: usize = 256;
 
-    pub fn note(&self, sequence: SequenceId, value: i64) {
+    pub fn note(&self, sequence: DrawnFrom, value: i64) {
         let mut all = self.0.lock().expect("nothing panics under it");
         all.retain(|(other, _)| *other != sequence);
         if all.len() == Self::MOST_SEQUENCES {
@@ -66,14 +69,13 @@ impl LastValues {
         all.push((sequence, value));
     }
 
-    pub fn last_sequence(&self) -> Option<SequenceId> {
+    pub fn last_sequence(&self) -> Option<DrawnFrom> {
         self.0.lock().expect("nothing panics under it").last().map(|&(sequence, _)| sequence)
     }
 
-    /// Without a sequence, that of any.
-    pub fn of(&self, sequence: Option<SequenceId>) -> Option<i64> {
+    pub fn of(&self, is_wanted: impl Fn(DrawnFrom) -> bool) -> Option<i64> {
         let all = self.0.lock().expect("nothing panics under it");
-        all.iter().rfind(|(own, _)| sequence.is_none_or(|wanted| wanted == *own)).map(|&(_, value)| value)
+        all.iter().rfind(|(own, _)| is_wanted(*own)).map(|&(_, value)| value)
     }
 }
 

@@ -55,7 +55,11 @@ impl Binder<'_> {
         }
         let Found { table, position } = match found {
             None => {
-                let last = self.environment.last_values.last_sequence().and_then(|id| Found::by_id(self.schema, id));
+                let last = self.environment.last_values.last_sequence().and_then(|(id, counter)| {
+                    [SequenceId { origin: counter.heir(), position: 0 }, id]
+                        .into_iter()
+                        .find_map(|id| Found::by_id(self.schema, id))
+                });
                 last.filter(|it| it.table.properties.is_sequence)
                     .inspect(|it| self.need_for_call("currval", &it.table));
                 return self.recall(None, "lastval").map(Some);
@@ -67,10 +71,7 @@ impl Binder<'_> {
         self.need_for_call(name, &table);
         if name == "currval" {
             return self
-                .recall(
-                    Some(self.remembered_id(&table, id)),
-                    &format!("currval of sequence \"{}\"", table.sequence_name(position)),
-                )
+                .recall(Some(id), &format!("currval of sequence \"{}\"", table.sequence_name(position)))
                 .map(Some);
         }
         // A subquery may be computed once, or for each row.
@@ -132,7 +133,7 @@ impl Binder<'_> {
 
     fn recall(&mut self, sequence: Option<SequenceId>, what: &str) -> Result<Expr> {
         self.draws.recalled.push(sequence);
-        match self.environment.last_values.of(sequence) {
+        match self.environment.last_values.of(|own| sequence.is_none_or(|wanted| self.is_same_sequence(own, wanted))) {
             None if self.parameters.will_run() => {
                 fail(SqlState::NOT_IN_PREREQUISITE_STATE, format!("{what} is not yet defined in this session"))
             }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use model::{
-    Error, FullName, Result, SequenceId, SqlState, Table, TableId,
-    acl::{Acl, AclItem, Privileges},
+    CounterId, Error, FullName, Result, SequenceId, SqlState, Table, TableId,
+    acl::{Acl, AclItem, Kind, Privileges},
     dependencies::{Mention, Needed},
 };
 
@@ -34,16 +34,23 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// The id under which the session remembers its last value of a sequence. It may have drawn that before the release.
-    pub fn remembered_id(&self, table: &Table, id: SequenceId) -> SequenceId {
-        let was_released = table.properties.counters().any(|counter| counter.heir() == id.origin);
-        if !was_released || self.environment.last_values.of(Some(id)).is_some() {
-            return id;
+    /// Whether the session drew from `wanted`. A restart gives a sequence another counter, and a release another id.
+    pub fn is_same_sequence(&self, (id, counter): (SequenceId, CounterId), wanted: SequenceId) -> bool {
+        counter.heir() == wanted.origin || id == wanted && self.schema.table_by_origin(counter.heir()).is_none()
+    }
+
+    /// For a table that has got its first serial or identity column. Default privileges on sequences say who may set it.
+    pub fn grant_by_default_on_sequences(&self, table: &mut Table) {
+        let mut acl = Acl::clone(&table.properties.acl());
+        let of_sequence = self.acl_of_new(Kind::Sequence, Some(&table.schema), Some(acl.owner)).unwrap_or_default();
+        let may_set = |it: &&AclItem| it.grantee != of_sequence.owner && it.privileges.contains(Privileges::UPDATE);
+        let mut setters = of_sequence.grants.iter().flatten().filter(may_set).peekable();
+        if table.properties.is_of_table() && self.schema.records_needs() && setters.peek().is_some() {
+            let mut grants = acl.items(Kind::Table).into_owned();
+            setters.for_each(|it| AclItem { privileges: Privileges::SET_SEQUENCES, ..*it }.add_to(&mut grants));
+            acl.grants = Some(grants);
+            table.properties.acl = Some(acl.into());
         }
-        let former = |it: Arc<Table>| {
-            Some(SequenceId { origin: it.origin, position: *it.properties.owned_sequences.get(&id.origin)? })
-        };
-        self.schema.tables_mentioning(Mention::Other(id.origin)).find_map(former).unwrap_or(id)
     }
 
     /// After the last action, since any of them may have made a default that names a released sequence.
@@ -80,7 +87,8 @@ fn redirect(table: &mut Table, before: SequenceId, origin: TableId) {
 fn acl_of_sequence(table: &Acl) -> Arc<Acl> {
     let item = |item: &AclItem| {
         let usage = Privileges::USAGE.only_if(item.privileges.contains(Privileges::INSERT));
-        let privileges = usage | item.privileges & (Privileges::SELECT | Privileges::UPDATE);
+        let sets = item.grantee == table.owner || item.privileges.contains(Privileges::SET_SEQUENCES);
+        let privileges = usage | Privileges::UPDATE.only_if(sets) | item.privileges & Privileges::SELECT;
         AclItem { grantee: item.grantee, grantor: table.owner, privileges }
     };
     let grants = table.grants.as_ref().map(|of_table| {

@@ -227,12 +227,13 @@ pub fn policies_for(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
     Some(Arc::new(security))
 }
 
-/// What a table keeps of its row security as a partition of `parent`: nothing, if that has its policies too.
+/// What a table keeps of its row security as a partition of `parent`: nothing, if that has its policies too and shows no more.
 pub fn kept_as_partition(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
     let own = table.properties.row_security.as_ref()?;
     let has_all = |theirs: Arc<RowSecurity>| {
         theirs.is_enabled == own.is_enabled
-            && own.policies.is_empty() == theirs.policies.is_empty()
+            && (theirs.is_forced || !own.is_forced && table.properties.acl().owner == parent.properties.acl().owner)
+            && theirs.policies.iter().all(|(name, it)| !it.is_permissive || own.policies.contains_key(name))
             && own.policies.iter().all(|(name, it)| theirs.policies.get(name) == Some(it))
     };
     let as_view = Table::new(table.id, table.full_name(), table.visible_columns(), table.distribution.clone());

@@ -184,6 +184,9 @@ impl Binder<'_> {
             Statement::CreateTable { table, .. } => {
                 self.need_to_create_in(&table.schema);
                 table.properties.acl = self.acl_of_new(Secured::of(table).kind(), Some(&table.schema), None);
+                if !table.properties.sequences.is_empty() {
+                    self.grant_by_default_on_sequences(table);
+                }
             }
             Statement::CreateView { view, or_replace } => {
                 self.need_to_create_in(&view.name.schema);
@@ -195,6 +198,9 @@ impl Binder<'_> {
             Statement::CreateSchema { .. } => self.need_on_database(Privileges::CREATE),
             Statement::AlterTable(Some(alteration)) => {
                 self.need(&alteration.old, None);
+                if alteration.old.properties.sequences.is_empty() && !alteration.new.properties.sequences.is_empty() {
+                    self.grant_by_default_on_sequences(&mut alteration.new);
+                }
                 if !alteration.new.is_called(&alteration.old.full_name()) {
                     self.need_to_create_in(&alteration.new.schema);
                 }
