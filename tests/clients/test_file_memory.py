@@ -33,7 +33,7 @@ def test_many_statements_look_into_their_files_within_the_budget(cluster, tmp_pa
         list(pool.map(ask, range(200)))
 
 
-@pytest.mark.parametrize("ending", ["zst", "zstd"])
+@pytest.mark.parametrize("ending", ["zst", "zstd", "csv"])
 def test_statements_take_turns_for_the_windows_of_zstandard(cluster, tmp_path, ending):
     text = "id,body\n" + "".join(f"{number},{'abc def ' * 100}\n" for number in range(12_000))
     packed = pa.Codec("zstd", compression_level=19).compress(text.encode(), asbytes=True)

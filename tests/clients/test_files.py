@@ -494,6 +494,22 @@ def test_an_upload_in_parts_gets_its_name_at_its_end_and_only_if_that_is_free(cl
     assert (named_early, sizes) == ([], [11_000_002, len("theirs")])
 
 
+def test_the_start_of_an_upload_in_parts_is_repeated_if_its_answer_is_cut(cluster, s3):
+    (client, aws), starts = s3, []
+
+    def answer(request, send):
+        status, body, *headers = send()
+        if request.command == "POST" and "?uploads" in request.path:
+            starts.append(request.path)
+            body = body[: 20 if len(starts) == 1 else None]
+        return status, body, *headers
+
+    with gateway(aws, answer) as lossy:
+        query = "SELECT repeat('y', 999) AS y FROM generate_series(1, 11000)"
+        shardline(cluster, "export", query, "s3://lake/cut.csv", **lossy)
+    assert (len(starts), client.head_object(Bucket="lake", Key="cut.csv")["ContentLength"]) == (2, 11_000_002)
+
+
 def test_a_folder_of_an_export_does_not_load_until_it_is_whole(cluster, s3):
     (_, aws), complaints = s3, []
     load = ["load", "folded", "s3://lake/folded/", "--create"]

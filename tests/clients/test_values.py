@@ -191,15 +191,46 @@ def test_numbers_do_not_become_texts_because_the_sampled_files_have_none(db, tmp
     assert db.execute(f"SELECT max(x) FROM read_{form}('{tmp_path}')").fetchall() == [(10,)]
 
 
-KNOWN_BUG = pytest.mark.xfail(strict=True, reason="a known bug: they are read as texts")
-
-
-@pytest.mark.parametrize("form", ["parquet", pytest.param("csv", marks=KNOWN_BUG)])
+@pytest.mark.parametrize("form", ["parquet", "csv", "json"])
 def test_such_numbers_are_refused_if_the_files_are_too_many_to_search(db, tmp_path, form):
     for at in range(200):
         write(tmp_path / f"{at:03}.{form}", id=[1, 2], x=[9, 10] if at == 5 else [None, None])
     with pytest.raises(psycopg.errors.DatatypeMismatch, match="List the columns"):
         db.execute(f"SELECT max(x) FROM read_{form}('{tmp_path}')")
+
+
+@pytest.mark.parametrize("form", ["parquet", "csv", "json"])
+@pytest.mark.parametrize(("filled", "values"), [([5], ["9", "x"]), (range(5, 9), [9, 10]), ([], [None, None])])
+def test_a_column_that_few_of_many_files_fill_is_read_if_its_type_is_sure(db, tmp_path, form, filled, values):
+    for at in range(200):
+        write(tmp_path / f"{at:03}.{form}", id=[1, 2], x=values if at in filled else [None, None])
+    assert db.execute(f"SELECT max(x), count(id) FROM read_{form}('{tmp_path}')").fetchall() == [(values[1], 400)]
+
+
+@pytest.mark.parametrize("files", [10, 200])
+def test_the_type_that_pandas_gives_an_empty_column_changes_no_answer(db, tmp_path, files):
+    for at in range(files):
+        write(tmp_path / f"{at:03}.parquet", x=[9] if at == 5 else pa.nulls(1, pa.float64()))
+    with contextlib.nullcontext() if files == 10 else pytest.raises(psycopg.errors.DatatypeMismatch):
+        assert db.execute(f"SELECT max(x / 2) FROM read_parquet('{tmp_path}')").fetchall() == [(4,)]
+
+
+@pytest.mark.parametrize("filled", [[1, 2], [NOON.date()], [{"a": 1}]])
+def test_empty_lists_have_no_say_in_the_type(cluster, db, tmp_path, filled):
+    lists = [[], filled, [None]]
+    for at, items in enumerate(lists):
+        write(tmp_path / f"{at}.parquet", id=[at], x=[items])
+    db.execute("DROP TABLE IF EXISTS t")
+    assert load(cluster, "t", tmp_path, "--create").returncode == 0
+    for source in "t", f"read_parquet('{tmp_path}')":
+        assert [x for (x,) in db.execute(f"SELECT x FROM {source} ORDER BY id")] == lists
+
+
+@pytest.mark.parametrize("null", ['"N"', "a,b", "a\nb"])
+def test_no_export_has_a_null_that_cannot_be_read_back(db, tmp_path, null):
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="the text for NULL"):
+        db.execute(f"COPY (SELECT 1 AS id, NULL AS x) TO '{tmp_path}/a.csv' (NULL '{null}')")
+    assert not list(tmp_path.iterdir())
 
 
 def test_a_word_does_not_become_a_boolean_because_the_sampled_files_have_those(db, tmp_path):
@@ -372,8 +403,69 @@ def test_a_row_of_units_makes_no_text_of_numbers_unasked(db, tmp_path):
     assert read(", units => 'skip'") == (2, 9)
 
 
-@pytest.mark.xfail(strict=True, reason="a known bug: such lines have the bytes of a header, or of data")
-@pytest.mark.parametrize("text", ["Staff list,March\nname,city\nann,Oslo\n", "store,amount\na,10\nb,20\n,30\n"])
-def test_a_title_or_a_total_that_looks_like_data_is_noticed(cluster, tmp_path, text):
-    (tmp_path / "a.csv").write_text(text)
-    assert load(cluster, "t", tmp_path, "--create", "--dry-run").stderr
+@pytest.mark.parametrize(
+    ("option", "lines"),
+    [
+        ("--skip 1", "*Staff list,March|name,city|ann,Oslo"),
+        ("--skip 1", "*Sales report,2024-03-01|shop,takings|a,10|b,25"),
+        ("--skip 1", "*Who,Who,What,What|first,last,apples,pears|a,b,1,2"),
+        ("--skip 1", "*Bericht;Nord;Entwurf|Filiale;Tag;Umsatz|a;2024-03-01;10"),
+        ("--skip 1", "*Takings of March|amount|10|25"),
+        ("--skip 3", "*Report:,Sales|*Printed:,2024-03-01|*|store,amount|a,10|b,25"),
+        ("--totals skip", "store,amount|a,10|b,20|*,30"),
+        ("--totals skip", "store,amount|*,35|a,10|b,25"),
+        ("--totals skip", "day,n,mean|2024-03-01,4,1.5|2024-03-02,-9,2.5|*,-5,2.0"),
+        ("--totals skip", "amount,store|10,a|20,b|5,c|*35,"),
+        ("--totals skip", "id,amount|1,10.25|2,20.50|*,30.75"),
+        ("--totals skip", "store,amount|a,10|b,20|*North total,30|c,5|d,7|*South total,12|*,42"),
+        pytest.param("--totals skip", "store,amount|" + "a,2|" * 20_000 + "*,40000", id="long"),
+        ("--units skip", "at,mass|*UTC,kg|2024-03-01 10:00,9|2024-03-01 11:00,10"),
+        ("--units skip", "buoy,at,lat,salt|*,UTC,degrees_north,PSU|a,2024-03-01T10:00:00Z,9.5,35"),
+        ("--units skip", "probe,day,clock,flow|*-,yyyy-mm-dd,hh:mm,m3/s|a,2024-03-01,10:00,9"),
+    ],
+)
+def test_a_line_that_is_no_data_is_refused_with_the_option_that_leaves_it_out(cluster, db, tmp_path, option, lines):
+    def loaded(kept, *options):
+        db.execute("DROP TABLE IF EXISTS t")
+        (tmp_path / "a.csv").write_text("".join(line.removeprefix("*") + "\n" for line in kept))
+        done = load(cluster, "t", tmp_path, "--create", *options)
+        rows = "SELECT *, (SELECT * FROM shardline.definition_of('t')) FROM t ORDER BY 1"
+        return done.stderr if done.returncode else db.execute(rows).fetchall()
+
+    clean = [line for line in lines.split("|") if not line.startswith("*")]
+    assert option in loaded(lines.split("|"))
+    expected = loaded(clean)
+    assert len(expected) == len(clean) - 1 and loaded(lines.split("|"), *option.split()) == expected
+
+
+@pytest.mark.parametrize("lines", ["n,a,10|n,b,20|n,,30|s,c,5|s,d,7|s,,12|,,42", "n,a,10|n,b,20|,,30|s,c,5|s,d,7|,,12|,,42"])
+def test_subtotals_without_labels_are_refused(db, tmp_path, lines):
+    (tmp_path / "a.csv").write_text("region,store,amount\n" + lines.replace("|", "\n"))
+    for options in "", ", totals => 'skip'":
+        with pytest.raises(psycopg.DataError, match="line 8: the row without a label"):
+            db.execute(f"SELECT sum(amount) FROM read_csv('{tmp_path}'{options})")
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "id,name|1,a|2,b|3,",
+        "id,name|10,a|20,b|30,",
+        "name,id|a,1|b,2|,3",
+        "store,amount|a,10|b,20|,31",
+        "store,amount|a,10|,20|,30",
+        "name,flag|a,0|b,1|c,0|,1",
+        "who,points,bonus|ann,N/A,unknown|bob,3,4",
+        "name,score|ann,absent|bob,3|cy,4",
+        "part,size|shirt,XL|shoe,42",
+        "en,de|name,Name|city,Stadt|day,Tag",
+        "first,second|ann,Kansas City|bob,Oslo",
+        "region,2023,2024|north,1,2",
+        "grade|A|1|2",
+        "zone,offset|UTC,0|CET,1",
+        "code,amount|A123,|456,7",
+    ],
+)
+def test_data_that_resembles_such_a_line_needs_no_option(db, tmp_path, lines):
+    (tmp_path / "a.csv").write_text(lines.replace("|", "\n"))
+    assert len(db.execute(f"SELECT * FROM read_csv('{tmp_path}')").fetchall()) == lines.count("|")

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use model::{
-    ColumnStats, Error, SqlState, TableColumn, TableStats, Type,
+    ColumnStats, Error, SqlState, TableColumn, TableStats,
     files::{DeclaredLocation, FileRequest, FileSet, FoundFiles, ListedFile, OtherColumns, Shape},
 };
 use tokio::sync::Semaphore;
@@ -14,9 +14,9 @@ use tokio::sync::Semaphore;
 use crate::{
     File, Format, Inference, LISTING, Location, OpenFile, Piece, ReadOptions, Warn,
     blocking::{blocking, blocking_on, own_runtime, wait},
-    csv::window_bytes,
+    csv::{NeedsWindow, WINDOW_BYTES, is_named_zstandard},
     errors::for_sql,
-    new_table::{folder_columns, settle_unknown},
+    new_table::{folder_columns, settled},
     parquet::Estimator,
     room::{Kind, Turns},
     sources,
@@ -28,7 +28,7 @@ const SAMPLED_FILES: usize = 4;
 /// The types of CSV are those of this many blocks at the top of each sampled file.
 const SAMPLED_BLOCKS: usize = 8;
 
-/// If a column has no value in the sample, all files are read for its type, unless that would take many seconds.
+/// If a column has no value in the sample, further files are read for its type, as many as take a few seconds.
 const MOST_SEARCHED_FILES: usize = 128;
 const MOST_SEARCHED_BYTES: u64 = 64 << 20;
 
@@ -76,18 +76,18 @@ fn search(
         bail!(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the node does not see the files that the client does"));
     }
     let files = files?;
-    let sample = sample(&files);
-    let shape = match request.shape {
-        Some(shape) => shape,
+    let sample = sample(&files, SAMPLED_FILES);
+    let (shape, untyped) = match request.shape {
+        Some(shape) => (shape, Vec::new()),
         None => own_shape(&files, &sample, &options, warn.unwrap_or(Arc::new(|_| ())))?,
     };
     let (mut shape, all) = (Arc::new(shape), |shape: &Shape| Vec::from_iter(0..shape.columns.len()));
-    let look = |file: &(File, Format)| {
-        let (file, shape, options) = (file.clone(), shape.clone(), options.clone());
-        async move {
-            let _turn = turn_to_look(std::slice::from_ref(&file)).await;
-            blocking(move || Look::at(&file, shape.clone(), all(&shape), &options)).await
-        }
+    let look = async |file: &(File, Format)| {
+        let open = |options| {
+            let (file, shape) = (file.clone(), shape.clone());
+            blocking(move || Look::at(&file, shape.clone(), all(&shape), &options))
+        };
+        in_turn(std::slice::from_ref(file), &options, open).await
     };
     let looks: Vec<_> = wait(try_join_all(sample.iter().map(look)))?.into_iter().flatten().collect();
     let in_no_file = |at: &usize| !looks.is_empty() && looks.iter().all(|look| look.file.lacks(*at));
@@ -121,7 +121,7 @@ fn search(
         location: location.name.clone(),
         files: files.into_iter().map(listed).collect::<Result<Box<[_]>>>()?.into(),
         options: request.options,
-        left_out: shape.defaulted.iter().copied().filter(in_no_file).collect(),
+        left_out: shape.defaulted.iter().copied().filter(in_no_file).chain(untyped).collect(),
         shape: Shape::clone(&shape),
         estimated_rows: stats.rows,
         rotation: xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u16,
@@ -129,54 +129,79 @@ fn search(
     Ok(FoundFiles { name, set: Arc::new(set), stats })
 }
 
-/// Waits until there is memory to open any one of the files.
-async fn turn_to_look(files: &[(File, Format)]) -> Turns {
+/// Looks into the files, one at a time, once there is memory for that.
+async fn in_turn<T, Looking: Future<Output = Result<T>>>(
+    files: &[(File, Format)],
+    options: &ReadOptions,
+    look: impl Fn(ReadOptions) -> Looking,
+) -> Result<T> {
+    let attempt = async |has_window| {
+        let _turn = turn_to_look(files, has_window).await;
+        look(options.with_window(has_window)).await
+    };
+    match attempt(files.iter().any(|(file, _)| is_named_zstandard(&file.location.shown))).await {
+        Err(error) if error.is::<NeedsWindow>() => attempt(true).await,
+        outcome => outcome,
+    }
+}
+
+async fn turn_to_look(files: &[(File, Format)], has_window: bool) -> Turns {
     /// A thread and a footer. A text also needs two copies of its first block, or of a line as long as any may be.
     const LEAST_BYTES: usize = 512 << 10;
     const TEXT_COPIES: usize = 2;
     let bytes = |(file, format): &(File, Format)| {
         let name = &file.location.shown;
-        let text_bytes = if Format::is_compressed(name) { usize::MAX } else { file.bytes as usize };
+        let text_bytes = if has_window || Format::is_compressed(name) { usize::MAX } else { file.bytes as usize };
         let line_bytes = TEXT_COPIES * text_bytes.min(expression::value_limit_bytes());
-        if *format == Format::Parquet { 0 } else { file.read_ahead_bytes() + window_bytes(name) + line_bytes }
+        if *format == Format::Parquet { 0 } else { file.read_ahead_bytes() + line_bytes }
     };
     let mut turns = Turns::of(Kind::Look);
-    turns.next(LEAST_BYTES + files.iter().map(bytes).max().unwrap_or(0)).await;
+    turns.next(LEAST_BYTES + usize::from(has_window) * WINDOW_BYTES + files.iter().map(bytes).max().unwrap_or(0)).await;
     turns
 }
 
-fn sample(files: &[(File, Format)]) -> Vec<(File, Format)> {
+fn sample(files: &[(File, Format)], most_files: usize) -> Vec<(File, Format)> {
     let filled: Vec<_> = files.iter().filter(|(file, _)| file.bytes > 0).collect();
-    let count = filled.len().min(SAMPLED_FILES);
+    let count = filled.len().min(most_files);
     (0..count).map(|at| filled[at * (filled.len() - 1) / (count - 1).max(1)].clone()).collect()
 }
 
-/// The columns of the sampled files, and then those that only folders have.
-fn own_shape(files: &[(File, Format)], sample: &[(File, Format)], options: &ReadOptions, warn: Warn) -> Result<Shape> {
-    let progress = ProgressBar::hidden();
-    let inference = Inference { options: options.clone(), jobs: 1, most_blocks: SAMPLED_BLOCKS, progress, warn };
-    let infer = |inference: &Inference, files| {
-        wait(async {
-            let _turn = turn_to_look(files).await;
-            inference.stored_columns(files).await
-        })
+/// The columns of the sampled files, and then those that only folders have. With them come the positions of those that are
+/// `Untyped`.
+fn own_shape(
+    files: &[(File, Format)],
+    sampled: &[(File, Format)],
+    options: &ReadOptions,
+    warn: Warn,
+) -> Result<(Shape, Vec<usize>)> {
+    let infer = |inference: Inference, files: &[(File, Format)]| {
+        let look = |options| {
+            let inference = Inference { options, ..inference.clone() };
+            async move { inference.stored_columns(files).await }
+        };
+        wait(in_turn(files, options, look))
     };
-    let (mut columns, mut of_all) = (infer(&inference, sample)?, Vec::new());
-    let text_bytes: u64 = files.iter().filter(|it| it.1 != Format::Parquet).map(|it| it.0.bytes).sum();
-    if columns.iter().any(|it| it.ty == Type::Unknown)
-        && files.len() <= MOST_SEARCHED_FILES
-        && text_bytes <= MOST_SEARCHED_BYTES
-    {
+    let mut found = infer(Inference { most_blocks: SAMPLED_BLOCKS, warn, ..Inference::quiet(options) }, sampled)?;
+    if found.iter().any(|(_, it)| !it.has_values) {
+        let text_bytes = |files: &[(File, Format)]| {
+            files.iter().filter(|it| it.1 != Format::Parquet).map(|it| it.0.bytes).sum::<u64>()
+        };
+        let mut samples =
+            (0..=MOST_SEARCHED_FILES.ilog2()).map(|halvings| sample(files, MOST_SEARCHED_FILES >> halvings));
+        let searched = samples.find(|files| text_bytes(files) <= MOST_SEARCHED_BYTES).unwrap_or_default();
         // A file that cannot be read fails the scan, unless the query rules it out.
-        let thorough = Inference { most_blocks: usize::MAX, warn: Arc::new(|_| ()), ..inference };
-        of_all = infer(&thorough, files).unwrap_or_default();
+        let further = infer(Inference::quiet(options), &searched).unwrap_or_default();
+        for (name, known) in found.iter_mut().filter(|(_, it)| !it.has_values) {
+            *known = further.iter().find(|other| other.0 == *name).map_or(*known, |other| other.1);
+        }
     }
-    settle_unknown(&mut columns, &of_all);
+    let untyped = (0..found.len()).filter(|&at| !found[at].1.has_values).collect();
+    let mut columns = settled(found);
     let stored = columns.len();
     columns.extend(folder_columns(files, &columns)?);
     ensure!(!columns.is_empty(), "the files have no columns");
     let from_folders = (stored..columns.len()).collect();
-    Ok(Shape { columns, defaulted: Vec::new(), from_folders, others: OtherColumns::Unforeseen })
+    Ok((Shape { columns, defaulted: Vec::new(), from_folders, others: OtherColumns::Unforeseen }, untyped))
 }
 
 /// What opening a file shows.

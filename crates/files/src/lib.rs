@@ -30,6 +30,7 @@ mod sources;
 mod spelling;
 mod store;
 mod table_formats;
+mod untyped;
 mod values;
 mod writer;
 

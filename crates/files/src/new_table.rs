@@ -42,10 +42,15 @@ pub struct Inference {
 }
 
 impl Inference {
+    /// One that reads whole files, on one thread and without a word.
+    pub(crate) fn quiet(options: &ReadOptions) -> Self {
+        let (options, progress) = (options.clone(), ProgressBar::hidden());
+        Self { options, jobs: 1, most_blocks: usize::MAX, progress, warn: Arc::new(|_| ()) }
+    }
+
     /// Those of the files, and then those that only their folders have.
     pub async fn columns(&self, files: &[(File, Format)]) -> Result<Vec<TableColumn>> {
-        let mut columns = self.stored_columns(files).await?;
-        settle_unknown(&mut columns, &[]);
+        let mut columns = settled(self.stored_columns(files).await?);
         // Columns that go by position are all expected in the file.
         if !self.options.reading.dialect.no_header {
             columns.extend(folder_columns(files, &columns)?);
@@ -53,24 +58,22 @@ impl Inference {
         Ok(columns)
     }
 
-    /// One of which the files tell nothing is of the type `Unknown`.
-    pub(crate) async fn stored_columns(&self, files: &[(File, Format)]) -> Result<Vec<TableColumn>> {
+    pub(crate) async fn stored_columns(&self, files: &[(File, Format)]) -> Result<Vec<(String, Evidence)>> {
         let Some(&(_, format)) = files.first() else { return Ok(Vec::new()) };
         ensure!(files.iter().all(|file| file.1 == format), "--create needs files of one format");
         let files = files.iter().map(|(file, _)| file.clone()).collect();
-        let columns = match format {
-            Format::Csv => self.guessed_columns(files, infer_csv).await?,
-            Format::Json => self.guessed_columns(files, infer_json).await?,
-            Format::Parquet => parquet_columns(files).await?,
-        };
-        Ok(columns.into_iter().map(|(name, ty)| TableColumn { name, ty, not_null: false }).collect())
+        match format {
+            Format::Csv => self.guessed_columns(files, infer_csv).await,
+            Format::Json => self.guessed_columns(files, infer_json).await,
+            Format::Parquet => parquet_columns(files).await,
+        }
     }
 
     async fn guessed_columns(
         &self,
         files: Vec<File>,
         infer_file: fn(&File, Self) -> Result<Guesses>,
-    ) -> Result<Vec<(String, Type)>> {
+    ) -> Result<Vec<(String, Evidence)>> {
         let infer = |file| {
             let inference = self.clone();
             blocking(move || infer_file(&file, inference))
@@ -87,17 +90,15 @@ impl Inference {
                 *known = known.and(guess);
             }
         }
-        let ty = |guess: Guess| if guess == Guess::OnlyNulls { Type::Unknown } else { guess.ty() };
-        Ok(columns.into_iter().map(|(name, guess)| (name, ty(guess))).collect())
+        let evidence = |guess: Guess| Evidence { ty: guess.ty(), has_values: guess != Guess::OnlyNulls };
+        Ok(columns.into_iter().map(|(name, guess)| (name, evidence(guess))).collect())
     }
 }
 
-/// Gives each column of unknown type that of its namesake in `others`, or else text.
-pub fn settle_unknown(columns: &mut [TableColumn], others: &[TableColumn]) {
-    for column in columns.iter_mut().filter(|column| column.ty == Type::Unknown) {
-        let other = others.iter().find(|other| other.name == column.name && other.ty != Type::Unknown);
-        column.ty = other.map_or(Type::Text, |other| other.ty);
-    }
+/// A column of which the files tell nothing is text.
+pub fn settled(columns: Vec<(String, Evidence)>) -> Vec<TableColumn> {
+    let known = |ty| if ty == Type::Unknown { Type::Text } else { ty };
+    columns.into_iter().map(|(name, found)| TableColumn { name, ty: known(found.ty), not_null: false }).collect()
 }
 
 /// The columns that folders have and `stored` has not, outermost first. Their types are found as those of CSV are.
@@ -135,13 +136,15 @@ fn infer_csv(file: &File, inference: Inference) -> Result<Guesses> {
     let Inference { options, jobs, most_blocks, progress, .. } = inference;
     let (reading, conversion) = (&options.reading, options.conversion()?);
     let Some(CsvFile { layout, blocks }) = CsvFile::open(file, reading, progress)? else { return Ok(Vec::new()) };
-    if let Some(doubt) = layout.doubt {
+    let (totals, mark) = (Totals::new(file, reading, layout.quotes_are_rare), OwnMark::of(file));
+    if let Some(doubt) = layout.doubt
+        && !mark.is_there()?
+    {
         bail!(doubt);
     }
     let (width, mut judging) = (layout.names.len(), VecDeque::new());
     let mut all = vec![Survey::default(); width];
     let mut add = |found: Vec<Survey>| all.iter_mut().zip(found).for_each(|(known, later)| known.add(later));
-    let (totals, mark) = (Totals::new(file, reading, layout.quotes_are_rare), OwnMark::of(file));
     let (own_file, own_reading) = (file.clone(), reading.clone());
     let judge = Arc::new(move |block: Block| {
         let (is_first, records) = (block.is_first, totals.data_of(block, &mark)?);
@@ -198,7 +201,7 @@ fn why_text(
 }
 
 /// Names that differ only in case are one column, named in lower case, unless some file has both.
-async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
+async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Evidence)>> {
     let open = |file| blocking(|| ParquetFile::open(file));
     let (mut files, mut spellings) = (stream::iter(files).map(open).buffered(FOOTERS_AHEAD), Vec::new());
     let mut told_apart_by_case = HashSet::new();
@@ -207,7 +210,8 @@ async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
         let ParquetFile { file, columns: found, .. } = parquet;
         let mut in_this_file = HashSet::new();
         for (TableColumn { name, ty, .. }, stored) in found.into_iter().zip(stored) {
-            let ty = Evidence { ty, has_values: !stored.seems_all_null };
+            let is_empty = ty == Type::Unknown || stored.seems_all_null || stored.is_list_of_nothing;
+            let ty = Evidence { ty, has_values: !is_empty };
             told_apart_by_case.extend(in_this_file.replace(name.to_lowercase()));
             let known = column(&mut spellings, name.clone(), ty);
             let [a, b] = [*known, ty].map(|it| sql::declaration(it.ty));
@@ -226,14 +230,14 @@ async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
             || format!("column {name} is {b}, but {a} where its name has another case. Create the table first");
         *known = known.and(ty).with_context(differs)?;
     }
-    Ok(columns.into_iter().map(|(name, found)| (name, found.ty)).collect())
+    Ok(columns)
 }
 
-/// The type that some Parquet files give to a column.
+/// The type that some files give to a column.
 #[derive(Clone, Copy)]
-struct Evidence {
-    ty: Type,
-    has_values: bool,
+pub struct Evidence {
+    pub ty: Type,
+    pub has_values: bool,
 }
 
 impl Evidence {
@@ -244,7 +248,7 @@ impl Evidence {
             (true, true) => both,
             (true, false) => Some(self),
             (false, true) => Some(other),
-            (false, false) => both.or(Some(self)),
+            (false, false) => both.or(Some(if other.ty.is_array() { other } else { self })),
         }
     }
 }

@@ -51,6 +51,9 @@ pub struct ReadOptions {
     pub coerce: bool,
     #[command(flatten)]
     pub reading: Reading,
+    /// The positions of the columns that are `Untyped`.
+    #[arg(skip)]
+    pub untyped: Vec<usize>,
 }
 
 impl ReadOptions {
@@ -82,7 +85,7 @@ impl ReadOptions {
 
     /// What `parse` reads back.
     pub fn for_sql(&self) -> FileOptions {
-        let Self { format, plain_files, skip_hidden, time_zone, coerce, reading } = self;
+        let Self { format, plain_files, skip_hidden, time_zone, coerce, reading, untyped: _ } = self;
         let on = |is_on: bool| is_on.then(|| "true".to_owned());
         let own = [
             ("format", format.and_then(name_of)),
@@ -100,6 +103,12 @@ impl ReadOptions {
             ("decimal_comma", on(reading.decimal_comma)),
         ];
         given(own.into_iter().chain(reading.dialect.for_sql()))
+    }
+
+    pub(crate) fn with_window(&self, has_window: bool) -> Self {
+        let mut options = self.clone();
+        options.reading.lacks_window = !has_window;
+        options
     }
 
     pub(crate) fn conversion(&self) -> Result<Conversion> {

@@ -31,6 +31,7 @@ use crate::{
     parquet::{Group, GroupReader, ParquetColumn, ParquetFile},
     spelling::{Date, DateOrder},
     table_formats,
+    untyped::Untyped,
     values::Target,
 };
 
@@ -45,6 +46,8 @@ pub struct OpenFile {
     /// The positions in `shape` of the columns that may be asked for.
     wanted: Vec<usize>,
     decoder: Decoder,
+    /// Each with its place among the arrays of `Rows`.
+    untyped: Vec<(usize, Untyped)>,
 }
 
 enum Decoder {
@@ -104,7 +107,15 @@ impl OpenFile {
             Format::Parquet => Some(open_parquet(&source, &wanted)?),
         };
         let name = file.location.to_string().into();
-        Ok(opened.map(|(origins, decoder, pieces)| (Arc::new(Self { name, shape, origins, wanted, decoder }), pieces)))
+        let Some((origins, decoder, pieces)) = opened else { return Ok(None) };
+        let own = |at: &usize| if let Origin::File(own) = origins[*at] { Some(own) } else { None };
+        let read = BTreeSet::from_iter(wanted.iter().filter_map(own));
+        let untyped = |at: &usize| {
+            let place = read.iter().position(|&it| Some(it) == own(at))?;
+            Some((place, Untyped::new(&source.file, options, &shape.columns[*at])))
+        };
+        let untyped = options.untyped.iter().filter_map(untyped).collect();
+        Ok(Some((Arc::new(Self { name, shape, origins, wanted, decoder, untyped }), pieces)))
     }
 
     /// Whether its pieces are blocks of lines.
@@ -134,11 +145,16 @@ impl OpenFile {
         Some((file, *own, &columns[columns.binary_search_by_key(own, |it| it.0).ok()?].1))
     }
 
+    fn rows(self: Arc<Self>, arrays: Vec<ArrayRef>, span: Span, held_bytes: usize) -> Result<Rows> {
+        self.untyped.iter().try_for_each(|(at, column)| column.check(&arrays[*at]))?;
+        Ok(Rows { file: self, arrays, span, held_bytes })
+    }
+
     fn of_lines(self: Arc<Self>, (arrays, lines): (Vec<ArrayRef>, Vec<u64>)) -> Decoded {
         let (first, rows) = (lines.first().copied().unwrap_or(0), lines.len());
         let is_exact = lines.last().is_none_or(|last| last + 1 == first + rows as u64);
         let span = Span { file: self.name.clone(), unit: "line", first, rows, is_exact };
-        Box::new(std::iter::once(Ok(Rows { file: self, arrays, span, held_bytes: LINES_BYTES })))
+        Box::new(std::iter::once(self.rows(arrays, span, LINES_BYTES)))
     }
 
     /// A row group is fetched about `buffer_bytes` at a time.
@@ -170,7 +186,7 @@ impl OpenFile {
                         group.rows
                     );
                     let held_bytes = batches.held_bytes();
-                    Ok(batch.map(|batch| Rows { file: self.clone(), arrays: batch.into_parts().1, span, held_bytes }))
+                    batch.map(|batch| self.clone().rows(batch.into_parts().1, span, held_bytes)).transpose()
                 };
                 Ok(Box::new(std::iter::from_fn(move || next().transpose())))
             }

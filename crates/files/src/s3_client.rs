@@ -4,6 +4,7 @@
 //! - It checks that the answer to a request for a listing is one. S3 or a proxy may answer with status 200 and an error,
 //!   and the library takes any XML without entries for an empty last page.
 //! - It completes an upload in parts only if the name is free. S3 can do that, but the library has no way to ask for it.
+//! - It has the start of such an upload repeated if that is cut off. At worst the first has left an upload without parts.
 //! - On a node it follows no redirect, uses no proxy, and keeps only the code of a refusal, whose text may quote credentials.
 
 use std::{
@@ -111,10 +112,29 @@ struct Client {
 
 #[async_trait]
 impl HttpService for Client {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let asks = |start| request.uri().query().is_some_and(|query| query.split('&').any(|it| it.starts_with(start)));
-        let is_listing = asks("list-type=2");
-        if request.method() == "POST" && asks("uploadId=") {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.method() != "POST" || !asks(&request, "uploads") {
+            return self.checked(request).await;
+        }
+        let whole = async {
+            let (head, body) = self.checked(request).await?.into_parts();
+            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        };
+        whole.await.map_err(|error: HttpError| match error.kind() {
+            HttpErrorKind::Interrupted | HttpErrorKind::Timeout => HttpError::new(HttpErrorKind::Request, error),
+            _ => error,
+        })
+    }
+}
+
+fn asks(request: &HttpRequest, start: &str) -> bool {
+    request.uri().query().is_some_and(|query| query.split('&').any(|it| it.starts_with(start)))
+}
+
+impl Client {
+    async fn checked(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = asks(&request, "list-type=2");
+        if request.method() == "POST" && asks(&request, "uploadId=") {
             // The request is signed already, but a signature need not cover this header.
             request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
         }
@@ -136,9 +156,7 @@ impl HttpService for Client {
             None => Ok(HttpResponse::from_parts(head, body.into())),
         }
     }
-}
 
-impl Client {
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let ((head, body), silence) = (request.into_parts(), self.silence);
         let bytes = body.content_length();

@@ -4,7 +4,13 @@
 //! reader that starts at the top can tell a line's end from one in quotes, so each of them cuts the whole file, and
 //! converts its own blocks (journal 1421).
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
@@ -20,7 +26,7 @@ use storage::{Extremes, Groups, ScanRequest};
 
 use crate::{
     File, Format, Location, OpenFile, Piece, ReadOptions, blocking,
-    csv::window_bytes,
+    csv::{NeedsWindow, WINDOW_BYTES, is_named_zstandard},
     errors::for_sql,
     matching,
     reader::{Decoded, Pieces},
@@ -57,10 +63,13 @@ pub fn scan(
     let workers = (share_bytes / reader_bytes).clamp(1, most_workers);
     let jobs = jobs(&set, splits, workers);
     let (workers, progress) = (workers.min(jobs.len()), Arc::new(Groups::new(jobs.len())));
-    let window_bytes = jobs.iter().map(|job| window_bytes(&set.files[job.file].path)).max().unwrap_or(0);
+    let mut options = ReadOptions::parse(&set.options).map_err(for_sql)?;
+    if set.shape.others == OtherColumns::Unforeseen && !options.coerce {
+        options.untyped.clone_from(&set.left_out);
+    }
     let scan = Arc::new(Scan {
-        window_bytes,
-        options: ReadOptions::parse(&set.options).map_err(for_sql)?,
+        needs_windows: jobs.iter().any(|job| is_named_zstandard(&set.files[job.file].path)).into(),
+        options,
         shape: Arc::new(set.shape.clone()),
         set,
         location,
@@ -114,7 +123,8 @@ struct Scan {
     wanted: Vec<usize>,
     /// For each worker.
     buffer_bytes: usize,
-    window_bytes: usize,
+    /// Some file's decoder has one, so each worker takes its turn for that.
+    needs_windows: AtomicBool,
     queue: Mutex<Queue>,
     all_jobs: usize,
     progress: Arc<Groups>,
@@ -171,8 +181,10 @@ impl Worker {
             return Ok(None);
         } else if self.decoded.is_none() {
             self.memory.resize(0);
-            if self.window.is_none() && self.scan.window_bytes > 0 {
-                self.window.insert(Turns::of(Kind::Window)).next(self.scan.window_bytes).await;
+            if self.window.is_none() && self.scan.needs_windows.load(Relaxed) {
+                // Those that have a window may be waiting for this turn.
+                self.turns = Turns::of(Kind::Reader);
+                self.window.insert(Turns::of(Kind::Window)).next(WINDOW_BYTES).await;
             }
             self.turns.next(self.piece_bytes).await;
         }
@@ -182,8 +194,14 @@ impl Worker {
     /// Some rows of one piece.
     fn step(&mut self) -> Result<Vec<RecordBatch>> {
         if self.decoded.is_none() {
-            self.decoded =
-                self.next_piece()?.map(|(file, piece)| file.decode(piece, self.scan.buffer_bytes)).transpose()?;
+            let piece = match self.next_piece() {
+                Err(error) if error.is::<NeedsWindow>() => {
+                    self.scan.needs_windows.store(true, Relaxed);
+                    return Ok(Vec::new());
+                }
+                piece => piece?,
+            };
+            self.decoded = piece.map(|(file, piece)| file.decode(piece, self.scan.buffer_bytes)).transpose()?;
             self.has_ended = self.decoded.is_none();
         }
         let (mut batches, mut bytes, mut seen) = (Vec::new(), 0, 0);
@@ -225,7 +243,7 @@ impl Worker {
                 return Ok(None);
             };
             drop(queue);
-            match self.scan.next_piece(job, self.memory.account())? {
+            match self.scan.next_piece(job, self.memory.account(), self.window.is_some())? {
                 Some(piece) => return Ok(Some(piece)),
                 None => self.job = None,
             }
@@ -235,11 +253,17 @@ impl Worker {
 
 impl Scan {
     /// The next piece of the job that could hold a row that is wanted.
-    fn next_piece(&self, job: &Job, account: &Account) -> Result<Option<(Arc<OpenFile>, Piece)>> {
+    fn next_piece(&self, job: &Job, account: &Account, has_window: bool) -> Result<Option<(Arc<OpenFile>, Piece)>> {
         let mut state = job.state.lock();
         // This stays if the thread unwinds.
         let open = match std::mem::replace(&mut *state, State::Failed(Error::internal("a file's reader has stopped"))) {
-            State::Unopened => self.open(job, account),
+            State::Unopened => match self.open(job, account, &self.options.with_window(has_window)) {
+                Err(error) if error.is::<NeedsWindow>() => {
+                    *state = State::Unopened;
+                    return Err(error);
+                }
+                open => open,
+            },
             State::Open(open) => Ok(Some(open)),
             State::Ended => Ok(None),
             State::Failed(error) => Err(crate::explained(error)),
@@ -281,19 +305,18 @@ impl Scan {
     }
 
     /// None if the file is empty, or its folders rule it out.
-    fn open(&self, job: &Job, account: &Account) -> Result<Option<Box<Open>>> {
+    fn open(&self, job: &Job, account: &Account, options: &ReadOptions) -> Result<Option<Box<Open>>> {
         let listed = &self.set.files[job.file];
         let file = File::listed(&Location::declared(&self.location, 0)?, listed)?;
         let known = matching::known_unopened(&file, &self.shape, self.options.conversion_to(&self.shape)?)?;
         let value = |position| known.iter().find(|it| it.0 == position).map(|it| it.1.clone());
         let format = self.options.format_of(&file.location.shown)?;
         let file = (file, format);
-        if !self.request.may_match_constants(value) && !self.overrides_folders(&file)? {
+        if !self.request.may_match_constants(value) && !self.overrides_folders(&file, options)? {
             return Ok(None);
         }
-        let stream_bytes = file.0.read_ahead_bytes() + window_bytes(&listed.path);
-        let opened =
-            OpenFile::open(&file, self.shape.clone(), self.wanted.clone(), &self.options, ProgressBar::hidden())?;
+        let stream_bytes = file.0.read_ahead_bytes() + if options.reading.lacks_window { 0 } else { WINDOW_BYTES };
+        let opened = OpenFile::open(&file, self.shape.clone(), self.wanted.clone(), options, ProgressBar::hidden())?;
         let Some((file, pieces)) = opened else { return Ok(None) };
         for position in &self.shape.defaulted {
             ensure!(
@@ -311,12 +334,16 @@ impl Scan {
 
     /// Whether the file has a column that others get from their folders. One that cannot be read, as it is archived or
     /// still being written, is left to its folders.
-    fn overrides_folders(&self, file: &(File, Format)) -> Result<bool> {
+    fn overrides_folders(&self, file: &(File, Format), options: &ReadOptions) -> Result<bool> {
         let Shape { columns, from_folders, .. } = &*self.shape;
         let columns = Vec::from_iter(from_folders.iter().map(|&at| columns[at].clone()));
         let (all, others) = (0..columns.len(), OtherColumns::Ignored);
         let shape = Arc::new(Shape { columns, defaulted: Vec::new(), from_folders: all.clone().collect(), others });
-        match OpenFile::open(file, shape, Vec::new(), &self.options, ProgressBar::hidden()).map_err(for_sql) {
+        let opened = match OpenFile::open(file, shape, Vec::new(), options, ProgressBar::hidden()) {
+            Err(error) if error.is::<NeedsWindow>() => return Err(error),
+            opened => opened.map_err(for_sql),
+        };
+        match opened {
             Ok(opened) => Ok(opened.is_some_and(|(file, _)| all.into_iter().any(|at| file.has_own(at)))),
             Err(error) if matches!(error.state, SqlState::BAD_COPY_FORMAT | SqlState::FILE_UNAVAILABLE) => Ok(false),
             Err(error) => Err(crate::explained(error)),

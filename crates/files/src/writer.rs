@@ -61,7 +61,7 @@ impl Encoding {
             Format::Parquet => Self::Parquet(Arc::new(ParquetLayout::new(columns, room_bytes)?)),
             Format::Json => return Err(model::Error::unsupported("writing JSON").into()),
             Format::Csv => Self::Csv {
-                options: options.dialect.options(destination),
+                options: options.dialect.for_writing(destination)?,
                 columns: columns.iter().map(|column| (column.name.clone(), column.ty)).collect(),
                 has_header: !options.dialect.no_header,
             },

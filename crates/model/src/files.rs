@@ -190,7 +190,8 @@ pub struct FileSet {
     pub files: Vec<ListedFile>,
     pub options: FileOptions,
     pub shape: Shape,
-    /// Those of the defaulted columns that no file may have. All files must have the others.
+    /// The columns for which the sampled files have nothing. Of the defaulted ones, no file may have these, and all must
+    /// have the others. Where the files gave the types, no file may have values of another type for these.
     pub left_out: Vec<usize>,
     /// Moves the splits along the nodes, so that small sets do not all land on the first.
     pub rotation: u16,

@@ -91,6 +91,13 @@ pub fn is_text(value: &[u8]) -> bool {
     guess(value).ty() == Type::Text
 }
 
+/// Whether people write it where a value is missing.
+pub fn is_placeholder(value: &[u8]) -> bool {
+    const WORDS: [&str; 13] =
+        ["-", "--", "?", "\\N", "NA", "N/A", "#N/A", "n.a.", "null", "none", "unknown", "missing", "TBD"];
+    WORDS.iter().any(|word| value.eq_ignore_ascii_case(word.as_bytes()))
+}
+
 impl Survey {
     pub fn add(&mut self, later: Self) {
         self.guess = self.guess.and(later.guess);

@@ -4,8 +4,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{
     Reading,
-    infer::is_text,
     records::{Blocks, Records, Row},
+    title,
 };
 use crate::names;
 
@@ -51,8 +51,8 @@ impl Layout {
         let given =
             reading.dialect.delimiter.or(declared).or(reading.has_one_column.then(|| blocks.syntax().delimiter));
         let (delimiter, doubt) = match given {
-            Some(delimiter) => (delimiter, title(&blocks.peek(delimiter, SAMPLE_LINES)?)),
-            None => find_delimiter(blocks)?,
+            Some(delimiter) => (delimiter, title::doubt(&blocks.peek(delimiter, SAMPLE_LINES)?, reading)),
+            None => find_delimiter(blocks, reading)?,
         };
         let first = blocks.peek(delimiter, 1)?;
         if let Some(flaw) = &first.flaw {
@@ -94,7 +94,7 @@ impl Layout {
 
 /// The one that gives all of the first rows the same number of fields, or else the header the most. With it comes any
 /// doubt about the header.
-fn find_delimiter(blocks: &mut Blocks) -> Result<(u8, Option<String>)> {
+fn find_delimiter(blocks: &mut Blocks, reading: &Reading) -> Result<(u8, Option<String>)> {
     let usual = blocks.syntax().delimiter;
     let candidates = [usual].into_iter().chain(DELIMITERS.into_iter().filter(|&other| other != usual));
     let samples = candidates.map(|it| Ok((it, blocks.peek(it, SAMPLE_LINES)?))).collect::<Result<Vec<_>>>()?;
@@ -111,26 +111,7 @@ fn find_delimiter(blocks: &mut Blocks) -> Result<(u8, Option<String>)> {
         );
     }
     Ok(match even.first().copied().or_else(|| splitting().rev().max_by_key(|(_, sample)| width(sample))) {
-        Some((delimiter, sample)) => (*delimiter, title(sample)),
-        None => (usual, samples.iter().find_map(|(_, sample)| title(sample))),
-    })
-}
-
-/// Says so if the first row leaves columns without a name, and a later one has words for them all.
-fn title(sample: &Records) -> Option<String> {
-    let filled = |row: Row| row.fields().rposition(|field| !field.is_blank()).map_or(0, |last| last + 1);
-    let (first, columns) = (sample.rows().next()?, sample.rows().map(filled).max()?);
-    // pandas and R leave the first columns of a header unnamed, for their index.
-    let names_all = |row: Row| {
-        filled(row) == columns && row.fields().take(columns).skip_while(|it| it.is_blank()).all(|it| !it.is_blank())
-    };
-    let header = sample.rows().find(|&row| names_all(row))?;
-    (header.line > first.line && header.fields().all(|field| is_text(field.text))).then(|| {
-        let (first, header) = (first.line, header.line);
-        format!(
-            "line {first} looks like a title, and line {header} like the header. If so, say --skip {}, or else --skip {}",
-            header - 1,
-            first - 1
-        )
+        Some((delimiter, sample)) => (*delimiter, title::doubt(sample, reading)),
+        None => (usual, samples.iter().find_map(|(_, sample)| title::doubt(sample, reading))),
     })
 }

@@ -11,8 +11,10 @@ mod records;
 #[cfg(test)]
 mod tests;
 mod text;
+mod title;
 pub mod totals;
 pub mod units;
+mod unlabelled;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
@@ -22,7 +24,7 @@ pub use layout::Layout;
 pub use records::Block;
 use records::{Blocks, Quoting};
 use sql::{CopyFormat, CopyOptions};
-pub use text::{BYTE_ORDER_MARK, window_bytes};
+pub use text::{BYTE_ORDER_MARK, NeedsWindow, WINDOW_BYTES, is_named_zstandard};
 
 use crate::{File, Format, spelling::DateOrder};
 
@@ -52,6 +54,17 @@ pub fn delimiter(text: &str) -> Result<u8> {
 }
 
 impl Dialect {
+    /// As `options`. It fails if no reader could tell the text for NULL from a value, or from several.
+    pub(crate) fn for_writing(&self, file_name: &str) -> model::Result<CopyOptions> {
+        let options = self.options(file_name);
+        if self.null.starts_with('"') || self.null.bytes().any(|byte| [options.delimiter, b'\r', b'\n'].contains(&byte))
+        {
+            let message = "the text for NULL cannot begin with a quote, or have the delimiter or a line end in it";
+            return Err(model::Error::new(model::SqlState::INVALID_PARAMETER_VALUE, message));
+        }
+        Ok(options)
+    }
+
     /// The header is left to the caller.
     pub fn options(&self, file_name: &str) -> CopyOptions {
         let is_tsv = [".tsv", ".tsv.gz", ".tsv.zst"].iter().any(|end| file_name.to_lowercase().ends_with(end));
@@ -93,6 +106,9 @@ pub struct Reading {
     pub decimal_comma: bool,
     #[arg(skip)]
     has_one_column: bool,
+    /// No memory is set aside for the window of a decoder, so a file that has one fails with `NeedsWindow`.
+    #[arg(skip)]
+    pub(crate) lacks_window: bool,
 }
 
 impl Reading {
@@ -135,8 +151,7 @@ impl Blocks {
             file.bytes > 0 || !Format::is_compressed(&name),
             "{name} is cut short: even with no rows it would not be empty"
         );
-        let text =
-            text::open(file.reader(progress)?, reading.encoding).with_context(|| format!("cannot read {name}"))?;
+        let text = text::open(file.reader(progress)?, reading).with_context(|| format!("cannot read {name}"))?;
         Ok(Self::new(name, text, reading))
     }
 }

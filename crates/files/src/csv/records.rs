@@ -100,6 +100,11 @@ impl<'a> Row<'a> {
         Field { text: &self.text[text.start as usize..text.end as usize], is_quoted, is_padded }
     }
 
+    /// Without the spaces around it. None if the field is blank or missing.
+    pub fn text(self, at: usize) -> Option<&'a [u8]> {
+        (at < self.width()).then(|| self.field(at).text.trim_ascii()).filter(|text| !text.is_empty())
+    }
+
     pub fn width(self) -> usize {
         self.fields.len()
     }

@@ -2,26 +2,37 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
-use encoding_rs::{Decoder, DecoderResult, Encoding};
+use encoding_rs::{Decoder, DecoderResult};
 
 const READ_BYTES: usize = 128 << 10;
 pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
-/// What the decoder of a file of this name is expected to keep of the text that it has given.
-pub fn window_bytes(name: &str) -> usize {
-    if [".zst", ".zstd"].iter().any(|end| name.to_lowercase().ends_with(end)) { 8 << 20 } else { 0 }
+/// What a decoder of Zstandard is expected to keep of the text that it has given.
+pub const WINDOW_BYTES: usize = 8 << 20;
+
+/// Whoever gets this error waits for the memory, and opens the file again.
+#[derive(Debug)]
+pub struct NeedsWindow;
+
+impl std::fmt::Display for NeedsWindow {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("its decoder has no memory")
+    }
+}
+
+/// Such a name only spares the first try.
+pub fn is_named_zstandard(name: &str) -> bool {
+    [".zst", ".zstd"].iter().any(|end| name.to_lowercase().ends_with(end))
 }
 
 /// Undoes gzip or Zstandard, whatever the file is called.
-pub fn open(
-    bytes: impl Read + Send + 'static,
-    encoding: Option<&'static Encoding>,
-) -> io::Result<Box<dyn BufRead + Send>> {
+pub fn open(bytes: impl Read + Send + 'static, reading: &super::Reading) -> anyhow::Result<Box<dyn BufRead + Send>> {
     let mut bytes = buffered(bytes);
     let mut text = match bytes.fill_buf()? {
         [0x1f, 0x8b, ..] => buffered(flate2::bufread::MultiGzDecoder::new(bytes)),
         // A frame of data, or a skippable one, such as pzstd puts first.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            anyhow::ensure!(!reading.lacks_window, NeedsWindow);
             let mut decoder = zstd::Decoder::with_buffer(bytes)?;
             // The file says how much memory its decoder takes. Every level up to 19 fits in the least of these.
             decoder.window_log_max((expression::value_limit_bytes().ilog2() + 2).clamp(23, 27))?;
@@ -29,7 +40,7 @@ pub fn open(
         }
         _ => bytes,
     };
-    if let Some(encoding) = encoding {
+    if let Some(encoding) = reading.encoding {
         text = buffered(Decoded { bytes: text, decoder: Some(encoding.new_decoder_without_bom_handling()) });
     }
     if text.fill_buf()?.starts_with(BYTE_ORDER_MARK) {

@@ -12,6 +12,7 @@ use indicatif::ProgressBar;
 use super::{
     Block, CsvFile, Reading,
     records::{Field, Records, Row},
+    unlabelled::{Ends, Unlabelled},
 };
 use crate::{File, errors::for_sql, explained, own_mark::OwnMark};
 
@@ -56,7 +57,7 @@ struct Found {
     misfit: Option<Labelled>,
 }
 
-/// A row's line and its label.
+/// A row's line and its label, which may be empty.
 type Labelled = (u64, String);
 
 impl Totals {
@@ -69,14 +70,18 @@ impl Totals {
         let (is_first, is_closing) = (block.is_first, block.is_closing);
         let mut records = self.records_of(block, mark)?;
         let filled = || records.rows().filter(|row| !row.is_empty());
-        // Subtotals come with a total at one end of the file. So only a label there is worth reading the file again.
+        // Subtotals come with a total at one end of the file. So only a sign of one there is worth reading the file again.
         let mut outer =
             filled().take(is_first.into()).chain(filled().rev().take(CLOSING_ROWS * usize::from(is_closing)));
-        let has_label = outer.any(|row| self.label(row).is_some());
+        let may_have_one =
+            outer.any(|row| self.label(row).is_some()) || self.may_have_unlabelled(&records, is_first, is_closing);
         drop(outer);
-        let place = |(line, label): &Labelled| format!("{}, line {line}: the row {label:?}", self.file.location);
+        let place = |(line, label): &Labelled| {
+            let label = if label.is_empty() { "without a label".into() } else { format!("{label:?}") };
+            format!("{}, line {line}: the row {label}", self.file.location)
+        };
         match self.reading.totals {
-            None if has_label
+            None if may_have_one
                 && let Some(row) = &self.found()?.outer
                 && !mark.is_there()? =>
             {
@@ -99,6 +104,38 @@ impl Totals {
         Ok(records)
     }
 
+    /// Whether a row of numbers at one end of the file has a gap, and a number that is large enough for a total.
+    fn may_have_unlabelled(&self, records: &Records, is_first: bool, is_closing: bool) -> bool {
+        let has_numbers = |row: &Row| row.fields().any(|field| self.amount(field).is_some());
+        let first = records.rows().take(CLOSING_ROWS * usize::from(is_first)).find(has_numbers);
+        let last = records.rows().rev().take(CLOSING_ROWS * usize::from(is_closing)).find(has_numbers);
+        first.into_iter().chain(last).any(|end| {
+            let others = || records.rows().filter(|row| row.line != end.line && row.width() == end.width());
+            let is_gap = |at| {
+                self.is_blank(end, at)
+                    && others().filter(has_numbers).take(CLOSING_ROWS).any(|row| !self.is_blank(row, at))
+            };
+            // Without negative numbers, no total is less than a part of it.
+            let may_be_sum = |at| {
+                let Some(total) = self.amount(end.field(at)) else { return false };
+                let parts = || others().filter_map(|row| self.amount(row.field(at))).map(|it| it.value);
+                parts().any(|part| part < 0.0) && others().all(|row| !self.has_gaps_of(row, end) || !has_numbers(&row))
+                    || total.value != 0.0 && 3.0 * total.value.abs() >= parts().sum::<f64>().abs()
+            };
+            (0..end.width()).all(|at| self.is_blank(end, at) || self.amount(end.field(at)).is_some())
+                && (0..end.width()).any(is_gap)
+                && (0..end.width()).any(may_be_sum)
+        })
+    }
+
+    fn has_gaps_of(&self, row: Row, other: Row) -> bool {
+        (0..other.width()).all(|at| self.is_blank(row, at) || !self.is_blank(other, at))
+    }
+
+    fn is_blank(&self, row: Row, at: usize) -> bool {
+        row.text(at).is_none_or(|text| text == self.reading.dialect.null.as_bytes())
+    }
+
     fn label<'a>(&self, row: Row<'a>) -> Option<&'a str> {
         let heeds_quotes = self.quotes_are_rare && self.reading.totals.is_none();
         let is_data =
@@ -117,14 +154,24 @@ impl Totals {
         };
         let (width, mark) = (layout.names.len(), OwnMark::of(&self.file));
         let mut search = Search { levels: vec![vec![Sum::default(); width]], ..Search::default() };
+        let mut ends = Ends::new(width);
         for block in blocks {
             crate::blocking::check()?;
             for row in self.records_of(block?, &mark)?.rows().filter(|row| !row.is_empty()) {
                 let amounts = Vec::from_iter(row.fields().take(width).map(|field| self.amount(field)));
-                search.add(amounts, self.label(row).map(|label| (row.line, label.into())));
+                search.add(&amounts, self.label(row).map(|label| (row.line, label.into())));
+                if !search.lines.contains(&row.line) {
+                    ends.add(row.line, &amounts, |at| self.is_blank(row, at));
+                }
             }
         }
-        Ok(search.finish())
+        let mut found = search.finish();
+        if let Some(Unlabelled { line, has_subtotals }) = ends.finish() {
+            found.lines.insert(line);
+            found.outer.get_or_insert((line, String::new()));
+            found.misfit = found.misfit.or(has_subtotals.then(|| (line, String::new())));
+        }
+        Ok(found)
     }
 
     fn records_of(&self, block: Block, mark: &OwnMark) -> Result<Records> {
@@ -174,7 +221,7 @@ struct First {
 }
 
 impl Search {
-    fn add(&mut self, amounts: Vec<Option<Sum>>, labelled: Option<Labelled>) {
+    fn add(&mut self, amounts: &[Option<Sum>], labelled: Option<Labelled>) {
         if amounts.iter().all(Option::is_none) {
             return;
         }
@@ -186,7 +233,7 @@ impl Search {
             (self.last_label, self.rows_since_label) = (labelled.clone(), 0);
             self.first.iter_mut().for_each(|first| first.heads_a_group |= adds_up(&first.amounts, &first.below, 2));
             let least_rows = if is_bare(&row.1) || !self.lines.is_empty() { 1 } else { 2 };
-            if let Some(level) = self.levels.iter().position(|sums| adds_up(&amounts, sums, least_rows)) {
+            if let Some(level) = self.levels.iter().position(|sums| adds_up(amounts, sums, least_rows)) {
                 self.lines.insert(row.0);
                 (self.last_total, self.rows_since_total) = (labelled, 0);
                 self.levels.truncate((level + 1).min(MOST_LEVELS - 1));
@@ -196,10 +243,10 @@ impl Search {
         self.levels
             .iter_mut()
             .chain(self.first.iter_mut().map(|it| &mut it.below))
-            .for_each(|sums| add(&amounts, sums));
+            .for_each(|sums| add(amounts.iter().copied(), sums));
         if let Some(row) = labelled.filter(|_| is_first) {
             self.levels.push(no_sums());
-            self.first = Some(First { row, amounts, below: no_sums(), heads_a_group: false });
+            self.first = Some(First { row, amounts: amounts.into(), below: no_sums(), heads_a_group: false });
         }
     }
 
@@ -230,15 +277,15 @@ impl Search {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Sum {
-    value: f64,
+pub(super) struct Sum {
+    pub value: f64,
     /// How far it can be off, since a report rounds what it prints.
-    rounding: f64,
-    rows: u64,
+    pub rounding: f64,
+    pub rows: u64,
 }
 
-fn add(amounts: &[Option<Sum>], sums: &mut [Sum]) {
-    for (sum, amount) in sums.iter_mut().zip(amounts.iter().map(|amount| amount.unwrap_or_default())) {
+pub(super) fn add(amounts: impl Iterator<Item = Option<Sum>>, sums: &mut [Sum]) {
+    for (sum, amount) in sums.iter_mut().zip(amounts.map(Option::unwrap_or_default)) {
         sum.value += amount.value;
         sum.rounding += amount.rounding;
         sum.rows += amount.rows;
@@ -248,13 +295,14 @@ fn add(amounts: &[Option<Sum>], sums: &mut [Sum]) {
 /// One column is enough, since others may have averages. But any row may repeat a year or a count of the one before it, so
 /// the total of a single row must repeat all of its numbers.
 fn adds_up(amounts: &[Option<Sum>], sums: &[Sum], least_rows: u64) -> bool {
-    let is_total = |total: Sum, sum: &Sum| {
-        let slack = (sum.rounding + total.rounding).clamp(sum.value.abs() * 1e-12, sum.value.abs() * 5e-3);
-        sum.rows >= least_rows && total.value != 0.0 && (total.value - sum.value).abs() <= slack
-    };
     let repeats_all = || amounts.iter().zip(sums).all(|(total, sum)| total.is_none_or(|it| it.value == sum.value));
-    let is_total = |total, sum: &Sum| is_total(total, sum) && (sum.rows > 1 || repeats_all());
-    amounts.iter().zip(sums).any(|(total, sum)| sum.value.is_finite() && total.is_some_and(|it| is_total(it, sum)))
+    let is_total = |total, sum: &Sum| is_total(total, sum, least_rows) && (sum.rows > 1 || repeats_all());
+    amounts.iter().zip(sums).any(|(total, sum)| total.is_some_and(|it| is_total(it, sum)))
+}
+
+pub(super) fn is_total(total: Sum, sum: &Sum, least_rows: u64) -> bool {
+    let slack = || (sum.rounding + total.rounding).clamp(sum.value.abs() * 1e-12, sum.value.abs() * 5e-3);
+    sum.value.is_finite() && sum.rows >= least_rows && total.value != 0.0 && (total.value - sum.value).abs() <= slack()
 }
 
 /// The text, if its first or last word may announce a total, as in `Total 2024` or `North total:`.

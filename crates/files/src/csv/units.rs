@@ -4,17 +4,35 @@ use anyhow::{Result, bail};
 
 use super::{
     Reading,
-    infer::{Guess, guess},
-    records::{Field, Records},
+    infer::{Guess, guess, is_placeholder},
+    records::{Records, Row},
     totals::OddRows,
 };
 use crate::{File, own_mark::OwnMark};
 
+/// In any case.
 #[rustfmt::skip]
-const UNITS: [&str; 34] = [
-    "%", "$", "€", "£", "¥", "USD", "EUR", "GBP", "CHF", "JPY", "mg", "g", "kg", "lb", "mm", "cm", "m", "km", "ft", "ms", "s",
-    "min", "h", "ml", "l", "°C", "°F", "m/s", "km/h", "Hz", "kW", "kWh", "hPa", "pcs",
+const UNITS: &[&str] = &[
+    "%", "‰", "$", "€", "£", "¥", "USD", "EUR", "GBP", "CHF", "JPY", "CAD", "AUD", "CNY", "INR", "SEK", "NOK", "DKK",
+    "lb", "lbs", "oz", "ft", "inch", "mi", "gal", "sec", "min", "hr", "mph", "kph", "rpm", "psi", "ppm", "ppb", "dB", "bpm",
+    "°", "°C", "°F", "deg", "degC", "degF", "Celsius", "Kelvin", "mmHg", "kcal", "pcs", "percent", "knots", "volts", "kB", "MB", "GB",
+    "bytes", "meters", "metres", "seconds", "minutes", "hours", "days", "years",
 ];
+
+/// These may have a prefix such as `k`.
+#[rustfmt::skip]
+const METRIC: &[&str] = &[
+    "m", "g", "s", "l", "L", "h", "t", "A", "V", "W", "K", "N", "J", "C", "S", "Hz", "Pa", "Wh", "Ah", "Nm", "mol", "bar", "rad", "Ω",
+];
+
+/// What stands above dates and times, besides a pattern such as `yyyy-mm-dd`.
+const ZONES: &[&str] = &["UTC", "GMT", "CET", "CEST", "EST", "CST", "MST", "PST", "LST", "local", "ISO"];
+
+/// What such a row has for a column without a unit.
+const FILLERS: &[&str] = &["#", "unit", "units", "text", "string"];
+
+/// The rows below it that tell what a column has.
+const JUDGED_ROWS: usize = 1024;
 
 /// For the first block of a file. The option holds for all files of a load, and some may have no such row.
 pub fn skip_if_told(records: &mut Records, reading: &Reading) {
@@ -40,21 +58,63 @@ pub fn refuse_unless_told(records: &Records, file: &File, reading: &Reading, mar
 }
 
 fn line_of_units(records: &Records) -> Option<u64> {
-    let row = records.rows().next()?;
-    let is_unit = |field: Field| match field.text.trim_ascii() {
-        [b'(', inner @ .., b')'] | [b'[', inner @ .., b']'] => {
-            inner.first().is_some_and(|first| !first.is_ascii_digit())
-        }
-        text => UNITS.iter().any(|unit| unit.as_bytes() == text),
-    };
-    let is_above_numbers = |at| {
-        let mut below = records.rows().skip(1).filter(|row| at < row.width()).map(|row| row.field(at));
-        below.find(|field| !field.is_blank()).is_some_and(is_number)
-    };
-    let mut filled = row.fields().enumerate().filter(|(_, field)| !field.is_blank()).peekable();
-    (filled.peek().is_some() && filled.all(|(at, field)| is_unit(field) && is_above_numbers(at))).then_some(row.line)
+    let rows = Vec::from_iter(records.rows().take(JUDGED_ROWS));
+    let (row, below) = rows.split_first()?;
+    are_units(*row, below).then_some(row.line)
 }
 
-fn is_number(field: Field) -> bool {
-    matches!(guess(field.text), Guess::Number(_) | Guess::CommaNumber)
+/// Whether it has a known unit above numbers or times, and nothing that could be a value of its column.
+pub(super) fn are_units(row: Row, below: &[Row]) -> bool {
+    let (mut known, mut letters) = (0, 0);
+    for (at, text) in (0..row.width()).filter_map(|at| Some((at, row.text(at)?))) {
+        let value = below.iter().filter_map(|row| row.text(at)).find(|text| !is_placeholder(text));
+        let (word, is_text) = (String::from_utf8_lossy(text), super::infer::is_text(text));
+        let is_above_time = value.is_some_and(is_time);
+        let is_above_number = value.is_some_and(|it| matches!(guess(it), Guess::Number(_) | Guess::CommaNumber));
+        if (is_above_time || is_above_number) && (is_unit(&word) || is_unit_of_time(&word)) {
+            // One capital is as likely a grade or a size.
+            *if matches!(text, [b'A'..=b'Z']) { &mut letters } else { &mut known } += 1;
+        } else if !(is_text && (is_above_number || is_above_time && !is_time(text))
+            || value.is_none() && is_unit(&word)
+            || is_placeholder(text)
+            || is_among(FILLERS, word.trim_matches(['(', ')', '[', ']'])))
+        {
+            return false;
+        }
+    }
+    known > 0 || letters > 1
+}
+
+fn is_unit(text: &str) -> bool {
+    if let [b'(', inner @ .., b')'] | [b'[', inner @ .., b']'] = text.as_bytes() {
+        return inner.first().is_some_and(|first| !first.is_ascii_digit());
+    }
+    let is_simple = |part: &str| {
+        let part = ["-1", "-2", "-3", "^2", "^3", "2", "3", "²", "³"]
+            .iter()
+            .find_map(|power| part.strip_suffix(power))
+            .unwrap_or(part);
+        let unprefixed = part.strip_prefix(['n', 'µ', 'μ', 'u', 'm', 'c', 'd', 'h', 'k', 'M', 'G']);
+        // Two capitals are more often a code, as MA and GA are.
+        let is_code = matches!(part.as_bytes(), [b'M' | b'G', second @ b'A'..=b'Z'] if *second != b'W');
+        is_among(UNITS, part) || METRIC.contains(&part) || unprefixed.is_some_and(|it| METRIC.contains(&it)) && !is_code
+    };
+    text.starts_with("degree") || text.split(['/', '·', '*', ' ']).all(is_simple)
+}
+
+fn is_unit_of_time(text: &str) -> bool {
+    let mut words = text.split(|letter: char| !letter.is_alphabetic());
+    let is_pattern = text.len() > 3 && text.to_lowercase().chars().all(|letter| "ymdhst-/.: ".contains(letter));
+    words
+        .next()
+        .is_some_and(|first| is_among(ZONES, first) || is_pattern && is_among(&["yyyy", "yy", "mm", "dd", "hh"], first))
+}
+
+fn is_time(value: &[u8]) -> bool {
+    matches!(value, [b'0'..=b'9', b':', ..] | [b'0'..=b'9', _, b':', ..])
+        || matches!(guess(value), Guess::Date | Guess::Timestamp | Guess::TimestampTz)
+}
+
+fn is_among(words: &[&str], text: &str) -> bool {
+    words.iter().any(|word| word.eq_ignore_ascii_case(text))
 }

@@ -45,6 +45,9 @@ impl ParquetColumn {
         if from.ty.scalar() == Type::Bytea && to.column.ty.scalar().is_string() {
             from.ty = if from.ty.is_array() { Type::TEXTS } else { Type::Text };
         }
+        if from.is_list_of_nothing && to.column.ty == Type::Jsonb {
+            from.ty = Type::Jsonb;
+        }
         let route = match Self::route(from, declared, &to) {
             Err(error) if from.seems_all_null => Route::None(error),
             route => route?,
@@ -69,10 +72,7 @@ impl ParquetColumn {
         }
         // As texts, the values would sort and compare otherwise than if this file had been among those that gave the types.
         if types_are_guessed && wanted.is_string() && !matches!(source, Type::Text | Type::Unknown) && !coerces {
-            let error =
-                Error::new(SqlState::DATATYPE_MISMATCH, format!("it is {declared}, but {} in other files", to.ty));
-            let hint = "List the columns with their types, as in AS t (id bigint, name text).";
-            return Err(in_column(error.with_hint(hint), &to.name));
+            return Err(in_column(crate::untyped::mismatch(declared, to.ty), &to.name));
         }
         let is_alike = from.ty.is_array() == to.ty.is_array();
         match (source, wanted.unrounded()) {

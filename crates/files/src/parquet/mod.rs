@@ -87,6 +87,8 @@ pub struct Stored {
     pub is_int96: bool,
     /// By the footer. The type of such a column means little: pandas calls it a double.
     pub seems_all_null: bool,
+    /// Its lists are empty, or have only NULLs, so their writer knew no type for the items.
+    pub is_list_of_nothing: bool,
 }
 
 impl ParquetFile {
@@ -130,8 +132,14 @@ impl ParquetFile {
                 (Some(LogicalType::Enum), _) | (_, ConvertedType::ENUM) => Ok(Type::Text),
                 _ => columns::sql_type(&field).map_err(|error| format!("column {name}: {error}")),
             };
-            let stored =
-                |ty| Stored { ty, calendar: Calendar::of(footer, ty, is_int96), is_int96, seems_all_null: false };
+            let is_list_of_nothing = matches!(field.data_type(), DataType::List(item) if item.data_type().is_null());
+            let stored = |ty| Stored {
+                ty,
+                calendar: Calendar::of(footer, ty, is_int96),
+                is_int96,
+                seems_all_null: false,
+                is_list_of_nothing,
+            };
             arrays.push(array_type.clone().map(stored));
             let array_type = array_type.unwrap_or(Type::Unknown);
             let ty = match array_type {
