@@ -55,6 +55,14 @@ async fn a_distribution_stays_undeclared() {
 }
 
 #[tokio::test]
+async fn a_foreign_key_rests_on_the_same_of_two_equal_keys() {
+    let setup = "CREATE TABLE t (n int, id int CONSTRAINT older UNIQUE); ALTER TABLE t ADD CONSTRAINT next UNIQUE (id);
+        ALTER TABLE t ADD CONSTRAINT last PRIMARY KEY (id); CREATE TABLE u (a int REFERENCES t (id), b int REFERENCES t)";
+    let drops = ["next", "older", "last"].map(|key| format!("ALTER TABLE t DROP CONSTRAINT {key}"));
+    both_answer(setup, &[(&drops[0], ""), (&drops[1], "2BP01"), (&drops[2], "2BP01")]).await;
+}
+
+#[tokio::test]
 async fn values_of_enums_pass_the_check() {
     let setup = "CREATE TYPE size AS ENUM ('s', 'l'); CREATE TABLE t (one size, many size[]); INSERT INTO t VALUES ('l', '{s}')";
     both_answer(setup, &[("SELECT one > many[1] FROM t", "t")]).await;

@@ -15,8 +15,11 @@ const STATEMENTS: usize = 40;
 const START: &str =
     "DROP SCHEMA IF EXISTS @a, @b CASCADE; CREATE SCHEMA @a; CREATE SCHEMA @b; SET search_path = @a, @b";
 
-/// A word in angle brackets stands for any of its choices. `@a` and `@b` are the schemas.
-const GRAMMAR: &[(&str, &[&str])] = &[
+/// A word in angle brackets stands for any of its choices.
+pub type Grammar = &'static [(&'static str, &'static [&'static str])];
+
+/// `@a` and `@b` are the schemas.
+pub const GRAMMAR: Grammar = &[
     ("<statement>", &["<create>", "<create>", "<alter>", "<alter>", "<drop>", "<write>", "<write>"]),
     (
         "<create>",
@@ -146,7 +149,7 @@ async fn compare(
 ) -> Result<(), String> {
     let (mut random, placed) = (StdRng::seed_from_u64(seed), |sql: &str| sql.replace('@', &format!("s{worker}")));
     let statements = [START].into_iter().chain(["<table>"; 4]).chain(["<statement>"; STATEMENTS]);
-    for sql in statements.map(|text| placed(&written_out(text, &mut random))) {
+    for sql in statements.map(|text| placed(&written_out(text, GRAMMAR, &mut random))) {
         let expected = answer(postgres, &format!("BEGIN; {sql}"), false).await;
         // No row is checked against a foreign key here. Such a write is undone, and has still drawn from its sequences.
         let breaks_a_reference = expected.as_ref().is_err_and(|(state, _)| state == "23503");
@@ -177,9 +180,9 @@ async fn compare(
 }
 
 /// Each word's choices have only later words in them.
-fn written_out(text: &str, random: &mut StdRng) -> String {
+pub fn written_out(text: &str, grammar: Grammar, random: &mut StdRng) -> String {
     let mut text = text.to_owned();
-    for (word, choices) in GRAMMAR {
+    for (word, choices) in grammar {
         while text.contains(word) {
             text = text.replacen(word, choices.choose(random).unwrap(), 1);
         }

@@ -2,6 +2,7 @@
 //!
 //! All of them can read `c`, which has a row for each column of the schema `s`.
 
+mod backups;
 mod definitions;
 mod dump;
 mod random;

@@ -70,11 +70,11 @@ impl Needed {
     /// Of several that would serve, the oldest, as in PostgreSQL.
     pub fn key_in<'a>(&self, table: &'a Table) -> Option<(&'a String, &'a UniqueKey)> {
         let serves = |(_, key): &(_, &UniqueKey)| match self {
-            Self::Key(_, columns) => key.columns.iter().sorted().eq(columns.iter().sorted()),
+            Self::Key(_, columns) => key.has_columns(columns),
             Self::PrimaryKey(_, columns) => key.kind == KeyKind::Primary && key.columns == *columns,
             Self::Type(_) | Self::Sequence(_) | Self::Columns(..) => false,
         };
-        table.properties.keys.iter().filter(serves).min_by_key(|(_, key)| (key.made_at, key.kind))
+        table.properties.keys.iter().filter(serves).min_by_key(|(_, key)| key.seniority())
     }
 
     /// All that a view can need of the table without reading it by name.
@@ -86,6 +86,18 @@ impl Needed {
         } else {
             Self::PrimaryKey(table.origin, columns)
         }
+    }
+}
+
+impl UniqueKey {
+    /// In any order.
+    pub fn has_columns(&self, columns: &[usize]) -> bool {
+        self.columns.iter().sorted().eq(columns.iter().sorted())
+    }
+
+    /// The least is that of the oldest key.
+    pub fn seniority(&self) -> impl Ord + use<> {
+        (self.made_at, self.kind)
     }
 }
 

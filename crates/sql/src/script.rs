@@ -4,8 +4,10 @@ use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
     CounterId, Distribution, Error, Formula, FullName, Generated, IndexHint, IndexOrder, KeyKind, Properties, Result,
-    Sequence, SqlState, Table, TableColumn, Type, UniqueKey, Value, View, ViewClock, ViewSource, dependencies::Mention,
-    foreign_keys::ForeignKey, partitions::PartitionStrategy,
+    Sequence, SqlState, Table, TableColumn, Type, UniqueKey, Value, View, ViewClock, ViewSource,
+    dependencies::{Mention, Needed},
+    foreign_keys::ForeignKey,
+    partitions::PartitionStrategy,
 };
 
 use crate::{
@@ -107,10 +109,14 @@ fn table_statements(
         let condition = &check.condition;
         elements.push(format!("CONSTRAINT {} CHECK ({}){}", quote(name), condition.sql, clock_text(condition)));
     }
-    for (own, key) in &properties.keys {
+    // Foreign keys rest on the oldest of equal keys, so the others come later, and in their order.
+    for (own, key) in properties.keys.iter().sorted_by_key(|(_, key)| key.seniority()) {
+        let is_oldest = Needed::Key(table.origin, key.columns.clone()).key_in(table).is_some_and(|it| it.0 == own);
+        let constraint = format!("CONSTRAINT {} {}", quote(own), key_definition(key, &table.columns, quote));
         match key.kind {
             KeyKind::Index => later.push(unique_index_definition(own, key, &table.full_name(), &table.columns, quote)),
-            _ => elements.push(format!("CONSTRAINT {} {}", quote(own), key_definition(key, &table.columns, quote))),
+            _ if is_oldest => elements.push(constraint),
+            _ => later.push(format!("ALTER TABLE {name} ADD {constraint}")),
         }
     }
     for (sequence, &at) in
@@ -163,13 +169,16 @@ pub fn foreign_key_statements(table: &Table, schema: &dyn Schema) -> Vec<String>
     let statement = |(name, key): (&String, &ForeignKey)| {
         let other = referenced_by(table, key, schema)?;
         let [own, theirs] = [table, &other].map(|it| quote_full_name(&it.full_name()));
-        let (name, columns, referenced) =
-            (quote(name), column_list(table, &key.columns), column_list(&other, &key.referenced));
+        let is_to_primary_key = table.properties.to_primary_key.contains(name)
+            && Needed::PrimaryKey(other.origin, key.referenced.clone()).is_in(&other);
+        let referenced =
+            if is_to_primary_key { String::new() } else { format!(" ({})", column_list(&other, &key.referenced)) };
+        let (name, columns) = (quote(name), column_list(table, &key.columns));
         let actions = [("DELETE", key.on_delete), ("UPDATE", key.on_update)];
         let actions = actions.into_iter().filter_map(|(event, action)| Some(action_text(event, action?))).join(" ");
         let end = if key.acts() { &actions } else { "NOT ENFORCED" };
         Some(format!(
-            "ALTER TABLE {own} ADD CONSTRAINT {name} FOREIGN KEY ({columns}) REFERENCES {theirs} ({referenced}) {end}"
+            "ALTER TABLE {own} ADD CONSTRAINT {name} FOREIGN KEY ({columns}) REFERENCES {theirs}{referenced} {end}"
         ))
     };
     table.properties.foreign_keys.iter().filter_map(statement).collect()

@@ -1,7 +1,7 @@
 //! Primary keys, unique constraints and unique indexes in a table's definition, and what they mean for its distribution.
 
 use itertools::Itertools;
-use model::{Distribution, Error, KeyKind, Result, SqlState, Table, UniqueKey};
+use model::{Distribution, Error, KeyKind, Result, SqlState, Table, UniqueKey, Version};
 
 use super::{Binder, fail, formulas::duplicate_constraint};
 use crate::parse::{Constraint, KeyDefinition, quote_name};
@@ -57,7 +57,10 @@ impl Binder<'_> {
             return duplicate_constraint(&name, table);
         }
         columns.iter().for_each(|&at| table.columns[at].not_null |= kind == KeyKind::Primary);
-        let made_at = self.schema.version().unwrap_or_default();
+        // Foreign keys rest on the oldest of equal keys, so those of one transaction need an order too.
+        let equal = table.properties.keys.values().filter(|key| key.has_columns(&columns));
+        let made_at =
+            equal.map(|key| Version(key.made_at.0 + 1)).chain(self.schema.version()).max().unwrap_or_default();
         table.properties.keys.insert(name, UniqueKey { kind, columns, nulls_distinct, is_enforced, made_at });
         Ok(())
     }
