@@ -159,6 +159,22 @@ GRANT READ ON LOCATION lake TO first
 
 CREATE TABLE collated AS SELECT 1 AS id, 'é' COLLATE "C" AS word
 
+ALTER TABLE events_2023 ENABLE ROW LEVEL SECURITY;
+GRANT SELECT ON events_2023 TO first;
+GRANT USAGE ON SEQUENCE tickets TO first;
+CREATE TABLE shops_south PARTITION OF shops FOR VALUES IN ('es');
+CREATE TABLE withdrawn (id integer);
+GRANT SELECT ON withdrawn TO first
+
 CREATE BOOKMARK sampled
+
+-- The bookmark keeps the record of these changes.
+TRUNCATE shops_south;
+ALTER TABLE shops_south RENAME TO shops_iberia;
+CREATE TABLE events_2020 PARTITION OF events FOR VALUES FROM ('2020-01-01') TO ('2021-01-01')
+
+DROP TABLE events_2020;
+REVOKE SELECT ON withdrawn FROM first;
+DROP TABLE withdrawn
 
 ANALYZE every_type

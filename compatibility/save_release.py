@@ -2,6 +2,7 @@
 """Saves what a release stores, in releases/COMMIT, so that tests can hold every later build to it. See README.md."""
 
 import argparse
+import contextlib
 import fcntl
 import json
 import os
@@ -88,7 +89,7 @@ def rows(client: psycopg.Connection, sql: str) -> list[str]:
 
 def answers(client: psycopg.Connection) -> dict[str, list[str]]:
     """All rows of every table and view, by the query that gives them."""
-    with_rows = "kind IN ('table', 'view', 'materialized view')"
+    with_rows = "kind IN ('table', 'view', 'materialized view') AND name <> 'incomplete'"
     relations = client.execute(f"SELECT schema, name FROM shardline.definitions WHERE {with_rows}").fetchall()
     queries = (f"SELECT * FROM {psycopg.sql.Identifier(*name).as_string()}" for name in relations)
     return {query: rows(client, query) for query in queries}
@@ -112,6 +113,14 @@ def save_backup(cluster: Cluster, client: psycopg.Connection, release: Path) -> 
     folder = cluster.dir.with_name("backup")
     cluster.shardline("backup", folder, "--dsn", cluster.nodes()[0]["dsn"])
     pack(folder, answers(client), release / "backup.tar.xz")
+
+
+def miss_a_partition(cluster: Cluster) -> None:
+    """Makes a table that cannot be read, since a dump failed to attach its partition."""
+    with cluster.connect() as dump:
+        dump.execute("SET check_function_bodies = false; CREATE TABLE incomplete (id integer) PARTITION BY LIST (id)")
+        with contextlib.suppress(psycopg.errors.UndefinedTable):
+            dump.execute("ALTER TABLE ONLY public.incomplete ATTACH PARTITION public.refused FOR VALUES IN (1)")
 
 
 def save_system_columns(client: psycopg.Connection, release: Path) -> None:
@@ -183,6 +192,7 @@ def main() -> None:
                     show = ["git", "-C", str(HERE), "show", f"{arguments.commit}:./{name}.txt"]
                     (release / f"{name}.txt").write_bytes(subprocess.check_output(show))
                 save_system_columns(client, release)
+                miss_a_partition(cluster)
                 save_killed(cluster, client, release)
                 save_stopped(cluster, release)
         finally:

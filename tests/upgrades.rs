@@ -159,7 +159,17 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
 
 #[tokio::test]
 async fn what_has_no_rows_of_its_own_is_kept_too() {
-    let cluster = saved_cluster(&Path::new(RELEASES).join("7cc14ac4/stopped.tar.xz"));
+    check_what_has_no_rows("7cc14ac4").await;
+    let cluster = check_what_has_no_rows("2c573293").await;
+    let client = cluster.connect(1).await;
+    assert_eq!(client.state("SELECT * FROM incomplete").await, "55000");
+    client.run("SET ROLE first").await;
+    assert_eq!(client.row("SELECT count(*) FROM events_2023").await, "0");
+    assert_eq!(client.row("SELECT nextval('tickets') > 9").await, "t");
+}
+
+async fn check_what_has_no_rows(release: &str) -> Cluster {
+    let cluster = saved_cluster(&Path::new(RELEASES).join(release).join("stopped.tar.xz"));
     cluster.launcher("up").await;
     let client = cluster.connect(1).await;
     assert_eq!(client.row("SELECT name FROM shardline.bookmarks").await, "sampled");
@@ -183,6 +193,7 @@ async fn what_has_no_rows_of_its_own_is_kept_too() {
         let dsn = format!("postgresql://{user}:the%20password%20of%20{user}@{}/shardline", cluster.node(1).sql);
         assert_eq!(Client::connect(&dsn).await.unwrap().row(query).await, answer);
     }
+    cluster
 }
 
 #[tokio::test]
