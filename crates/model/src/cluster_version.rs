@@ -21,8 +21,9 @@ impl ClusterVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
+    pub const V5: Self = Self(5);
     /// The last that this build has.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// The first version that has all of these.
     pub fn of_all(versions: impl IntoIterator<Item = Self>) -> Self {
