@@ -50,6 +50,7 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
         ("v", &[&format!("REVOKE ALL ON v FROM ann; DROP VIEW v; {NARROWER}")]),
         ("v", &["REVOKE ALL ON v FROM ann", NARROWER]),
         ("v", &["ALTER VIEW v OWNER TO bob"]),
+        ("v", &["ALTER VIEW v OWNER TO bob; DROP VIEW v"]),
         ("v", &["ALTER VIEW v RENAME TO w; REVOKE ALL ON w FROM ann; DROP VIEW w"]),
         (
             "v",

@@ -106,6 +106,41 @@ const CHOICES: &[(&str, &[&str])] = &[
     ("$ATTRIBUTE", &["INHERIT", "NOINHERIT", "BYPASSRLS", "NOBYPASSRLS", "NOBYPASSRLS"]),
 ];
 
+/// These come before `CHOICES` in the second test. The table `s.high` may become a partition of `s.p`.
+const ATTACHING: &[(&str, &[&str])] = &[
+    ("$BEFORE", &["SELECT 1", "SELECT 1", NEW_HIGH]),
+    ("$COMMIT", &["$EITHER", "$EITHER", "$EITHER; $EITHER"]),
+    ("$EITHER", &["$CHANGE", "$CHANGE", "$CHANGE", "$OF_HIGH", "$OF_HIGH"]),
+    (
+        "$OF_HIGH",
+        &[
+            "ALTER TABLE s.p ATTACH PARTITION s.high FOR VALUES FROM (100) TO (200)",
+            "ALTER TABLE s.high $SWITCH ROW LEVEL SECURITY",
+            "CREATE POLICY wide ON s.high TO $GRANTEE USING (k > 2)",
+            "CREATE POLICY p@ ON s.high TO $GRANTEE USING (k % 3 = @ % 3)",
+            "REVOKE $PRIVILEGE ON s.high FROM $ROLE",
+            "ALTER TABLE s.high OWNER TO $ROLE",
+        ],
+    ),
+    ("$STATEMENT", &["$USE", "$USE", "TABLE s.high"]),
+    (
+        "$DROP",
+        &[
+            "TABLE s.t",
+            "TABLE s.p",
+            "TABLE s.low",
+            "TABLE s.high",
+            "VIEW s.v",
+            "MATERIALIZED VIEW s.m",
+            "SEQUENCE s.q",
+            "SCHEMA s",
+        ],
+    ),
+];
+
+const NEW_HIGH: &str = "DROP TABLE IF EXISTS s.high; CREATE TABLE s.high AS SELECT generate_series(100, 105) AS k;
+    GRANT ALL ON s.high TO b, c; ALTER TABLE s.high OWNER TO a";
+
 /// The values of its first column, or the state of its error. It is undone, and so holds no lock afterwards.
 async fn attempt(client: &Client, sql: &str) -> Result<BTreeSet<String>, String> {
     let messages = patiently(client.simple_query(sql)).await;
@@ -118,6 +153,29 @@ async fn attempt(client: &Client, sql: &str) -> Result<BTreeSet<String>, String>
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn an_open_transaction_gets_no_more_than_in_postgres() {
+    compare(false).await;
+}
+
+/// An open transaction can still use what has been dropped, so PostgreSQL is asked what it allows just before the drop.
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn nor_does_it_after_an_attach_or_a_drop() {
+    compare(true).await;
+}
+
+/// Says whether it was made. `and_ours` goes into the same commit, here alone.
+async fn change_both((theirs, ours): &(Client, Client), change: &str, and_ours: &str, log: &mut String) -> bool {
+    let found = outcome(ours, &format!("{change}; {and_ours}")).await;
+    *log += &format!("admin: {change}; {and_ours} -- {found}\n");
+    // We refuse a handover that opens a view, and a new policy on a partition.
+    let is_refused_here = found == "2BP01" && (change.contains("OWNER TO") || change.contains("REASSIGN"))
+        || found == "0A000" && change.contains("ON s.high TO");
+    assert!(is_refused_here || found == outcome(theirs, change).await, "{log}");
+    found == "ok"
+}
+
+async fn compare(attaches_and_drops: bool) {
+    let grammar = if attaches_and_drops { [ATTACHING, CHOICES].concat() } else { CHOICES.into() };
     let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(1).await);
     let connect = async || (Client::connect(&server.dsn()).await.unwrap(), cluster.connect(1).await);
     let (admins, users) = (connect().await, connect().await);
@@ -128,35 +186,46 @@ async fn an_open_transaction_gets_no_more_than_in_postgres() {
         let (mut random, mut lengths, mut number) = (StdRng::seed_from_u64(seed), StdRng::seed_from_u64(!seed), 0);
         let mut draw = |word: &str| {
             number += 1;
-            expanded(word.into(), CHOICES, &mut random).replace('@', &number.to_string())
+            expanded(word.into(), &grammar, &mut random).replace('@', &number.to_string())
         };
         let mut log = format!("seed {seed}\n");
-        on_both(&admins, SETUP).await;
-        for _ in 0..SEQUENCES_PER_SEED {
+        let setup = if attaches_and_drops { format!("{SETUP}; {NEW_HIGH}") } else { SETUP.into() };
+        on_both(&admins, &setup).await;
+        for sequence in 0..SEQUENCES_PER_SEED {
+            if attaches_and_drops {
+                change_both(&admins, &draw("$BEFORE"), "", &mut log).await;
+            }
             on_both(&users, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
             log += "user: BEGIN\n";
             for _ in 0..lengths.random_range(0..4) {
-                let change = draw("$COMMIT");
-                let (expected, found) = tokio::join!(outcome(&admins.0, &change), outcome(&admins.1, &change));
-                log += &format!("admin: {change} -- {found}\n");
-                assert_eq!(found, expected, "{log}");
+                change_both(&admins, &draw("$COMMIT"), "", &mut log).await;
             }
+            let has_dropped = attaches_and_drops
+                && sequence % 5 == 4
+                && change_both(&admins, &draw("$EITHER"), &draw("DROP $DROP CASCADE"), &mut log).await;
             // PostgreSQL hears of changes when it takes a new lock.
             let start = draw("SELECT 1 FROM pg_am; SET LOCAL ROLE $ROLE; SAVEPOINT clean");
             on_both(&users, &start).await;
             log += &format!("user: {start}\n");
             for _ in 0..4 {
-                let sql = draw("$USE");
+                let sql = draw(if attaches_and_drops { "$STATEMENT" } else { "$USE" });
                 let (expected, found) = tokio::join!(attempt(&users.0, &sql), attempt(&users.1, &sql));
                 log += &format!("user: {sql} -- {found:?}\n");
                 let is_sound = match &found {
                     Ok(rows) => expected.as_ref().is_ok_and(|theirs| rows.is_subset(theirs)),
+                    Err(state) if state == "40001" && has_dropped && sql.contains("val(") => true,
+                    // The name of a partition with row security of its own is closed.
+                    Err(state) if state == "0A000" && sql == "TABLE s.high" => true,
                     Err(state) => state == "42501" || expected.is_err() && !state.starts_with("XX"),
                 };
                 assert!(is_sound, "{log}PostgreSQL: {expected:?}");
                 *(if found.is_ok() { &mut allowed } else { &mut refused }) += 1;
             }
             on_both(&users, "ROLLBACK").await;
+            if has_dropped {
+                on_both(&admins, &format!("CREATE SCHEMA IF NOT EXISTS s; {CLEAN_UP}")).await;
+                on_both(&admins, &setup).await;
+            }
         }
         on_both(&admins, CLEAN_UP).await;
     }

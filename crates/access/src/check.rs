@@ -6,9 +6,11 @@ use catalog::Snapshot;
 use model::{
     Result, Right,
     acl::{Acl, Privileges},
-    role::{Actor, EVERYBODY, Roles, denied},
+    role::{Actor, EVERYBODY, RoleId, Roles, denied},
 };
 use sql::rights::{Need, Newer, Secured, Terms};
+
+const NO_ROLE: RoleId = RoleId::MAX;
 
 /// `actor` is of the newest catalog, and `snapshot_roles` of the statement's snapshot.
 ///
@@ -31,12 +33,12 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
     if since >= latest.version() {
         return None;
     }
-    let mut moved_to = None;
+    let (mut moved_to, mut view) = (None, None);
     let mut note_place = |old: &str, new: &str, version| {
         let acl = || latest.last_seen_schema_acl(new, version).unwrap_or_default();
         moved_to = (old != new).then(|| (new.to_owned(), acl()));
     };
-    let (is_same, last, table) = match object {
+    let (is_same, last, mut table) = match object {
         Secured::Table(origin) | Secured::Sequence(origin) => {
             let old = pinned.table_by_origin(*origin)?;
             let is_same = latest.table_by_origin(*origin).as_ref() == Some(&old);
@@ -48,7 +50,8 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
             let is_same = Some(pinned.view(name)?) == latest.view(name);
             let last = latest.last_seen_view(name, since);
             let last = last.inspect(|(it, version)| note_place(&name.schema, &it.name.schema, *version));
-            (is_same, last.map(|(it, _)| it.properties.acl()), None)
+            view = last.map(|(it, _)| it);
+            (is_same, view.as_ref().map(|it| it.properties.acl()), None)
         }
         Secured::Schema(name) => {
             let last = latest.last_seen_schema_acl(name, since);
@@ -59,23 +62,30 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
     if is_same {
         return None;
     }
-    // If its last grants are not known, it has none.
-    let mut acl = last.or_else(|| Some(Acl::owned_by(acl_of(pinned, object)?.owner).into()))?;
-    successor(object, pinned, latest).inspect(|other| Arc::make_mut(&mut acl).limit_to(other));
-    Some(Newer { acl, table, moved_to })
+    // If its last grants are not known, it has none, and no owner either.
+    let mut acl = last.unwrap_or_else(|| Acl::owned_by(NO_ROLE).into());
+    if let Some(other) = successor(object, pinned, latest) {
+        Arc::make_mut(&mut acl).limit_to(&other.acl());
+        Arc::make_mut(&mut acl).owner = other.acl().owner;
+        let of_table = table.iter_mut().map(|it| &mut Arc::make_mut(it).properties);
+        for own in of_table.chain(view.iter_mut().map(|it| &mut Arc::make_mut(it).properties)) {
+            (own.acl, own.row_security) = (Some(acl.clone()), other.row_security.clone());
+        }
+    }
+    Some(Newer { acl, table, view, moved_to })
 }
 
-/// ATTACH turns a table into a view of the same name, and DETACH the reverse. Gives the grants of that.
-fn successor(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<Arc<Acl>> {
+/// ATTACH turns a table into a view of the same name, and DETACH the reverse. Gives the properties of that.
+fn successor(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<model::Properties> {
     let partition = |snapshot: &Snapshot, name: &model::FullName| {
         snapshot.view(name).filter(|it| it.properties.partition_bound.is_some())
     };
     match object {
         Secured::Table(origin) if latest.table_by_origin(*origin).is_none() => {
             let name = pinned.table_by_origin(*origin)?.full_name();
-            Some(partition(latest, &name)?.properties.acl())
+            Some(partition(latest, &name)?.properties.clone())
         }
-        Secured::View(name) => Some(partition(pinned, name).and(latest.table(name))?.properties.acl()),
+        Secured::View(name) => Some(partition(pinned, name).and(latest.table(name))?.properties.clone()),
         _ => None,
     }
 }

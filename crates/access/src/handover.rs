@@ -27,7 +27,7 @@ pub enum Handover {
 /// What a view's owner gets of one of its sources.
 struct Sight {
     may_select: bool,
-    /// The name of a partition with row security of its own gives no row.
+    /// The name of a partition with row security of its own may give no row.
     is_closed: bool,
     /// The names of the permissive and of the restrictive policies that apply. None if it is exempt.
     policies: Option<[BTreeSet<String>; 2]>,
@@ -131,6 +131,6 @@ impl Sight {
                 !(allowing.is_empty() || allowing.is_subset(allowed) && limiting.is_superset(limited))
             }
         };
-        self.may_select && !self.is_closed && (old.is_closed || has_wider_policies)
+        self.may_select && (old.is_closed && !self.is_closed || has_wider_policies)
     }
 }

@@ -69,6 +69,7 @@ pub struct Terms {
 pub struct Newer {
     pub acl: Arc<Acl>,
     pub table: Option<Arc<model::Table>>,
+    pub view: Option<Arc<model::View>>,
     /// The schema that it has been moved to, with the last grants on that.
     pub moved_to: Option<(String, Arc<Acl>)>,
 }

@@ -84,10 +84,10 @@ impl Binder<'_> {
         Ok(match kind {
             "rights" => self.look_up(&name).filter(|(full, _)| !full.is_system()).map(|(full, named)| {
                 let grants = relation_rights(&crate::quote_full_name(&full), &named.properties(), roles);
-                let policies = if let Named::Table(table) = named {
-                    [sequence_grants(&table, roles), policies(&table, roles)].concat()
-                } else {
-                    Vec::new()
+                let policies = match named {
+                    Named::Table(table) => [sequence_grants(&table, roles), policies(&table, roles)].concat(),
+                    Named::View(view) => policies(&super::policies::as_table(&view), roles),
+                    _ => Vec::new(),
                 };
                 [vec![grants], policies].concat().join(";\n")
             }),

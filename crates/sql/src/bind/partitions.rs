@@ -21,7 +21,7 @@ use super::{
     create_table::positions,
     fail,
     partition_bounds::{condition, scheme_of},
-    policies::{kept_as_partition, policies_for},
+    policies::{as_table, check_columns_kept, kept_as_partition, kept_when_detached},
     refuse,
     relations::Named,
 };
@@ -126,6 +126,9 @@ impl Binder<'_> {
 
     /// The table's rows are copied into its new parent.
     fn attach_partition(&mut self, name: &Name, old: Arc<Table>, bound: &PartitionBound) -> Result<Vec<Statement>> {
+        if self.partition_named(name).is_some() {
+            return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is already a partition", name.name));
+        }
         let table = self.table(name)?;
         scheme_of(&old)?;
         let order = check_attachable(&table, &old)?;
@@ -137,7 +140,7 @@ impl Binder<'_> {
         let comments = table.properties.comments.iter().map(|(on, text)| (on.and_then(place), text.clone())).collect();
         let kept = Properties {
             acl: table.properties.acl.clone(),
-            row_security: kept_as_partition(&table, &old),
+            row_security: kept_as_partition(&table),
             comments,
             ..Default::default()
         };
@@ -253,6 +256,9 @@ impl Binder<'_> {
             if scheme_of(new)?.bounds.iter().any(|bound| Some(bound) == old.properties.partition_bound.as_deref()) {
                 let (name, properties) = (old.name.clone(), old.properties.clone());
                 let view = view_of(new, Outline { name, order: positions_in_parent(&old), properties })?;
+                if old.properties.row_security.is_some() {
+                    check_columns_kept(&as_table(&old), &as_table(&view))?;
+                }
                 steps.extend((view != old).then_some(Statement::CreateView { view, or_replace: true }));
             }
         }
@@ -272,7 +278,7 @@ impl Binder<'_> {
             unreachable!("the text makes a table")
         };
         table.properties.acl.clone_from(&partition.view.properties.acl);
-        table.properties.row_security = partition.view.properties.row_security.clone().or(policies_for(&table, parent));
+        table.properties.row_security = kept_when_detached(&table, &partition);
         table.properties.comments.clone_from(&partition.view.properties.comments);
         table.properties.foreign_keys = partition.foreign_keys();
         self.record_needs(&mut table);

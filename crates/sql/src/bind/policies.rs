@@ -11,7 +11,7 @@ use model::{
     role::{Actor, RoleId, denied},
 };
 
-use super::{Binder, fail};
+use super::{Binder, fail, partitions::Partition};
 use crate::{
     Statement,
     lower::tree,
@@ -21,14 +21,28 @@ use crate::{
 
 impl Binder<'_> {
     pub fn policy_command(&mut self, table: &Name, command: &PolicyCommand) -> Result<Statement> {
-        if let (Some(partition), &PolicyCommand::Enable(is_enabled)) = (self.partition_named(table), command) {
-            let (old, mut new) = (partition.view.clone(), View::clone(&partition.view));
+        // A partition keeps the policies that it was attached with, for the day when it is detached. It gets no new ones.
+        let is_new_policy = matches!(command, PolicyCommand::Create(_)) && !self.schema.is_being_restored();
+        if let Some(Partition { view: old, .. }) = self.partition_named(table).filter(|_| !is_new_policy) {
             self.need_on_view(&old, None);
-            new.properties.row_security = is_enabled.then(|| RowSecurity { is_enabled, ..Default::default() }.into());
-            let steps = vec![Statement::CommentOnView { old, new: Arc::new(new) }];
-            return Ok(Statement::Steps { tag: "ALTER TABLE", steps });
+            let ((tag, security), mut new) = (self.row_security_after(&as_table(&old), command)?, View::clone(&old));
+            new.properties.row_security = security;
+            return Ok(Statement::Steps { tag, steps: vec![Statement::CommentOnView { old, new: Arc::new(new) }] });
         }
         let old = self.table(table)?;
+        let ((tag, security), mut new) = (self.row_security_after(&old, command)?, Table::clone(&old));
+        new.properties.row_security = security;
+        self.record_needs(&mut new);
+        Ok(Statement::Annotate { tag, tables: vec![(old, new)] })
+    }
+
+    /// With the statement's tag.
+    fn row_security_after(
+        &mut self,
+        old: &Table,
+        command: &PolicyCommand,
+    ) -> Result<(&'static str, Option<Arc<RowSecurity>>)> {
+        let table = &old.name;
         if self.schema.identity().is_some_and(|it| !it.actor.owns(&old.properties.acl())) {
             return Err(denied(format!("must be owner of table {}", old.name)));
         }
@@ -38,7 +52,7 @@ impl Binder<'_> {
             PolicyCommand::Enable(is_on) => security.is_enabled = *is_on,
             PolicyCommand::Force(is_on) => security.is_forced = *is_on,
             PolicyCommand::Create(definition) => {
-                let (name, policy) = (&definition.name, self.policy(&old, definition)?);
+                let (name, policy) = (&definition.name, self.policy(old, definition)?);
                 if security.policies.insert(name.clone(), policy).is_some() {
                     return fail(
                         SqlState::DUPLICATE_OBJECT,
@@ -57,10 +71,7 @@ impl Binder<'_> {
                 tag = "DROP POLICY";
             }
         }
-        let mut new = Table::clone(&old);
-        new.properties.row_security = (security != RowSecurity::default()).then(|| Arc::new(security));
-        self.record_needs(&mut new);
-        Ok(Statement::Annotate { tag, tables: vec![(old, new)] })
+        Ok((tag, (security != RowSecurity::default()).then(|| Arc::new(security))))
     }
 
     fn policy(&mut self, table: &Table, definition: &PolicyDefinition) -> Result<Policy> {
@@ -185,14 +196,26 @@ impl Binder<'_> {
         Ok(tree::map(tree::filter(plan, [is_visible]), masks))
     }
 
-    /// A partition takes no policy of its own. With row security, as a dump may ask for, its name is closed instead.
-    pub fn check_not_closed(&self, view: &View) -> Result<()> {
-        let Some((security, identity)) = view.properties.row_security.as_ref().zip(self.schema.identity()) else {
+    /// A partition's own policies are never applied. If it has row security, its name is closed instead, unless its parent's
+    /// policies hide as much. That goes for the snapshot and for the newest catalog.
+    pub fn check_not_closed(&self, view: &Arc<View>) -> Result<()> {
+        let (Some(identity), Some(Partition { parent, .. })) =
+            (self.schema.identity(), self.as_partition(view.clone()))
+        else {
             return Ok(());
         };
         let owner = self.open_views.last().map(|above| identity.actor.other(self.owners_of(above).1));
-        let is_closed = security.restricts(owner.as_ref().unwrap_or(&identity.actor), &view.properties.acl());
-        match is_closed && self.reads_rows() {
+        let closes = |view: &View, parent: &Table| {
+            let own = view.properties.row_security.as_ref().map(|_| as_table(view));
+            own.is_some_and(|own| {
+                own.restricts(owner.as_ref().unwrap_or(&identity.actor)) && !hides_as_much(parent, &own)
+            })
+        };
+        let newest_view = self.schema.newer(&Secured::View(view.name.clone())).and_then(|it| it.view);
+        let newest_parent = self.schema.newer(&Secured::of(&parent)).and_then(|it| it.table);
+        let is_closed = closes(view, &parent)
+            || closes(newest_view.as_ref().unwrap_or(view), newest_parent.as_ref().unwrap_or(&parent));
+        match is_closed && self.reads_rows() && !self.moves_rows {
             true => {
                 Err(Error::unsupported(format!("using partition \"{}\" under its own row security", view.name.name))
                     .with_hint(
@@ -217,6 +240,19 @@ impl Binder<'_> {
     }
 }
 
+/// A partition, as the table that its own policies are about.
+pub fn as_table(partition: &View) -> Table {
+    let (name, columns) = (partition.name.clone(), partition.columns.clone());
+    let table = Table::new(Default::default(), name, columns, model::Distribution::Replicated);
+    Table { properties: partition.properties.clone(), ..table }
+}
+
+/// The row security of a partition that becomes `table`. Its own counts, unless only its parent's is enabled.
+pub fn kept_when_detached(table: &Table, Partition { view, parent, .. }: &Partition) -> Option<Arc<RowSecurity>> {
+    let both = view.properties.row_security.clone().into_iter().chain(policies_for(table, parent));
+    both.min_by_key(|security| !security.is_enabled)
+}
+
 /// The policies of `parent`, for a table with its columns in other places.
 pub fn policies_for(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
     let mut security = parent.properties.row_security.as_deref()?.clone();
@@ -227,17 +263,19 @@ pub fn policies_for(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
     Some(Arc::new(security))
 }
 
-/// What a table keeps of its row security as a partition of `parent`: nothing, if that has its policies too and shows no more.
-pub fn kept_as_partition(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
-    let own = table.properties.row_security.as_ref()?;
-    let has_all = |theirs: Arc<RowSecurity>| {
-        theirs.is_enabled == own.is_enabled
-            && (theirs.is_forced || !own.is_forced && table.properties.acl().owner == parent.properties.acl().owner)
+/// Whether `parent` has the policies of its `partition`, for the same roles, and none that show more.
+fn hides_as_much(parent: &Table, partition: &Table) -> bool {
+    partition.properties.row_security.as_ref().zip(policies_for(partition, parent)).is_some_and(|(own, theirs)| {
+        theirs.is_enabled
+            && (theirs.is_forced || !own.is_forced && partition.properties.acl().owner == parent.properties.acl().owner)
             && theirs.policies.iter().all(|(name, it)| !it.is_permissive || own.policies.contains_key(name))
             && own.policies.iter().all(|(name, it)| theirs.policies.get(name) == Some(it))
-    };
-    let as_view = Table::new(table.id, table.full_name(), table.visible_columns(), table.distribution.clone());
-    policies_for(&as_view, table).filter(|_| !policies_for(table, parent).is_some_and(has_all))
+    })
+}
+
+/// Its row security, for a partition, which has no dropped columns.
+pub fn kept_as_partition(table: &Table) -> Option<Arc<RowSecurity>> {
+    policies_for(&Table::new(table.id, table.full_name(), table.visible_columns(), table.distribution.clone()), table)
 }
 
 /// It counts as naming every column that its text may name, so that no change of those gives it another meaning.
