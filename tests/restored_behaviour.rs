@@ -140,3 +140,16 @@ async fn the_plain_definition_needs_no_words_that_only_backups_have() {
     client.run(&format!("DROP TABLE t; {definition}")).await;
     assert_eq!(client.row("INSERT INTO t VALUES (DEFAULT), (DEFAULT); SELECT min(id), max(id) FROM t").await, "6|11");
 }
+
+#[tokio::test]
+async fn a_partition_keeps_the_policies_that_it_was_attached_with() {
+    let setup = "CREATE ROLE a; CREATE TABLE t AS SELECT generate_series(1, 2) AS n; ALTER TABLE t OWNER TO a;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE t FORCE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (n = 1);
+        CREATE TABLE whole (n int) PARTITION BY LIST (n); ALTER TABLE whole ATTACH PARTITION t DEFAULT";
+    let (read, rename) = ("SET LOCAL ROLE a; TABLE t", "ALTER TABLE whole RENAME n TO m");
+    both_answer(
+        setup,
+        &[(read, "0A000"), (rename, "0A000"), ("ALTER TABLE whole DETACH PARTITION t", ""), (read, "1")],
+    )
+    .await;
+}

@@ -127,11 +127,7 @@ fn table_statements(
     }
     let indexes = properties.indexes.iter();
     later.extend(indexes.map(|(own, index)| index_definition(own, index, &table.full_name(), &table.columns, quote)));
-    // The policies come with the grants. Without them, the table shows no rows.
-    if let Some(security) = &properties.row_security {
-        let said = [security.is_enabled.then_some("ENABLE"), security.is_forced.then_some("FORCE")];
-        later.extend(said.iter().flatten().map(|word| format!("ALTER TABLE {name} {word} ROW LEVEL SECURITY")));
-    }
+    later.extend(row_security(&name, properties));
     later.extend(comments("TABLE", &name, &table.columns, properties));
     let mut create = create_table_of(&name, elements);
     if let Some(scheme) = &properties.partitioned {
@@ -147,6 +143,13 @@ fn table_statements(
         create += &format!(" CLUSTER BY ({})", column_list(table, &properties.cluster_by));
     }
     [create].into_iter().chain(later).collect()
+}
+
+/// The policies come with the grants. Without them, the table shows no rows.
+fn row_security(name: &str, properties: &Properties) -> Vec<String> {
+    let all = properties.row_security.iter();
+    let said = all.flat_map(|it| [it.is_enabled.then_some("ENABLE"), it.is_forced.then_some("FORCE")]);
+    said.flatten().map(|word| format!("ALTER TABLE {name} {word} ROW LEVEL SECURITY")).collect()
 }
 
 /// Where a sequence is to restart. If that is its last value, also the statement that draws it again.
@@ -277,15 +280,9 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
         let order = if is_in_order { String::new() } else { format!(" ({})", own().join(", ")) };
         let [name, parent] = [&view.name, &parent.full_name()].map(quote_full_name);
         let create = format!("CREATE TABLE {name} PARTITION OF {parent}{order} {}", bound_text(bound));
-        let closing = view
-            .properties
-            .row_security
-            .as_ref()
-            .filter(|it| it.is_enabled)
-            .map(|_| format!("ALTER TABLE {name} ENABLE ROW LEVEL SECURITY"));
         return [create]
             .into_iter()
-            .chain(closing)
+            .chain(row_security(&name, &view.properties))
             .chain(comments("TABLE", &name, &view.columns, &view.properties))
             .join(";\n");
     }
