@@ -97,6 +97,9 @@ GRANT SELECT ON every_type TO analysts WITH GRANT OPTION;
 ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO analysts
 
 CREATE SEQUENCE tickets START 7;
+CREATE SEQUENCE tens INCREMENT 10;
+SELECT setval('tens', 55, false);
+SELECT nextval('tens');
 CREATE TYPE size AS ENUM ('small', 'large')
 
 CREATE TABLE sized (id bigint PRIMARY KEY DEFAULT nextval('tickets'), size size UNIQUE NULLS NOT DISTINCT)

@@ -216,12 +216,9 @@ async fn setval_is_shown_as_it_was_called_and_outlasts_a_rollback() {
     client.run("CREATE SEQUENCE q INCREMENT 10; SELECT setval('q', 21, false)").await;
     let shown = client.row("SELECT last_value, is_called FROM q").await;
     assert_eq!(client.row("SELECT nextval('q')").await, "21");
-    crate::known_bug::shows("a sequence shows that its value has not been given out", shown == "21|f");
+    assert_eq!(shown, "21|f");
     client.run("BEGIN; SELECT setval('q', 55); ROLLBACK").await;
-    crate::known_bug::shows(
-        "setval between two steps outlasts a rollback",
-        client.row("SELECT nextval('q')").await == "65",
-    );
+    assert_eq!(client.row("SELECT nextval('q')").await, "65");
 }
 
 #[tokio::test]

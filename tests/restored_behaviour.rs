@@ -153,3 +153,9 @@ async fn a_partition_keeps_the_policies_that_it_was_attached_with() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn a_sequence_stays_where_it_was_set() {
+    let setup = "CREATE SEQUENCE a INCREMENT 10; CREATE SEQUENCE b; SELECT setval('a', 55), setval('b', 24, false)";
+    both_answer(setup, &[("SELECT nextval('a')", "65"), ("SELECT last_value FROM b WHERE NOT is_called", "24")]).await;
+}

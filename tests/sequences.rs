@@ -78,3 +78,19 @@ async fn currval_stays_with_a_sequence_that_leaves_its_column() {
         assert_eq!(client.row("SELECT currval('t_id_seq')").await, "2", "{step}");
     }
 }
+
+#[tokio::test]
+async fn setval_between_two_steps_reaches_open_transactions_on_other_nodes() {
+    let cluster = Cluster::start(2).await;
+    let (ours, theirs) = (cluster.connect(1).await, cluster.connect(2).await);
+    ours.run("CREATE SEQUENCE q INCREMENT -10 START -101").await;
+    theirs.run("BEGIN; SELECT 1").await;
+    for (value, is_called, next) in
+        [(-24, "f", -24), (-7, "t", -17), (-91, "t", -101), (-201, "f", -201), (-333, "t", -343)]
+    {
+        ours.run(&format!("BEGIN; SELECT setval('q', {value}, '{is_called}'); ROLLBACK")).await;
+        assert_eq!(theirs.row("SELECT last_value, is_called FROM q").await, format!("{value}|{is_called}"));
+        assert_eq!(theirs.row("SELECT nextval('q')").await, next.to_string());
+        assert_eq!(ours.row("SELECT last_value, is_called FROM q").await, format!("{next}|t"));
+    }
+}

@@ -146,6 +146,21 @@ pub enum Change {
         table: TableId,
         millis: u32,
     },
+    /// As `CreateCounter`, for one that is not plain.
+    SetCounter {
+        origin: TableId,
+        counter: CounterId,
+        to: model::Counter,
+    },
+}
+
+impl Change {
+    pub fn of_counter(origin: TableId, counter: CounterId, to: model::Counter) -> Self {
+        match to.is_plain() {
+            true => Self::CreateCounter { origin, counter, drawn: to.drawn },
+            false => Self::SetCounter { origin, counter, to },
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

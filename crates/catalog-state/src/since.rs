@@ -42,6 +42,7 @@ impl Command {
             Self::JoinWith { .. } | Self::ReturnWith { .. } => V1,
             Self::Drain(_) | Self::Draw { .. } => V2,
             Self::BeginWrites(_) => V3,
+            Self::DrawWithOffset { .. } => ClusterVersion::V5,
         }
     }
 }
@@ -81,6 +82,7 @@ impl Change {
             Self::Location(_) | Self::Inline { .. } | Self::Flush { .. } | Self::Bookmark { .. } => V3,
             Self::Derived(_) => V3,
             Self::Partitions { .. } | Self::TakeTurn { .. } => ClusterVersion::V4,
+            Self::SetCounter { .. } => ClusterVersion::V5,
         }
     }
 }

@@ -294,11 +294,6 @@ impl Catalog {
         Ok(TableId(u32::try_from(self.propose(Command::ReserveTableId).await?).map_err(Error::internal)?))
     }
 
-    /// Takes `count` values of a sequence for good, and gives the number of those that were taken before.
-    pub async fn draw(&self, counter: model::CounterId, count: u32) -> Result<u64> {
-        self.propose(Command::Draw { counter, count }).await
-    }
-
     /// All of the changes or none, and never twice: committing an intent again gives the first outcome.
     ///
     /// After a refusal that `leaves_intent_open`, such as `STALE_HOLDERS` or `UNCHECKED_DELETIONS`, `latest` is up to

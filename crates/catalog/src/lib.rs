@@ -13,6 +13,7 @@ mod admission;
 mod catalog;
 mod commits;
 mod config;
+mod counters;
 mod holdings;
 mod host;
 mod request_limiter;

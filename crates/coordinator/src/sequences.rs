@@ -1,12 +1,6 @@
 //! Gives rows their values from sequences, on their way through the coordinator.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Builder, RecordBatch},
@@ -14,44 +8,21 @@ use arrow::{
 };
 use catalog::Change;
 use futures::{StreamExt, TryStreamExt};
-use model::{Batches, CounterId, Error, Result, Sequence, SequenceId, SqlState, Table, TableId};
+use model::{
+    Batches, ClusterVersion, Counter, CounterId, Error, Result, Sequence, SequenceId, SqlState, Table, TableId,
+};
 use parking_lot::Mutex;
 use sql::Draw;
 
-use crate::{Coordinator, Scope, Transaction};
+use crate::Coordinator;
 
 /// The counters of the sequences that a transaction has made or restarted, each with its table's origin. Nobody else can
 /// draw from those, so they stay here until the commit, and one that is rolled back leaves nothing in the catalog.
 #[derive(Clone, Default)]
 pub struct NewCounters {
-    made: BTreeMap<CounterId, (TableId, Arc<AtomicU64>)>,
-    restarts: Restarts,
+    made: BTreeMap<CounterId, (TableId, Arc<Mutex<Counter>>)>,
     /// Those that it has passed from serial columns to named sequences, each with the table under which the catalog still has it.
     pub(crate) released: BTreeMap<CounterId, TableId>,
-}
-
-/// The running statement's calls of `setval` with a value that no count stands for, since the increments pass over it.
-/// Each has the sequence's table, the value, and whether that counts as given out.
-type Restarts = Arc<Mutex<BTreeMap<SequenceId, (Arc<Table>, i64, bool)>>>;
-
-/// At the end of a statement, which gives its `outcome`. Those sequences begin anew, as after ALTER SEQUENCE .. RESTART.
-pub async fn apply_restarts<T>(scope: &Scope, transaction: &mut Transaction, outcome: Result<T>) -> Result<T> {
-    let restarts = std::mem::take(&mut *transaction.counters.restarts.lock());
-    let (outcome, mut last) = (outcome?, None::<Arc<Table>>);
-    for (SequenceId { origin, position }, (table, value, is_called)) in restarts {
-        // A query has not begun to write yet.
-        Box::pin(transaction.view(&scope.node, &scope.user, true)).await?;
-        let old = last.filter(|it| it.origin == origin).unwrap_or(table);
-        let mut new = Box::new(Table::clone(&old));
-        new.properties.sequences.entry(position).and_modify(|sequence| sequence.restart(Some(value.into())));
-        Box::pin(transaction.counters.supply(&scope.node, &mut new)).await?;
-        let counter = new.properties.sequences[&position].counter.expect("it was supplied");
-        transaction.counters.made[&counter].1.store(is_called.into(), Relaxed);
-        let new = Arc::<Table>::from(new);
-        transaction.annotate(Change::Expect(old), Change::AlterTable(new.clone()));
-        last = Some(new);
-    }
-    Ok(outcome)
 }
 
 impl NewCounters {
@@ -67,25 +38,14 @@ impl NewCounters {
     }
 
     pub fn changes(&self) -> impl Iterator<Item = Change> {
-        self.made.iter().map(|(&counter, (origin, drawn))| Change::CreateCounter {
-            origin: *origin,
-            counter,
-            drawn: drawn.load(Relaxed),
-        })
+        self.made.iter().map(|(&id, (origin, counter))| Change::of_counter(*origin, id, *counter.lock()))
     }
 
     pub fn drawer(&self, node: &Arc<Coordinator>, table: &Arc<Table>, draws: Vec<Draw>) -> Drawer {
         let owners = draws.iter().map(|draw| draw.owner.as_ref().unwrap_or(table));
         let counters = owners.flat_map(|owner| owner.properties.counters());
         let at_hand = counters.filter_map(|id| Some((id, self.made.get(&id)?.1.clone()))).collect();
-        Drawer {
-            node: node.clone(),
-            table: table.clone(),
-            draws,
-            at_hand,
-            restarts: self.restarts.clone(),
-            released: self.released.clone(),
-        }
+        Drawer { node: node.clone(), table: table.clone(), draws, at_hand, released: self.released.clone() }
     }
 }
 
@@ -95,8 +55,7 @@ pub struct Drawer {
     pub table: Arc<Table>,
     draws: Vec<Draw>,
     /// The counters whose next values are this statement's already, so that the catalog need not be asked.
-    at_hand: BTreeMap<CounterId, Arc<AtomicU64>>,
-    restarts: Restarts,
+    at_hand: BTreeMap<CounterId, Arc<Mutex<Counter>>>,
     released: BTreeMap<CounterId, TableId>,
 }
 
@@ -149,13 +108,14 @@ impl Drawer {
     }
 
     async fn with_values(self: Arc<Self>, batch: RecordBatch) -> Result<RecordBatch> {
-        let (sources, mut next) = (self.sources()?, BTreeMap::new());
-        count_needed(&sources, &batch, &mut next);
-        for (&counter, count) in &mut next {
-            *count = match self.at_hand.get(&counter) {
-                Some(drawn) => drawn.fetch_add(*count, Relaxed),
-                None => self.node.catalog.draw(counter, u32::try_from(*count).map_err(Error::internal)?).await?,
+        let (sources, mut needed, mut next) = (self.sources()?, BTreeMap::new(), BTreeMap::new());
+        count_needed(&sources, &batch, &mut needed);
+        for (id, count) in needed {
+            let first = match self.at_hand.get(&id) {
+                Some(counter) => counter.lock().draw(count),
+                None => self.node.catalog.draw(id, u32::try_from(count).map_err(Error::internal)?).await?,
             };
+            next.insert(id, first);
         }
         // Row by row, as two calls for one sequence take turns.
         let mut drawn = Vec::from_iter(sources.iter().map(|_| Int64Builder::with_capacity(batch.num_rows())));
@@ -169,9 +129,7 @@ impl Drawer {
                         Box::pin(self.set(source, value, is_called == 1)).await?;
                         values.append_value(value);
                     }
-                    (None, Some(count)) if is_wanted => {
-                        values.append_value(source.value(std::mem::replace(count, count.wrapping_add(1)))?)
-                    }
+                    (None, Some(counter)) if is_wanted => values.append_value(source.value(counter.draw(1))?),
                     _ => values.append_null(),
                 }
             }
@@ -190,15 +148,17 @@ impl Drawer {
     /// count back after others have drawn.
     async fn set(&self, source: &Source<'_>, value: i64, is_called: bool) -> Result<()> {
         let (counter, catalog) = (source.counter, &self.node.catalog);
-        let drawn = source.count_before(value)?.map(|count| count.wrapping_add(is_called.into()));
-        // It overrides the call for an earlier row.
-        self.restarts.lock().remove(&source.id());
-        match (drawn, self.at_hand.get(&counter)) {
-            (None, _) => drop(self.restarts.lock().insert(source.id(), (source.owner.clone(), value, is_called))),
-            (Some(drawn), Some(count)) => count.store(drawn, Relaxed),
-            (Some(drawn), None) => {
+        let mut to = source.counter_before(value)?;
+        to.draw(is_called.into());
+        if to.offset == 0 && catalog.latest().cluster_version() < ClusterVersion::V5 {
+            // It has the same next value.
+            to = Counter::plain(to.drawn);
+        }
+        match self.at_hand.get(&counter) {
+            Some(own) => *own.lock() = to,
+            None => {
                 let origin = self.released.get(&counter).copied().unwrap_or(source.owner.origin);
-                let change = Change::CreateCounter { origin, counter, drawn };
+                let change = Change::of_counter(origin, counter, to);
                 catalog.commit(&catalog.begin_write().await?, vec![change]).await?;
                 // The commit passes over a counter that a restart has replaced. A draw from one fails.
                 catalog.draw(counter, 0).await?;
@@ -224,9 +184,11 @@ impl Source<'_> {
         self.draw.session.note((self.id(), self.counter), value);
     }
 
-    fn value(&self, drawn: u64) -> Result<i64> {
+    fn value(&self, counter: Counter) -> Result<i64> {
         let (min, max) = self.limits;
-        let value = i64::try_from(self.sequence.value(drawn)).ok().filter(|value| (min..=max).contains(value));
+        let value = i64::try_from(counter.applied_to(self.sequence).value(counter.drawn))
+            .ok()
+            .filter(|value| (min..=max).contains(value));
         value.ok_or_else(|| {
             let (end, limit) = if self.sequence.increment > 0 { ("maximum", max) } else { ("minimum", min) };
             let message = format!("nextval: reached {end} value of sequence \"{}\" ({limit})", self.name());
@@ -234,8 +196,8 @@ impl Source<'_> {
         })
     }
 
-    /// The count at which `value` is the next, unless the increments pass over it.
-    fn count_before(&self, value: i64) -> Result<Option<u64>> {
+    /// The counter whose next value this is.
+    fn counter_before(&self, value: i64) -> Result<Counter> {
         let ((min, max), increment) = (self.limits, i128::from(self.sequence.increment));
         if !(min..=max).contains(&value) {
             let message =
@@ -243,8 +205,11 @@ impl Source<'_> {
             return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message));
         }
         let distance = i128::from(value) - self.sequence.first;
-        let count = i64::try_from(distance / increment).ok().filter(|_| distance % increment == 0);
-        Ok(count.map(|count| count as u64))
+        // Over most of the range of a bigint, the steps alone would not fit.
+        let steps = distance / increment / if i64::try_from(distance / increment).is_ok() { 1 } else { 2 };
+        let offset = i64::try_from(distance - steps * increment)
+            .map_err(|_| Error::unsupported("setval from one end of bigint to the other"))?;
+        Ok(Counter { drawn: steps as u64, offset, is_called: false })
     }
 }
 

@@ -27,7 +27,7 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
     };
     transaction.note_read(&run.tables);
     transaction.is_interactive |= run.totals.attempts > 0 && !only_truncates;
-    crate::sequences::apply_restarts(&run.scope, transaction, outcome).await
+    outcome
 }
 
 /// Those of the statement's answer, if it has one.

@@ -52,7 +52,8 @@ impl View {
             Change::ResourceGroup(_) => false,
             Change::Inline { inlined, .. } => tables.contains(&inlined.table),
             Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
-            Change::CommentOnSchema { .. } | Change::CreateCounter { .. } | Change::FollowRename(_) => false,
+            Change::CommentOnSchema { .. } | Change::FollowRename(_) => false,
+            Change::CreateCounter { .. } | Change::SetCounter { .. } => false,
             _ => !tables.is_empty(),
         };
         let mut changes: Vec<_> = self.uncommitted.iter().filter(matters).cloned().collect();

@@ -7,6 +7,7 @@
 pub mod acl;
 pub mod alarm;
 mod cluster_version;
+mod counter;
 pub mod dependencies;
 pub mod derived;
 pub mod dictionary;
@@ -45,6 +46,7 @@ mod types;
 mod value;
 
 pub use cluster_version::ClusterVersion;
+pub use counter::Counter;
 pub use element::Element;
 pub use error::{Error, Result, SqlState};
 pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, SortKey};

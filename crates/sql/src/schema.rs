@@ -89,13 +89,13 @@ pub trait Schema {
     }
 
     /// As `drawn`, with all draws since the snapshot too.
-    fn drawn_by_now(&self, counter: CounterId) -> u64 {
+    fn drawn_by_now(&self, counter: CounterId) -> model::Counter {
         self.drawn(counter)
     }
 
     /// How many values a sequence had given out at the snapshot. A backup saves this, since it matches the rows.
-    fn drawn(&self, _counter: CounterId) -> u64 {
-        0
+    fn drawn(&self, _counter: CounterId) -> model::Counter {
+        Default::default()
     }
 
     /// Whether the definitions and the rows come from a backup, and so were accepted once.

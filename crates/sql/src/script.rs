@@ -34,7 +34,7 @@ pub(crate) fn exact_definition(table: &Table, schema: &dyn Schema) -> String {
 /// CREATE TABLE, and then what that cannot say.
 fn table_statements(
     table: &Table,
-    drawn: impl Fn(CounterId) -> u64,
+    drawn: impl Fn(CounterId) -> model::Counter,
     schema: &dyn Schema,
     is_exact: bool,
 ) -> Vec<String> {
@@ -153,11 +153,18 @@ fn row_security(name: &str, properties: &Properties) -> Vec<String> {
 }
 
 /// Where a sequence is to restart. If that is its last value, also the statement that draws it again.
-fn resumption(table: &Table, at: usize, drawn: impl Fn(CounterId) -> u64, is_exact: bool) -> (i128, Option<String>) {
+fn resumption(
+    table: &Table,
+    at: usize,
+    drawn: impl Fn(CounterId) -> model::Counter,
+    is_exact: bool,
+) -> (i128, Option<String>) {
     let sequence = &table.properties.sequences[&at];
-    let (drawn, (min, max)) = (sequence.counter.map_or(0, drawn), sequence.limits(table.columns[at].ty));
+    let (counter, (min, max)) =
+        (sequence.counter.map(drawn).unwrap_or_default(), sequence.limits(table.columns[at].ty));
+    let (sequence, drawn) = (counter.applied_to(sequence), counter.drawn);
     let last = sequence.value(drawn.wrapping_sub(1));
-    match is_exact && drawn != 0 && (min.into()..=max.into()).contains(&last) {
+    match is_exact && counter.is_called && (min.into()..=max.into()).contains(&last) {
         true => (last, Some(format!("SELECT nextval('{}')", column_name(table, at).replace('\'', "''")))),
         false => (sequence.value(drawn), None),
     }
@@ -329,7 +336,10 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
         Ok(())
     };
     let check_table = |table| {
-        check(table_statements(table, |_| i64::MAX as u64, &crate::MemorySchema::default(), true), MAX_PIECE_BYTES)
+        check(
+            table_statements(table, |_| model::Counter::plain(i64::MAX as u64), &crate::MemorySchema::default(), true),
+            MAX_PIECE_BYTES,
+        )
     };
     match statement {
         Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),

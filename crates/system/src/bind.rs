@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use catalog::{Snapshot, Ticket};
 use coordinator::View;
 use model::{
-    CounterId, Error, FullName, Result, Table, TableId,
+    Counter, CounterId, Error, FullName, Result, Table, TableId,
     dependencies::Mention,
     files::{DeclaredLocation, FileRequest, FoundFiles},
 };
@@ -218,11 +218,11 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.schema_comment(name)
     }
 
-    fn drawn(&self, counter: CounterId) -> u64 {
+    fn drawn(&self, counter: CounterId) -> Counter {
         self.facts.view.snapshot.drawn(counter)
     }
 
-    fn drawn_by_now(&self, counter: CounterId) -> u64 {
+    fn drawn_by_now(&self, counter: CounterId) -> Counter {
         *self.reads_a_count.lock() = true;
         let now = self.counts.as_ref().and_then(|pin| pin.snapshot().count_of(counter));
         now.unwrap_or_else(|| self.drawn(counter))

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use catalog::Snapshot;
-use model::{CounterId, FullName, Table, TableId};
+use model::{Counter, CounterId, FullName, Table, TableId};
 use sql::{Schema, SystemTable};
 
 /// A snapshot's names, without the schema `shardline`.
@@ -16,7 +16,7 @@ impl Schema for UserTables<'_> {
         self.0.schema_comment(name)
     }
 
-    fn drawn(&self, counter: CounterId) -> u64 {
+    fn drawn(&self, counter: CounterId) -> Counter {
         self.0.drawn(counter)
     }
 

@@ -227,14 +227,18 @@ impl Snapshot {
     }
 
     /// How many values a sequence had given out. That covers all rows of this snapshot.
-    pub fn drawn(&self, counter: CounterId) -> u64 {
-        self.count_of(counter).unwrap_or(0)
+    pub fn drawn(&self, counter: CounterId) -> model::Counter {
+        self.count_of(counter).unwrap_or_default()
     }
 
     /// None if no sequence has the counter here.
-    pub fn count_of(&self, counter: CounterId) -> Option<u64> {
+    pub fn count_of(&self, counter: CounterId) -> Option<model::Counter> {
         let found = self.read(|objects| objects.get(&ObjectKey::Counter(counter)));
-        if let Some(Object::Count(drawn)) = found { Some(drawn) } else { None }
+        match found? {
+            Object::Count(drawn) => Some(model::Counter::plain(drawn)),
+            Object::Counter(counter) => Some(counter),
+            _ => None,
+        }
     }
 
     /// In the order of their ids.

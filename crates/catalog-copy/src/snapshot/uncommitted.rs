@@ -51,6 +51,9 @@ impl Snapshot {
             Change::CreateCounter { counter, drawn, .. } => {
                 self.overlay.put(ObjectKey::Counter(*counter), Object::Count(*drawn))
             }
+            Change::SetCounter { counter, to, .. } => {
+                self.overlay.put(ObjectKey::Counter(*counter), Object::Counter(*to))
+            }
             Change::CreateTable(table) => {
                 self.claim_name(&table.full_name(), false)?;
                 self.overlay.create_table(table.clone());

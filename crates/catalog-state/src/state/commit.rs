@@ -136,8 +136,8 @@ impl<'base> Commit<'base> {
             Change::CommentOnSchema { name, text } => {
                 definitions::comment_on_schema(rows, &mut self.draft.objects, name, text)?
             }
-            Change::CreateCounter { origin, counter, drawn } => {
-                counters::create(rows, &mut self.draft.objects, origin, counter, drawn)?
+            Change::CreateCounter { .. } | Change::SetCounter { .. } => {
+                counters::set(rows, &mut self.draft.objects, &change)?
             }
             Change::Expect(table) if self.table(rows, table.id)? != table => return Err(altered(&table).into()),
             Change::Expect(_) => {}

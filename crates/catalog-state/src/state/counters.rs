@@ -13,30 +13,31 @@ use super::{
     objects::{NEWEST, Object, ObjectKey, Objects, Overlay},
     rows::Rows,
 };
-use crate::change::conflict;
+use crate::{Change, change::conflict};
 
 impl State {
     /// Gives the count as it was. A command that is sent twice leaves a gap, and no more.
-    pub(super) fn draw(&mut self, rows: &mut Rows, counter: CounterId, count: u32) -> Result<u64, Fault> {
+    pub(super) fn draw(&mut self, rows: &mut Rows, counter: CounterId, count: u32, offset: i64) -> Result<u64, Fault> {
         let (mut draft, key) = (Draft::default(), ObjectKey::Counter(counter));
-        let Some(Object::Count(drawn)) = draft.objects.over(rows, NEWEST).get(&key)? else {
-            return Err(conflict("the column's sequence was restarted or dropped by another statement").into());
+        let (drawn, object) = match draft.objects.over(rows, NEWEST).get(&key)? {
+            Some(Object::Count(drawn)) if offset == 0 => (drawn, Object::Count(drawn.wrapping_add(count.into()))),
+            Some(Object::Counter(mut it)) if offset == it.offset => (it.draw(count.into()).drawn, Object::Counter(it)),
+            _ => return Err(conflict("the column's sequence was restarted or dropped by another statement").into()),
         };
-        draft.objects.put(key, Object::Count(drawn.wrapping_add(count.into())));
+        draft.objects.put(key, object);
         self.publish(rows, draft)?;
         Ok(drawn)
     }
 }
 
-pub(super) fn create(
-    rows: &Rows,
-    draft: &mut Overlay,
-    origin: TableId,
-    counter: CounterId,
-    drawn: u64,
-) -> io::Result<()> {
+pub(super) fn set(rows: &Rows, draft: &mut Overlay, change: &Change) -> io::Result<()> {
+    let (origin, counter, object) = match *change {
+        Change::CreateCounter { origin, counter, drawn } => (origin, counter, Object::Count(drawn)),
+        Change::SetCounter { origin, counter, to } => (origin, counter, Object::Counter(to)),
+        _ => return Ok(()),
+    };
     if has(&draft.over(rows, NEWEST), origin, counter)? {
-        draft.put(ObjectKey::Counter(counter), Object::Count(drawn));
+        draft.put(ObjectKey::Counter(counter), object);
     }
     Ok(())
 }

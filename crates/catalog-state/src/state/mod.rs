@@ -141,6 +141,12 @@ pub enum Command {
     },
     /// Opens so many intents with consecutive ids, and answers with the last.
     BeginWrites(u32),
+    /// As `Draw`, which is for the offset 0. Either fails unless the counter has that offset, which the answer cannot tell.
+    DrawWithOffset {
+        counter: CounterId,
+        count: u32,
+        offset: i64,
+    },
 }
 
 /// All of one commit's changes.
@@ -198,7 +204,8 @@ impl State {
                 self.ledger.last_table += 1;
                 return Ok(self.ledger.last_table.into());
             }
-            Command::Draw { counter, count } => return self.draw(rows, counter, count),
+            Command::Draw { counter, count } => return self.draw(rows, counter, count, 0),
+            Command::DrawWithOffset { counter, count, offset } => return self.draw(rows, counter, count, offset),
             Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
             Command::BeginWrites(count) => {
                 (0..count).try_for_each(|_| self.begin_write(rows).map(drop))?;

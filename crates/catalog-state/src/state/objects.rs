@@ -78,6 +78,8 @@ pub enum Object {
     Flag,
     Acl(Arc<model::acl::Acl>),
     PartitionEvents(Vec<(Version, model::partitions::PartitionEvent)>),
+    /// In place of a `Count`, after a `setval` that no plain counter stands for.
+    Counter(model::Counter),
 }
 
 /// From this version on, the key has this object, or none.

@@ -38,12 +38,12 @@ impl Found {
 
     /// Its last value and true, or else the next one and false.
     pub fn state(&self, schema: &dyn Schema) -> (i64, bool) {
-        let (sequence, ty) = (self.sequence(), self.table.columns[self.position].ty);
-        let (drawn, (min, max)) =
-            (sequence.counter.map_or(0, |counter| schema.drawn_by_now(counter)), sequence.limits(ty));
+        let counter = self.sequence().counter.map(|id| schema.drawn_by_now(id)).unwrap_or_default();
+        let (sequence, drawn) = (counter.applied_to(self.sequence()), counter.drawn);
+        let (min, max) = sequence.limits(self.table.columns[self.position].ty);
         let valid = |drawn| i64::try_from(sequence.value(drawn)).ok().filter(|value| (min..=max).contains(value));
         match (valid(drawn.wrapping_sub(1)), valid(drawn)) {
-            (Some(last), next) if drawn != 0 || next.is_none() => (last, true),
+            (Some(last), next) if counter.is_called || next.is_none() => (last, true),
             (_, Some(next)) => (next, false),
             // Draws that failed have counted on beyond its end.
             (_, None) => {
