@@ -572,3 +572,9 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2342](2342-three-statements-differed-from-postgresql.md) Three statements differed from PostgreSQL
 - [2343](2343-rights-did-not-follow-a-moved-or-renamed-relation.md) Rights did not follow a moved or renamed relation
 - [2344](2344-set-role-followed-a-namesake.md) SET ROLE followed a namesake
+- [2345](2345-attach-lost-the-rows-that-a-policy-hid.md) ATTACH lost the rows that a policy hid
+- [2346](2346-a-handover-opened-a-view.md) A handover opened a view
+- [2347](2347-a-partition-lost-its-own-row-security.md) A partition lost its own row security
+- [2348](2348-a-released-sequence-changed-its-rights-and-its-currval.md) A released sequence changed its rights and its currval
+- [2349](2349-a-count-could-not-hold-every-setval.md) A count could not hold every setval
+- [2350](2350-a-former-owner-read-a-dropped-table.md) A former owner read a dropped table
