@@ -1,5 +1,6 @@
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -8,13 +9,14 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::FutureExt;
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use timeouts::Deadline;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{Instant, error::Elapsed, sleep, timeout},
 };
 use transport::{Service, Transport};
 
@@ -64,7 +66,8 @@ impl Client {
 
     /// Fails with `NODE_UNAVAILABLE` if there was no answer before the caller's deadline, and otherwise with the catalog's refusal.
     pub async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        Deadline::current().wait_for(Box::pin(self.keep_asking(request))).await.ok_or_else(no_majority)?
+        let deadline = Deadline::current();
+        deadline.wait_for(Box::pin(deadline.clone().within(self.keep_asking(request)))).await.ok_or_else(no_majority)?
     }
 
     /// As `ask`, without a deadline.
@@ -98,7 +101,7 @@ impl Client {
                     continue;
                 }
                 tried.push(voter);
-                let new_call = || Box::pin(timeout(timeouts::VOTER_ANSWER, self.send(voter, &request)));
+                let new_call = || Box::pin(self.send(voter, &request));
                 let mut call = open_calls.remove(&voter).unwrap_or_else(new_call);
                 let answer = tokio::select! {
                     biased;
@@ -155,7 +158,7 @@ impl Client {
             sleep(patience).await;
             let request = Request::After(*self.seen.borrow(), Box::new(request.clone()));
             match Box::pin(self.send(self.leader()?, &request)).await {
-                Ok(Some(Answer::Done(bytes))) => Some(model::decode(&bytes)),
+                Ok(Ok(Some(Answer::Done(bytes)))) => Some(model::decode(&bytes)),
                 _ => None,
             }
         };
@@ -179,14 +182,29 @@ impl Client {
         }
     }
 
-    async fn send(&self, voter: NodeId, request: &Request) -> Result<Option<Answer>> {
+    async fn send(&self, voter: NodeId, request: &Request) -> Result<Result<Option<Answer>>, Elapsed> {
         let (mut sender, mut receiver) = self.transport.open(voter, request.service()).split();
-        let message = model::encode(request);
-        if message.len() > SMALL_REQUEST_BYTES && request.service() == Service::Catalog {
-            sender.send(Bytes::new()).await?;
+        let first = async {
+            let message = model::encode(request);
+            if message.len() > SMALL_REQUEST_BYTES && request.service() == Service::Catalog {
+                sender.send(Bytes::new()).await?;
+            }
+            sender.send_last(message).await
+        };
+        let mut sending = pin!(first.fuse());
+        loop {
+            let next = async {
+                tokio::select! {
+                    biased;
+                    Err(error) = &mut sending => Err(error),
+                    received = receiver.recv() => received,
+                }
+            };
+            match timeout(timeouts::VOTER_ANSWER, next).await? {
+                Ok(Some(sign)) if sign.is_empty() => Deadline::current().progress(),
+                received => return Ok(received.and_then(|it| it.map(|answer| model::decode(&answer)?).transpose())),
+            }
         }
-        sender.send_last(message).await?;
-        receiver.recv().await?.map(|answer| model::decode(&answer)?).transpose()
     }
 
     /// The voters, the most promising last.

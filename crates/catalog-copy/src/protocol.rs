@@ -68,6 +68,7 @@ pub enum Request {
     Log { table: TableId, after: Version, through: Version },
 }
 
+/// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     Done(Bytes),
@@ -121,6 +122,13 @@ impl Request {
                     | Self::LatestIncarnation
                     | Self::CheckLeases { .. }
             ),
+        }
+    }
+
+    pub fn is_proposal(&self) -> bool {
+        match self {
+            Self::After(_, request) => request.is_proposal(),
+            _ => matches!(self, Self::Propose(_)),
         }
     }
 

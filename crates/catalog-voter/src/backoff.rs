@@ -19,7 +19,7 @@ pub struct Backoff(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// How long the last vote took to write.
+    /// How long the last vote, or the last entries, took to write.
     last_write: Duration,
     until: Option<Instant>,
 }
@@ -31,6 +31,10 @@ impl Backoff {
         let mut state = self.0.lock();
         let usual = mem::replace(&mut state.last_write, took).min(took);
         state.until = Some(Instant::now() + LONGEST.min(WRITES * usual));
+    }
+
+    pub fn note_entries_written(&self, took: Duration) {
+        self.0.lock().last_write = took;
     }
 
     pub fn is_over(&self) -> bool {

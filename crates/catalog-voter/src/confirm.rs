@@ -80,9 +80,7 @@ impl Confirmer {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let (vote, voters) = (metrics.vote, &metrics.membership_config);
-        let is_heard = metrics
-            .last_quorum_acked
-            .is_some_and(|at| openraft::Instant::elapsed(&*at) < HEARD_WITHIN + self.disk.pace.slack());
+        let is_heard = metrics.last_quorum_acked.is_some_and(|at| openraft::Instant::elapsed(&*at) < HEARD_WITHIN);
         let is_settled = metrics.state == ServerState::Leader
             && (is_heard || voters.voter_ids().count() == 1)
             && metrics.running_state.is_ok()

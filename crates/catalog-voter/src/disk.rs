@@ -18,9 +18,9 @@ use redb::{
     TableDefinition, WriteTransaction,
 };
 use serde::de::DeserializeOwned;
-use tokio::{sync::watch, time::sleep};
+use tokio::time::sleep;
 
-use crate::{backoff::Backoff, file::CheckedFile, log_tail::LogTail, pace::Pace, raft::Vote};
+use crate::{appender::Appender, backoff::Backoff, file::CheckedFile, log_tail::LogTail, raft::Vote};
 
 /// redb's default is 1 GiB. The kernel caches the file too, and that does not count against the node's budget.
 const CACHE_BYTES: usize = 2 << 20;
@@ -46,11 +46,9 @@ pub struct Disk {
     database: Arc<Database>,
     pub file: CheckedFile,
     pub backoff: Backoff,
-    pub(crate) pace: Pace,
+    pub appender: Appender,
     /// Whether a commit may be on this disk alone.
     is_alone: Arc<AtomicBool>,
-    /// Each write to the log holds a receiver.
-    pub log_writes: watch::Sender<()>,
     pub log_tail: LogTail,
     /// It is set before a vote is written, and so before any candidate can count it.
     pub latest_vote: Arc<Mutex<Option<Vote>>>,
@@ -73,9 +71,8 @@ impl Disk {
             database: Arc::new(database),
             file,
             backoff: Backoff::default(),
-            pace: Pace::default(),
+            appender: Appender::default(),
             is_alone: Arc::default(),
-            log_writes: watch::Sender::default(),
             log_tail: LogTail::default(),
             latest_vote: Arc::default(),
         };

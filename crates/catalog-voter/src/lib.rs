@@ -9,6 +9,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
 mod absence;
+mod appender;
 mod backoff;
 mod bookmarks;
 mod confirm;
@@ -22,7 +23,6 @@ mod log_tail;
 mod machine;
 mod membership;
 mod network;
-mod pace;
 mod queue;
 mod raft;
 mod recovery;

@@ -24,7 +24,7 @@ const PURGED: &str = "purged";
 /// One message to another voter carries about this much, so that a slow link does not hold up heartbeats for long.
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Raft's log and vote. Every write is synced before it returns.
+/// Raft's log and vote. Entries are added and purged by the `Appender`. Any other write is synced before it returns.
 #[derive(Clone)]
 pub struct Log(pub Disk);
 
@@ -66,8 +66,46 @@ impl Log {
         &self,
         work: impl FnOnce(&redb::WriteTransaction) -> Result<T, redb::Error> + Send + 'static,
     ) -> io::Result<T> {
-        let (disk, _under_way) = (self.0.clone(), self.0.log_writes.subscribe());
+        let disk = self.0.clone();
         blocking(move || disk.write(Durability::Immediate, work)).await
+    }
+
+    pub async fn write_entries(&self, entries: Vec<LogEntry>, purge_through: Option<LogId>) -> io::Result<()> {
+        for entry in &entries {
+            if let EntryPayload::Membership(voters) = &entry.payload {
+                self.0.set_voters(voters);
+            }
+        }
+        if purge_through.is_some() {
+            self.0.log_tail.clear();
+        }
+        let written = self.write(move |transaction| {
+            let (mut log, mut written) = (transaction.open_table(LOG)?, Vec::new());
+            for entry in entries {
+                let bytes = model::encode(&entry);
+                log.insert(entry.log_id.index, &bytes[..])?;
+                written.push((entry, bytes.len()));
+            }
+            if let Some(last) = purge_through {
+                transaction.open_table(MARKS)?.insert(PURGED, &model::encode(&last)[..])?;
+                log.retain_in(..=last.index, |_, _| false)?;
+                written.retain(|(entry, _)| entry.log_id.index > last.index);
+            }
+            Ok(written)
+        });
+        let began = Instant::now();
+        self.0.log_tail.extend(written.await?);
+        self.0.backoff.note_entries_written(began.elapsed());
+        Ok(())
+    }
+
+    async fn until_synced(&self, end: Bound<u64>) -> io::Result<()> {
+        let end = match end {
+            Bound::Included(last) => last.saturating_add(1),
+            Bound::Excluded(end) => end,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.0.appender.until_synced_below(end).await.map(drop)
     }
 }
 
@@ -76,6 +114,7 @@ impl RaftLogReader<Types> for Log {
         &mut self,
         range: R,
     ) -> io::Result<Vec<LogEntry>> {
+        self.until_synced(range.end_bound().cloned()).await?;
         if let Some(entries) = self.0.log_tail.entries(&range) {
             return Ok(entries);
         }
@@ -88,6 +127,9 @@ impl RaftLogReader<Types> for Log {
         &mut self,
         range: R,
     ) -> impl Stream<Item = io::Result<LogEntry>> + Send {
+        if let Err(error) = self.until_synced(range.end_bound().cloned()).await {
+            return stream::iter([Err(error)]).boxed();
+        }
         if let Some(entries) = self.0.log_tail.entries(&range) {
             return stream::iter(entries).map(Ok).boxed();
         }
@@ -104,6 +146,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
+        let end = end.min(self.0.appender.until_synced_below(end.min(start + 1)).await?);
         if let Some(entries) = self.0.log_tail.entries(&(start..end)) {
             return Ok(entries);
         }
@@ -121,6 +164,7 @@ impl RaftLogStorage<Types> for Log {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        self.0.appender.until_idle().await?;
         let log = self.clone();
         blocking(move || log.state()).await
     }
@@ -131,6 +175,7 @@ impl RaftLogStorage<Types> for Log {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         *self.0.latest_vote.lock() = Some(*vote);
+        self.0.appender.until_idle().await?;
         let (vote, began) = (model::encode(vote), Instant::now());
         self.write(move |transaction| Ok(transaction.open_table(MARKS)?.insert(VOTE, &vote[..]).map(drop)?)).await?;
         self.0.backoff.note_vote_written(began.elapsed());
@@ -142,29 +187,14 @@ impl RaftLogStorage<Types> for Log {
         I: IntoIterator<Item = LogEntry> + Send,
         I::IntoIter: Send,
     {
-        let entries: Vec<_> = entries.into_iter().collect();
-        for entry in &entries {
-            if let EntryPayload::Membership(voters) = &entry.payload {
-                self.0.set_voters(voters);
-            }
-        }
-        let written = self.write(move |transaction| {
-            let (mut log, mut written) = (transaction.open_table(LOG)?, Vec::new());
-            for entry in entries {
-                let bytes = model::encode(&entry);
-                log.insert(entry.log_id.index, &bytes[..])?;
-                written.push((entry, bytes.len()));
-            }
-            Ok(written)
-        });
-        let began = Instant::now();
-        self.0.log_tail.extend(written.await?);
-        self.0.pace.note_entries_written(began.elapsed());
-        flushed.io_completed(Ok(()));
-        Ok(())
+        self.0.appender.submit(self, |batch| {
+            batch.entries.extend(entries);
+            batch.callbacks.push(flushed);
+        })
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.0.appender.until_idle().await?;
         let start = last.map_or(0, |last| last.index + 1);
         let disk = self.0.clone();
         if blocking(move || machine::progress(&disk.rows()?)).await?.last_log_id.is_some_and(|it| it.index >= start) {
@@ -175,11 +205,6 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        self.0.log_tail.clear();
-        self.write(move |transaction| {
-            transaction.open_table(MARKS)?.insert(PURGED, &model::encode(&last)[..])?;
-            Ok(transaction.open_table(LOG)?.retain_in(..=last.index, |_, _| false)?)
-        })
-        .await
+        self.0.appender.submit(self, |batch| batch.purge_through = Some(last))
     }
 }

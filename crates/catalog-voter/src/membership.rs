@@ -111,8 +111,8 @@ impl Membership {
 
     pub(super) fn network(&self, node: &CatalogNode) -> Network {
         let (register, absence, transfers) = (self.register.clone(), self.absence.clone(), self.transfers.clone());
-        let (vote_fence, backoff, pace) = Default::default();
-        Network { transport: node.transport.clone(), vote_fence, backoff, pace, register, absence, transfers }
+        let (vote_fence, backoff, appender) = Default::default();
+        Network { transport: node.transport.clone(), vote_fence, backoff, appender, register, absence, transfers }
     }
 
     pub async fn await_witnesses(&self) {
@@ -188,6 +188,7 @@ impl Membership {
     pub async fn leave(&self) {
         if let Some(voter) = self.voter.send_replace(None) {
             let _ = voter.raft.shutdown().await;
+            let _ = voter.machine.disk.appender.until_idle().await;
             // The claims that it serves would keep its file open.
             *voter.office.lock() = Office::default();
         }
@@ -242,7 +243,8 @@ impl Membership {
         let own = self.testify().await?;
         log.0.set_voters(own.voters.membership());
         let founds = std::mem::take(founding) && own.last_log.is_none();
-        let network = Network { backoff: log.0.backoff.clone(), pace: log.0.pace.clone(), ..self.network(node) };
+        let network =
+            Network { backoff: log.0.backoff.clone(), appender: log.0.appender.clone(), ..self.network(node) };
         self.absence.begin();
         if !founds {
             let vote_fence = self.learn_vote_fence(node, &network, &mut log, (&stored, last_node)).await?;
@@ -303,6 +305,7 @@ impl Membership {
                 return Err(Error::new(SqlState::DATA_CORRUPTED, "a page of its file is damaged, or cannot be read"));
             }
             voter.raft.metrics().borrow_watched().running_state.clone().map_err(Error::internal)?;
+            voter.machine.disk.appender.check_written()?;
             // A lone voter wins as soon as its vote is synced, unless it has stood again by then. So each try gets longer.
             if voter.is_leader() {
                 patience = PAUSE;
@@ -433,7 +436,7 @@ impl Membership {
         }
         let voter = self.voter().ok_or_else(not_ready)?;
         voter.succession.note_call(vote);
-        voter.machine.disk.pace.note_call(vote);
+        voter.machine.disk.appender.check_not_hanging()?;
         // Raft turns a deposed leader away. If that one has another history, it is the one that must stop.
         if vote.leader_id < voter.raft.metrics().borrow_watched().vote.leader_id {
             return Ok(voter);

@@ -26,10 +26,10 @@ use transport::{Channel, Service, Transport};
 
 use crate::{
     absence::{AbsenceDetector, Reading},
+    appender::Appender,
     backoff::Backoff,
     disk::blocking,
     machine::{Image, Piece},
-    pace::Pace,
     raft::{LogId, Progress, Types, Vote},
     register::{Incarnations, Register},
     transfers::Transfers,
@@ -96,7 +96,7 @@ pub struct Network {
     pub transport: Transport,
     pub vote_fence: Arc<Mutex<VoteFence>>,
     pub backoff: Backoff,
-    pub pace: Pace,
+    pub appender: Appender,
     pub register: Register,
     pub absence: AbsenceDetector,
     pub transfers: Arc<Transfers>,
@@ -194,6 +194,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.network.appender.check_not_hanging().map_err(unreachable)?;
         Ok(match self.call(Message::Append(request)).await.map_err(unreachable)? {
             Appended::Through(last) => Ok(last),
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
@@ -209,8 +210,6 @@ impl RaftNetworkV2<Types> for Peer {
         // Every election that Raft's timer starts begins here. The timer tries again, after a time that it draws anew.
         if !self.network.backoff.is_over() {
             return Err(unreachable(Error::internal("the last election may still be under way")).into());
-        } else if self.network.is_leader_writing().await {
-            return Err(unreachable(Error::internal("the leader may only be waiting for its disk")).into());
         }
         let known = self.network.register.all();
         Ok(self.canvass(request, |request| Message::PreVote(request, known)).await.map_err(unreachable)?)
@@ -227,9 +226,13 @@ impl RaftNetworkV2<Types> for Peer {
 
     async fn transfer_leader(
         &mut self,
-        request: TransferLeaderRequest<Types>,
+        mut request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        // The heir would wait for entries that cannot leave a disk which has stalled.
+        if self.network.appender.writing_for() > timeouts::RAFT_HEARTBEAT {
+            request = TransferLeaderRequest::new(*request.from_leader(), *request.to_node_id(), None);
+        }
         Ok(self.call(Message::TransferLeader(request, self.network.register.all())).await.map_err(unreachable)?)
     }
 

@@ -38,7 +38,7 @@ impl Voter {
         loop {
             sleep(RAFT_HEARTBEAT).await;
             // These two cost nothing to read, so a sound leader writes nothing to time itself.
-            let has_symptom = own_disk_delay(node) >= SLOW_COMMIT / 2
+            let has_symptom = self.own_disk_delay(node) >= SLOW_COMMIT / 2
                 || self.has_heard_no_majority_for(RAFT_HEARTBEAT + SLOW_COMMIT / 2);
             if !has_symptom || self.slow_commits(1).await.is_none() {
                 continue;
@@ -50,8 +50,11 @@ impl Voter {
                 continue;
             };
             // Its own disk is judged last, since its probe takes a moment to show a delay.
+            let disk = self.own_disk_delay(node);
+            // So do the others' probes, if a stall has struck all disks at once.
+            let others = if disk >= SLOW_COMMIT / 2 { self.survey(node).await } else { others };
             let (others, round_trips): (Vec<_>, Vec<_>) = others.into_iter().unzip();
-            let own = Delays { disk: own_disk_delay(node), link: round_trips.into_iter().min().unwrap_or_default() };
+            let own = Delays { disk, link: round_trips.into_iter().min().unwrap_or_default() };
             tracing::debug!(?own, ?others, "the leader has compared its delays with the other voters'");
             if let Some(heir) = choose_heir(own, others, self.raft.voter_ids().count()) {
                 tracing::warn!(%heir, "this node is too slow to lead the catalog");
@@ -61,6 +64,10 @@ impl Voter {
             }
             sleep(VITALS_WINDOW / 2).await;
         }
+    }
+
+    fn own_disk_delay(&self, node: &CatalogNode) -> Duration {
+        disk_delay(&node.transport.health().read(Monitor::vitals)).max(self.machine.disk.appender.writing_for())
     }
 
     /// Makes so many empty commits, and gives None as soon as one is prompt.
@@ -110,10 +117,6 @@ fn own_up(node: &CatalogNode, heir: NodeId) {
             let _ = timeout(HAND_OVER_TIMEOUT, transport.call::<_, Answer>(heir, request.service(), &request)).await;
         });
     }
-}
-
-fn own_disk_delay(node: &CatalogNode) -> Duration {
-    disk_delay(&node.transport.health().read(Monitor::vitals))
 }
 
 fn disk_delay(readings: &[Reading]) -> Duration {

@@ -8,13 +8,13 @@ use catalog_copy::{
 use catalog_state::{
     Limits,
     state::{
-        Command,
+        Command, Outcome,
         feed::{Position, Update, too_old},
         objects,
     },
 };
 use health::{Evidence, Judge};
-use model::{NodeId, Version};
+use model::{Error, NodeId, Result, Version};
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, time::Instant};
@@ -28,7 +28,7 @@ use crate::{
     machine::Machine,
     network::Message,
     queue::Queue,
-    raft::{LogId, Types, Vote},
+    raft::{LogId, Proposal, Types, Vote},
     succession::Succession,
     transfers::Transfers,
     vote_fence::{VoteFence, can_be_outnumbered},
@@ -250,8 +250,6 @@ impl Voter {
             }
             Request::Propose(command) => {
                 let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
-                // Raft gives proposals one sync only if nothing comes between them in its queue, as reads would.
-                self.machine.disk.log_writes.closed().await;
                 let outcome = self.write(command).await.ok()?;
                 if let Some(node) = returning {
                     self.office.lock().judge.hear(node, Evidence::Starting);
@@ -280,6 +278,33 @@ impl Voter {
                 return None;
             }
         })
+    }
+
+    /// After an error the command may yet be committed.
+    pub(crate) async fn write(&self, command: Command) -> Result<Outcome> {
+        // Proposals that wait here share the next sync, and are dropped if their callers give up.
+        self.machine.disk.appender.after_running_write().await?;
+        Ok(self.raft.client_write(Proposal { draw: self.draw, command }).await.map_err(Error::internal)?.data)
+    }
+
+    /// Ends once the proposals that wait at this leader have come a step further: a slow write of its own has ended,
+    /// or a majority has written more of the log.
+    pub async fn until_log_advances(&self) {
+        let mut metrics = self.raft.data_metrics();
+        let committed = metrics.borrow_watched().local_committed;
+        let has_committed = async {
+            while metrics.borrow_watched().local_committed == committed {
+                metrics.changed().await.ok()?;
+            }
+            Some(())
+        };
+        let has_advanced = tokio::select! {
+            committed = has_committed => committed.is_some(),
+            written = self.machine.disk.appender.after_write_of(timeouts::SLOW_LOG_WRITE) => written.is_ok(),
+        };
+        if !(has_advanced && self.is_leader()) {
+            std::future::pending().await
+        }
     }
 
     fn update_from_memory(&self, node: NodeId, position: &Position) -> Option<(Update, HistoryMark)> {

@@ -1,14 +1,16 @@
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, future::pending, sync::Arc};
 
+use bytes::Bytes;
 use catalog_copy::{
     node::CatalogNode,
     protocol::{Answer, Request},
     watch::BALLAST_BYTES,
 };
 use catalog_voter::Membership;
+use futures::stream;
 use health::{Evidence, Monitor};
-use model::{NodeId, Result};
-use timeouts::{NOTICE_EVERY, NOTICE_TIMEOUT};
+use model::{ClusterVersion, NodeId, Result};
+use timeouts::{NOTICE_EVERY, NOTICE_TIMEOUT, PROGRESS_SIGN_EVERY};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -30,14 +32,24 @@ pub struct Host {
 
 impl Host {
     pub async fn serve_call(&self, from: NodeId, channel: Channel) -> Result<()> {
-        let (sender, mut receiver) = channel.split();
+        let (mut sender, mut receiver) = channel.split();
         let Some(first) = receiver.recv().await? else { return Ok(()) };
         let reach = |version| async move {
             let Some(voter) = self.membership.voter() else { return true };
             voter.reach(version).await.is_some()
         };
         let answer = |request| async move { Ok(Box::pin(self.answer(from, request)).await) };
-        sender.send_last(self.request_limiter.serve(first, receiver.recv(), reach, answer).await).await
+        let signs = stream::unfold(&mut sender, |sender| {
+            Box::pin(async move {
+                sleep(PROGRESS_SIGN_EVERY).await;
+                let is_understood = self.node.follower.latest().cluster_version() >= ClusterVersion::V5;
+                let Some(voter) = self.membership.voter().filter(|_| is_understood) else { return pending().await };
+                voter.until_log_advances().await;
+                sender.send(Bytes::new()).await.ok().map(|()| ((), sender))
+            })
+        });
+        let answer = self.request_limiter.serve(first, receiver.recv(), reach, answer, signs).await;
+        sender.send_last(answer).await
     }
 
     pub async fn answer(&self, from: NodeId, request: Request) -> Answer {

@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use catalog_copy::protocol::{Answer, Request};
+use futures::{Stream, StreamExt};
 use model::{Result, Version};
+use timeouts::VOTER_ANSWER;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
@@ -68,40 +70,48 @@ impl RequestLimiter {
 
     /// Takes a call's first message and the way to its second, and gives the answer as it is on the wire. A read takes
     /// its permit only once `reach` has waited for its version, so it holds up no read that could be answered now.
+    /// A proposal is kept for as long as its caller gets signs of `progress`.
     pub async fn serve<R: Future<Output = bool>, F: Future<Output = Result<Answer>>>(
         &self,
         first: Bytes,
         second: impl Future<Output = Result<Option<Bytes>>>,
         reach: impl FnOnce(Version) -> R,
         answer: impl FnOnce(Request) -> F,
+        mut progress: impl Stream<Item = ()> + Unpin,
     ) -> Bytes {
         let served = async {
             let (permit, message) = match first.is_empty() {
-                true => (self.proposals.acquire().await.ok(), second.await.ok()??),
+                true => {
+                    let permit = while_progressing(&mut progress, self.proposals.acquire()).await?;
+                    (permit.ok(), timeout(VOTER_ANSWER, second).await.ok()?.ok()??)
+                }
                 false => (None, first),
             };
-            let request = model::decode::<Request>(&message);
-            let counted = match (&request, &permit) {
-                (Ok(Request::Propose(_)), None) => message.len().saturating_sub(UNCOUNTED_BYTES),
-                _ => 0,
+            let request = match model::decode::<Request>(&message) {
+                Ok(request) => request,
+                Err(error) => return Some(model::encode(&Err::<Answer, _>(error))),
             };
+            let is_counted = request.is_proposal() && permit.is_none();
+            let counted = if is_counted { message.len().saturating_sub(UNCOUNTED_BYTES) } else { 0 };
             let _share = self.small_proposals.try_acquire_many(counted as u32).ok()?;
             drop(message);
-            match request {
-                Ok(request) => match request.needed_version() {
+            if request.is_proposal() {
+                return Some(model::encode(&while_progressing(&mut progress, answer(request)).await?));
+            }
+            let answered = async {
+                match request.needed_version() {
                     Some(version) if reach(version).await => {
                         let permits = if request.is_scan() { &self.scans } else { &self.reads };
                         self.read(permits, answer(request)).await
                     }
                     Some(_) => None,
                     None => Some(model::encode(&answer(request).await)),
-                },
-                Err(error) => Some(model::encode(&Err::<Answer, _>(error))),
-            }
+                }
+            };
+            // By then the caller has sent the request again, and this copy of it must not stay as well.
+            timeout(VOTER_ANSWER, answered).await.ok()?
         };
-        // By then the caller has sent the request again, and this copy of it must not stay as well.
-        let served = timeout(timeouts::VOTER_ANSWER, served).await.ok().flatten();
-        served.unwrap_or_else(|| model::encode(&Result::<_>::Ok(Answer::AskAnother { leader: None })))
+        served.await.unwrap_or_else(|| model::encode(&Result::<_>::Ok(Answer::AskAnother { leader: None })))
     }
 
     async fn read(&self, permits: &Semaphore, answer: impl Future<Output = Result<Answer>>) -> Option<Bytes> {
@@ -112,6 +122,18 @@ impl RequestLimiter {
         }
         let share = self.unsent.clone().acquire_many_owned(message.len().min(LARGEST_SHARE_BYTES) as u32).await.ok()?;
         Some(Bytes::from_owner(Unsent { message, _share: share }))
+    }
+}
+
+async fn while_progressing<T>(
+    progress: &mut (impl Stream<Item = ()> + Unpin),
+    work: impl Future<Output = T>,
+) -> Option<T> {
+    let stalls = async { while let Ok(Some(())) = timeout(VOTER_ANSWER, progress.next()).await {} };
+    tokio::select! {
+        biased;
+        done = work => Some(done),
+        () = stalls => None,
     }
 }
 
@@ -126,7 +148,10 @@ mod tests {
     use std::{cell::Cell, future::pending};
 
     use catalog_state::{IntentId, state::Command};
-    use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+    use futures::{
+        FutureExt,
+        stream::{self, FuturesUnordered},
+    };
 
     use super::*;
 
@@ -145,7 +170,15 @@ mod tests {
             Ok(Answer::Done(vec![0; answer_bytes].into()))
         };
         let mut calls: FuturesUnordered<_> = (0..100_000_000 / answer_bytes)
-            .map(|_| tokio::task::unconstrained(limiter.serve(request.clone(), pending(), |_| async { true }, answer)))
+            .map(|_| {
+                tokio::task::unconstrained(limiter.serve(
+                    request.clone(),
+                    pending(),
+                    |_| async { true },
+                    answer,
+                    stream::pending(),
+                ))
+            })
             .collect();
         let unsent: Vec<_> = std::iter::from_fn(|| calls.next().now_or_never().flatten()).collect();
         assert!(made.get() * answer_bytes < most_bytes, "{} answers are in memory", made.get());
@@ -162,12 +195,18 @@ mod tests {
                 read.set(read.get() + 1);
                 Ok(Some(request.clone()))
             };
-            limiter.serve(Bytes::new(), second, |_| pending(), |_| pending())
+            limiter.serve(Bytes::new(), second, |_| pending(), |_| pending(), stream::pending())
         };
         let mut calls: FuturesUnordered<_> = (0..20).map(large).collect();
         assert!(calls.next().now_or_never().is_none());
         assert_eq!(read.get(), PROPOSALS);
-        let small = limiter.serve(request.clone(), pending(), |_| pending(), |_| async { Ok(Answer::done(&())) });
+        let small = limiter.serve(
+            request.clone(),
+            pending(),
+            |_| pending(),
+            |_| async { Ok(Answer::done(&())) },
+            stream::pending(),
+        );
         assert!(small.now_or_never().is_some());
     }
 
@@ -175,12 +214,13 @@ mod tests {
     async fn small_proposals_in_raft_are_bounded_and_the_smallest_pass_them() {
         let (limiter, in_raft) = (RequestLimiter::new(), &Cell::new(0));
         let propose = |intents| {
-            let request = model::encode(&Request::Propose(Command::Abort(vec![IntentId(1); intents])));
+            let proposal = Request::Propose(Command::Abort(vec![IntentId(1); intents]));
+            let request = model::encode(&Request::After(Default::default(), Box::new(proposal)));
             let answer = |_| {
                 in_raft.set(in_raft.get() + 1);
                 pending()
             };
-            tokio::task::unconstrained(limiter.serve(request, pending(), |_| pending(), answer))
+            tokio::task::unconstrained(limiter.serve(request, pending(), |_| pending(), answer, stream::pending()))
         };
         let mut calls = Vec::from_iter((0..1000).map(|_| Box::pin(propose(12_000))));
         calls.retain_mut(|call| call.now_or_never().is_none());
@@ -192,11 +232,12 @@ mod tests {
     #[tokio::test]
     async fn other_reads_pass_reports_on_all_segments() {
         let (limiter, report) = (RequestLimiter::new(), model::encode(&Request::Progress(Version(0))));
-        let report = |_| limiter.serve(report.clone(), pending(), |_| async { true }, |_| pending());
+        let report = |_| limiter.serve(report.clone(), pending(), |_| async { true }, |_| pending(), stream::pending());
         let mut reports: FuturesUnordered<_> = (0..20).map(report).collect();
         assert!(reports.next().now_or_never().is_none());
         let read = model::encode(&Request::Deletions { after: Version(0), through: Version(0) });
-        let read = limiter.serve(read, pending(), |_| async { true }, |_| async { Ok(Answer::done(&())) });
+        let read =
+            limiter.serve(read, pending(), |_| async { true }, |_| async { Ok(Answer::done(&())) }, stream::pending());
         assert!(read.now_or_never().is_some());
     }
 }

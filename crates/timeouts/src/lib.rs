@@ -75,6 +75,9 @@ pub const ELECTION: Duration = ELECTION_TIMEOUT_MAX.saturating_mul(2);
 /// For a voter's answer to another. The transport notices a dead peer: this is for a living one whose disk hangs.
 pub const RAFT_ANSWER: Duration = seconds(30);
 
+/// A voter whose write to its log has lasted this long counts as down. A leader hands over sooner, if others are faster.
+pub const LOG_HANGS_AFTER: Duration = seconds(8);
+
 /// A leader that no majority has answered for this long takes itself for cut off.
 pub const MAJORITY_LOST_AFTER: Duration = seconds(5);
 
@@ -340,8 +343,14 @@ pub const ABORT_COMMIT_WITH: Duration = seconds(5);
 
 // Calls to the catalog.
 
-/// For one voter's answer. A leader that has lost its majority takes a proposal and never answers.
+/// For one voter's answer, or its next sign of progress. A leader that has lost its majority takes a proposal and gives neither.
 pub const VOTER_ANSWER: Duration = seconds(8);
+
+/// A proposal gets no sign of progress from its first so much time, and then at most one in each such time.
+pub const PROGRESS_SIGN_EVERY: Duration = seconds(1);
+
+/// The end of a leader's own write is progress only if it took this long. Prompt ones go on while its followers hang.
+pub const SLOW_LOG_WRITE: Duration = seconds(2);
 
 /// A voter hears of a commit a moment after the leader. One that takes longer is cut off, and the asker tries another.
 pub const VOTER_CATCH_UP: Duration = seconds(1);
