@@ -89,3 +89,16 @@ async fn voters_whose_syncs_are_slow_elect_a_leader() {
     known_bug::may_show(&format!("a leader is replaced within 5 seconds ({waited:.0?})"), waited.as_secs() < 5);
     eventually("a write succeeds", async || succeeds("CREATE OR REPLACE VIEW v AS SELECT 1").await).await;
 }
+
+/// Each write takes two rounds of the catalog, and those together take longer than a statement may go without progress.
+#[tokio::test]
+async fn writes_slow_down_and_succeed_while_every_sync_takes_four_seconds() {
+    let mut cluster = Cluster::unstarted_on_files();
+    cluster.preload(&include_str!("preload/slow_syncs.rs").replace("from_secs(1)", "from_secs(4)"));
+    cluster.launcher("up --port 0 --nodes 3 --memory 256MiB --threads 2").await;
+    let clients = join_all([1, 2, 3].map(|node| cluster.connect(node))).await;
+    clients[0].run("CREATE TABLE t (n integer)").await;
+    std::fs::write(cluster.dir().join("syncs-crawl"), "").unwrap();
+    join_all(clients.iter().map(|client| client.run("INSERT INTO t VALUES (1)"))).await;
+    assert_eq!(clients[0].row("SELECT count(*) FROM t").await, "3");
+}

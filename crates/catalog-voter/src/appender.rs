@@ -1,4 +1,4 @@
-//! Writes Raft's log behind Raft's back, so that heartbeats are sent and answered during a slow sync.
+//! Writes Raft's log in a task of its own, so that heartbeats are sent and answered during a slow sync.
 //!
 //! Raft learns of each entry's sync through its callback. Whoever else uses the log first waits here for what it needs.
 //! So no entry is sent, acknowledged or applied before it is on this disk.
@@ -137,5 +137,39 @@ impl Appender {
             true => Ok(()),
             false => Err(Error::new(SqlState::NODE_UNAVAILABLE, "this voter's disk hangs")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, TryStreamExt};
+    use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
+    use redb::Durability;
+
+    use super::*;
+    use crate::{disk::Disk, raft::Vote};
+
+    #[tokio::test]
+    async fn raft_goes_on_during_a_write_but_nobody_gets_its_entries() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = Log(Disk::open(&dir.path().join("voter.redb")).unwrap());
+        let id = |index| LogId::new(Vote::new(1, model::NodeId(1)).leader_id, index);
+        let entry = |index| LogEntry { log_id: id(index), payload: EntryPayload::Blank };
+        log.append([entry(0), entry(1)], IOFlushed::noop()).await.unwrap();
+        log.0.appender.until_idle().await.unwrap();
+        let while_the_file_is_taken = |_: &_| {
+            let mut log = log.clone();
+            for index in [2, 3] {
+                log.append([entry(index)], IOFlushed::noop()).now_or_never().unwrap()?;
+            }
+            log.purge(id(0)).now_or_never().unwrap()?;
+            assert_eq!(log.limited_get_log_entries(1, 4).now_or_never().unwrap()?.len(), 1);
+            assert!(log.0.appender.until_synced_below(3).now_or_never().is_none());
+            Ok(())
+        };
+        log.0.write(Durability::None, while_the_file_is_taken).unwrap();
+        let entries: Vec<_> = log.entries_stream(..).await.map_ok(|it| it.log_id).try_collect().await.unwrap();
+        assert_eq!(entries, [1, 2, 3].map(id));
+        assert_eq!(log.state().unwrap().last_purged_log_id, Some(id(0)));
     }
 }
