@@ -320,6 +320,8 @@ def test_a_row_of_totals_is_neither_counted_nor_dropped_unasked(cluster, db, tmp
         ("a,1,10400|b,1,20400|Total,,30801", 30800),
         ("a,1,10|b,1,20|Paste Total,2,7|c,1,5|Total 2024,5,42", None),
         ("North,,30|a,,10|b,,20|Grand Total,,30", None),
+        pytest.param("a,1,7|b,2,8|Total Oil,3,9|" + "c,4,100|" * 500 + "Total,,50024", None, id="a long list of firms"),
+        pytest.param("a,1,9000|A total,1,9000|" + "b,1,9|" * 400 + "B total,400,3600|Total,401,12600", None, id="groups"),
         ("North total,,30|a,,10|b,,20|South total,,12|c,,5|d,,7", None),
     ],
 )
@@ -401,6 +403,9 @@ def test_a_row_of_units_makes_no_text_of_numbers_unasked(db, tmp_path):
     assert read() == read(", units => 'skip'") == (2, "kg")
     write(tmp_path / "a.csv", part=["pin", "nut"], mass=[None, 9])
     assert read(", units => 'skip'") == (2, 9)
+    write(tmp_path / "a.csv", part=["", "nut"], mass=["stone", 9])
+    with pytest.raises(psycopg.DataError, match="may be units or data"):
+        read(", units => 'skip'")
 
 
 @pytest.mark.parametrize(

@@ -153,7 +153,11 @@ impl Totals {
             return Ok(Found::default());
         };
         let (width, mark) = (layout.names.len(), OwnMark::of(&self.file));
-        let mut search = Search { levels: vec![vec![Sum::default(); width]], ..Search::default() };
+        let mut search = Search {
+            levels: vec![vec![Sum::default(); width]],
+            least_labelled: vec![f64::MAX; width],
+            ..Search::default()
+        };
         let mut ends = Ends::new(width);
         for block in blocks {
             crate::blocking::check()?;
@@ -178,7 +182,7 @@ impl Totals {
         let (is_first, mut records) = (block.is_first, block.checked_records()?);
         records.settle_quotes(mark)?;
         if is_first {
-            super::units::skip_if_told(&mut records, &self.reading);
+            super::units::skip_if_told(&mut records, &self.file, &self.reading)?;
         }
         Ok(records)
     }
@@ -208,6 +212,10 @@ struct Search {
     last_total: Option<Labelled>,
     rows_since_total: usize,
     last_label: Option<Labelled>,
+    /// In each column, the least magnitude that any row with a label has.
+    least_labelled: Vec<f64>,
+    /// The last total's numbers, and the sums that it was found to have.
+    last_match: (Vec<Option<Sum>>, Vec<Sum>),
     rows_since_label: usize,
 }
 
@@ -232,9 +240,13 @@ impl Search {
         if let Some(row) = &labelled {
             (self.last_label, self.rows_since_label) = (labelled.clone(), 0);
             self.first.iter_mut().for_each(|first| first.heads_a_group |= adds_up(&first.amounts, &first.below, 2));
+            for (at, least) in self.least_labelled.iter_mut().enumerate() {
+                *least = least.min(amounts.get(at).copied().flatten().map_or(0.0, |it| it.value.abs()));
+            }
             let least_rows = if is_bare(&row.1) || !self.lines.is_empty() { 1 } else { 2 };
             if let Some(level) = self.levels.iter().position(|sums| adds_up(amounts, sums, least_rows)) {
                 self.lines.insert(row.0);
+                self.last_match = (amounts.into(), self.levels[level].clone());
                 (self.last_total, self.rows_since_total) = (labelled, 0);
                 self.levels.truncate((level + 1).min(MOST_LEVELS - 1));
                 return self.levels.push(no_sums());
@@ -252,7 +264,10 @@ impl Search {
 
     fn finish(mut self) -> Found {
         let (opening, heading) = match self.first {
-            Some(first) if adds_up(&first.amounts, &first.below, 2) => (Some(first.row), None),
+            Some(first) if adds_up(&first.amounts, &first.below, 2) => {
+                self.last_match = (first.amounts, first.below);
+                (Some(first.row), None)
+            }
             first => (None, first.filter(|it| it.heads_a_group).map(|it| it.row)),
         };
         self.lines.extend(opening.as_ref().map(|row| row.0));
@@ -267,11 +282,13 @@ impl Search {
             ["grand total", "gesamtergebnis"].iter().any(|it| label.trim().eq_ignore_ascii_case(it))
         });
         let total = closing.or(opening);
+        let rough =
+            total.clone().filter(|_| !is_conclusive(&self.last_match.0, &self.last_match.1, &self.least_labelled));
         let stray = self.last_total.filter(|_| total.is_none());
         Found {
             lines: self.lines,
             outer: total.or(grand).or(heading.clone()),
-            misfit: unexplained.or(heading).or(stray),
+            misfit: unexplained.or(heading).or(stray).or(rough),
         }
     }
 }
@@ -298,6 +315,18 @@ fn adds_up(amounts: &[Option<Sum>], sums: &[Sum], least_rows: u64) -> bool {
     let repeats_all = || amounts.iter().zip(sums).all(|(total, sum)| total.is_none_or(|it| it.value == sum.value));
     let is_total = |total, sum: &Sum| is_total(total, sum, least_rows) && (sum.rows > 1 || repeats_all());
     amounts.iter().zip(sums).any(|(total, sum)| total.is_some_and(|it| is_total(it, sum)))
+}
+
+/// In a long file, the slack for rounding could hide a whole row. Whether some column is too close for that to be one with
+/// a label, which was misjudged either way.
+fn is_conclusive(amounts: &[Option<Sum>], sums: &[Sum], least_labelled: &[f64]) -> bool {
+    let is_close =
+        |total: Sum, sum: &Sum, least| is_total(total, sum, 1) && 2.0 * (total.value - sum.value).abs() < least;
+    amounts
+        .iter()
+        .zip(sums)
+        .zip(least_labelled)
+        .any(|((total, sum), &least)| total.is_some_and(|it| is_close(it, sum, least)))
 }
 
 pub(super) fn is_total(total: Sum, sum: &Sum, least_rows: u64) -> bool {

@@ -35,18 +35,24 @@ const FILLERS: &[&str] = &["#", "unit", "units", "text", "string"];
 const JUDGED_ROWS: usize = 1024;
 
 /// For the first block of a file. The option holds for all files of a load, and some may have no such row.
-pub fn skip_if_told(records: &mut Records, reading: &Reading) {
-    if reading.units == Some(OddRows::Skip)
-        && let Some(line) = line_of_units(records)
-    {
+pub fn skip_if_told(records: &mut Records, file: &File, reading: &Reading) -> Result<()> {
+    if reading.units != Some(OddRows::Skip) {
+        return Ok(());
+    } else if let Some(line) = first_line_if(records, are_units) {
         records.retain(|other| other != line);
+    } else if let Some(line) = first_line_if(records, |row, below| has_only_words(row, below, reading)) {
+        bail!(
+            "{}, line {line} has words above numbers, which may be units or data. Remove the row, or say --units keep if it is data",
+            file.location
+        );
     }
+    Ok(())
 }
 
 /// For the first block of a file whose types are to be guessed. Where they are given, they settle it.
 pub fn refuse_unless_told(records: &Records, file: &File, reading: &Reading, mark: &OwnMark) -> Result<()> {
     if reading.units.is_none()
-        && let Some(line) = line_of_units(records)
+        && let Some(line) = first_line_if(records, are_units)
         && !mark.is_there()?
     {
         bail!(
@@ -57,24 +63,34 @@ pub fn refuse_unless_told(records: &Records, file: &File, reading: &Reading, mar
     Ok(())
 }
 
-fn line_of_units(records: &Records) -> Option<u64> {
+fn first_line_if(records: &Records, test: impl Fn(Row, &[Row]) -> bool) -> Option<u64> {
     let rows = Vec::from_iter(records.rows().take(JUDGED_ROWS));
     let (row, below) = rows.split_first()?;
-    are_units(*row, below).then_some(row.line)
+    test(*row, below).then_some(row.line)
+}
+
+/// Whether it has no number or time, although a column that it fills has those below.
+fn has_only_words(row: Row, below: &[Row], reading: &Reading) -> bool {
+    let is_value = |text: &&[u8]| !is_placeholder(text) && *text != reading.dialect.null.as_bytes();
+    let values = || (0..row.width()).filter_map(|at| Some((at, row.text(at).filter(is_value)?)));
+    values().all(|(_, text)| !is_measure(text))
+        && values().any(|(at, _)| first_value(below, at).is_some_and(is_measure))
+}
+
+fn first_value<'a>(rows: &[Row<'a>], column: usize) -> Option<&'a [u8]> {
+    rows.iter().filter_map(|row| row.text(column)).find(|text| !is_placeholder(text))
 }
 
 /// Whether it has a known unit above numbers or times, and nothing that could be a value of its column.
 pub(super) fn are_units(row: Row, below: &[Row]) -> bool {
     let (mut known, mut letters) = (0, 0);
     for (at, text) in (0..row.width()).filter_map(|at| Some((at, row.text(at)?))) {
-        let value = below.iter().filter_map(|row| row.text(at)).find(|text| !is_placeholder(text));
-        let (word, is_text) = (String::from_utf8_lossy(text), super::infer::is_text(text));
-        let is_above_time = value.is_some_and(is_time);
-        let is_above_number = value.is_some_and(|it| matches!(guess(it), Guess::Number(_) | Guess::CommaNumber));
-        if (is_above_time || is_above_number) && (is_unit(&word) || is_unit_of_time(&word)) {
+        let (value, word) = (first_value(below, at), String::from_utf8_lossy(text));
+        let is_above_measures = value.is_some_and(is_measure);
+        if is_above_measures && (is_unit(&word) || is_unit_of_time(&word)) {
             // One capital is as likely a grade or a size.
             *if matches!(text, [b'A'..=b'Z']) { &mut letters } else { &mut known } += 1;
-        } else if !(is_text && (is_above_number || is_above_time && !is_time(text))
+        } else if !(is_above_measures && !is_measure(text)
             || value.is_none() && is_unit(&word)
             || is_placeholder(text)
             || is_among(FILLERS, word.trim_matches(['(', ')', '[', ']'])))
@@ -110,9 +126,11 @@ fn is_unit_of_time(text: &str) -> bool {
         .is_some_and(|first| is_among(ZONES, first) || is_pattern && is_among(&["yyyy", "yy", "mm", "dd", "hh"], first))
 }
 
-fn is_time(value: &[u8]) -> bool {
+/// A number, a date or a time.
+fn is_measure(value: &[u8]) -> bool {
+    use Guess::*;
     matches!(value, [b'0'..=b'9', b':', ..] | [b'0'..=b'9', _, b':', ..])
-        || matches!(guess(value), Guess::Date | Guess::Timestamp | Guess::TimestampTz)
+        || matches!(guess(value), Number(_) | CommaNumber | Date | Timestamp | TimestampTz)
 }
 
 fn is_among(words: &[&str], text: &str) -> bool {
