@@ -200,9 +200,14 @@ async fn a_locations_key_is_not_readable_on_a_nodes_disk() {
     let endpoint = unused.local_addr().unwrap();
     let settings =
         format!("endpoint 'http://{endpoint}', region 'none', access_key_id 'id', secret_access_key '{key}'");
-    cluster.connect(1).await.run(&format!("CREATE LOCATION lake URL 's3://lake' ({settings})")).await;
-    let files = fs::read_dir(cluster.node(1).data.join("catalog")).unwrap();
-    let mut texts = files.map(|entry| fs::read(entry.unwrap().path()).unwrap_or_default());
-    let is_readable = texts.any(|text| String::from_utf8_lossy(&text).contains(key));
-    crate::known_bug::shows("a location's key is not readable on a node's disk", !is_readable);
+    let client = cluster.connect(1).await;
+    client.run(&format!("CREATE LOCATION lake URL 's3://lake' ({settings})")).await;
+    client.run(&format!("ALTER LOCATION lake ({settings}, session_token '{key}')")).await;
+    let is_on_disk = |text: &str| {
+        let mut search = std::process::Command::new("grep");
+        search.args(["-rqF", text]).arg(cluster.node(1).data).status().unwrap().success()
+    };
+    assert!(is_on_disk(&endpoint.to_string()) && !is_on_disk(key));
+    cluster.launcher("down").await;
+    assert!(is_on_disk(&endpoint.to_string()) && !is_on_disk(key));
 }

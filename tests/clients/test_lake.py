@@ -311,6 +311,23 @@ def test_a_node_uses_only_the_declared_address_and_keys_and_shows_none(cluster: 
     assert not [text for text in said if KEY in text or SECRET in text]
 
 
+def test_stored_keys_outlast_a_restart_and_open_only_with_the_clusters_secret(
+    start_cluster: Callable[..., Cluster], store: Store
+) -> None:
+    alone = start_cluster(nodes=1)
+    keys = f"(endpoint '{store.url}', access_key_id '{KEY}', secret_access_key '{SECRET}')"
+    query = "SELECT n FROM read_csv('s3://lake/sealed/a.csv')"
+    rows(alone, f"CREATE LOCATION lake URL 's3://lake/sealed' {keys}")
+    rows(alone, "COPY (SELECT 1 AS n) TO 's3://lake/sealed/a.csv'")
+    alone.launcher("restart", "--node", alone.nodes[0]["name"])
+    assert rows(alone, query) == [(1,)]
+    (alone.dir / "secret").write_text("another" * 8)
+    alone.launcher("restart", "--node", alone.nodes[0]["name"])
+    assert "another secret" in failure(alone, query)
+    rows(alone, f"ALTER LOCATION lake {keys}")
+    assert rows(alone, query) == [(1,)]
+
+
 def test_a_client_whose_path_means_other_files_reads_and_writes_them_itself(cluster: Cluster, store: Store) -> None:
     store.put("twin/in/a.parquet", numbered(0, 5))
     empty = b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"

@@ -13,14 +13,18 @@ use sql::LocationCommand;
 /// PostgreSQL's kind of name for the command, and what it changes.
 pub fn change(command: LocationCommand, snapshot: &Snapshot) -> Result<(&'static str, Option<LocationChange>)> {
     let (tag, name, alteration) = match command {
-        LocationCommand::Create(location) => return Ok(("CREATE LOCATION", Some(LocationChange::Create(location)))),
+        LocationCommand::Create(mut location) => {
+            files::seal(&mut location.settings, snapshot.cluster_version())?;
+            return Ok(("CREATE LOCATION", Some(LocationChange::Create(location))));
+        }
         LocationCommand::Drop { name, if_exists } => {
             let is_due = !if_exists || snapshot.location(&name).is_ok();
             return Ok(("DROP LOCATION", is_due.then_some(LocationChange::Drop(name))));
         }
         LocationCommand::Alter { name, settings } => {
-            let altered = DeclaredLocation { settings, ..DeclaredLocation::clone(&*snapshot.location(&name)?) };
+            let mut altered = DeclaredLocation { settings, ..DeclaredLocation::clone(&*snapshot.location(&name)?) };
             altered.check_settings()?;
+            files::seal(&mut altered.settings, snapshot.cluster_version())?;
             ("ALTER LOCATION", name, LocationAlteration::Settings(altered.settings))
         }
         LocationCommand::Grant { name, revokes, accesses, users } => {

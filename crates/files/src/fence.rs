@@ -45,7 +45,7 @@ impl Location {
         let (place, root) = match declared.url.strip_prefix("s3://") {
             Some(rest) => {
                 let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
-                let store = s3_client::declared(bucket, &declared.settings)?;
+                let store = s3_client::declared(bucket, &crate::sealed::opened(declared)?)?;
                 (Place::S3(store, object_store::path::Path::parse(key)?), None)
             }
             None => {

@@ -204,12 +204,13 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
         probed,
         threads,
         policy,
+        secret,
         ..
     } = config;
     let (catalog_dir, segments_dir) = (data_dir.join("catalog"), data_dir.join("shards"));
     ownership::check(&catalog_dir, &segments_dir)?;
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
-    files::prepare_node(&data_dir, governor.pool_bytes(), threads);
+    files::prepare_node(&data_dir, secret.as_deref(), governor.pool_bytes(), threads);
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
     match spill_bytes {
         Some(bytes) => governor.set_spill_quota(bytes),

@@ -45,6 +45,7 @@ pub struct Secret {
     /// A connection is encrypted if either end wishes it, so a cluster can change over node by node.
     wishes_tls: bool,
     tls: Endpoints,
+    sealing_key: hmac::Tag,
 }
 
 /// A connection whose other end is proven.
@@ -64,7 +65,12 @@ impl Secret {
         let derive = |purpose: &[u8]| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), purpose);
         let key = hmac::Key::new(hmac::HMAC_SHA256, derive(b"shardline tags").as_ref());
         let tls = Endpoints::new(derive(b"shardline tls").as_ref()).map_err(Error::internal)?;
-        Ok(Self { key, wishes_tls: encrypt, tls })
+        Ok(Self { key, wishes_tls: encrypt, tls, sealing_key: derive(b"shardline seals") })
+    }
+
+    /// For what the nodes store and nobody else may read. It tells nothing of the other keys.
+    pub fn sealing_key(&self) -> &[u8] {
+        self.sealing_key.as_ref()
     }
 
     pub(crate) async fn dial(&self, mut stream: TcpStream, address: SocketAddr, hello: Hello) -> io::Result<Proven> {
