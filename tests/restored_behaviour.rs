@@ -159,3 +159,13 @@ async fn a_sequence_stays_where_it_was_set() {
     let setup = "CREATE SEQUENCE a INCREMENT 10; CREATE SEQUENCE b; SELECT setval('a', 55), setval('b', 24, false)";
     both_answer(setup, &[("SELECT nextval('a')", "65"), ("SELECT last_value FROM b WHERE NOT is_called", "24")]).await;
 }
+
+#[tokio::test]
+async fn a_collation_after_a_default_is_the_columns() {
+    let setup = r#"CREATE TABLE t (a text DEFAULT 'É'::text COLLATE pg_catalog."C", b text DEFAULT 'É' NOT NULL COLLATE "C",
+        c varchar(3) DEFAULT '' || 'É' COLLATE "C" NOT NULL, d text DEFAULT ('É' COLLATE "C"), e text);
+        ALTER TABLE t ALTER e SET DEFAULT 'É' COLLATE "C"; INSERT INTO t DEFAULT VALUES"#;
+    let lowered = "SELECT concat(lower(a), lower(b), lower(c), lower(d), lower(e)) FROM t";
+    both_answer(setup, &[(lowered, "ÉÉÉéé"), ("UPDATE t SET b = NULL", "23502"), ("UPDATE t SET c = NULL", "23502")])
+        .await;
+}

@@ -186,7 +186,11 @@ pub fn default_as_written_now(
     schema: &dyn Schema,
     spell: impl Fn(&FullName) -> String,
 ) -> Option<Formula> {
-    let formula = table.properties.defaults.get(&position)?.clone();
+    let mut formula = table.properties.defaults.get(&position)?.clone();
+    // In a column's definition, a COLLATE at its end would be the column's.
+    if crate::parse::ends_in_collate(&formula.sql) {
+        formula.sql = format!("({})", formula.sql);
+    }
     let Some(&id) = table.properties.drawn_from.get(&position) else { return Some(formula) };
     let (owner, mut places) = (Found::by_id(schema, id)?.table, Vec::new());
     let name = spell(&FullName::new(&owner.schema, &owner.sequence_name(id.position))).replace('\'', "''");

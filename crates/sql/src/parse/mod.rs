@@ -54,7 +54,7 @@ pub use offsets::respelled;
 pub use partitions::{PartitionCommand, partition_of};
 pub use policies::{PolicyCommand, PolicyDefinition};
 pub use prepared::is_untyped;
-pub use reader::{MAX_NAME_BYTES, Name, expr_in, identifier};
+pub use reader::{MAX_NAME_BYTES, Name, ends_in_collate, expr_in, identifier};
 pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
 pub use split::{controls_transaction, has_begin, memory_needed, names_after_only};

@@ -211,18 +211,27 @@ impl Reader<'_> {
 
     /// Reads an expression, and gives it as it was written.
     pub fn expr_text(&mut self) -> Result<String> {
+        self.expr_text_before_options(false)
+    }
+
+    /// In `DEFAULT '' NOT NULL COLLATE "C"`, the parser takes the options of the column for operators. They are given back.
+    pub fn expr_text_before_options(&mut self, mut may_collate: bool) -> Result<String> {
         let start = self.offsets.of(self.parser.peek_token_ref().span.start);
         self.expr()?;
-        // In `DEFAULT 0 NOT NULL`, the parser takes the constraint for a test of the value.
-        let is = |back, word| tokens::is_any(self.peek_back(back), &[word]);
-        if is(1, "null")
-            && is(2, "not")
-            && !["is", "default", "and", "or"].iter().any(|word| is(3, word))
-            && *self.peek_back(3) != Token::LParen
-        {
-            (0..2).for_each(|_| self.parser.prev_token());
+        loop {
+            let is = |back, word| tokens::is_any(self.peek_back(back), &[word]);
+            let has_operand =
+                !["is", "default", "and", "or"].iter().any(|word| is(3, word)) && *self.peek_back(3) != Token::LParen;
+            let name_tokens = if *self.peek_back(2) == Token::Period { 3 } else { 1 };
+            let option_tokens = if is(1, "null") && is(2, "not") && has_operand {
+                2
+            } else if is(name_tokens + 1, "collate") && std::mem::take(&mut may_collate) {
+                name_tokens + 1
+            } else {
+                return Ok(self.offsets.text[start..self.offsets.of(self.parser.get_current_token().span.end)].into());
+            };
+            (0..option_tokens).for_each(|_| self.parser.prev_token());
         }
-        Ok(self.offsets.text[start..self.offsets.of(self.parser.get_current_token().span.end)].into())
     }
 
     /// With the parentheses.
@@ -248,6 +257,11 @@ impl Reader<'_> {
 /// Reads a stored default or condition.
 pub fn expr_in(text: &str) -> Result<ast::Expr> {
     read_all(text, |reader| reader.expr())
+}
+
+pub fn ends_in_collate(expr: &str) -> bool {
+    expr.to_ascii_lowercase().contains("collate")
+        && read_all(expr, |reader| reader.expr_text_before_options(true)).is_err()
 }
 
 fn parser_error(error: ParserError) -> Error {

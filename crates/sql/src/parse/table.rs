@@ -263,7 +263,9 @@ impl Reader<'_> {
             } else if self.at_any(&["default", "generated"]) && (default.is_some() || sequence.is_some()) {
                 return conflict("multiple default values specified");
             } else if self.eat("default") {
-                default = Some(self.default_value()?);
+                // An older backup may have a COLLATE that can only be the default's own.
+                let sql = self.expr_text_before_options(collation.is_none() && ty.scalar().is_string())?;
+                default = Some(Formula { sql, written: self.written_at()? });
             } else if self.eat("generated") {
                 sequence = Some(self.identity()?);
             } else if let Some(definition) = sequence.as_mut().filter(|_| self.eat("sequence name")) {
