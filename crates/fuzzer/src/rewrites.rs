@@ -20,7 +20,9 @@ impl Step {
     pub fn new(seed: u64, number: u64) -> Self {
         let (dice, writes) =
             (Dice::new(seed, number, HashSet::new()), if number == 0 { "«tables»" } else { "«writes»" });
-        let [writes, settings, query] = [writes, "«settings»", "«query»"].map(|rule| GRAMMAR.expand(rule, &dice));
+        let [writes, read] = [writes, "«settings»; «query»"].map(|rule| GRAMMAR.expand(rule, &dice));
+        let (settings, query) = read.rsplit_once("; ").expect("settings come first");
+        let (settings, query) = (settings.into(), query.into());
         Self { writes: if number == 0 || dice.chance(12) { writes } else { String::new() }, settings, query }
     }
 }
