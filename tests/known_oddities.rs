@@ -97,16 +97,6 @@ async fn a_portal_that_ends_its_transaction_is_closed_at_once() {
 }
 
 #[tokio::test]
-async fn a_limit_ends_a_recursion_whose_rows_the_select_list_repeats() {
-    let cluster = Cluster::start(1).await;
-    let sql =
-        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT unnest(ARRAY[n, n]) FROM r LIMIT 3";
-    let answer = first_value(&cluster.connect(1).await, sql).await.unwrap();
-    assert!(["1", "22003"].contains(&answer.as_str()), "{answer}");
-    known_bug::shows("a LIMIT ends a recursion under a set that depends on its rows", answer == "1");
-}
-
-#[tokio::test]
 async fn an_index_s_columns_are_counted_from_zero_outside_their_subquery() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;

@@ -33,6 +33,8 @@ pub struct Recursion {
     pub latest: usize,
     /// Its plan is each further round. Its readers, of which that plan may be one, get the rows of all rounds so far.
     pub all: usize,
+    /// The positions of the keys by which outer rows choose where it starts. Each row hands them on to those that follow.
+    pub starts: std::ops::Range<usize>,
 }
 
 #[derive(Debug, PartialEq)]

@@ -24,6 +24,7 @@ use crate::{
         nearest::Firsts,
         normalize::push,
     },
+    stages::turns::count_sides,
 };
 
 pub struct LogicalNode {
@@ -48,6 +49,7 @@ pub enum Kind {
     Window(Box<LogicalNode>, Window, Option<TopOfEach>),
     Unnest(Box<LogicalNode>, Unnest),
     Limit(Limit),
+    Turns(Turns),
     /// Each input comes with the columns that become the delivered ones.
     Union(Vec<(LogicalNode, Vec<Column>)>),
 }
@@ -79,6 +81,7 @@ impl LogicalNode {
             | Kind::Window(input, ..)
             | Kind::Unnest(input, _) => vec![input],
             Kind::Limit(limit) => limit.inputs.iter().collect(),
+            Kind::Turns(limit) => limit.turns.iter().map(|turn| &turn.node).collect(),
             Kind::Joins(graph) => graph.relations.iter().map(|relation| &relation.node).collect(),
             Kind::Union(inputs) => inputs.iter().map(|(input, _)| input).collect(),
         }
@@ -93,6 +96,20 @@ pub struct Limit {
     pub order: Vec<SortKey>,
     pub offset: u64,
     pub count: Option<u64>,
+}
+
+/// A LIMIT with no order over the sides of a UNION ALL.
+pub struct Turns {
+    pub id: usize,
+    pub turns: Vec<Turn>,
+    pub offset: u64,
+    pub count: Option<u64>,
+}
+
+/// Sides that run together. If they are several, `order` puts one after the other.
+pub struct Turn {
+    pub node: LogicalNode,
+    pub order: Vec<SortKey>,
 }
 
 pub struct Scan {
@@ -219,6 +236,9 @@ impl Lowering<'_> {
                 unnest.sets.retain(|(_, member)| !unnest.is_regular || columns.contains(member));
                 unnest.sets.extend(first.filter(|_| unnest.sets.is_empty()));
                 Kind::Unnest(Box::new(self.lower(*input, &and(unnest.reads()))), unnest)
+            }
+            Logical::Limit { input, order, offset, count } if order.is_empty() && count_sides(&input) > 1 => {
+                Kind::Turns(self.turns(*input, offset, count, &columns))
             }
             Logical::Limit { input, order, offset, count } => {
                 let limit = Limit { inputs: vec![], trial: None, order, offset, count };

@@ -238,6 +238,9 @@ impl<'a> Explainer<'a> {
     /// One step, in a fragment that runs on `nodes` nodes.
     pub fn title(&self, plan: &Candidate, nodes: f64) -> String {
         match &plan.step {
+            Step::Checkpoint(Checkpoint { origin: Origin::Turn { .. }, .. }) => {
+                "Hold and count, then plan the next side of the UNION ALL if these are too few".into()
+            }
             Step::Checkpoint(Checkpoint { origin: Origin::Trial { rows, .. }, .. }) => {
                 format!("Try with a threshold, and start again without it unless that finds {rows} rows")
             }

@@ -71,6 +71,11 @@ pub enum Origin {
         id: usize,
         rows: u64,
     },
+    /// The first rows of one turn of a LIMIT over a UNION ALL.
+    Turn {
+        id: usize,
+        at: usize,
+    },
     Relations {
         graph: usize,
         set: Set,

@@ -37,7 +37,7 @@ impl Search<'_> {
     }
 
     /// Each node keeps its own first rows, and one node chooses among those.
-    fn limit(&self, input: &Arc<Candidate>, limit: &Limit, columns: &[Column]) -> Arc<Candidate> {
+    pub fn limit(&self, input: &Arc<Candidate>, limit: &Limit, columns: &[Column]) -> Arc<Candidate> {
         let &Limit { ref order, offset, count, .. } = limit;
         let at_most = |input: &Candidate, rows: f64, columns: &[Column]| {
             let Estimate { rows: before, most_rows, columns } = input.estimate.project(columns, &[]);

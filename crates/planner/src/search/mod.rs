@@ -123,6 +123,7 @@ impl Search<'_> {
                 inputs.iter().flat_map(|input| self.window(&trimmed(input, top.as_ref()), window, columns)).collect()
             }
             Kind::Limit(limit) => self.limit_or_trial(limit, columns),
+            Kind::Turns(turns) => self.limit_in_turns(turns, columns),
             Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {
                 let renames = columns.iter().zip(own).map(|(&column, &own)| (column, own.into())).collect_vec();
                 each(input, &learned.below(&renames), &|input| input.project(columns, renames.clone()))

@@ -37,7 +37,7 @@ impl Search<'_> {
     }
 
     /// Inputs that rest on the owners stay there, and the others join them.
-    fn union(&self, mut inputs: Vec<Arc<Candidate>>, columns: &[Column]) -> Candidate {
+    pub fn union(&self, mut inputs: Vec<Arc<Candidate>>, columns: &[Column]) -> Candidate {
         let largest = inputs.iter().max_by(|a, b| a.rows().total_cmp(&b.rows())).cloned();
         let on_owners = |input: &Candidate| matches!(input.partitioning.place, Place::Owners(_));
         let at = |positions: &[usize], columns: &[Column]| positions.iter().map(|&at| columns[at]).collect_vec();

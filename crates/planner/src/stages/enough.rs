@@ -5,7 +5,7 @@
 
 use model::{
     Column,
-    logical::{JoinKind, Logical, Query, Recursion, WindowFunction},
+    logical::{JoinKind, Logical, Query, Recursion, Window, WindowFunction},
 };
 
 use crate::prepare::late::is_repeatable;
@@ -49,7 +49,7 @@ fn lack(limit: &Logical, query: &Query, recursion: &Recursion) -> Option<Lack> {
         *source = latest[all.iter().position(|it| it == source)?];
     }
     let added = (!keeps_each_row(&added, round)).then_some((added, round));
-    let is_foreseeable = added.as_ref().is_none_or(|it| can_be_counted_ahead(&it.0));
+    let is_foreseeable = added.as_ref().is_none_or(|it| can_be_counted_ahead(&it.0, round, vec![]));
     (is_foreseeable && order.first().is_none_or(|key| key.column == round))
         .then_some(Lack { rows: count.saturating_add(*offset), added })
 }
@@ -58,9 +58,31 @@ fn below_maps(plan: &Logical) -> &Logical {
     if let Logical::Map { input, .. } = plan { below_maps(input) } else { plan }
 }
 
-fn can_be_counted_ahead(plan: &Logical) -> bool {
-    (is_repeatable(plan) || matches!(plan, Logical::Unnest { .. }))
-        && plan.inputs().into_iter().all(can_be_counted_ahead)
+/// `deciding` are the columns on which the number of rows above it depends.
+fn can_be_counted_ahead(plan: &Logical, round: Column, mut deciding: Vec<Column>) -> bool {
+    let (itself, more) = match plan {
+        Logical::Unnest { unnest, .. } => (true, unnest.reads()),
+        // One round alone gets other numbers than it does among all.
+        Logical::Window { window, .. } => {
+            (only_numbers(window, round) && window.calls.iter().all(|it| !deciding.contains(&it.output)), vec![])
+        }
+        Logical::Filter { condition, .. } | Logical::Join { on: condition, .. } => {
+            (is_repeatable(plan), condition.columns())
+        }
+        Logical::Map { exprs, .. } => {
+            let read = exprs.iter().filter(|it| deciding.contains(&it.0)).flat_map(|it| it.1.columns());
+            (is_repeatable(plan), read.collect())
+        }
+        _ => (is_repeatable(plan), vec![]),
+    };
+    deciding.extend(more);
+    itself && plan.inputs().into_iter().all(|input| can_be_counted_ahead(input, round, deciding.clone()))
+}
+
+/// Whether it only numbers rows, and no later round could change a row's number.
+fn only_numbers(window: &Window, round: Column) -> bool {
+    window.calls.iter().all(|call| call.function == WindowFunction::RowNumber)
+        && window.order.first().is_none_or(|key| key.column == round)
 }
 
 /// How often it reads the recursion, or a result that comes after it.
@@ -89,11 +111,7 @@ fn keeps_each_row(plan: &Logical, round: Column) -> bool {
         Logical::Map { input, .. } | Logical::Join { kind: JoinKind::Left | JoinKind::Mark(_), left: input, .. } => {
             keeps_each_row(input, round)
         }
-        Logical::Window { input, window } => {
-            window.calls.iter().all(|call| call.function == WindowFunction::RowNumber)
-                && window.order.first().is_none_or(|key| key.column == round)
-                && keeps_each_row(input, round)
-        }
+        Logical::Window { input, window } => only_numbers(window, round) && keeps_each_row(input, round),
         Logical::Unnest { input, unnest } => unnest.is_regular && unnest.rows_each > 0 && keeps_each_row(input, round),
         _ => plan.inputs().is_empty(),
     }

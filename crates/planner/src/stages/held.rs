@@ -1,6 +1,6 @@
 //! What earlier stages have computed and measured, and which results the next one should hold.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use itertools::Itertools;
 use model::{
@@ -58,6 +58,8 @@ pub struct Knowledge {
     held: Vec<(Origin, Held)>,
     /// Results that reached their cap, and trials that found too few, with the rows that were seen.
     given_up: Vec<(Origin, f64)>,
+    /// Of held results, whatever `size_scale` says.
+    pub true_rows: HashMap<Origin, u64>,
     pub sampled: Vec<Sampled>,
     pub common: CommonValues,
     pub corrections: Corrections,
@@ -109,6 +111,7 @@ impl Knowledge {
         Self {
             held: vec![],
             given_up: vec![],
+            true_rows: HashMap::new(),
             sampled: vec![],
             common,
             corrections: Corrections::default(),

@@ -8,7 +8,9 @@ mod needs;
 mod projection;
 mod recursion;
 pub mod sample;
+mod starts;
 pub mod stops;
+pub mod turns;
 
 use std::sync::Arc;
 
@@ -258,6 +260,7 @@ impl Planner {
             // This is the one place where a measurement decides an answer.
             let origin = round.holds.iter().find(|pending| pending.hold.id == it.id).map(|it| it.checkpoint.origin);
             it.complete &= !matches!(origin, Some(Origin::Trial { rows, .. }) if it.rows < rows);
+            self.knowledge.true_rows.extend(origin.map(|origin| (origin, it.rows)));
             (it.rows, it.wire_bytes) = (scaled(it.rows), scaled(it.wire_bytes));
         }
         let of = |id| measurements.iter().find(|it| it.id == id).expect("every hold is measured");

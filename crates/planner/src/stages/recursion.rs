@@ -18,6 +18,7 @@ use crate::{
     stages::{
         enough::{Lack, lacks},
         held::{Held, Pending},
+        starts::restrict_starts,
     },
 };
 
@@ -76,6 +77,7 @@ struct Piece {
 impl Parts {
     pub fn first_planner(mut query: Query, goal: Goal, context: Context) -> Result<Planner> {
         let (pieces, round, lacks, target, rows, earlier_holds, retired, ended) = Default::default();
+        restrict_starts(&mut query);
         let current = Part::Compute(0);
         let columns = query.shared.iter().map(|plan| twins(&plan.columns(), &mut query.names)).collect();
         Self {

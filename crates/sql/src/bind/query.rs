@@ -21,6 +21,9 @@ use crate::{
     parse::identifier,
 };
 
+/// Beyond this, reading as many rows of every side of a UNION ALL and sorting them costs more than a stage does.
+const MOST_SORTED_ROWS: u64 = 1000;
+
 /// A sort key that is not yet a column.
 #[derive(Clone, PartialEq)]
 pub struct Order {
@@ -245,8 +248,8 @@ impl Binder<'_> {
         }
         if offset > 0 || count.is_some() {
             let mut order = rows.order.shown_keys();
-            if let (Some(count), Some(first), true) = (count, rows.order.columns().next(), order.is_empty())
-                && limit_each_side(&mut rows.plan, first, count.saturating_add(offset))
+            if let (Some(first), true) = (rows.order.columns().next(), order.is_empty())
+                && sorts_by_side(&mut rows.plan, first, count.map(|count| count.saturating_add(offset)))
             {
                 order = rows.order.breaking_ties_of(&[]);
             }
@@ -261,6 +264,16 @@ impl Binder<'_> {
         let count = self.constant_integer(count, clause)?.map(u64::try_from).transpose();
         count.or_else(|_| fail(state, format!("{clause} must not be negative")))
     }
+}
+
+/// Whether `plan` has a UNION ALL whose sides `number` tells apart, and a LIMIT should sort by that. It does where the sort
+/// costs next to nothing. Otherwise the planner takes the sides in turn, which needs a stage for each.
+fn sorts_by_side(plan: &mut Logical, number: Column, count: Option<u64>) -> bool {
+    let mut has_union = false;
+    tree::walk(plan, &mut |it| has_union |= matches!(it, Logical::Union { columns, .. } if columns.contains(&number)));
+    // A correlated subquery computes all sides anyway, and ranks the rows of each outer one.
+    count.is_some_and(|count| count <= MOST_SORTED_ROWS && limit_each_side(plan, number, count))
+        || has_union && !tree::outer_columns(plan).is_empty()
 }
 
 /// Whether to wait for `count` rows of a later side, which PostgreSQL may never start. It must not fail, nor cost more than a scan.

@@ -107,7 +107,7 @@ impl Binder<'_> {
             plan = tree::join(JoinKind::Anti, plan, seen, on);
         }
         self.builder.share_round(plan, own, all_columns.clone())?;
-        self.builder.add_recursion(Recursion { name, latest, all })?;
+        self.builder.add_recursion(Recursion { name, latest, all, starts: of_keys.clone() })?;
         let rows = self.reader(all, &all_columns, &names);
         let read = izip!(keys, rows.plan.columns().drain(of_keys)).collect();
         Ok(Rows { plan: tree::filter(rows.plan, conditions.iter().map(|it| tree::renamed(it, &read))), ..rows })
