@@ -81,6 +81,16 @@ async fn a_timeout_costs_only_the_statement() {
 }
 
 #[tokio::test]
+async fn an_endless_query_is_ended_unless_it_reads_a_table() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (client, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    other.run("CREATE TABLE t AS SELECT 1 AS k; SET statement_timeout = '21s'").await;
+    let with_table = format!("{ENDLESS} AND EXISTS (SELECT FROM t)");
+    assert_eq!(tokio::join!(client.state(ENDLESS), other.state(&with_table)), ("54000".into(), "57014".into()));
+    assert_eq!(client.row(TABLES).await, "1");
+}
+
+#[tokio::test]
 async fn the_catalog_joins_with_tables_and_cannot_be_changed() {
     let cluster = Cluster::start(2).await;
     let client = cluster.connect(1).await;

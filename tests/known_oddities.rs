@@ -57,13 +57,6 @@ async fn a_variance_of_floats_has_postgresql_s_last_digits() {
 }
 
 #[tokio::test]
-async fn a_catalog_s_letter_beyond_ascii_sorts_last() {
-    let cluster = Cluster::start(1).await;
-    let answer = cluster.connect(1).await.row(r#"SELECT 'é'::"char" > 'z'::"char""#).await;
-    known_bug::shows(r#"a "char" beyond ASCII sorts by its byte"#, answer == "t");
-}
-
-#[tokio::test]
 async fn a_parameter_for_a_date_and_a_timestamp_keeps_its_time() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
@@ -97,12 +90,11 @@ async fn a_portal_that_ends_its_transaction_is_closed_at_once() {
 }
 
 #[tokio::test]
-async fn an_index_s_columns_are_counted_from_zero_outside_their_subquery() {
+async fn an_array_that_was_a_vector_prints_its_bounds() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t (a int, b int, PRIMARY KEY (a, b))").await;
-    let answer = client
-        .row("SELECT k[1] FROM (SELECT indkey::int2[] AS k FROM pg_index WHERE indrelid = 't'::regclass) q")
-        .await;
-    known_bug::shows("an array that was a vector starts at zero", answer == "2");
+    let answer = client.row("SELECT indkey::int2[] FROM pg_index WHERE indrelid = 't'::regclass").await;
+    assert!(answer.ends_with("{1,2}"), "{answer}");
+    known_bug::shows("an array that was a vector prints its bounds", answer == "[0:1]={1,2}");
 }

@@ -111,13 +111,15 @@ def test_a_partitioned_table_and_its_partition(shop):
         create table part partition of parted for values from ('a') to ('k')"""
     ancestors = """select string_agg(relid::text || ordinality, ' ' order by ordinality)
         from pg_partition_ancestors('part') with ordinality"""
-    commands = [f"-c{command}" for command in [define, r"\d+ parted", r"\d+ part", ancestors, "drop table parted"]]
+    described = [r"\d+ parted", r"\d+ part", r"\dP+"]
+    commands = [f"-c{command}" for command in [define, *described, ancestors, "drop table parted"]]
     done = subprocess.run(["psql", "-XA", shop.dsn, *commands], capture_output=True, text=True)
     assert done.stderr == ""
     bound = "FOR VALUES FROM ('a') TO ('k')"
     for shown in ["Partition key: RANGE (id)", f"Partitions: part {bound}", f"Partition of: parted {bound}"]:
         assert shown in done.stdout
     assert "Partition constraint: " in done.stdout and "part1 parted2" in done.stdout
+    assert "|partitioned table||0 bytes|" in done.stdout
 
 
 def test_roles_and_grants(shop):

@@ -40,7 +40,7 @@ pub use node::Coordinator;
 pub use outcome::{Outcome, text_columns, text_rows};
 pub use part::refusal as part_refusal;
 pub use reuse::{Derivation, LEAST_COST_SECONDS, Notes, Reason, Reuse, Use};
-pub use run::{Run, tables_read};
+pub use run::{Run, reads_any_source, tables_read};
 pub use scope::Scope;
 pub use statement::{columns_of, execute, query_of};
 pub use temporary::TemporarySchema;

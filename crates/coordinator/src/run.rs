@@ -207,7 +207,7 @@ impl Run {
     }
 }
 
-pub(crate) fn reads_any_source(query: &Query) -> bool {
+pub fn reads_any_source(query: &Query) -> bool {
     let mut unvisited: Vec<_> = query.shared.iter().chain([&query.root]).collect();
     while let Some(logical) = unvisited.pop_if(|logical| !matches!(logical, Logical::Scan { .. })) {
         unvisited.extend(logical.inputs());

@@ -2,17 +2,20 @@
 
 mod rights;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use access::{Login, locations};
 use catalog::Change;
 use coordinator::{CopyIn, Outcome, Run, Wait};
-use model::{Error, Result, Right, Type, files::Access, temporary::is_temporary};
+use model::{Error, Result, Right, SqlState, Type, files::Access, temporary::is_temporary};
 use sql::{Parameters, Parsed, Statement};
 use system::Caller;
 use tracing::Instrument;
 
 use crate::{Engine, transaction::UserTransaction};
+
+/// A query that reads only `pg_catalog` or `information_schema` ends within this time.
+const LONGEST_BROWSING: Duration = Duration::from_secs(20);
 
 /// What a statement takes and gives.
 #[derive(Clone, Debug, PartialEq)]
@@ -81,9 +84,10 @@ impl Request {
             .await?;
             self.authorize(transaction, (&authority.identity, &view), parsed, &bound)?;
             transaction.work.note_partition_uses(bound.partition_uses);
-            Ok((bound.statement, reading, view, ticket))
+            Ok((bound.statement, bound.reads_catalog, reading, view, ticket))
         };
-        let (statement, reading, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
+        let (statement, reads_catalog, reading, view, mut ticket) =
+            bound.await.inspect_err(|error| record.end(Some(error)))?;
         // An admin must be able to see which statements have taken the tickets.
         if reading.is_some() && login.require(engine.authenticator(), Right::Admin).is_ok() {
             ticket = Some(engine.catalog().ticket_out_of_turn(login.name()));
@@ -98,7 +102,12 @@ impl Request {
             let on_end = move |error: Option<&Error>| record.end(error);
             return Ok(Outcome::CopyIn(CopyIn::start(run, on_end, drawer, columns, options, query)));
         }
-        let outcome = Box::pin(self.perform(&mut run, transaction, statement)).instrument(span).await;
+        let outcome = match &statement {
+            Statement::Query { query, .. } if reads_catalog && !coordinator::reads_any_source(query) => {
+                Box::pin(browse(&mut run, transaction, statement)).instrument(span).await
+            }
+            _ => Box::pin(self.perform(&mut run, transaction, statement)).instrument(span).await,
+        };
         let outcome = outcome.map_err(transaction.teller());
         record.end(outcome.as_ref().err());
         // The adviser binds the text again in another session, where a temporary table's name means another table, or none.
@@ -153,5 +162,20 @@ impl Request {
                 .map(|()| Outcome::done("CANCEL QUERY")),
             statement => coordinator::execute(run, &mut transaction.work, statement).await,
         }
+    }
+}
+
+/// Runs a query that reads only the catalog. Tools send those unasked and set no timeout, so it has a limit of its own.
+async fn browse(run: &mut Run, transaction: &mut UserTransaction, query: Statement) -> Result<Outcome> {
+    let (own, limit) = (run.scope.deadline, run.scope.began + LONGEST_BROWSING);
+    run.scope.deadline = Some(own.map_or(limit, |own| own.min(limit)));
+    let canceller = run.scope.canceller.clone();
+    match canceller.guard(run.scope.deadline, coordinator::execute(run, &mut transaction.work, query)).await {
+        Err(error) if error.state == SqlState::QUERY_CANCELED && canceller.check(own).is_ok() => {
+            let message = format!("a query on the catalog may take {} seconds", LONGEST_BROWSING.as_secs());
+            Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("CREATE TEMP TABLE .. AS has no such limit."))
+        }
+        outcome => outcome,
     }
 }

@@ -410,6 +410,8 @@ pub struct Bound {
     pub needs: Vec<Need>,
     /// For the commit to check. Each comes with the origin of the parent.
     pub partition_uses: Vec<(model::TableId, model::partitions::PartitionUse)>,
+    /// Whether it reads a relation of `pg_catalog` or `information_schema`.
+    pub reads_catalog: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -4,7 +4,7 @@ use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
 
 use super::{
     Coercion, coerce::operand_type, common_type, comparison_named, implicit, integer, is_text, require_order, retyped,
-    undefined, zone_for,
+    sortable_letter, undefined, zone_for,
 };
 use crate::{
     Environment,
@@ -175,11 +175,12 @@ fn position(array: &Expr, subscript: Expr, environment: &Environment) -> Result<
     if starts_at_zero(array) { super::call("+", vec![subscript, integer(1)], environment) } else { Ok(subscript) }
 }
 
-/// The subscripts of the catalog's `int2vector` do, also after a cast to another array.
+/// The subscripts of the catalog's `int2vector` do, and so do those of an array that is made from one by a cast or an edit.
 pub fn starts_at_zero(array: &Expr) -> bool {
+    const KEEP_BOUND: [&str; 5] = [RETYPED, CAST_ELEMENTS, "array_cat", "array_remove", "array_replace"];
     array.ty() == Type::VECTOR
         || matches!(array, Expr::Call { function: Function::Builtin(id), args, .. }
-            if [RETYPED, CAST_ELEMENTS].contains(&builtins::get(*id).name()) && starts_at_zero(&args[0]))
+            if KEEP_BOUND.contains(&builtins::get(*id).name()) && starts_at_zero(&args[0]))
 }
 
 /// `value operator ANY (array)`, or else `ALL`. None if the operator is no comparison.
@@ -205,6 +206,8 @@ pub fn compare_with_elements(
         let ty = ty.ok_or_else(|| undefined(operator, &types))?.unmodified();
         let one = array_of(vec![implicit(value, ty, environment)?], ty)?;
         let array = implicit(array, one.ty(), environment)?;
+        let is_ordering = !matches!(orders, 0b010 | 0b101);
+        let [one, array] = if is_ordering { [sortable_letter(one)?, sortable_letter(array)?] } else { [one, array] };
         // ALL holds unless the opposite holds for some element.
         let any = special(
             "any_element",

@@ -6,7 +6,7 @@ use super::{
     coerce::{implicit, operand_type},
     is_exact, is_text,
     numeric::{self, literal_value, sized, whole},
-    undefined,
+    sortable_letter, undefined,
 };
 use crate::{
     Environment, builtins,
@@ -35,7 +35,9 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
         _ => Ok(side),
     };
     let (left, right) = (prepare(left)?, prepare(right)?);
-    if ty == Type::Text || ty.is_array() || left.ty().unrounded() == right.ty().unrounded() {
+    if ty.scalar() == Type::Letter && matches!(operator, "<" | "<=" | ">" | ">=") {
+        Ok([sortable_letter(left)?, sortable_letter(right)?])
+    } else if ty == Type::Text || ty.is_array() || left.ty().unrounded() == right.ty().unrounded() {
         Ok([left, right])
     } else if let Some(right) = narrowed(&right, left.ty(), environment) {
         Ok([left, right])

@@ -7,6 +7,7 @@ mod coerce;
 mod compare;
 mod conditional;
 mod json;
+mod letters;
 pub mod numeric;
 mod overload;
 mod padded;
@@ -15,13 +16,14 @@ mod sets;
 pub use aggregate::{
     Spread, average, interpolate, is_paired_statistic, pair, paired_statistic, spread, sum_type, summand_type,
 };
-pub use arrays::{array_of, compare_with_elements, elements_of, several_dimensions, slice, subscript};
+pub use arrays::{array_of, compare_with_elements, elements_of, several_dimensions, slice, starts_at_zero, subscript};
 pub use catalog::catalog_call;
 pub use coerce::{Coercion, cast, common_type, common_type_of, least_coercion};
 use coerce::{implicit, unify};
 pub use compare::{in_list, require_order};
 pub use conditional::{case, coalesce};
 pub use json::{Gathering, json_object_of_row, json_record_field};
+pub use letters::{sortable_letter, sorted_letter};
 use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
 pub use numeric::number_literal;
 pub use padded::with_padding;
@@ -72,7 +74,9 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
             let args = unify(args, environment)?;
             let ty = args[0].ty();
             require_order(ty)?;
-            Ok(builtins::special(name, args, ty))
+            let args = args.into_iter().map(sortable_letter).collect::<Result<Vec<_>>>()?;
+            let sortable = args[0].ty();
+            sorted_letter(builtins::special(name, args, sortable), ty)
         }
         ("concat" | "concat_ws" | "format", 1..) => printing(name, args, environment),
         ("||", 2) => overload::resolve(name, concatenated(args, environment)?, environment),

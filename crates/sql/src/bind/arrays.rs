@@ -94,7 +94,7 @@ impl Binder<'_> {
             [AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, stride: None })] => {
                 let [from, to] =
                     [lower_bound, upper_bound].map(|end| end.as_ref().map(|end| self.expr(end)).transpose());
-                expression::slice(value, from?, to?, &self.environment)?
+                expression::slice(self.builder.with_bounds(value), from?, to?, &self.environment)?
             }
             _ => {
                 let position = |access: &AccessExpr| match access {
@@ -103,7 +103,7 @@ impl Binder<'_> {
                     AccessExpr::Dot(_) => Err(Error::unsupported("a field of a row")),
                 };
                 let positions = chain.iter().map(position).collect::<Result<_>>()?;
-                expression::subscript(value, positions, &self.environment)?
+                expression::subscript(self.builder.with_bounds(value), positions, &self.environment)?
             }
         };
         Ok(self.parameters.learn(picked))

@@ -208,6 +208,9 @@ impl Binder<'_> {
         if name == "pg_options_to_table" && !with_ordinality {
             return self.options_to_table(args).and_then(|rows| self.relation(rows, &name, alias));
         }
+        if name == "pg_partition_tree" && !with_ordinality {
+            return self.partition_tree(&args).and_then(|rows| self.relation(rows, &name, alias));
+        }
         if name == "pg_partition_ancestors" {
             return self.rows_of_ancestors(&args, with_ordinality).and_then(|rows| self.relation(rows, &name, alias));
         }

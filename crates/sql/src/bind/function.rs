@@ -108,9 +108,9 @@ impl Binder<'_> {
             return Ok(Expr::Literal(Value::Text(ty.into()), Type::Text));
         }
         match name {
-            _ if super::set_functions::is_set_function(name) => self.set_in_select_list(name, args, None),
+            _ if expression::is_set_function(name) => self.set_in_select_list(name, args, None),
             "pg_partition_ancestors" => {
-                let all = self.partition_ancestors(&args)?;
+                let all = self.partition_kin(name, &args)?;
                 let one = self.set_in_select_list("unnest", vec![all], None)?;
                 self.scalar_function("regclass", vec![one])
             }

@@ -135,6 +135,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
             parameter_types: binder.parameters.types()?,
             needs: binder.rights.needs.take(),
             partition_uses: binder.partition_uses.take(),
+            reads_catalog: binder.catalog.is_read,
         })
     })
 }

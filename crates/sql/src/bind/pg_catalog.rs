@@ -36,6 +36,8 @@ pub struct State<'a> {
     pub arguments: Vec<Vec<Expr>>,
     /// Whether one of its views is being written out, in which a name means nothing of a user's.
     pub is_in_view: bool,
+    /// Whether the statement reads one of its relations.
+    pub is_read: bool,
     /// The type of the elements, if the statement has called `_pg_expandarray`.
     expanded: Option<Type>,
 }
@@ -74,6 +76,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn catalog_relation(&mut self, relation: &'static Relation) -> Result<Rows> {
+        self.catalog.is_read = true;
         let rows = match &relation.definition {
             Definition::Table(constants) => self.catalog_table(relation, constants)?,
             Definition::View(text) => {
@@ -156,16 +159,33 @@ impl<'a> Binder<'a> {
         Ok(Rows { plan: elements.plan, outputs, order: elements.order })
     }
 
-    /// The OIDs that `pg_partition_ancestors` returns, as an array.
-    pub fn partition_ancestors(&mut self, args: &[Expr]) -> Result<Expr> {
-        match pg_catalog::functions("_partition_ancestors").find(|it| it.parameters.len() == args.len()) {
+    /// The OIDs that `pg_partition_ancestors` or `pg_partition_tree` returns, as an array.
+    pub fn partition_kin(&mut self, name: &str, args: &[Expr]) -> Result<Expr> {
+        match pg_catalog::functions(name.trim_start_matches("pg")).find(|it| it.parameters.len() == args.len()) {
             Some(function) => self.write_out_function(function, args),
-            None => no_such_function("pg_partition_ancestors", args),
+            None => no_such_function(name, args),
         }
     }
 
+    /// No partition has partitions, so whatever has a parent is a leaf.
+    pub fn partition_tree(&mut self, args: &[Expr]) -> Result<Rows> {
+        let all = self.partition_kin("pg_partition_tree", args)?;
+        let each = self.set_function("unnest", vec![all], true, &None)?;
+        let [oid, position] = [0, 1].map(|at| Expr::from(each.scope.fields[at].column));
+        let ancestors = self.partition_kin("pg_partition_ancestors", std::slice::from_ref(&oid))?;
+        let parent = expression::subscript(ancestors, vec![quoted("2")], &self.environment)?;
+        let is_below = self.call(">", vec![position, quoted("1")])?;
+        let outputs = vec![
+            ("relid".into(), self.scalar_function("regclass", vec![oid])?),
+            ("parentrelid".into(), self.scalar_function("regclass", vec![parent.clone()])?),
+            ("isleaf".into(), tree::not(tree::is_null(parent))),
+            ("level".into(), self.cast(is_below, Type::Integer, Coercion::Explicit)?),
+        ];
+        Ok(Rows { plan: each.plan, outputs, order: each.order })
+    }
+
     pub fn rows_of_ancestors(&mut self, args: &[Expr], with_ordinality: bool) -> Result<Rows> {
-        let all = self.partition_ancestors(args)?;
+        let all = self.partition_kin("pg_partition_ancestors", args)?;
         let each = self.set_function("unnest", vec![all], with_ordinality, &None)?;
         let relid = self.scalar_function("regclass", vec![each.scope.fields[0].column.into()])?;
         let ordinality = each.scope.fields.get(1).map(|field| (field.name.clone(), field.column.into()));

@@ -1,6 +1,6 @@
 //! Functions that return sets, in FROM.
 
-use expression::SetColumn;
+use expression::{SetColumn, is_set_function};
 use model::{
     Expr, Result, Type, Value,
     logical::{Logical, Series, Unnest},
@@ -13,18 +13,9 @@ use crate::{lower::tree, parse::identifier};
 /// How many members a set is taken to have, unless it is a constant. PostgreSQL guesses the same of an array.
 const GUESSED_MEMBERS: u64 = 10;
 
-/// psql asks it of a table with foreign keys. The catalog shows each partition as a view, so no relation has any.
-const PARTITION_ANCESTORS: &str = "pg_partition_ancestors";
-
-pub fn is_set_function(name: &str) -> bool {
-    name == PARTITION_ANCESTORS || expression::is_set_function(name)
-}
-
 impl Binder<'_> {
     pub fn set_call(&mut self, name: &str, args: Vec<Expr>) -> Result<Vec<SetColumn>> {
-        if name == PARTITION_ANCESTORS {
-            return self.set_call("unnest", Vec::from_iter(Type::Oid.array().map(tree::null)));
-        }
+        let args = args.into_iter().map(|arg| self.builder.with_bounds(arg)).collect();
         let columns = expression::set_call(name, args, &self.environment)?.into_iter();
         Ok(columns.map(|column| SetColumn { set: self.parameters.learn(column.set), ..column }).collect())
     }

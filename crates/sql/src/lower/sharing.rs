@@ -156,8 +156,11 @@ impl Builder {
     }
 
     /// Drops the shared results that nothing reads, and puts those that are read once where they are read.
-    pub fn finish(&mut self, mut root: Logical, output: Vec<Column>, order: Vec<SortKey>) -> Result<Query> {
-        let Self { names, shared, mut recursions, spent, .. } = std::mem::take(self);
+    pub fn finish(&mut self, mut root: Logical, output: Vec<Column>, mut order: Vec<SortKey>) -> Result<Query> {
+        let mut shared = std::mem::take(&mut self.shared);
+        shared.iter_mut().map(|it| &mut it.plan).chain([&mut root]).try_for_each(|plan| self.order_letters(plan))?;
+        self.stand_in(&mut root, order.iter_mut().map(|key| &mut key.column))?;
+        let Self { names, mut recursions, spent, .. } = std::mem::take(self);
         let readers = readers_of(&shared, &root);
         if spent.iter().any(|&at| readers[at] > 0) {
             return Err(Error::unsupported(

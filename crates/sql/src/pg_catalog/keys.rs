@@ -228,7 +228,8 @@ impl Directory<'_> {
                 let mut texts = [index_definition(table, name, key)].into_iter().chain(columns).enumerate();
                 texts.try_for_each(|(number, text)| add(&format!("{oid} {number}"), &text))
             }),
-            "partition ancestors" => self.partition_ancestors(add),
+            "partition ancestors" => self.partition_kin(true, add),
+            "partition tree" => self.partition_kin(false, add),
             "partition condition" => self.all_partitions().try_for_each(|(table, parent)| {
                 let condition = crate::partition_condition(&parent, table.properties.partition_bound.as_deref())?;
                 add(&oid_of_origin(table.origin), &condition)

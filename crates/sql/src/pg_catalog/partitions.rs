@@ -108,19 +108,22 @@ impl Directory<'_> {
         })
     }
 
-    /// For `pg_partition_ancestors`, which counts a table among its own.
-    pub(super) fn partition_ancestors(
+    /// For `pg_partition_ancestors`, or else for `pg_partition_tree`. Each starts with the table or index itself.
+    pub(super) fn partition_kin(
         &self,
+        is_upwards: bool,
         add: &mut dyn FnMut(&dyn Display, &dyn Display) -> Result<()>,
     ) -> Result<()> {
-        for (table, parent) in self.all_partitions() {
-            let (own, theirs) = (oid_of_origin(table.origin), oid_of_origin(parent.origin));
-            add(&own, &format!("{{{own},{theirs}}}"))?;
+        let mut kin = std::collections::BTreeMap::new();
+        self.each_relation(|it| {
+            kin.extend(it.properties.partitioned.is_some().then(|| (it.oid, vec![it.oid])));
+            Ok(())
+        })?;
+        for (own, theirs) in self.all_partitions().flat_map(|(table, parent)| self.inherited(&table, &parent)) {
+            kin.entry(own).or_insert_with(|| vec![own]).extend(is_upwards.then_some(theirs));
+            kin.entry(theirs).or_insert_with(|| vec![theirs]).extend((!is_upwards).then_some(own));
         }
-        self.each_relation(|it| match it.properties.partitioned {
-            Some(_) => add(&it.oid, &format!("{{{}}}", it.oid)),
-            None => Ok(()),
-        })
+        kin.iter().try_for_each(|(oid, all)| add(oid, &format!("{{{}}}", all.iter().join(","))))
     }
 
     /// For `pg_get_partkeydef`.
