@@ -352,6 +352,34 @@ async fn losing_every_derived_file_costs_only_time() {
 }
 
 #[tokio::test]
+async fn a_query_does_without_a_rollup_whose_shard_is_out_of_reach() {
+    const NODES: usize = 7;
+    const SUMS: &str = "SELECT n % 2, sum(n) FROM t GROUP BY 1";
+    let cluster = Cluster::on_files(NODES).await;
+    let client = connect(&cluster, 1).await;
+    let voters = async || client.rows("SELECT node FROM shardline.nodes WHERE is_voter").await;
+    eventually("five nodes vote", async || voters().await.len() == 5).await;
+    let voters = voters().await;
+    client
+        .run("PAUSE DERIVED TABLES; CREATE TABLE t AS SELECT n FROM generate_series(1, 4) n DISTRIBUTED REPLICATED")
+        .await;
+    let files = || (1..=NODES).flat_map(|node| cluster.segments(node).into_keys().map(move |path| (node, path)));
+    let (of_base, mut holders) = (Vec::from_iter(files()), Vec::new());
+    eventually("a rollup has a place whose loss spares the base table and the catalog", async || {
+        let before = Vec::from_iter(files());
+        client.run(&format!("DROP DERIVED TABLE IF EXISTS sums; CREATE DERIVED TABLE sums AS {SUMS}")).await;
+        holders = files().filter(|file| !before.contains(file)).map(|file| file.0).collect();
+        of_base.iter().any(|file| !holders.contains(&file.0))
+            && holders.iter().filter(|node| voters.contains(&format!("n{node}"))).count() < 3
+    })
+    .await;
+    let client = connect(&cluster, (1..).find(|node| !holders.contains(node)).unwrap()).await;
+    assert!(reads_derived(&client, SUMS).await);
+    cluster.kill(holders).await;
+    assert_eq!(sorted(&client, SUMS).await, ["0|6", "1|4"]);
+}
+
+#[tokio::test]
 async fn a_lost_derived_file_that_nobody_reads_holds_up_no_drain() {
     let cluster = Cluster::on_files(4).await;
     let client = with_lost_files(&cluster, 4).await;

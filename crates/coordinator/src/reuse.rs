@@ -6,7 +6,7 @@ use bytes::Bytes;
 use catalog::{Freshness, Pin, Snapshot};
 use memory::{Account, Cache};
 use model::{
-    Error, Result, SqlState, Table, TableId,
+    Assignment, Error, NodeId, Result, SqlState, Table, TableId,
     derived::{Available, Changed, Definition, Demand, Lag},
     logical::{Logical, Query},
     plan::Profile,
@@ -152,6 +152,8 @@ pub(crate) struct Offered {
     /// Those that its latest plan reads. None while there is no plan.
     pub used: Option<Vec<TableId>>,
     pub are_given_up: bool,
+    /// The nodes that an attempt could not reach.
+    unreachable: Vec<NodeId>,
     pub saved_share: f64,
     /// The copies that would have helped the plan that ran.
     wanted: Vec<Demand>,
@@ -229,7 +231,13 @@ impl Run {
     /// difference may have been collected, and rows that the query would not have looked at may raise an error.
     pub(crate) fn gives_up_derived(&mut self, error: &Error) -> bool {
         let is_failed_node = error.state == SqlState::NODE_UNAVAILABLE && !error.is_bad_replica;
-        let is_innocent = is_failed_node || error.state == SqlState::QUERY_CANCELED;
+        self.derived.unreachable.extend(error.culprit.filter(|_| is_failed_node));
+        // The base tables may not need the shard that the derived one is in.
+        let has_other_replicas = || {
+            let out = [&self.derived.unreachable[..], &self.scope.node.catalog.silent()].concat();
+            Assignment::new(self.view.snapshot.shard_map(), &out).is_ok()
+        };
+        let is_innocent = is_failed_node && has_other_replicas() || error.state == SqlState::QUERY_CANCELED;
         if is_innocent || self.derived.tables.is_empty() || self.derived.used.as_ref().is_some_and(Vec::is_empty) {
             return false;
         }

@@ -182,8 +182,8 @@ impl Operand {
 /// The value of a literal that is not NULL and can be compared with values of type `ty`.
 fn literal(expr: &Expr, ty: Type) -> Option<Value> {
     match expr {
-        // Bounds are keys, which know nothing of scales.
-        Expr::Literal(Value::LongNumeric(bytes), of) if *of == ty => {
+        // Bounds are keys, which know nothing of scales or padding.
+        Expr::Literal(Value::LongNumeric(bytes), of) if of.physical() == ty.physical() => {
             Some(Value::LongNumeric(long_numeric::key(bytes).into()))
         }
         Expr::Literal(value, of) if *value != Value::Null && of.arrow() == ty.arrow() => Some(value.clone()),

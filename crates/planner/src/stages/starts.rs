@@ -6,12 +6,13 @@
 
 use itertools::{Itertools, izip};
 use model::{
+    Aggregate::{Count, Max, Min, Sum},
     Column, Comparison, Expr,
     logical::{JoinKind, Logical, Query, Recursion},
 };
 
 use crate::prepare::{
-    conditions::{is_movable, is_not_null, join_key},
+    conditions::{is_movable, is_not_null, join_key, substitute},
     late::is_repeatable,
     normalize::normalize,
 };
@@ -98,11 +99,32 @@ impl Readers<'_> {
             Logical::Shared { index, columns: pairs } if self.is_plain(*index) => {
                 let (sources, columns): (Vec<_>, _) =
                     pairs.iter().copied().filter(|it| columns.contains(&it.1)).unzip();
-                let inputs = vec![(self.at_least(&self.query.shared[*index], &sources)?, sources)];
+                let inputs = vec![(self.at_least(&normalize(self.query.shared[*index].clone()), &sources)?, sources)];
                 Some(Logical::Union { inputs, columns })
+            }
+            Logical::Filter { input, condition }
+                if let condition = Expr::all(condition.clone().conjuncts().into_iter().filter(is_movable))
+                    && let Some(input) = self.at_least(input, &[columns, &condition.columns()].concat()) =>
+            {
+                Some(Logical::Filter { input: Box::new(input), condition })
+            }
+            Logical::Map { input, exprs } => {
+                let exprs = exprs.iter().filter(|it| columns.contains(&it.0)).cloned().collect_vec();
+                let read = columns.iter().flat_map(|&it| substitute(&it.into(), &exprs).columns()).collect_vec();
+                exprs.iter().all(|it| is_movable(&it.1)).then_some(())?;
+                Some(Logical::Map { input: Box::new(self.at_least(input, &read)?), exprs })
             }
             // Any other input may have no end.
             Logical::Limit { .. } if !reads_only_tables(plan) => None,
+            // However it breaks ties, it keeps the same values of the keys that it sorts by.
+            Logical::Limit { input, order, .. }
+                if columns
+                    .iter()
+                    .all(|it| order.iter().any(|key| key.column == *it && !it.ty.has_equal_spellings()))
+                    && self.ahead(input).is_some() =>
+            {
+                Some(plan.clone())
+            }
             _ => {
                 // A side that a join pads lacks those NULLs.
                 let unpadded = match plan {
@@ -122,6 +144,11 @@ impl Readers<'_> {
             let itself = match plan {
                 Logical::Shared { index, .. } => *index < first_unknown,
                 Logical::Union { .. } | Logical::Unnest { .. } => true,
+                Logical::Aggregate { keys, calls, .. } => {
+                    let mut read = keys.iter().chain(calls.iter().flat_map(|call| &call.args));
+                    calls.iter().all(|call| matches!(call.function, Count | Sum | Min | Max))
+                        && !read.any(|column| column.ty.has_equal_spellings())
+                }
                 _ => is_repeatable(plan),
             };
             itself && plan.inputs().into_iter().all(|input| can(input, first_unknown))

@@ -164,6 +164,7 @@ impl Binder<'_> {
                 negate_if(*negated, self.against_subquery(expr, "=", subquery, false)?)
             }
             ast::Expr::Exists { subquery, negated } => {
+                self.next_select_is_of_exists = subquery.with.is_none() && subquery.body.as_select().is_some();
                 let exists = Subquery { plan: self.query(subquery)?.plan, question: Question::Any(Expr::TRUE) };
                 negate_if(*negated, self.defer("exists", Work::Subquery(exists)))
             }
@@ -183,7 +184,7 @@ impl Binder<'_> {
             _ => unreachable!("only subqueries come here"),
         };
         let volatile = self.placeholders(&bound).iter().any(|placeholder| {
-            matches!(&self.deferred[placeholder].work, Work::Subquery(subquery) if tree::is_volatile(&subquery.plan))
+            matches!(&self.deferred[placeholder].work, Work::Subquery(subquery) if self.builder.draws(&subquery.plan))
         });
         if matches!(self.block().clause, Clause::Output | Clause::Grouped("HAVING")) && !volatile {
             let mentions = first_mention..self.mentions.len();

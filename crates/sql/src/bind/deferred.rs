@@ -30,7 +30,12 @@ pub enum Work {
 }
 
 impl Binder<'_> {
-    pub fn defer(&mut self, name: &str, work: Work) -> Expr {
+    pub fn defer(&mut self, name: &str, mut work: Work) -> Expr {
+        if let Work::Subquery(Subquery { plan, .. }) = &mut work
+            && tree::outer_columns(plan).is_empty()
+        {
+            self.builder.draw_once(plan);
+        }
         let ty = match &work {
             Work::Subquery(Subquery { question: Question::Any(expr), .. }) | Work::Once(expr) => expr.ty(),
             Work::Subquery(Subquery { question: Question::Value(column), .. }) => column.ty,

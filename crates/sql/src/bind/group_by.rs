@@ -106,18 +106,22 @@ impl Binder<'_> {
 
     /// A table's primary key determines its other columns. So where it is among the keys, those that are `read` may be too.
     pub fn add_determined_keys<'e>(&mut self, by: &mut GroupBy, read: impl Iterator<Item = &'e Expr>) {
-        let is_grouped = |key: &[Column]| key.iter().all(|&column| by.keys.contains(&column.into()));
+        let optional = by.optional_keys().collect_vec();
+        let is_in_every_set = |key: Expr| by.keys.contains(&key) && !optional.contains(&&key);
+        let is_grouped = |key: &[Column]| key.iter().all(|&column| is_in_every_set(column.into()));
         let mut determined = std::collections::HashMap::new();
         for item in &self.block().scope.tables {
             if let Some((origin, _)) = item.primary_key.as_ref().filter(|(_, key)| is_grouped(key)) {
                 determined.extend(item.row.iter().map(|field| (field.column, *origin)));
             }
         }
-        let ([set], false) = (&mut by.sets[..], determined.is_empty()) else { return };
+        if determined.is_empty() {
+            return;
+        }
         let is_outermost_view = self.open_views.len() + self.defined_view.iter().len() == 1;
         for column in read.flat_map(|expr| self.reads(expr)).collect_vec() {
             if let Some(&origin) = determined.get(&column).filter(|_| !by.keys.contains(&column.into())) {
-                set.push(by.keys.len());
+                by.sets.iter_mut().for_each(|set| set.push(by.keys.len()));
                 by.keys.push(column.into());
                 let table = is_outermost_view.then(|| self.schema.table_by_origin(origin)).flatten();
                 self.grouped_keys.extend(table.as_deref().map(model::dependencies::Needed::by_views));

@@ -172,6 +172,7 @@ struct Binder<'a> {
     listed_sources: Vec<ListedSource>,
     /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
     is_outlining: bool,
+    next_select_is_of_exists: bool,
     /// Whether a default or a CHECK is being bound.
     is_in_formula: bool,
     catalog: pg_catalog::State<'a>,
@@ -222,6 +223,7 @@ impl<'a> Binder<'a> {
             released_sequences: Vec::new(),
             listed_sources: Vec::new(),
             is_outlining: false,
+            next_select_is_of_exists: false,
             is_in_formula: false,
             catalog: Default::default(),
             materialized: Default::default(),

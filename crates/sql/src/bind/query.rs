@@ -249,7 +249,7 @@ impl Binder<'_> {
         if offset > 0 || count.is_some() {
             let mut order = rows.order.shown_keys();
             if let (Some(first), true) = (rows.order.columns().next(), order.is_empty())
-                && sorts_by_side(&mut rows.plan, first, count.map(|count| count.saturating_add(offset)))
+                && sorts_cheaply(&mut rows.plan, first, count.map(|count| count.saturating_add(offset)))
             {
                 order = rows.order.breaking_ties_of(&[]);
             }
@@ -266,14 +266,13 @@ impl Binder<'_> {
     }
 }
 
-/// Whether `plan` has a UNION ALL whose sides `number` tells apart, and a LIMIT should sort by that. It does where the sort
-/// costs next to nothing. Otherwise the planner takes the sides in turn, which needs a stage for each.
-fn sorts_by_side(plan: &mut Logical, number: Column, count: Option<u64>) -> bool {
-    let mut has_union = false;
-    tree::walk(plan, &mut |it| has_union |= matches!(it, Logical::Union { columns, .. } if columns.contains(&number)));
-    // A correlated subquery computes all sides anyway, and ranks the rows of each outer one.
-    count.is_some_and(|count| count <= MOST_SORTED_ROWS && limit_each_side(plan, number, count))
-        || has_union && !tree::outer_columns(plan).is_empty()
+/// Whether a LIMIT can afford to sort by an order that no ORDER BY asks for, and whose first key is `first`.
+///
+/// If not, it takes rows as they come, and the planner takes the sides of a UNION ALL in turn.
+fn sorts_cheaply(plan: &mut Logical, first: Column, count: Option<u64>) -> bool {
+    // A correlated subquery never stops early, and ranks the rows of each outer one anyway.
+    count.is_some_and(|count| count <= MOST_SORTED_ROWS && limit_each_side(plan, first, count))
+        || !tree::outer_columns(plan).is_empty()
 }
 
 /// Whether to wait for `count` rows of a later side, which PostgreSQL may never start. It must not fail, nor cost more than a scan.

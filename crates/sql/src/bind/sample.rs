@@ -56,6 +56,8 @@ impl Binder<'_> {
                 (expression::key_bucket(key, BUCKETS), bigint((share * BUCKETS as f64) as u64))
             }
         };
-        Ok(Relation { plan: tree::filter(relation.plan, [drawn.compare(Comparison::Less, limit)]), ..relation })
+        let mut plan = tree::filter(relation.plan, [drawn.compare(Comparison::Less, limit)]);
+        self.builder.draw_once(&mut plan);
+        Ok(Relation { plan, ..relation })
     }
 }

@@ -27,7 +27,12 @@ impl Binder<'_> {
     pub fn select(&mut self, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Rows> {
         refuse_other_dialects(select)?;
         self.builder.count_relation()?;
-        let Relation { plan, scope, order } = self.tables(&select.from)?;
+        let is_of_exists = std::mem::take(&mut self.next_select_is_of_exists);
+        let Relation { mut plan, scope, order } = self.tables(&select.from)?;
+        // PostgreSQL joins these tables with the outer ones. Any other subquery it runs again for each outer row.
+        if is_of_exists {
+            self.builder.draw_once(&mut plan);
+        }
         self.within(scope, Clause::Output, |binder| binder.select_from(plan, order, select, order_by))
     }
 

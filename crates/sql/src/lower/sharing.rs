@@ -45,6 +45,23 @@ impl Builder {
         Ok(tree::filter(Logical::Shared { index: self.shared.len() - 1, columns }, condition))
     }
 
+    /// Lets the volatile parts of `plan` that read no outer column give the same rows to every outer row, and in every round.
+    pub fn draw_once(&mut self, plan: &mut Logical) {
+        let only_joins = matches!(plan, Logical::Join { on, .. } if !expression::is_volatile(on));
+        if only_joins {
+            plan.inputs_mut().into_iter().for_each(|input| self.draw_once(input));
+        } else if tree::is_volatile(plan) && tree::outer_columns(plan).is_empty() {
+            let columns = plan.columns();
+            *plan = self.share(tree::take(plan), columns, false).expect("only a correlated plan is refused");
+        }
+    }
+
+    /// Whether `plan` has a volatile function, be it in a shared result.
+    pub fn draws(&self, plan: &Logical) -> bool {
+        let mut read = self.shared.iter().zip(readers_of(&self.shared, plan));
+        tree::is_volatile(plan) || read.any(|(it, readers)| readers > 0 && tree::is_volatile(&it.plan))
+    }
+
     /// The index that the next shared result will have.
     pub fn next_shared(&self) -> usize {
         self.shared.len()
@@ -69,24 +86,24 @@ impl Builder {
         Ok((pulled.conditions, tree::unique(keys)))
     }
 
-    /// Lets the recursions within the recursive term of `outer` come before it, unless they depend on its rounds.
+    /// Lets those results within the recursive term of `outer` come before it that must be computed only once: recursions,
+    /// and volatile results that do not depend on its rounds.
     fn move_behind_inner(&mut self, outer: &mut Recursion) -> Result<()> {
         let first = outer.latest;
-        let Some(last) = self.recursions.last().map(|inner| inner.all).filter(|&last| last > first) else {
-            return Ok(());
-        };
-        if self.shared[first + 1..=last]
-            .iter()
-            .any(|it| self.reads_shared(&it.plan, first) || tree::is_volatile(&it.plan))
-        {
+        let (mut moved, mut staying): (Vec<_>, Vec<_>) =
+            (first + 1..outer.all).partition(|&at| !self.reads_shared(&self.shared[at].plan, first));
+        let last = self.recursions.last().map_or(0, |inner| inner.all);
+        if staying.first().is_some_and(|&at| at <= last) {
             return Err(Error::unsupported("a recursive query that changes with each round of another"));
         }
-        self.shared[first..=last].rotate_left(1);
-        let renumber = |index: &mut usize| match *index {
-            old if old == first => *index = last,
-            old if (first..=last).contains(&old) => *index -= 1,
-            _ => {}
-        };
+        let needed = moved.iter().rposition(|&at| at <= last || tree::is_volatile(&self.shared[at].plan));
+        staying.extend(moved.drain(needed.map_or(0, |at| at + 1)..));
+        staying.sort_unstable();
+        let order = [moved, vec![first], staying, vec![outer.all]].concat();
+        let mut old: Vec<_> = self.shared.drain(first..).map(Some).collect();
+        self.shared.extend(order.iter().filter_map(|at| old[at - first].take()));
+        let renumber =
+            |index: &mut usize| *index = order.iter().position(|old| old == index).map_or(*index, |at| first + at);
         for shared in &mut self.shared[first..] {
             tree::walk_mut(&mut shared.plan, &mut |operator| {
                 if let Logical::Shared { index, .. } = operator {
