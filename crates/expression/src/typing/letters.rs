@@ -31,7 +31,7 @@ fn replaced(value: Expr, starts: [&str; 2], to: Type) -> Result<Expr> {
     let environment = &Environment::default();
     let mut written = cast(value, Type::Text, Coercion::Explicit, environment)?;
     for digit in ['2', '3'] {
-        let [old, new] = starts.map(|start| text(&format!("{start}{digit}")));
+        let [old, new] = starts.map(|start| text(format!("{start}{digit}")));
         written = call("replace", vec![written, old, new], environment)?;
     }
     cast(written, to, Coercion::Explicit, environment)
