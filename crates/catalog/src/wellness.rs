@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use catalog_copy::protocol::{Answer, Request};
-use health::{Evidence, Monitor, Resource};
+use health::{Evidence, Monitor, Reading, Resource};
 use memory::TheNode;
 use model::{Error, NodeId};
+use timeouts::RETURN_PROBE;
+use tokio::time::timeout;
 use transport::Health;
 
 use crate::Catalog;
@@ -59,11 +61,16 @@ impl Catalog {
         self.node.transport.since_restart_of(node).is_some_and(|since| since <= within)
     }
 
-    /// Whether the node answers a call now, and nothing is held against it.
-    pub async fn answers(&self, node: NodeId) -> bool {
-        let call = self.node.transport.call(node, Request::Vitals.service(), &Request::Vitals);
-        let answer = tokio::time::timeout(timeouts::RETURN_PROBE, call).await;
-        matches!(answer, Ok(Ok(Answer::Done(_)))) && !self.health().is_suspected(node)
+    /// Whether the node can be reached now, and nothing is held against it. One whose disk hangs, or whose link loses
+    /// large packets, answers a small call too, so it takes more than that.
+    pub async fn is_fit(&self, node: NodeId) -> bool {
+        let transport = &self.node.transport;
+        let vitals = timeout(RETURN_PROBE, transport.call(node, Request::Vitals.service(), &Request::Vitals));
+        let probes = tokio::join!(vitals, transport.loses_large_packets_to(node, RETURN_PROBE));
+        let (Ok(Ok(Answer::Done(vitals))), false) = probes else { return false };
+        let are_sound =
+            |vitals: Vec<Reading>| vitals.iter().all(|it| it.resource == Resource::Cpu || it.symptom().is_none());
+        model::decode(&vitals).is_ok_and(are_sound) && !self.health().is_suspected(node)
     }
 
     /// Asks the leader to check on nodes that may not answer, so that later pins list those that do not as down.

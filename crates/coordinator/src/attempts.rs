@@ -7,6 +7,7 @@ use std::{pin::pin, time::Duration};
 
 use catalog::{Class, Segment, Snapshot, Ticket};
 use executor::Finished;
+use futures::FutureExt;
 use health::Monitor;
 use model::{Assignment, Error, NodeId, Result, SqlState, plan::Nodes};
 use planner::Technique;
@@ -227,10 +228,7 @@ impl Run {
         let neighbours = neighbours_of(&self.view.snapshot, culprit);
         let accused = [&neighbours[..], &[culprit]].concat();
         let has_hung_for_long = catalog.health().read(|monitor| monitor.has_hung_for_long(culprit));
-        if !has_hung_for_long {
-            Box::pin(retries.recall_replicas(&error, clocks.statement.elapsed())).await;
-        }
-        let failure = Failure {
+        let mut failure = Failure {
             error,
             ran_for: clocks.attempt.outside_queue(),
             since_last: clocks.failure.elapsed(),
@@ -239,6 +237,9 @@ impl Run {
             has_hung_for_long,
             time_left: deadline.left(),
         };
+        retries.recall_replicas(&failure, clocks.statement.elapsed()).boxed().await;
+        (failure.ran_for, failure.since_last) = (clocks.attempt.outside_queue(), clocks.failure.elapsed());
+        failure.suspected = retries.suspected();
         clocks.attempt.restart();
         clocks.failure.restart();
 

@@ -51,8 +51,12 @@ pub struct Failover<'a> {
     failed: BTreeSet<NodeId>,
     /// Those that have failed an attempt. Each can extend the deadline only once for each return, so every statement ends.
     culprits: BTreeSet<NodeId>,
+    /// Those of them that were not merely unreachable.
+    failed_at_work: BTreeSet<NodeId>,
     /// How often each has been taken back. One that failed for its files or its room has no return left.
     returns: BTreeMap<NodeId, usize>,
+    /// Some node has been taken back since the latest `Retry`.
+    has_regained: bool,
     exhausted_nodes: usize,
     /// Some attempt has failed for a disk that had hung for long.
     has_met_a_hang: bool,
@@ -104,7 +108,9 @@ impl<'a> Failover<'a> {
             considered,
             failed,
             culprits,
+            failed_at_work: BTreeSet::new(),
             returns: BTreeMap::new(),
+            has_regained: false,
             exhausted_nodes,
             has_met_a_hang,
             lacked_a_replica: false,
@@ -208,23 +214,32 @@ impl<'a> Failover<'a> {
 
     /// The nodes that were given up earlier, and without which this failure would leave a shard with no replica. If they
     /// are back, there is no outage: the replicas have only failed in turn, as in a rolling restart.
-    pub fn wanted_back(&self, error: &Error) -> BTreeSet<NodeId> {
-        let may_help = error.state == SqlState::NODE_UNAVAILABLE && self.outage.is_none() && !self.has_met_a_hang;
+    ///
+    /// An outage's own retries go through them one by one. So they are only called once more, before the statement gives up.
+    pub fn wanted_back(&self, failure: &Failure) -> BTreeSet<NodeId> {
+        let Failure { error, suspected, has_hung_for_long, .. } = failure;
+        let is_due = self.outage.is_none() || self.time_after(failure).is_zero();
+        let may_help =
+            error.state == SqlState::NODE_UNAVAILABLE && is_due && !has_hung_for_long && !self.has_met_a_hang;
         let Some(culprit) = error.culprit.filter(|_| may_help && !error.is_overdue) else { return BTreeSet::new() };
-        let is_out = |node| node == culprit || self.avoided.contains(&node) || self.failed.contains(&node);
+        let is_out = |node| {
+            node == culprit || self.avoided.contains(&node) || self.failed.contains(&node) || suspected.contains(&node)
+        };
         let cut_off = self.map.shards.iter().filter(|shard| shard.replicas.iter().all(|it| is_out(it.node)));
         let may_return = |node: &NodeId| *node != culprit && self.returns.get(node) < Some(&RETURNS_PER_NODE);
         cut_off.flat_map(|shard| &shard.replicas).map(|it| it.node).filter(may_return).collect()
     }
 
-    pub fn was_failed_by(&self, node: NodeId) -> bool {
-        self.culprits.contains(&node)
+    pub fn has_failed_at_work(&self, node: NodeId) -> bool {
+        self.failed_at_work.contains(&node)
     }
 
     /// Treats the node as one that has not been tried yet.
     pub fn take_back(&mut self, node: NodeId) {
         *self.returns.entry(node).or_default() += 1;
         self.avoided.retain(|&other| other != node);
+        self.has_regained = true;
+        self.failed_at_work.remove(&node);
         for nodes in [&mut self.culprits, &mut self.failed, &mut self.considered, &mut self.unwell] {
             nodes.remove(&node);
         }
@@ -232,23 +247,22 @@ impl<'a> Failover<'a> {
 
     /// Gives the error for the client, unless another attempt may do better.
     pub fn after(&mut self, failure: Failure) -> Result<Retry> {
-        let Failure { error, ran_for, since_last, neighbours, suspected, has_hung_for_long, time_left } = failure;
+        let (mut time_left, has_regained) = (self.time_after(&failure), std::mem::take(&mut self.has_regained));
+        let Failure { error, ran_for, neighbours, suspected, has_hung_for_long, .. } = failure;
         let Some(culprit) = error.culprit.filter(|_| !error.is_overdue) else { return Err(error) };
         if error.state != SqlState::NODE_UNAVAILABLE || error.is_bad_replica {
             self.returns.insert(culprit, RETURNS_PER_NODE);
         }
         // A disk that has no room for a segment that it lacks would fail any statement, however small.
         if matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES) && !error.is_bad_replica {
-            let retry = Retry { pause: Duration::ZERO, time_left, is_news: false };
+            let retry = Retry { pause: Duration::ZERO, time_left: failure.time_left, is_news: false };
             return if self.spare_exhausted(culprit) { Ok(retry) } else { Err(error) };
         }
 
         let is_new = self.culprits.insert(culprit);
         let is_another_hang = has_hung_for_long && std::mem::replace(&mut self.has_met_a_hang, true);
-        let mut time_left = time_left.saturating_sub(ran_for);
-        if !is_new && self.outage.is_some() {
-            // It is the same outage, so a wait in the queue meanwhile was no progress, whatever the leader knew then.
-            time_left = time_left.min(self.granted.saturating_sub(since_last));
+        if !error.is_unreachable() {
+            self.failed_at_work.insert(culprit);
         }
         if is_new && ran_for >= LONG_ATTEMPT {
             // The statement had got over its earlier failures, and was working until shortly before this one.
@@ -270,10 +284,12 @@ impl<'a> Failover<'a> {
         self.failed.extend(suspected.into_iter().chain([culprit]));
         let outage = outage.or_else(|| Assignment::new(&self.map, &Vec::from_iter(self.failed.iter().copied())).err());
         // A replica that answers, but has no sound file, is another matter than one that cannot be reached.
-        self.outage = outage.or(self.outage.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
+        self.outage = outage
+            .or(self.outage.take().filter(|_| !has_regained))
+            .filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
 
         // Disks that hang together are noticed together, so they share one such time.
-        if is_new && !is_exhausted && self.outage.is_none() && !is_another_hang {
+        if (is_new && !is_exhausted || has_regained) && self.outage.is_none() && !is_another_hang {
             time_left = time_left.max(least_time(has_hung_for_long));
         }
         // A node says this only after every holder has told it that it lacks the file, so waiting would not help.
@@ -285,6 +301,16 @@ impl<'a> Failover<'a> {
         let pause = if is_exhausted { RETRY_PAUSE } else { Duration::ZERO };
         self.granted = time_left;
         Ok(Retry { pause, time_left, is_news: true })
+    }
+
+    /// What the statement's deadline has left, unless the failure is a reason to extend it.
+    fn time_after(&self, failure: &Failure) -> Duration {
+        let time_left = failure.time_left.saturating_sub(failure.ran_for);
+        match self.outage.is_some() && failure.error.culprit.is_some_and(|it| self.culprits.contains(&it)) {
+            // It is the same outage, so a wait in the queue meanwhile was no progress, whatever the leader knew then.
+            true => time_left.min(self.granted.saturating_sub(failure.since_last)),
+            false => time_left,
+        }
     }
 
     /// They are not yet known to have failed, so they are the first to get another chance.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     View,
-    failover::{Conditions, Failover},
+    failover::{Conditions, Failover, Failure},
     replay::Replay,
 };
 
@@ -102,14 +102,14 @@ impl<'a> Retries<'a> {
 
     /// Takes back the replicas that have returned, if this failure makes them necessary. `age` is the statement's.
     ///
-    /// A node whose disk or link is bad answers a small call too. So one that has failed an attempt must also have restarted.
-    pub async fn recall_replicas(&mut self, error: &Error, age: Duration) {
+    /// No probe shows whether a node that was reached, and failed at its work, would do so again. It must have restarted.
+    pub async fn recall_replicas(&mut self, failure: &Failure, age: Duration) {
         let (catalog, failover) = (&self.catalog, &self.failover);
         let is_back = async |node| {
-            let is_fresh = !failover.was_failed_by(node) || catalog.has_restarted(node, age + NOTICE_LASTS);
-            (is_fresh && catalog.answers(node).await).then_some(node)
+            let is_fresh = !failover.has_failed_at_work(node) || catalog.has_restarted(node, age + NOTICE_LASTS);
+            (is_fresh && catalog.is_fit(node).await).then_some(node)
         };
-        for node in join_all(failover.wanted_back(error).into_iter().map(is_back)).await.into_iter().flatten() {
+        for node in join_all(failover.wanted_back(failure).into_iter().map(is_back)).await.into_iter().flatten() {
             self.down.retain(|&other| other != node);
             self.failover.take_back(node);
         }

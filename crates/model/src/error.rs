@@ -61,6 +61,11 @@ impl Error {
         Self::new(SqlState::NODE_UNAVAILABLE, format!("node {node} is unreachable: {why}")).blaming(node)
     }
 
+    /// Whether it was made by `unreachable`. Otherwise its culprit was reached, and has failed at its work.
+    pub fn is_unreachable(&self) -> bool {
+        self.culprit.is_some_and(|node| self.message.starts_with(&Self::unreachable(node, "").message))
+    }
+
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
         self.0.detail = Some(detail.into());
         self

@@ -38,6 +38,7 @@ mod overload;
 mod process;
 mod restarts;
 mod restores;
+mod returns;
 mod runner;
 mod scenarios;
 mod single_files;

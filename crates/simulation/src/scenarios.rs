@@ -185,7 +185,7 @@ fn the_minority_side_says_so_and_serves_nothing_stale() {
 }
 
 /// With two replicas on the last of nine nodes, the voters keep their majority without them.
-fn holders_of_a_shard(cluster: &mut Cluster) -> Vec<usize> {
+pub fn holders_of_a_shard(cluster: &mut Cluster) -> Vec<usize> {
     let holders = "SELECT substr(node, 2)::int FROM shardline.shards WHERE shard = (SELECT max(shard) FROM \
         (SELECT shard FROM shardline.shards WHERE node > 'n5' GROUP BY shard HAVING count(*) > 1) s)";
     let number = |row: Vec<Value>| if let Value::Int(number) = row[0] { number as usize } else { panic!() };

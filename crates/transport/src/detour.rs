@@ -10,6 +10,7 @@ use std::{
     net::SocketAddr,
     pin::pin,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use memory::{Tasks, TheNode};
@@ -21,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    UNIDENTIFIED,
+    Transport, UNIDENTIFIED,
     connection::Connection,
     node::TransportNode,
     relay::{self, Reach},
@@ -61,6 +62,18 @@ impl Detours {
     /// The node through which new connections to `peer` go, if they cannot go directly.
     pub fn relay_to(&self, peer: NodeId) -> Option<(NodeId, SocketAddr)> {
         self.links.lock().get(&peer)?.relay
+    }
+}
+
+impl Transport {
+    /// Whether small packets get to the peer and back within `patience`, while large ones do not, and have no detour.
+    pub async fn loses_large_packets_to(&self, peer: NodeId, patience: Duration) -> bool {
+        let is_direct = peer != self.me() && self.0.detours.relay_to(peer).is_none();
+        let Some(address) = self.0.address_of(peer).filter(|_| is_direct) else { return false };
+        let node = Arc::downgrade(&self.0);
+        let small = timeout(patience, relay::echo(&node, peer, address));
+        let large = timeout(patience, relay::probe(&node, address, peer, Reach::Direct));
+        matches!(tokio::join!(small, large), (Ok(true), Ok(false) | Err(_)))
     }
 }
 

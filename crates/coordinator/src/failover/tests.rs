@@ -61,9 +61,9 @@ fn replicas_that_restart_in_turn_are_no_outage_but_cannot_do_so_for_ever() {
     let (map, mut time_left) = (map(), STALL_LIMIT);
     let mut failover = Failover::new(&map, []);
     let survives = |node: &u32| {
-        let error = silent(NodeId(*node));
-        failover.wanted_back(&error).into_iter().for_each(|node| failover.take_back(node));
-        let retry = failover.after(Failure { ran_for: Duration::from_secs(15), time_left, ..failure(error) });
+        let failure = Failure { ran_for: Duration::from_secs(15), time_left, ..failure(silent(NodeId(*node))) };
+        failover.wanted_back(&failure).into_iter().for_each(|node| failover.take_back(node));
+        let retry = failover.after(failure);
         retry.map(|retry| time_left = retry.time_left).is_ok()
     };
     assert_eq!([1, 2, 3].into_iter().cycle().take(100).take_while(survives).count(), 8);
@@ -74,11 +74,22 @@ fn no_replica_is_wanted_back_during_an_outage_or_after_it_has_lacked_a_file() {
     let map = map();
     let mut failover = Failover::new(&map, []);
     failover.after(failure(Error::new(SqlState::DATA_CORRUPTED, "lost").blaming_replica_on(NodeId(1)))).unwrap();
-    assert!(failover.wanted_back(&silent(NodeId(2))).is_empty());
+    assert!(failover.wanted_back(&failure(silent(NodeId(2)))).is_empty());
     failover.after(failure(silent(NodeId(2)))).unwrap();
-    assert_eq!(failover.wanted_back(&silent(NodeId(3))), [NodeId(2)].into());
+    assert_eq!(failover.wanted_back(&failure(silent(NodeId(3)))), [NodeId(2)].into());
     failover.after(failure(silent(NodeId(3)))).unwrap();
-    assert!(failover.wanted_back(&silent(NodeId(3))).is_empty());
+    assert!(failover.wanted_back(&failure(silent(NodeId(3)))).is_empty());
+}
+
+#[test]
+fn a_replica_that_is_back_does_not_lengthen_the_outage_of_another_shard() {
+    let map = map();
+    let mut failover = Failover::new(&map, []);
+    (1..=6).for_each(|node| _ = failover.after(failure(silent(NodeId(node)))).unwrap());
+    let last = Failure { ran_for: STALL_LIMIT, ..failure(silent(NodeId(4))) };
+    assert_eq!(failover.wanted_back(&last), [1, 2, 3, 5, 6].map(NodeId).into());
+    failover.take_back(NodeId(1));
+    assert_eq!(failover.after(last).unwrap_err().message, "shard 1 has no reachable replica");
 }
 
 #[test]

@@ -1,0 +1,95 @@
+//! Replicas that fail one statement in turn, and are back before the last one fails. That is no outage.
+
+use std::{path::Path, time::Duration};
+
+use model::Value;
+
+use crate::{
+    cluster::{Cluster, Reply},
+    runner::Runner,
+    scenarios::{Scene, holders_of_a_shard},
+};
+
+/// Long enough for every node to give up on a silent one.
+const ABSENCE: Duration = Duration::from_secs(7);
+
+/// Each round reads every shard.
+const ROUNDS: &str = "SET shardline.without = 'all'; WITH RECURSIVE r(n) AS \
+    (SELECT 1 UNION SELECT n + 1 FROM r JOIN a ON a.w + n > 0 WHERE n < 70) SELECT count(*) FROM r";
+
+/// The client's node has a slow link, so each attempt outlasts the time between two faults.
+struct LongQuery {
+    cluster: Cluster,
+    holders: Vec<usize>,
+    reply: Reply,
+    expected: Vec<Vec<Value>>,
+}
+
+impl LongQuery {
+    fn start(seed: u64, root: &Path) -> Self {
+        let mut cluster = Scene::new(seed, root, 9).cluster;
+        let holders = holders_of_a_shard(&mut cluster);
+        let client = *cluster.machines_but(&holders).last().unwrap();
+        let expected = cluster.execute(client, ROUNDS).unwrap();
+        cluster.network().late = Some((client, Duration::from_millis(200)));
+        let reply = cluster.submit(client, ROUNDS);
+        Self { cluster, holders, reply, expected }
+    }
+
+    fn works_for_a_while(&mut self) {
+        self.cluster.run_for(Duration::from_secs(8));
+        assert!(self.reply.get().is_none(), "it ended too soon: {:?}", self.reply.get());
+    }
+
+    /// Even seeds pause the machines, and odd ones cut them off.
+    fn loses(&mut self, machines: &[usize], seed: u64) {
+        self.works_for_a_while();
+        match seed % 2 {
+            0 => machines.iter().for_each(|&machine| self.cluster.set_paused(machine, true)),
+            _ => self.cluster.isolate(machines),
+        }
+        self.cluster.run_for(ABSENCE);
+        machines.iter().for_each(|&machine| self.cluster.set_paused(machine, false));
+        let late = self.cluster.network().late;
+        self.cluster.heal();
+        self.cluster.network().late = late;
+    }
+
+    fn succeeds(mut self) {
+        assert_eq!(self.cluster.await_reply(&self.reply).unwrap(), self.expected);
+    }
+}
+
+#[test]
+fn a_long_query_outlives_the_absence_of_each_replica_in_turn() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut query = LongQuery::start(seed, root);
+        query.holders.clone().into_iter().for_each(|holder| query.loses(&[holder], seed));
+        query.succeeds();
+    });
+}
+
+#[test]
+fn a_long_query_goes_back_to_one_replica_when_the_other_two_leave_together() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut query = LongQuery::start(seed, root);
+        let holders = query.holders.clone();
+        query.loses(&holders[..1], seed);
+        query.works_for_a_while();
+        query.cluster.isolate(&holders[1..]);
+        query.succeeds();
+    });
+}
+
+#[test]
+fn a_long_query_that_has_outlived_an_outage_outlives_another_fault() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut query = LongQuery::start(seed, root);
+        let holders = query.holders.clone();
+        holders.iter().for_each(|&holder| query.cluster.kill(holder));
+        query.works_for_a_while();
+        holders.iter().for_each(|&holder| query.cluster.start(holder));
+        query.loses(&holders[..2], seed);
+        query.succeeds();
+    });
+}
