@@ -169,11 +169,10 @@ impl Keeper {
         }
         let (is_paused, room_bytes) = (self.is_paused, interrupt::caught(|| self.room_bytes())?);
         self.hurry();
-        // A table that lags keeps old versions, and a drain waits for those.
-        let rests = is_paused && self.snapshot.members().iter().all(|member| member.state != MemberState::Draining);
+        let has_drain = self.snapshot.members().iter().any(|member| member.state == MemberState::Draining);
         while self.jobs.len() < MOST_JOBS
             && let conditions =
-                (Conditions { is_paused: rests, room_bytes, is_background_free: self.background.is_none() })
+                (Conditions { is_paused, has_drain, room_bytes, is_background_free: self.background.is_none() })
             && let Some((job, tables, pace)) = self.ledger.next_job(self.began.elapsed(), conditions)
         {
             self.send(job, Purpose::Upkeep(tables), pace);

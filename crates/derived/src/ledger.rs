@@ -41,6 +41,9 @@ const UNWANTED_LAG: Duration = Duration::from_secs(150);
 /// From then on its refresh is urgent.
 const LONGEST_LAG: Duration = Duration::from_secs(180);
 
+/// Both of these, while a node is being drained.
+const LAG_DURING_A_DRAIN: Duration = Duration::from_secs(10);
+
 /// After a refresh a table rests. While commits keep coming during its rests, each is twice as long as the last, up to
 /// so many times what the refresh took. So a load is followed at once, and a stream of small commits in batches.
 const FIRST_REST: Duration = Duration::from_millis(200);
@@ -82,6 +85,8 @@ pub enum State {
 #[derive(Clone, Copy, Debug)]
 pub struct Conditions {
     pub is_paused: bool,
+    /// A table that lags keeps old versions, and a drain waits for those. So it overrides a pause, and the lack of readers.
+    pub has_drain: bool,
     /// For all of the adviser's tables together.
     pub room_bytes: u64,
     pub is_background_free: bool,
@@ -203,15 +208,18 @@ impl Ledger {
         let is_due = |it: &&Entry| {
             it.stale_since.is_some_and(|since| it.is_wanted || it.seen.reason.is_none() || now >= since + UNWANTED_LAG)
         };
-        let due = ready().filter(is_due);
-        let due = due.filter_map(|it| Some((it, Pace::to_start(it.loss(now), conditions.is_background_free)?)));
+        let delays_drain =
+            |it: &Entry| conditions.has_drain && it.stale_since.is_some_and(|since| now >= since + LAG_DURING_A_DRAIN);
+        let loss = |it: &Entry| if delays_drain(it) { f64::INFINITY } else { it.loss(now) };
+        let due = ready().filter(|it| is_due(it) || delays_drain(it));
+        let due = due.filter_map(|it| Some((it, Pace::to_start(loss(it), conditions.is_background_free)?)));
         let gain = |entry: &Entry| entry.worth_seconds / entry.refresh_seconds();
         let due = due.max_by(|one, other| gain(one.0).total_cmp(&gain(other.0)));
         let mut pace = Pace::Urgent;
         let behind = Vec::from_iter(ready().filter(|it| it.seen.state == State::Behind).map(|it| it.seen.table));
         let (job, tables) = if let Some(Entry { seen, .. }) = ready().find(|entry| entry.is_over()) {
             (Job::Drop(seen.table), vec![seen.table])
-        } else if conditions.is_paused {
+        } else if conditions.is_paused && !conditions.has_drain {
             return None;
         } else if let Some((entry, its_pace)) = due {
             let (table, most_rows) = (entry.seen.table, consolidates_over(entry.whole_rows));

@@ -6,7 +6,8 @@ const TABLE: TableId = TableId(1);
 const REASON: Reason = Reason { statements: 10, seconds_each: 1.0, build_seconds: 10.0 };
 const ADVISED: Seen =
     Seen { table: TABLE, reason: Some(REASON), state: State::Fresh, is_copy: false, rows: 100, bytes: 1000 };
-const USUAL: Conditions = Conditions { is_paused: false, room_bytes: 1 << 30, is_background_free: true };
+const USUAL: Conditions =
+    Conditions { is_paused: false, has_drain: false, room_bytes: 1 << 30, is_background_free: true };
 const TICK: Duration = Duration::from_millis(100);
 
 /// One table for ten minutes, with a commit and a reader every so many ticks. A refresh takes two ticks and so many
@@ -109,6 +110,17 @@ fn a_pause_stops_all_but_drops() {
     let mut ledger = ledger_of(&[stale, Seen { table: TableId(2), state: State::Ended, ..ADVISED }]);
     assert!(matches!(next(&mut ledger, 0, paused), Some(Job::Drop(TableId(2)))));
     assert!(next(&mut ledger, 0, paused).is_none() && next(&mut ledger, 0, USUAL).is_some());
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_table_that_nobody_reads() {
+    let stale = Seen { state: State::Stale, ..ADVISED };
+    let (mut ledger, drain) = (ledger_of(&[stale]), Conditions { has_drain: true, is_background_free: false, ..USUAL });
+    let first = next(&mut ledger, 0, USUAL).unwrap();
+    ledger.done(Duration::ZERO, &first, TABLE, &Ok(Done { seconds: 0.1, whole: None }));
+    ledger.see(Duration::ZERO, &[stale]);
+    assert!(next(&mut ledger, 9, drain).is_none() && next(&mut ledger, 10, USUAL).is_none());
+    assert!(matches!(next(&mut ledger, 10, drain), Some(Job::Refresh { .. })));
 }
 
 #[test]
