@@ -120,6 +120,22 @@ impl Drop for Reader {
 pub fn or_stop<T>(result: io::Result<T>) -> T {
     result.unwrap_or_else(|error| {
         tracing::error!("this node stops, because its copy of the catalog cannot be read: {error}");
-        std::process::abort()
+        std::process::exit(1)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{env, process::Command, thread};
+
+    #[test]
+    fn a_copy_that_cannot_be_read_ends_the_process_with_status_1() {
+        const IN_CHILD: &str = "SHARDLINE_TEST_UNREADABLE_COPY";
+        if env::var_os(IN_CHILD).is_some() {
+            return super::or_stop(Err(std::io::Error::other("the disk has failed")));
+        }
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.args([thread::current().name().unwrap(), "--exact"]).env(IN_CHILD, "");
+        assert_eq!(child.output().unwrap().status.code(), Some(1));
+    }
 }
