@@ -27,6 +27,7 @@ mod derived;
 mod dumps_of_ours;
 mod durability;
 mod faults;
+mod few_descriptors;
 mod files;
 mod gauge;
 mod harness;

@@ -224,7 +224,7 @@ impl Run {
         clocks: &mut Clocks,
     ) -> Result<()> {
         let (catalog, deadline) = (&self.scope.node.catalog, Deadline::current());
-        self.lacks_files |= error.is_bad_replica && culprit == catalog.me();
+        self.lacks_files |= (error.is_bad_replica || error.is_local_to_files()) && culprit == catalog.me();
         let neighbours = neighbours_of(&self.view.snapshot, culprit);
         let accused = [&neighbours[..], &[culprit]].concat();
         let has_hung_for_long = catalog.health().read(|monitor| monitor.has_hung_for_long(culprit));

@@ -114,11 +114,7 @@ impl Replay {
             let (packed, unspilled) = (packed?, &mut state.unspilled);
             let bytes = unspilled.bytes() + packed.get_array_memory_size();
             match spool.push(packed).and_then(|()| if spool.bytes() > MEMORY_BYTES { spool.spill() } else { Ok(()) }) {
-                Err(error)
-                    if error.state == SqlState::DISK_FULL && bytes <= most_bytes && unspilled.try_resize(bytes) =>
-                {
-                    Ok(())
-                }
+                Err(error) if error.is_local_to_files() && bytes <= most_bytes && unspilled.try_resize(bytes) => Ok(()),
                 kept => {
                     unspilled.resize(0);
                     kept

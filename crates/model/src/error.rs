@@ -66,6 +66,11 @@ impl Error {
         self.culprit.is_some_and(|node| self.message.starts_with(&Self::unreachable(node, "").message))
     }
 
+    /// Whether a node could not use its files, for a reason that another node need not share.
+    pub fn is_local_to_files(&self) -> bool {
+        matches!(self.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES | SqlState::IO_ERROR)
+    }
+
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
         self.0.detail = Some(detail.into());
         self

@@ -1,4 +1,4 @@
-//! The steps of a commit that need room on a disk. If the coordinator has none, another node takes them in its place.
+//! The steps of a commit that need files. If the coordinator cannot read or write any, another node takes them in its place.
 //!
 //! Each can be repeated: a comparison changes nothing, and files count only once the commit lists them (journal 2204).
 
@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use catalog::{Inlined, IntentId, MemberState, Segment, Snapshot};
 use memory::{Account, TheNode};
-use model::{ClusterVersion, Error, NodeId, Result, RowId, SqlState, Table, Version};
+use model::{ClusterVersion, Error, NodeId, Result, RowId, Table, Version};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 use transport::Service;
 
 use crate::{Shards, Written, transfer::Request};
 
-/// If so many others have failed too, it is not one disk that is full.
+/// If so many others have failed too, it is not one disk that is at fault.
 const NODES_ASKED: usize = 4;
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +47,7 @@ impl Shards {
     ) -> Result<Done> {
         let has_errands = || self.0.catalog.latest().cluster_version() >= ClusterVersion::V4;
         let own_error = match self.perform(&errand, snapshot, account).await {
-            Err(error) if error.state == SqlState::DISK_FULL && has_errands() => error,
+            Err(error) if error.is_local_to_files() && has_errands() => error,
             outcome => return outcome,
         };
         let nodes = self.helpers(&errand);
@@ -55,7 +55,7 @@ impl Shards {
         for node in nodes {
             match self.0.request(node, self.0.transport.call(node, Service::Shards, &request)).await {
                 Ok(done) => return Ok(done),
-                Err(error) => tracing::warn!(%node, %error, "a node could not stand in for this one's full disk"),
+                Err(error) => tracing::warn!(%node, %error, "a node could not stand in for this one's disk"),
             }
         }
         Err(own_error)
