@@ -161,3 +161,19 @@ fn a_link_that_is_lost_soon_after_a_cut_off_costs_a_short_delay() {
         scene.only_delays_clients_of(&all, cut);
     });
 }
+
+/// The searches grow rare too while they keep finding that a link works. The seeds go through the time for which it is crowded.
+#[test]
+fn a_link_that_is_lost_after_it_was_crowded_costs_a_short_delay() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut scene, [_, other], cut) = scene(0, root);
+        let all = scene.cluster.machines();
+        scene.cluster.network().crowded = Some(other);
+        for _ in 0..20 + 5 * seed {
+            scene.history.read(&mut scene.cluster, other);
+            scene.cluster.run_for(Duration::from_secs(1));
+        }
+        scene.cluster.network().crowded = None;
+        scene.only_delays_clients_of(&all, cut);
+    });
+}

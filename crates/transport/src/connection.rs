@@ -88,7 +88,7 @@ pub struct State {
     partial_one_way: Vec<u8>,
     frames_written: u32,
     frames_read: u32,
-    liveness: Liveness,
+    pub liveness: Liveness,
     /// If this is a probe: the silent connection that it asks about.
     probing_for: Option<Weak<Connection>>,
 }

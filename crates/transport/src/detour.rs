@@ -194,7 +194,12 @@ async fn look_after(
             rest = timeouts::DETOUR_SEARCH_REST_FIRST;
         }
         for _ in 0..timeouts::ticks(rest, timeouts::DETOUR_SEARCH_REST_FIRST) {
-            sleep(timeouts::DETOUR_SEARCH_REST_FIRST).await;
+            tokio::select! {
+                biased;
+                () = sleep(timeouts::DETOUR_SEARCH_REST_FIRST) => {}
+                // A link that was only crowded at the last search may be lost by now.
+                Some(()) = nearly_lost(alarms.clone()), if !is_away => break,
+            }
             // An idle connection seems to answer even if the peer is gone, so only a change counts.
             let is_news = |now: &Weak<Connection>| !answering.iter().any(|before| before.ptr_eq(now));
             if is_away && node.upgrade()?.answering_directly(peer).iter().any(is_news) {
@@ -211,6 +216,17 @@ async fn look_after(
         }
     }
     Some(())
+}
+
+/// Ends at an alarm from a connection whose probes go unanswered. On a crowded link most of them get through.
+async fn nearly_lost(mut alarms: watch::Receiver<Weak<Connection>>) -> Option<()> {
+    loop {
+        alarms.changed().await.ok()?;
+        let witness = alarms.borrow().upgrade();
+        if witness.is_some_and(|it| it.state.lock().liveness.is_nearly_lost()) {
+            return Some(());
+        }
+    }
 }
 
 /// None if this node is stopping.

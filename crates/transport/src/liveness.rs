@@ -59,6 +59,11 @@ impl Liveness {
         self.silent_ticks >= PING_AFTER_TICKS
     }
 
+    /// Not even probes have been answered, and the connection is about to be given up.
+    pub fn is_nearly_lost(&self) -> bool {
+        self.silent_ticks >= GIVE_UP_AFTER_TICKS - 1
+    }
+
     /// One answered probe speaks for the link. If the silence outlasts it, perhaps only small packets get through.
     pub fn shows_a_working_link(&self) -> bool {
         !self.has_pinged() && self.excuses <= 1
