@@ -50,9 +50,7 @@ impl LongQuery {
         }
         self.cluster.run_for(ABSENCE);
         machines.iter().for_each(|&machine| self.cluster.set_paused(machine, false));
-        let late = self.cluster.network().late;
         self.cluster.heal();
-        self.cluster.network().late = late;
     }
 
     fn succeeds(mut self) {
@@ -83,11 +81,11 @@ fn a_long_query_goes_back_to_one_replica_when_the_other_two_leave_together() {
 
 #[test]
 fn a_long_query_that_has_outlived_an_outage_outlives_another_fault() {
-    Runner::new(0..2).expect_no_failure(|seed, root| {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
         let mut query = LongQuery::start(seed, root);
         let holders = query.holders.clone();
         holders.iter().for_each(|&holder| query.cluster.kill(holder));
-        query.works_for_a_while();
+        query.cluster.run_for(2 * ABSENCE);
         holders.iter().for_each(|&holder| query.cluster.start(holder));
         query.loses(&holders[..2], seed);
         query.succeeds();
