@@ -578,3 +578,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2348](2348-a-released-sequence-changed-its-rights-and-its-currval.md) A released sequence changed its rights and its currval
 - [2349](2349-a-count-could-not-hold-every-setval.md) A count could not hold every setval
 - [2350](2350-a-former-owner-read-a-dropped-table.md) A former owner read a dropped table
+- [2440](2440-replicas-that-were-away-in-turn.md) Replicas that were away in turn were taken for an outage
+- [2441](2441-a-drain-of-five-minutes.md) A drain of five minutes
+- [2442](2442-a-node-without-descriptors-failed-its-clients.md) A node without file descriptors failed its own clients
+- [2443](2443-a-disk-error-aborted-the-node.md) A disk error aborted the node
+- [2444](2444-a-crowded-link-that-was-then-lost.md) A crowded link that was then lost
