@@ -107,3 +107,21 @@ async fn types_times_and_the_right_to_insert_mean_the_same_in_postgres() {
         }
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn what_was_altered_under_a_view_means_the_same_in_postgres() {
+    let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(1).await);
+    let (postgres, ours) = (Client::connect(&server.dsn()).await.unwrap(), cluster.connect(1).await);
+    let setup = "CREATE TABLE t (price int PRIMARY KEY, net int); INSERT INTO t VALUES (121, 100);
+        CREATE MATERIALIZED VIEW m AS TABLE t; ALTER MATERIALIZED VIEW m RENAME price TO old; ALTER MATERIALIZED VIEW m RENAME net TO price;
+        CREATE VIEW qualified AS SELECT public.t.net FROM public.t; CREATE VIEW sampled AS SELECT net FROM t TABLESAMPLE BERNOULLI (100);
+        ALTER TABLE t ADD later int; CREATE TABLE facts (price int REFERENCES t) PARTITION BY RANGE (price);
+        CREATE TABLE z (a int); CREATE TABLE log (source text DEFAULT 'z'::regclass::text)";
+    ours.run(setup).await;
+    postgres.run("CREATE ROLE shardline SUPERUSER").await;
+    let file = cluster.dir().join("dump.sql");
+    succeeds("pg_dump", &["-f", file.to_str().unwrap(), &cluster.node(1).dsn]).await;
+    succeeds("psql", &["-Xq", "-f", file.to_str().unwrap(), &server.dsn()]).await;
+    assert_eq!(postgres.row("SELECT price, q.*, s.* FROM m, qualified q, sampled s").await, "100|100|100");
+}

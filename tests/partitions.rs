@@ -207,7 +207,7 @@ async fn a_parent_cannot_be_read_while_it_lacks_a_partition_of_its_dump() {
     // Outside a dump, the refusal changes nothing. Nor does that of a partition which is there already.
     assert_eq!(dump.state(&attach("nested")).await, "0A000");
     dump.run("SET check_function_bodies = false").await;
-    assert_eq!(dump.state(&attach("low")).await, "0A000");
+    assert_eq!(dump.state(&attach("low")).await, "42809");
     assert_eq!(reader.row("SELECT count(*) FROM t").await, "1");
 
     assert_eq!(dump.state(&attach("nested")).await, "0A000");
@@ -220,6 +220,20 @@ async fn a_parent_cannot_be_read_while_it_lacks_a_partition_of_its_dump() {
     }
     reader.run(&format!("DROP TABLE nested; CREATE TABLE nested (LIKE t); {}", attach("nested"))).await;
     assert_eq!(reader.row("SELECT count(*) FROM v").await, "2");
+}
+
+#[tokio::test]
+async fn a_parent_cannot_be_read_while_it_lacks_a_table_of_its_dump_that_inherits_from_it() {
+    let cluster = Cluster::start(1).await;
+    let (dump, child) =
+        (cluster.connect(1).await, "CREATE TABLE public.child () INHERITS (public.a, public.b) WITH (fillfactor=70)");
+    dump.run("CREATE TABLE a (n int); CREATE TABLE b (n int)").await;
+    assert_eq!([dump.state(child).await, dump.row("SELECT count(*) FROM a").await], ["0A000", "0"]);
+    dump.run("SET check_function_bodies = false").await;
+    assert_eq!(dump.state(child).await, "0A000");
+    dump.copy("COPY a FROM STDIN", "1\n").await.unwrap();
+    assert_eq!([dump.state("TABLE a").await, dump.state("TABLE b").await], ["55000"; 2]);
+    assert_eq!(dump.row("ALTER TABLE a DETACH PARTITION child; TABLE a").await, "1");
 }
 
 #[tokio::test]

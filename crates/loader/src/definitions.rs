@@ -15,7 +15,7 @@ use sql::{Parameters, Schema, Statement, SystemTable};
 
 use crate::{
     explained,
-    manifest::Manifest,
+    manifest::{Manifest, SavedTable},
     partitions::{self, LeftOutRows},
 };
 
@@ -58,10 +58,7 @@ impl Without {
             );
         }
         if self.without_views {
-            // Other materialized views become tables with their rows. One that was never filled would pass for empty.
-            let is_unfilled = |view: &&String| view.starts_with("CREATE PREBUILT") && view.ends_with("\nWITH NO DATA");
-            let unfilled = BTreeSet::from_iter(manifest.views.iter().filter(is_unfilled).filter_map(|it| made_by(it)));
-            manifest.tables.retain(|table| !unfilled.contains(&*sql::quote_full_name(&table.full_name())));
+            leave_out_unfilled(&mut manifest.tables, &manifest.views);
             manifest.views.retain(|statement| sql::partition_of(statement).is_some());
         }
         manifest.rights.iter_mut().filter(|_| self.without_views).for_each(|rights| {
@@ -73,6 +70,18 @@ impl Without {
         manifest.rights.take_if(|_| self.without_rights);
         partitions::left_out_rows(&all_partitions, manifest)
     }
+}
+
+/// Without its view, a materialized one becomes a table with its rows. One that was never filled would pass for empty.
+fn leave_out_unfilled(tables: &mut Vec<SavedTable>, views: &[String]) {
+    let is_unfilled = |view: &&String| {
+        view.starts_with("CREATE PREBUILT")
+            && sql::statements_in(view)
+                .next()
+                .is_some_and(|it| it.trim_end_matches(['\n', ';']).ends_with("\nWITH NO DATA"))
+    };
+    let unfilled = BTreeSet::from_iter(views.iter().filter(is_unfilled).filter_map(|it| made_by(it)));
+    tables.retain(|table| !unfilled.contains(&*sql::quote_full_name(&table.full_name())));
 }
 
 fn dots_as_commas(name: &str) -> String {
@@ -118,6 +127,7 @@ pub fn set_broken_views_aside(manifest: &mut Manifest) -> Result<()> {
     })?;
     let is_broken = |view: &mut String| made_by(view).is_some_and(|name| broken.contains(name));
     manifest.broken_views = manifest.views.extract_if(.., is_broken).collect();
+    leave_out_unfilled(&mut manifest.tables, &manifest.broken_views);
     // The rows of a materialized view come back as a table, with its grants.
     manifest.tables.iter().for_each(|table| _ = broken.remove(&sql::quote_full_name(&table.full_name())));
     manifest.rights.iter_mut().for_each(|rights| rights.objects.retain(|it| !broken.contains(&it.relation)));

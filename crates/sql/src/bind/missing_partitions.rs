@@ -1,6 +1,6 @@
 //! psql goes on with a dump after an error. If that was the ATTACH of a partition, the rows go to a table of their own or
 //! nowhere, and the parent would answer without them. So the parent remembers the refusal, and cannot be read until the
-//! user has dealt with it.
+//! user has dealt with it. A table that inherits from another counts as its partition here.
 
 use std::sync::Arc;
 
@@ -14,8 +14,7 @@ impl Binder<'_> {
     pub fn miss_partition(&self, name: &Name, parent: Arc<Table>) -> Vec<Statement> {
         // A dump may be loaded twice.
         let is_attached = self.partition_named(name).is_some_and(|it| it.parent.origin == parent.origin);
-        let Some(schema) = name.schema.as_ref().filter(|_| parent.properties.partitioned.is_some() && !is_attached)
-        else {
+        let Some(schema) = name.schema.as_ref().filter(|_| !is_attached) else {
             return Vec::new();
         };
         let mut new = Table::clone(&parent);
@@ -46,10 +45,13 @@ impl Binder<'_> {
         let message = format!("table \"{}\" lacks the rows of a partition that its dump had", table.name);
         let (missing, name) =
             (table.properties.missing_partitions.iter().join(", "), quote_full_name(&table.full_name()));
+        let remedy = if table.properties.partitioned.is_some() {
+            "Give it a partition of each name, or do"
+        } else {
+            "Load their rows into it, and then do"
+        };
         Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
             .with_detail(format!("These could not be attached: {missing}."))
-            .with_hint(format!(
-                "Give it a partition of each name, or do without one by ALTER TABLE {name} DETACH PARTITION."
-            )))
+            .with_hint(format!("{remedy} without one by ALTER TABLE {name} DETACH PARTITION.")))
     }
 }

@@ -68,7 +68,12 @@ impl Binder<'_> {
                 let missing = self.do_without_partition(name, &parent);
                 ("ALTER TABLE", missing.map_or_else(|| self.detach_partition(name, &parent), Ok)?)
             }
-            PartitionCommand::Miss { name, parent } => ("ALTER TABLE", self.miss_partition(name, self.table(parent)?)),
+            PartitionCommand::Inherit { .. } => return Err(model::Error::unsupported("INHERITS in CREATE TABLE")),
+            PartitionCommand::Miss { name, parents, inherits } => {
+                let parents = parents.iter().filter_map(|parent| self.table(parent).ok());
+                let parents = parents.filter(|parent| *inherits || parent.properties.partitioned.is_some());
+                ("ALTER TABLE", parents.flat_map(|parent| self.miss_partition(name, parent)).collect())
+            }
             PartitionCommand::AttachIndex => ("ALTER INDEX", Vec::new()),
         };
         Ok(Statement::Steps { tag, steps })

@@ -27,10 +27,16 @@ pub enum PartitionCommand {
         name: Name,
         parent: Name,
     },
-    /// No text says this. It records that a dump's `Attach` has failed.
+    /// `CREATE TABLE .. INHERITS`. The binder refuses it, since a dump's parents must hear of that.
+    Inherit {
+        name: Name,
+        parents: Vec<Name>,
+    },
+    /// No text says this. It records that a dump's `Attach` or `Inherit` has failed.
     Miss {
         name: Name,
-        parent: Name,
+        parents: Vec<Name>,
+        inherits: bool,
     },
     /// A partitioned table's keys and hints cover its partitions already, so this does nothing.
     AttachIndex,
@@ -51,8 +57,12 @@ impl Parsed {
     /// What must be done if the statement fails as a part of a dump, whose later statements will run all the same.
     pub fn after_failure_in_dump(&self) -> Option<Self> {
         let Syntax::Partition(command) = self.syntax() else { return None };
-        let PartitionCommand::Attach { name, parent, .. } = &**command else { return None };
-        let miss = PartitionCommand::Miss { name: name.clone(), parent: parent.clone() };
+        let (name, parents, inherits) = match &**command {
+            PartitionCommand::Attach { name, parent, .. } => (name.clone(), vec![parent.clone()], false),
+            PartitionCommand::Inherit { name, parents } => (name.clone(), parents.clone(), true),
+            _ => return None,
+        };
+        let miss = PartitionCommand::Miss { name, parents, inherits };
         Some(Self::new(self.text(), Syntax::Partition(Box::new(miss))))
     }
 }
@@ -86,6 +96,17 @@ impl Reader<'_> {
                 self.refuse(&["partition by", "tablespace"], "a partition")?;
                 self.eat("with").then(|| self.storage_parameters()).transpose()?;
                 PartitionCommand::Create { name: first, if_not_exists, parent, columns, bound }
+            }
+            _ if phrase.starts_with("create")
+                && *self.peek(0) == Token::LParen
+                && self.text_in_parentheses().is_ok()
+                && self.eat("inherits") =>
+            {
+                let parents = self.in_parentheses(Self::name)?;
+                while !self.at_end() {
+                    self.advance();
+                }
+                PartitionCommand::Inherit { name: first, parents }
             }
             _ => return Ok(None),
         }))

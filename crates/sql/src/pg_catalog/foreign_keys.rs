@@ -80,8 +80,10 @@ impl Directory<'_> {
     pub(super) fn foreign_key_definition(&self, table: &Table, Reference { key, other, .. }: &Reference) -> String {
         let list = |table: &Table, all: &[usize]| all.iter().map(|&at| quote_ident(&table.columns[at].name)).join(", ");
         let actions = [("UPDATE", key.on_update), ("DELETE", key.on_delete)].into_iter();
-        let actions = actions.filter_map(|(event, action)| Some(action_text(event, action?) + " ")).join("");
+        let actions = actions.filter_map(|(event, action)| Some(format!(" {}", action_text(event, action?)))).join("");
+        // PostgreSQL refuses those words for a partitioned table.
+        let validity = if table.properties.partitioned.is_some() { "" } else { " NOT VALID" };
         let (own, theirs) = (list(table, &key.columns), list(other, &key.referenced));
-        format!("FOREIGN KEY ({own}) REFERENCES {}({theirs}) {actions}NOT VALID", self.spelled(&other.full_name()))
+        format!("FOREIGN KEY ({own}) REFERENCES {}({theirs}){actions}{validity}", self.spelled(&other.full_name()))
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     script::{key_definition, unique_index_definition},
 };
 
-const PG_ATTRDEF: u32 = 2604;
+pub(super) const PG_ATTRDEF: u32 = 2604;
 pub(super) const PG_CONSTRAINT: u32 = 2606;
 
 /// The names of a table's parts.
@@ -282,7 +282,7 @@ fn acl_of_columns_sequence(table: &Properties, position: usize) -> Acl {
     acl
 }
 
-fn default_oid(table: u32, position: usize) -> u32 {
+pub(super) fn default_oid(table: u32, position: usize) -> u32 {
     hashed_oid(&format!("{table}.{position}"))
 }
 

@@ -96,7 +96,12 @@ impl Directory<'_> {
             "view" => self.each_relation(|it| match it.view.filter(|_| is_wanted(&it.oid.to_string())) {
                 Some(view) => {
                     let view = &crate::bind::portable_view(view, self.schema, &self.environment);
-                    let text = crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone());
+                    let mut text = crate::definition(view, self.schema, &self.environment).unwrap_or(view.sql.clone());
+                    // The columns of a materialized view are renamed only in its table.
+                    if it.columns.iter().zip(&view.columns).any(|(now, written)| now.name != written.name) {
+                        let names = it.columns.iter().map(|column| quote_ident(&column.name)).join(", ");
+                        text = format!("SELECT * FROM ({text}\n) AS {} ({names})", quote_ident(&it.name.name));
+                    }
                     // pg_dump cuts off the last character, and must not find itself within a comment.
                     let may_end_in_comment = text.lines().last().is_some_and(|line| line.contains("--"));
                     add(&it.oid, &format!("{text}{};", if may_end_in_comment { "\n" } else { "" }))

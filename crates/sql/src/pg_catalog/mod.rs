@@ -14,6 +14,7 @@ mod enums;
 mod foreign_keys;
 mod keys;
 mod maps;
+mod named_relations;
 mod partitions;
 mod rights;
 mod rows;

@@ -16,7 +16,7 @@ use super::{
 const PAGE_BYTES: u64 = 8192;
 pub(super) const PG_CLASS: u32 = 1259;
 const PG_NAMESPACE: u32 = 2615;
-const PG_REWRITE: u32 = 2618;
+pub(super) const PG_REWRITE: u32 = 2618;
 const BTREE: u32 = 403;
 const C_COLLATION: &str = "950";
 
@@ -97,7 +97,10 @@ impl Directory<'_> {
                 rows.add(&[&self.environment.database, &self.acl_text(self.schema.acl(None).grants.as_ref())])
             }
             "pg_depend" => {
-                self.each_relation(|relation| self.dependencies(relation, rows))?;
+                self.each_relation(|relation| {
+                    self.dependencies_by_name(&relation, rows)?;
+                    self.dependencies(relation, rows)
+                })?;
                 self.partition_dependencies(rows)
             }
             "pg_inherits" => self.inheritance(rows),
