@@ -326,3 +326,22 @@ async fn a_view_follows_concurrent_renames_of_its_sources() {
     }
     assert_eq!(client.row("TABLE moved").await, "1");
 }
+
+#[tokio::test]
+async fn a_table_keeps_its_oid_on_every_node_through_every_change() {
+    let cluster = Cluster::start(2).await;
+    let (client, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    client.run("CREATE SCHEMA s; CREATE TABLE t AS SELECT 1 AS k, 2 AS v DISTRIBUTED BY (k)").await;
+    let query = "SELECT oid FROM pg_class WHERE relname IN ('t', 'u')";
+    let oid = client.row(query).await;
+    for change in [
+        "t SET DISTRIBUTED BY (v)",
+        "t ALTER k TYPE bigint",
+        "t ADD w int DEFAULT 3",
+        "t RENAME TO u",
+        "u SET SCHEMA s",
+    ] {
+        client.run(&format!("ALTER TABLE {change}")).await;
+        assert_eq!(other.row(query).await, oid, "{change}");
+    }
+}

@@ -228,3 +228,20 @@ async fn a_scan_under_a_selective_join_delivers_little_more_than_the_rows_that_m
     let scan = plan.iter().find(|line| line.contains("Scan many")).unwrap();
     assert!(number_after(scan, "actual ").unwrap() < 30_000.0, "{plan:#?}");
 }
+
+#[tokio::test]
+async fn a_join_or_a_merge_on_the_distribution_keys_moves_no_row() {
+    let cluster = Cluster::start(4).await;
+    let client = cluster.connect(1).await;
+    for (name, step, distribution) in [("a", 1, "BY (k)"), ("b", 2, "BY (k)"), ("copied", 3, "REPLICATED")] {
+        let rows = format!("SELECT {step} * i AS k, i AS v FROM generate_series(1, 20000) i");
+        client.run(&format!("CREATE TABLE {name} AS {rows} DISTRIBUTED {distribution}")).await;
+    }
+    for sql in [
+        "MERGE INTO a USING b ON a.k = b.k WHEN MATCHED THEN UPDATE SET v = b.v WHEN NOT MATCHED THEN INSERT VALUES (b.k, b.v)",
+        "INSERT INTO a SELECT a.k, c.v FROM a JOIN b ON a.k = b.k JOIN copied c ON c.v = b.v",
+    ] {
+        let plan = explain(&client, sql).await;
+        assert!(plan.contains(": 0 B of rows"), "{plan}");
+    }
+}

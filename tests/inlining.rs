@@ -63,6 +63,20 @@ async fn inlining_ends_before_the_disks_reserve() {
     client.run("DROP TABLE t").await;
 }
 
+/// The next probe of the disk may come before the commit.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_commit_just_after_a_disk_has_filled_leaves_the_reserve_alone() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher(&format!("up --port 0 --nodes 1 {REFERENCE}")).await;
+    let client = cluster.connect(1).await;
+    small_table(&client).await;
+    std::fs::write(cluster.node(1).data.join("no-space"), "90").unwrap();
+    let is_refused = client.simple_query("INSERT INTO t VALUES (10, 0)").await.is_err();
+    crate::known_bug::may_show("small commits leave the disk's reserve alone", is_refused);
+}
+
 #[tokio::test]
 async fn small_commits_write_no_file_and_outlive_every_process() {
     let cluster = Cluster::start(3).await;

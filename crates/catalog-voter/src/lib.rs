@@ -16,6 +16,10 @@ mod confirm;
 mod disk;
 mod epochs;
 mod file;
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../../../tests/known_bug.rs"]
+mod known_bug;
 mod leader;
 mod leases;
 mod log;

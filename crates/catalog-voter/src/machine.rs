@@ -297,4 +297,23 @@ mod tests {
             assert_eq!(timeout(Duration::from_secs(30), apply).await.expect("it is held up").unwrap(), Ok(1));
         });
     }
+
+    /// A voter is promised to need at most 2 GiB for the 1 GiB of inlined rows that it may have. This is a 64th of that.
+    #[tokio::test]
+    async fn a_voter_that_is_sent_the_state_again_needs_at_most_twice_its_rows() {
+        const ROW: &[u8] = &[1; 40_000];
+        const COUNT: u64 = 400;
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("voter.redb");
+        let mut machine = Machine::open(Disk::open(&path).unwrap(), Limits::SMALL).unwrap();
+        let mut install = async || {
+            let piece = |number: u64| Ok(vec![(Bytes::from_iter((!number).to_be_bytes()), Bytes::from_static(ROW))]);
+            machine.install_snapshot(&Progress::default(), Box::new((0..COUNT).map(piece))).await.unwrap();
+            // Holes take no room.
+            4096 * std::fs::read(&path).unwrap().chunks(4096).filter(|page| **page != [0; 4096]).count() as u64
+        };
+        let allowed_bytes = 2 * COUNT * ROW.len() as u64;
+        assert!(install().await > allowed_bytes / 2);
+        crate::known_bug::shows("a voter needs at most twice its inlined rows", install().await <= allowed_bytes);
+    }
 }
