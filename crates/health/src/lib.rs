@@ -15,6 +15,10 @@
 
 mod evidence;
 mod judge;
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../../../tests/known_bug.rs"]
+mod known_bug;
 mod lateness;
 mod monitor;
 mod verdict;

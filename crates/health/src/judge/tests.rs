@@ -351,3 +351,12 @@ fn a_node_advances_when_a_stall_ends_and_not_because_it_reports() {
     });
     assert_eq!(String::from_iter(advances), "---+-++-");
 }
+
+/// As on a machine whose file system serves some of its 400 nodes long before the others.
+#[test]
+fn an_overload_that_stalls_two_fifths_of_the_nodes_first_blames_nobody() {
+    let mut court = Court::new(400, 1);
+    court.disks_stall(&Vec::from_iter(0..160), 4, 12);
+    // The peers that are surveyed are drawn at random.
+    crate::known_bug::may_show("no node is blamed for an overload of all", court.verdicts.is_empty());
+}
