@@ -92,15 +92,110 @@ async fn races_for_materialized_views() {
     .await;
 }
 
-/// Any two of the statements must end as one after the other would, or one must be refused.
+#[tokio::test]
+async fn races_for_tables_and_columns() {
+    race_all_pairs(&[
+        "DROP TABLE u",
+        "ALTER TABLE u DROP n",
+        "ALTER TABLE u ALTER n TYPE bigint",
+        "ALTER TABLE u RENAME n TO other",
+        "ALTER TABLE u ADD CHECK (n > 0), ADD UNIQUE (n)",
+        "CREATE POLICY p ON u USING (n > 0)",
+        "ALTER TABLE w ADD FOREIGN KEY (n) REFERENCES u (n)",
+        "ALTER SEQUENCE q OWNED BY u.n",
+        "CREATE VIEW v AS SELECT n FROM u",
+        "CREATE MATERIALIZED VIEW m AS SELECT n FROM u",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn races_for_partitions() {
+    let setup =
+        "CREATE TABLE p (k integer, n integer) PARTITION BY LIST (k); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)";
+    let statements = [
+        "DROP TABLE p",
+        "DROP TABLE p1",
+        "ALTER TABLE p DETACH PARTITION p1",
+        "ALTER TABLE p1 RENAME TO x",
+        "ALTER TABLE p DROP n",
+        "ALTER TABLE p1 ENABLE ROW LEVEL SECURITY",
+        "CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2)",
+        "CREATE VIEW v AS SELECT n FROM p1",
+        "CREATE MATERIALIZED VIEW m AS SELECT n FROM p1",
+    ];
+    race_all_pairs_after(setup, &statements).await;
+}
+
+#[tokio::test]
+async fn races_for_a_table_that_is_attached() {
+    let statements = [
+        "ALTER TABLE p ATTACH PARTITION u DEFAULT",
+        "ALTER TABLE u ADD CHECK (n > 0)",
+        "CREATE POLICY p ON u USING (n > 0)",
+        "ALTER TABLE w ADD FOREIGN KEY (n) REFERENCES u (n)",
+        "ALTER SEQUENCE q OWNED BY u.n",
+        "CREATE VIEW v AS SELECT n FROM u",
+        "CREATE MATERIALIZED VIEW m AS SELECT n FROM u",
+    ];
+    race_all_pairs_after("CREATE TABLE p (k integer, n integer) PARTITION BY LIST (k)", &statements).await;
+}
+
+#[tokio::test]
+async fn races_for_views() {
+    let statements = [
+        "DROP VIEW base",
+        "ALTER VIEW base RENAME TO x",
+        "CREATE OR REPLACE VIEW base AS SELECT n FROM w",
+        "DROP TABLE w",
+        "CREATE VIEW v AS TABLE base",
+        "CREATE MATERIALIZED VIEW m AS TABLE base",
+    ];
+    race_all_pairs_after("CREATE VIEW base AS SELECT n FROM u", &statements).await;
+}
+
+#[tokio::test]
+async fn races_for_schemas() {
+    let setup = "DROP SCHEMA IF EXISTS @x CASCADE; CREATE SCHEMA @x; CREATE TABLE p (k integer) PARTITION BY LIST (k)";
+    let statements = [
+        "DROP SCHEMA @x",
+        "ALTER TABLE t SET SCHEMA @x",
+        "CREATE TABLE @x.x PARTITION OF p DEFAULT",
+        "CREATE SEQUENCE @x.x",
+        "CREATE TYPE @x.x AS ENUM ()",
+        "CREATE VIEW @x.x AS TABLE u",
+        "CREATE MATERIALIZED VIEW @x.x AS TABLE u",
+    ];
+    race_all_pairs_after(setup, &statements).await;
+}
+
+#[tokio::test]
+async fn races_for_roles() {
+    let statements = [
+        "DROP ROLE @r",
+        "ALTER SEQUENCE q OWNER TO @r",
+        "ALTER TYPE e OWNER TO @r",
+        "GRANT SELECT ON kept TO @r",
+        "GRANT USAGE ON SCHEMA @ TO @r",
+        "CREATE POLICY p ON u TO @r USING (n > 0)",
+    ];
+    race_all_pairs_after("DROP ROLE IF EXISTS @r; CREATE ROLE @r", &statements).await;
+}
+
 async fn race_all_pairs(statements: &[&str]) {
+    race_all_pairs_after("", statements).await;
+}
+
+/// Any two of the statements must end as one after the other would, or one must be refused.
+async fn race_all_pairs_after(more_setup: &str, statements: &[&str]) {
+    let setup = format!("{SETUP}; {more_setup}");
     let cluster = Cluster::start_with(1, "--memory 512MiB --threads 4").await;
     let pairs = RefCell::new(statements.iter().flat_map(|a| statements.iter().map(move |b| [*a, *b])));
     let work = async |worker: usize| {
         let (clients, mut wrong) = ([cluster.connect(1).await, cluster.connect(1).await], Vec::new());
         let next = || pairs.borrow_mut().next();
         while let Some(pair) = next() {
-            if !ends_as_in_turn(&clients, &format!("s{worker}"), pair).await {
+            if !ends_as_in_turn(&clients, &format!("s{worker}"), &setup, pair).await {
                 wrong.push(pair.join(" beside "));
             }
         }
@@ -110,18 +205,21 @@ async fn race_all_pairs(statements: &[&str]) {
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
-async fn ends_as_in_turn([first, second]: &[Client; 2], schema: &str, [a, b]: [&str; 2]) -> bool {
+async fn ends_as_in_turn([first, second]: &[Client; 2], schema: &str, setup: &str, [a, b]: [&str; 2]) -> bool {
     let placed = |sql: &str| sql.replace('@', schema);
-    first.run(&placed(SETUP)).await;
+    first.run(&placed(setup)).await;
     second.run(&placed(&format!("BEGIN; SET LOCAL search_path = @; {b}"))).await;
     first.run(&placed(a)).await;
     let commit = patiently(second.simple_query("COMMIT")).await;
     if commit.is_err() {
-        return ["40001", "42P01", "42P07"].contains(&refusal(commit).code().code());
+        let error = refusal(commit);
+        let is_gone = |(drop, state)| a.starts_with(drop) && error.code().code() == state;
+        return ["40001", "42P01", "42P07"].contains(&error.code().code())
+            || [("DROP SCHEMA", "3F000"), ("DROP ROLE", "42704")].into_iter().any(is_gone);
     }
     let found = first.rows(&placed(DEFINITIONS)).await;
     for in_turn in [format!("{a}; {b}"), format!("{b}; {a}")] {
-        first.run(&placed(SETUP)).await;
+        first.run(&placed(setup)).await;
         if patiently(first.simple_query(&placed(&in_turn))).await.is_ok()
             && first.rows(&placed(DEFINITIONS)).await == found
         {

@@ -169,3 +169,13 @@ async fn a_collation_after_a_default_is_the_columns() {
     both_answer(setup, &[(lowered, "ÉÉÉéé"), ("UPDATE t SET b = NULL", "23502"), ("UPDATE t SET c = NULL", "23502")])
         .await;
 }
+
+#[tokio::test]
+async fn a_views_constant_keeps_its_relation() {
+    let setup = "CREATE SCHEMA s; CREATE TABLE s.t (mine int); CREATE VIEW s.v AS TABLE s.t; CREATE TABLE t (other int);
+        CREATE VIEW v AS TABLE t; COMMENT ON TABLE s.t IS 'ours'; SET search_path = s, public;
+        CREATE VIEW a AS SELECT attname::text FROM pg_attribute WHERE attrelid IN ('t'::regclass, 'v'::regclass) AND attnum > 0;
+        CREATE VIEW b (said) AS SELECT obj_description('t'::regclass) || pg_relation_size('t');
+        ALTER TABLE t RENAME TO u; CREATE TABLE t (third int)";
+    both_answer(setup, &[("TABLE s.a", "mine mine"), ("TABLE s.b", "ours0"), ("DROP TABLE s.u", "2BP01")]).await;
+}

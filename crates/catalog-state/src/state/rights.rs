@@ -2,7 +2,12 @@
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use model::{Error, SqlState, acl::Acl, role::Roles, temporary::is_temporary};
+use model::{
+    ClusterVersion, Error, SqlState, Table,
+    acl::Acl,
+    role::{EVERYBODY, RoleId, Roles},
+    temporary::is_temporary,
+};
 
 use super::{
     Fault,
@@ -67,11 +72,25 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
     }));
     let written = draft.objects.changes().filter_map(|(_, object)| acl_of(object.as_ref()?)).filter(|_| !is_piece);
     let mut named = BTreeSet::from_iter(written.flat_map(Acl::roles));
+    let heeds_policies = draft.cluster_version(base) >= Some(&ClusterVersion::V5) && !is_piece;
+    for (_, object) in draft.objects.changes().filter(|_| heeds_policies) {
+        // One that a race under an earlier version has left without its role holds nothing up.
+        if let Some(Object::Table(new)) = object
+            && new.properties.row_security.is_some()
+        {
+            let old = Overlay::default().over(rows, NEWEST).table_by_origin(new.origin)?;
+            named.extend(&policy_roles(new) - &old.map(|old| policy_roles(&old)).unwrap_or_default());
+        }
+    }
     let ended = changed.iter().filter_map(|(old, new)| old.as_ref().filter(|old| new.is_none_or(|it| it.id != old.id)));
     let dropped = BTreeSet::from_iter(ended.map(|user| user.id));
     for kind in [Kind::Table, Kind::View, Kind::Acl].into_iter().filter(|_| !dropped.is_empty()) {
         for found in draft.objects.over(rows, NEWEST).all(kind) {
-            named.extend(acl_of(&found?.1).into_iter().flat_map(Acl::roles).filter(|id| dropped.contains(id)));
+            let object = found?.1;
+            named.extend(acl_of(&object).into_iter().flat_map(Acl::roles).filter(|id| dropped.contains(id)));
+            named.extend(
+                object.into_table().filter(|_| heeds_policies).iter().flat_map(|it| &policy_roles(it) & &dropped),
+            );
         }
     }
     let with_attributes = Vec::from_iter(changed.iter().filter_map(|it| it.1).filter(|it| !it.attributes.is_empty()));
@@ -91,6 +110,11 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
         return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into());
     }
     Ok(())
+}
+
+fn policy_roles(table: &Table) -> BTreeSet<RoleId> {
+    let policies = table.policies().filter(|_| !is_temporary(&table.schema));
+    policies.flat_map(|(_, policy)| policy.roles.iter().copied()).filter(|&id| id != EVERYBODY).collect()
 }
 
 /// Temporary tables keep no role from being dropped, since they go with its sessions.

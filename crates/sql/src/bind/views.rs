@@ -20,6 +20,8 @@ use crate::{
 
 impl Binder<'_> {
     pub fn create_view(&self, definition: &ViewDefinition) -> Result<Statement> {
+        let qualified = self.with_qualified_constants(definition)?;
+        let definition = qualified.as_ref().unwrap_or(definition);
         // A view may fail for this user, or have grown too large with those beneath it. It is restored all the same,
         // and fails its readers as it did. One that replaces none cannot be beneath itself.
         let may_outline = self.schema.is_being_restored() && !definition.or_replace;

@@ -10,7 +10,7 @@ use super::{
     split::{ViewText, items},
 };
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ViewDefinition {
     pub name: Name,
     pub or_replace: bool,

@@ -1,0 +1,81 @@
+//! A constant such as `'t'::regclass` in a view goes on meaning the relation that it meant when the view was made.
+
+use std::ops::ControlFlow;
+
+use itertools::{Itertools, izip};
+use model::{FullName, Registry, Result, Type, temporary::is_temporary};
+use sqlparser::ast;
+
+use super::{Binder, expr::unnested, function::Call, relations::Named};
+use crate::{
+    parse::{Syntax, ViewDefinition, parse, relation_name, respelled},
+    pg_catalog, quote_full_name,
+};
+
+impl Binder<'_> {
+    /// The definition with a schema in each such constant, so that no reader's search path counts. None if none lacks one.
+    pub fn with_qualified_constants(&self, definition: &ViewDefinition) -> Result<Option<ViewDefinition>> {
+        if self.schema.is_being_restored() || self.qualified_constants(&definition.query).is_empty() {
+            return Ok(None);
+        }
+        // The places in `definition.query` are those in the whole statement.
+        let text = respelled(&definition.text, self.qualified_constants(&*query_in(&definition.text)?));
+        Ok(Some(ViewDefinition { query: query_in(&text)?, text, ..definition.clone() }))
+    }
+
+    fn qualified_constants(&self, query: &ast::Query) -> Vec<(sqlparser::tokenizer::Span, String)> {
+        let qualified = |constant: &ast::Expr| {
+            let ast::Expr::Value(value) = unnested(constant) else { return None };
+            let name = relation_name(&value.value.clone().into_string()?).ok().filter(|name| name.schema.is_none())?;
+            let mut candidates = self.schemas_for(&name).into_iter().map(|schema| FullName::new(schema, &name.name));
+            let full = candidates.find(|full| self.find(full).is_some() || self.names_a_part(full))?;
+            let text = format!("{}.{}", expression::quote_ident(&full.schema), expression::quote_ident(&full.name));
+            (!full.is_system() && !is_temporary(&full.schema)).then(|| (value.span, format!("'{}'", text.replace('\'', "''"))))
+        };
+        let mut found = Vec::new();
+        let _ = ast::visit_expressions(query, |expr| {
+            found.extend(relation_operands(expr).into_iter().filter_map(qualified));
+            ControlFlow::<()>::Continue(())
+        });
+        found.into_iter().sorted().dedup().collect()
+    }
+
+    /// The present name of the table that such a constant means. It is one of the view's sources, so a rename is followed and a
+    /// drop takes CASCADE. None for any other relation, and in a view that an earlier release has made.
+    pub fn table_of_constant(&mut self, text: &str) -> Option<String> {
+        if self.catalog.is_in_view || self.defined_view.is_none() && self.open_views.is_empty() {
+            return None;
+        }
+        let known = self.defined_view.as_ref().map_or(0, |(_, sources)| sources.len());
+        match self.source(&relation_name(text).ok()?) {
+            Ok((_, Named::Table(table))) if table.properties.is_of_table() => Some(quote_full_name(&table.full_name())),
+            _ => {
+                self.defined_view.iter_mut().for_each(|(_, sources)| sources.truncate(known));
+                None
+            }
+        }
+    }
+}
+
+/// Those that the expression takes as a `regclass`.
+fn relation_operands(expr: &ast::Expr) -> Vec<&ast::Expr> {
+    match expr {
+        ast::Expr::Cast { expr, data_type, .. } => {
+            let is_regclass = ["regclass", "pg_catalog.regclass"].contains(&&*data_type.to_string().to_lowercase());
+            Vec::from_iter(is_regclass.then_some(&**expr))
+        }
+        ast::Expr::Function(function) if let Ok(Call { name, args, .. }) = Call::new(function) => {
+            let function = pg_catalog::functions(&name).find(|it| it.parameters.len() == args.len());
+            let typed = izip!(args, function.iter().flat_map(|it| &it.parameters));
+            typed.filter(|(_, ty)| **ty == Type::Reg(Registry::Class)).map(|(arg, _)| arg).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn query_in(text: &str) -> Result<Box<ast::Query>> {
+    match parse(text)?.first().map(|parsed| parsed.syntax()) {
+        Some(Syntax::Query(query)) => Ok(query.clone()),
+        _ => Err(model::Error::internal("a view's text is not a query")),
+    }
+}
