@@ -357,3 +357,16 @@ async fn the_columns_of_a_foreign_key_keep_types_that_match() {
         client.run(&format!("ALTER TABLE {change}")).await;
     }
 }
+
+#[tokio::test]
+async fn a_referenced_table_is_attached_and_keeps_its_reference() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client
+        .run("CREATE TABLE whole (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t (id int PRIMARY KEY)")
+        .await;
+    client.run("CREATE TABLE u (id int REFERENCES t)").await;
+    let attached = patiently(client.simple_query("ALTER TABLE whole ATTACH PARTITION t DEFAULT")).await;
+    assert_eq!(client.row("SELECT confrelid::regclass FROM pg_constraint WHERE contype = 'f'").await, "t");
+    crate::known_bug::shows("a table that a foreign key references can become a partition", attached.is_ok());
+}

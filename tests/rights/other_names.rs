@@ -183,3 +183,19 @@ async fn a_laxer_parent_does_not_open_an_attached_table() {
         admin.run("DROP TABLE whole").await;
     }
 }
+
+#[tokio::test]
+async fn a_partition_is_detached_after_the_role_of_its_policy_was_dropped() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    admin
+        .run("CREATE ROLE gone; CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE t AS SELECT 1 AS n")
+        .await;
+    admin.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t TO gone USING (true)").await;
+    for step in
+        ["ALTER TABLE whole ATTACH PARTITION t DEFAULT", "DROP ROLE gone", "ALTER TABLE whole DETACH PARTITION t"]
+    {
+        admin.run(step).await;
+    }
+    assert_eq!(ann.row("SELECT count(*) FROM t").await, "0");
+}

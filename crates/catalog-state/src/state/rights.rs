@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use model::{
-    ClusterVersion, Error, SqlState, Table,
+    ClusterVersion, Error, Properties, SqlState,
     acl::Acl,
     role::{EVERYBODY, RoleId, Roles},
     temporary::is_temporary,
@@ -74,12 +74,16 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
     let mut named = BTreeSet::from_iter(written.flat_map(Acl::roles));
     let heeds_policies = draft.cluster_version(base) >= Some(&ClusterVersion::V5) && !is_piece;
     for (_, object) in draft.objects.changes().filter(|_| heeds_policies) {
-        // One that a race under an earlier version has left without its role holds nothing up.
+        // Only newly named roles count. Those of older policies, and of a detached partition's, may be gone already.
         if let Some(Object::Table(new)) = object
             && new.properties.row_security.is_some()
+            && !is_temporary(&new.schema)
         {
-            let old = Overlay::default().over(rows, NEWEST).table_by_origin(new.origin)?;
-            named.extend(&policy_roles(new) - &old.map(|old| policy_roles(&old)).unwrap_or_default());
+            let unchanged = Overlay::default();
+            let before = unchanged.over(rows, NEWEST);
+            let (table, partition) = (before.table_by_origin(new.origin)?, before.view(&new.full_name())?);
+            let old = table.as_ref().map(|it| &it.properties).or(partition.as_ref().map(|it| &it.properties));
+            named.extend(&policy_roles(&new.properties) - &old.map(policy_roles).unwrap_or_default());
         }
     }
     let ended = changed.iter().filter_map(|(old, new)| old.as_ref().filter(|old| new.is_none_or(|it| it.id != old.id)));
@@ -88,9 +92,8 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
         for found in draft.objects.over(rows, NEWEST).all(kind) {
             let object = found?.1;
             named.extend(acl_of(&object).into_iter().flat_map(Acl::roles).filter(|id| dropped.contains(id)));
-            named.extend(
-                object.into_table().filter(|_| heeds_policies).iter().flat_map(|it| &policy_roles(it) & &dropped),
-            );
+            let table = object.into_table().filter(|it| heeds_policies && !is_temporary(&it.schema));
+            named.extend(table.iter().flat_map(|it| &policy_roles(&it.properties) & &dropped));
         }
     }
     let with_attributes = Vec::from_iter(changed.iter().filter_map(|it| it.1).filter(|it| !it.attributes.is_empty()));
@@ -112,9 +115,9 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
     Ok(())
 }
 
-fn policy_roles(table: &Table) -> BTreeSet<RoleId> {
-    let policies = table.policies().filter(|_| !is_temporary(&table.schema));
-    policies.flat_map(|(_, policy)| policy.roles.iter().copied()).filter(|&id| id != EVERYBODY).collect()
+fn policy_roles(properties: &Properties) -> BTreeSet<RoleId> {
+    let policies = properties.row_security.iter().flat_map(|it| it.policies.values());
+    policies.flat_map(|policy| policy.roles.iter().copied()).filter(|&id| id != EVERYBODY).collect()
 }
 
 /// Temporary tables keep no role from being dropped, since they go with its sessions.

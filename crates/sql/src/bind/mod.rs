@@ -53,6 +53,7 @@ mod policy_writes;
 mod portable;
 mod query;
 mod recursion;
+mod regclass;
 mod relations;
 mod restored_rows;
 mod rights;

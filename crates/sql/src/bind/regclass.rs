@@ -6,7 +6,12 @@ use itertools::{Itertools, izip};
 use model::{FullName, Registry, Result, Type, temporary::is_temporary};
 use sqlparser::ast;
 
-use super::{Binder, expr::unnested, function::Call, relations::Named};
+use super::{
+    Binder,
+    expr::unnested,
+    function::{built_in, plain_call},
+    relations::Named,
+};
 use crate::{
     parse::{Syntax, ViewDefinition, parse, relation_name, respelled},
     pg_catalog, quote_full_name,
@@ -30,7 +35,8 @@ impl Binder<'_> {
             let mut candidates = self.schemas_for(&name).into_iter().map(|schema| FullName::new(schema, &name.name));
             let full = candidates.find(|full| self.find(full).is_some() || self.names_a_part(full))?;
             let text = format!("{}.{}", expression::quote_ident(&full.schema), expression::quote_ident(&full.name));
-            (!full.is_system() && !is_temporary(&full.schema)).then(|| (value.span, format!("'{}'", text.replace('\'', "''"))))
+            (!full.is_system() && !is_temporary(&full.schema))
+                .then(|| (value.span, format!("'{}'", text.replace('\'', "''"))))
         };
         let mut found = Vec::new();
         let _ = ast::visit_expressions(query, |expr| {
@@ -64,7 +70,8 @@ fn relation_operands(expr: &ast::Expr) -> Vec<&ast::Expr> {
             let is_regclass = ["regclass", "pg_catalog.regclass"].contains(&&*data_type.to_string().to_lowercase());
             Vec::from_iter(is_regclass.then_some(&**expr))
         }
-        ast::Expr::Function(function) if let Ok(Call { name, args, .. }) = Call::new(function) => {
+        ast::Expr::Function(function) if let Ok(name) = built_in(&function.name) => {
+            let args = plain_call(expr, &name).unwrap_or_default();
             let function = pg_catalog::functions(&name).find(|it| it.parameters.len() == args.len());
             let typed = izip!(args, function.iter().flat_map(|it| &it.parameters));
             typed.filter(|(_, ty)| **ty == Type::Reg(Registry::Class)).map(|(arg, _)| arg).collect()
