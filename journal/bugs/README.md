@@ -578,6 +578,9 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2348](2348-a-released-sequence-changed-its-rights-and-its-currval.md) A released sequence changed its rights and its currval
 - [2349](2349-a-count-could-not-hold-every-setval.md) A count could not hold every setval
 - [2350](2350-a-former-owner-read-a-dropped-table.md) A former owner read a dropped table
+- [2351](2351-a-default-took-its-columns-collation.md) A default took its column's collation
+- [2352](2352-a-views-constant-meant-the-readers-table.md) A view's constant meant the reader's table
+- [2353](2353-a-policy-committed-beside-the-drop-of-its-role.md) A policy committed beside the drop of its role
 - [2440](2440-replicas-that-were-away-in-turn.md) Replicas that were away in turn were taken for an outage
 - [2441](2441-a-drain-of-five-minutes.md) A drain of five minutes
 - [2442](2442-a-node-without-descriptors-failed-its-clients.md) A node without file descriptors failed its own clients
