@@ -65,17 +65,18 @@ async fn check_answers(client: &Client, dir: &Path) {
     }
 }
 
+async fn log_in(cluster: &Cluster, user: &str) -> Result<Client, tokio_postgres::Error> {
+    Client::connect(&format!("postgresql://{user}:the%20password%20of%20{user}@{}/shardline", cluster.node(1).sql))
+        .await
+}
+
 async fn check_users(cluster: &Cluster) {
-    let log_in = async |user: &str| {
-        let address = cluster.node(1).sql;
-        Client::connect(&format!("postgresql://{user}:the%20password%20of%20{user}@{address}/shardline")).await
-    };
-    let (reader, writer) = (log_in("reader").await.unwrap(), log_in("writer").await.unwrap());
+    let (reader, writer) = (log_in(cluster, "reader").await.unwrap(), log_in(cluster, "writer").await.unwrap());
     assert_eq!(reader.state("INSERT INTO emptied VALUES (1)").await, "42501");
     writer.run("INSERT INTO emptied VALUES (2)").await;
     assert_eq!(reader.row("SELECT * FROM emptied").await, "2");
     writer.run("DELETE FROM emptied").await;
-    assert!(log_in("former").await.is_err());
+    assert!(log_in(cluster, "former").await.is_err());
 }
 
 /// Replaces old rows by equal new ones, so that the answers stay the same.
@@ -159,9 +160,11 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
 
 #[tokio::test]
 async fn what_has_no_rows_of_its_own_is_kept_too() {
-    check_what_has_no_rows("7cc14ac4").await;
+    let cluster = check_what_has_no_rows("7cc14ac4").await;
+    assert_eq!(log_in(&cluster, "plain").await.unwrap().row("SELECT count(*) FROM pets").await, "2");
     let cluster = check_what_has_no_rows("2c573293").await;
     let client = cluster.connect(1).await;
+    assert_eq!(log_in(&cluster, "plain").await.unwrap().state("SELECT count(*) FROM pets").await, "42501");
     assert_eq!(client.state("SELECT * FROM incomplete").await, "55000");
     client.run("SET ROLE first").await;
     assert_eq!(client.row("SELECT count(*) FROM events_2023").await, "0");
@@ -187,12 +190,7 @@ async fn check_what_has_no_rows(release: &str) -> Cluster {
     assert_eq!(client.state("CREATE TABLE turns (n integer)").await, "42P07");
     assert_eq!(client.state("INSERT INTO events VALUES (1, '2023-12-21')").await, "23505");
     assert_eq!(client.state("INSERT INTO shops VALUES (3, 'it')").await, "23514");
-    for (user, query, answer) in
-        [("first", "SELECT name FROM owners", "first"), ("plain", "SELECT count(*) FROM pets", "2")]
-    {
-        let dsn = format!("postgresql://{user}:the%20password%20of%20{user}@{}/shardline", cluster.node(1).sql);
-        assert_eq!(Client::connect(&dsn).await.unwrap().row(query).await, answer);
-    }
+    assert_eq!(log_in(&cluster, "first").await.unwrap().row("SELECT name FROM owners").await, "first");
     cluster
 }
 

@@ -165,7 +165,10 @@ async fn a_voter_is_sent_the_state_once_however_many_small_commits_come_meanwhil
         }
     };
     cluster.stop(away).await;
+    let known = *catalog.kept_log().end();
     commit_many().await;
+    // Raft purges only between two calls to the voter that is away. Until then, that one would be sent the log.
+    eventually(async || *catalog.kept_log().start() > known + 1).await;
     catalog.transfers_are_held().send_replace(true);
     let opening = cluster.begin_opening(away, false);
     eventually(async || catalog.transfers_are_held().receiver_count() > 0).await;
