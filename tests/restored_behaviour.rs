@@ -179,3 +179,10 @@ async fn a_views_constant_keeps_its_relation() {
         ALTER TABLE t RENAME TO u; CREATE TABLE t (third int)";
     both_answer(setup, &[("TABLE s.a", "mine mine"), ("TABLE s.b", "ours0"), ("DROP TABLE s.u", "2BP01")]).await;
 }
+
+#[tokio::test]
+async fn a_key_to_a_namesake_stays_deliberate() {
+    let setup = "CREATE SCHEMA s; CREATE TABLE t (id int PRIMARY KEY);
+        CREATE TABLE s.t (id int PRIMARY KEY, n int REFERENCES public.t); INSERT INTO s.t VALUES (1)";
+    both_answer(setup, &[("TRUNCATE t CASCADE; SELECT count(*) FROM s.t", "0")]).await;
+}

@@ -153,6 +153,7 @@ async fn no_handover_shows_the_readers_of_a_view_more_rows() {
             "ALTER VIEW v OWNER TO wide",
             "ALTER TABLE notes OWNER TO old",
             "REASSIGN OWNED BY old TO exempt",
+            "REVOKE ALL ON v FROM ann; CREATE VIEW w AS TABLE v; GRANT SELECT ON w TO ann; ALTER TABLE notes OWNER TO old",
             "REVOKE ALL ON v FROM ann; REASSIGN OWNED BY old TO exempt",
         ] {
             assert_eq!(admin.state(handover).await, "2BP01", "{handover}, of {source}");

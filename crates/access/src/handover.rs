@@ -38,13 +38,9 @@ pub fn check(handover: Handover, changes: &[Change], before: &Arc<Snapshot>, act
     let (after, mut read) = (before.with_uncommitted(changes)?, BTreeMap::new());
     for view in affected_views(changes, before).filter(|view| view.properties.partition_bound.is_none()) {
         let [old, new] = [before, &after].map(|snapshot| acl_of(snapshot, &view));
-        let is_shared = new
-            .items(Kind::Table)
-            .iter()
-            .any(|it| it.grantee != new.owner && it.privileges.contains(Privileges::SELECT));
         let has_readers = || match handover {
-            Handover::Named => is_shared,
-            Handover::All => is_shared || has_other_readers(before, &view, actor),
+            Handover::Named => is_shared(&after, &view),
+            Handover::All => is_shared(&after, &view) || anybody_reads_all(actor),
             Handover::Implied => true,
         };
         for source in &view.sources {
@@ -56,7 +52,7 @@ pub fn check(handover: Handover, changes: &[Change], before: &Arc<Snapshot>, act
                     format!("after this change of owners, view {} would show rows that it hides now", view.name);
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                     .with_detail(format!("It reads {} under row policies.", table.full_name()))
-                    .with_hint("Revoke SELECT on the view, name the new owner with OWNER TO, and grant it again to those who may see these rows."));
+                    .with_hint("Revoke SELECT on the view and on those that read it, name the new owner with OWNER TO, and grant it again to those who may see these rows."));
             }
             read.extend((old.owner != new.owner && handover == Handover::Implied).then_some((table.origin, table)));
         }
@@ -85,11 +81,34 @@ fn affected_views<'a>(changes: &'a [Change], snapshot: &'a Snapshot) -> impl Ite
     names.into_iter().inspect(|_| interrupt::poll()).filter_map(|name| snapshot.view(&name))
 }
 
-/// Those who need no grant on it: the readers of a view above it, and roles that may read everything within its policies.
-fn has_other_readers(snapshot: &Snapshot, view: &View, actor: &Actor) -> bool {
+/// Whether SELECT is granted on the view, or on one that reads it, directly or not.
+fn is_shared(snapshot: &Snapshot, view: &Arc<View>) -> bool {
+    let (mut reached, mut layer) = (BTreeSet::new(), vec![view.clone()]);
+    while !layer.is_empty() {
+        for acl in layer.iter().map(|view| acl_of(snapshot, view)) {
+            if acl
+                .items(Kind::Table)
+                .iter()
+                .any(|it| it.grantee != acl.owner && it.privileges.contains(Privileges::SELECT))
+            {
+                return true;
+            }
+        }
+        reached.extend(layer.iter().map(|view| view.name.clone()));
+        let is_reached = |source: &ViewSource| {
+            let rows = source.table.and_then(|origin| snapshot.table_by_origin(origin));
+            reached.contains(&rows.map_or_else(|| source.name.clone(), |rows| rows.full_name()))
+        };
+        let others = snapshot.views().inspect(|_| interrupt::poll()).filter(|it| !reached.contains(&it.name));
+        layer = others.filter(|above| above.sources.iter().any(is_reached)).collect();
+    }
+    false
+}
+
+/// Such a role needs no grant on a view, and policies still hold for it.
+fn anybody_reads_all(actor: &Actor) -> bool {
     let reads_all = |other: Actor| !other.is_admin() && other.on_everything().contains(Privileges::SELECT);
     actor.roles.all().iter().filter(|role| !role.is_built_in()).any(|role| reads_all(actor.other(role.id)))
-        || snapshot.views().inspect(|_| interrupt::poll()).any(|above| above.reads_view(&view.name))
 }
 
 /// That of a materialized view is with its rows.

@@ -29,6 +29,13 @@ impl ForeignKey {
     }
 }
 
+impl crate::Table {
+    /// A key keeps its name, such as `staff_pkey`, when its table is renamed.
+    pub fn was_namesake_of(&self, other: &Self) -> bool {
+        other.name == self.name || self.properties.keys.keys().any(|name| other.properties.keys.contains_key(name))
+    }
+}
+
 impl KeyAction {
     pub const ALL: [Self; 3] = [Self::Cascade, Self::SetNull, Self::SetDefault];
 

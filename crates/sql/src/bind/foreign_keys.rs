@@ -61,8 +61,8 @@ impl Binder<'_> {
             false => table.properties.to_primary_key.remove(&name),
         };
         let key = ForeignKey { columns, table: other.map(|other| other.origin), referenced, on_delete, on_update };
-        // A backup does not say which release made the key.
-        if self.schema.records_needs() && !self.schema.is_being_restored() {
+        // A backup marks a key to a namesake with NOT VALID if it is surely meant. No earlier release wrote that.
+        if self.schema.records_needs() && (definition.says_not_valid || !self.schema.is_being_restored()) {
             table.properties.needs.extend(key.table.map(|origin| Needed::Columns(origin, key.referenced.clone())));
         }
         table.properties.foreign_keys.insert(name, key);
@@ -76,12 +76,11 @@ impl Binder<'_> {
         let Some(other) = key.table.filter(is_old).and_then(|origin| self.schema.table_by_origin(origin)) else {
             return false;
         };
-        // A key keeps its name, such as `staff_pkey`, when its table is renamed.
         let keys = &owner.properties.keys;
-        let were_namesakes = other.name == owner.name || keys.keys().any(|it| other.properties.keys.contains_key(it));
         let by_names = key.referenced.iter().map(|&at| owner.position(&other.columns[at].name)).collect();
         let mut targets = keys.values().map(|it| Some(it.columns.clone())).chain([by_names]).flatten();
-        were_namesakes && targets.any(|columns| columns.len() == key.columns.len() && columns != key.columns)
+        owner.was_namesake_of(&other)
+            && targets.any(|columns| columns.len() == key.columns.len() && columns != key.columns)
     }
 
     /// For a column that has got a new type in `new`. A foreign key whose types never matched holds nothing up.

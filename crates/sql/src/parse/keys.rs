@@ -23,6 +23,7 @@ pub struct ForeignKeyDefinition {
     pub on_update: Option<KeyAction>,
     /// Whether it lacks NOT ENFORCED, so that its author may expect checks.
     pub expects_checks: bool,
+    pub says_not_valid: bool,
 }
 
 /// What a TRUNCATE does about tables that reference those which it names.
@@ -82,10 +83,22 @@ impl Reader<'_> {
         // These say when rows are checked.
         const TIMES: &[&str] =
             &["deferrable", "not deferrable", "initially deferred", "initially immediate", "not valid"];
-        while self.eat_any(TIMES).is_some() {}
+        let mut says_not_valid = false;
+        while let Some(words) = self.eat_any(TIMES) {
+            says_not_valid |= words == "not valid";
+        }
         let expects_checks = self.is_enforced();
         let [on_delete, on_update] = actions.map(|action| action.filter(|_| expects_checks));
-        Ok(Some(ForeignKeyDefinition { name, columns, table, referenced, on_delete, on_update, expects_checks }))
+        Ok(Some(ForeignKeyDefinition {
+            name,
+            columns,
+            table,
+            referenced,
+            on_delete,
+            on_update,
+            expects_checks,
+            says_not_valid,
+        }))
     }
 
     pub fn nulls_distinct(&mut self) -> bool {
