@@ -370,3 +370,14 @@ async fn a_referenced_table_is_attached_and_keeps_its_reference() {
     assert_eq!(client.row("SELECT confrelid::regclass FROM pg_constraint WHERE contype = 'f'").await, "t");
     crate::known_bug::shows("a table that a foreign key references can become a partition", attached.is_ok());
 }
+
+#[tokio::test]
+async fn a_partitions_own_policy_keeps_its_type() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE SCHEMA s; SET search_path = s; CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (n text)").await;
+    client.run("CREATE POLICY p ON t USING (n::s.e = 'a'); CREATE TABLE whole (n text) PARTITION BY LIST (n)").await;
+    client.run("ALTER TABLE whole ATTACH PARTITION t DEFAULT").await;
+    assert_eq!(client.state("DROP TYPE e").await, "2BP01");
+    client.run("DROP SCHEMA s CASCADE").await;
+}

@@ -77,6 +77,10 @@ async fn currval_stays_with_a_sequence_that_leaves_its_column() {
         client.run(step).await;
         assert_eq!(client.row("SELECT currval('t_id_seq')").await, "2", "{step}");
     }
+    client
+        .run(&format!("DROP TABLE t; CREATE TABLE t (id serial); {draw}; TRUNCATE t RESTART IDENTITY; {release}"))
+        .await;
+    assert_eq!(client.row("SELECT currval('t_id_seq')").await, "1");
 }
 
 #[tokio::test]

@@ -162,9 +162,12 @@ async fn the_right_to_manage_a_role_must_last_until_the_commit() {
 async fn what_has_been_moved_takes_usage_on_its_new_schema() {
     let cluster = Cluster::start(1).await;
     let (admin, ann) = with_roles(&cluster).await;
+    admin.run("CREATE TABLE whole (a int) PARTITION BY LIST (a); GRANT ALL ON whole TO ann").await;
     for (kind, definition, sql) in [
         ("TABLE", "(a int)", "TABLE x"),
         ("TABLE", "(a int)", "INSERT INTO x VALUES (1)"),
+        ("TABLE", "PARTITION OF whole DEFAULT", "DELETE FROM x"),
+        ("TABLE", "PARTITION OF whole DEFAULT", "TRUNCATE x"),
         ("VIEW", "AS SELECT 1", "TABLE x"),
         ("MATERIALIZED VIEW", "AS SELECT 1", "TABLE x"),
         ("SEQUENCE", "", "SELECT nextval('x')"),

@@ -151,6 +151,7 @@ async fn no_handover_shows_the_readers_of_a_view_more_rows() {
         for handover in [
             "ALTER VIEW v OWNER TO exempt",
             "ALTER VIEW v OWNER TO wide",
+            "REVOKE ALL ON notes, recent FROM PUBLIC; GRANT ALL ON notes, recent TO old; ALTER VIEW v OWNER TO peer",
             "ALTER TABLE notes OWNER TO old",
             "REASSIGN OWNED BY old TO exempt",
             "REVOKE ALL ON v FROM ann; CREATE VIEW w AS TABLE v; GRANT SELECT ON w TO ann; ALTER TABLE notes OWNER TO old",

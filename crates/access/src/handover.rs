@@ -47,9 +47,12 @@ pub fn check(handover: Handover, changes: &[Change], before: &Arc<Snapshot>, act
             let Some((table, then)) = sight(before, source, &actor.other(old.owner)) else { continue };
             let Some((_, now)) = sight(&after, source, &actor.other(new.owner)) else { continue };
             // Whoever hands objects over one by one leaves a view without its table's privileges for a moment.
-            if now.exceeds(&then) && (then.may_select || handover != Handover::Named) && has_readers() {
+            // So a view that policies narrow must not get into that state, from which the next step could open it.
+            let opens = now.exceeds(&then) && (then.may_select || handover != Handover::Named);
+            let is_cut_off = then.may_select && !now.may_select && (then.is_closed || then.policies.is_some());
+            if (opens || is_cut_off) && has_readers() {
                 let message =
-                    format!("after this change of owners, view {} would show rows that it hides now", view.name);
+                    format!("after this change of owners, view {} could show rows that it hides now", view.name);
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                     .with_detail(format!("It reads {} under row policies.", table.full_name()))
                     .with_hint("Revoke SELECT on the view and on those that read it, name the new owner with OWNER TO, and grant it again to those who may see these rows."));

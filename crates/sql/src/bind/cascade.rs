@@ -60,6 +60,7 @@ impl Binder<'_> {
             dependents.sequences.push(sequence);
         }
         self.cascade_to_views(removal, &mut dependents.views)?;
+        self.check_policies_of_partitions(removal, &dependents.views)?;
         let mut users = BTreeSet::from_iter(removal.tables.keys().copied());
         if self.schema.records_needs() {
             let others =
@@ -81,6 +82,20 @@ impl Binder<'_> {
                 && let Some(new) = self.without_dependents(dependents.latest(&old), removal)?
             {
                 dependents.tables.insert(origin, (old, new));
+            }
+        }
+        Ok(())
+    }
+
+    /// A partition that stays keeps the policies that it was attached with, and so needs their types.
+    fn check_policies_of_partitions(&self, removal: &Removal, dropped: &[FullName]) -> Result<()> {
+        let views = removal.takes_a_type.then(|| self.schema.views()).into_iter().flatten();
+        let stays = |view: &Arc<View>| !removal.views.contains(&view.name) && !dropped.contains(&view.name);
+        for view in views.inspect(|_| interrupt::poll()).filter(|it| it.properties.row_security.is_some() && stays(it))
+        {
+            if self.without_dependents(&super::policies::as_table(&view), removal)?.is_some() {
+                return Err(Error::unsupported("dropping a type together with a partition's own policy")
+                    .with_hint(format!("Drop that policy of {} first.", view.name)));
             }
         }
         Ok(())

@@ -55,11 +55,11 @@ impl Binder<'_> {
         }
         let Found { table, position } = match found {
             None => {
-                let last = self.environment.last_values.last_sequence().and_then(|(id, counter)| {
-                    [SequenceId { origin: counter.heir(), position: 0 }, id]
-                        .into_iter()
-                        .find_map(|id| Found::by_id(self.schema, id))
-                });
+                let last = self
+                    .environment
+                    .last_values
+                    .last_sequence()
+                    .and_then(|own| Found::by_id(self.schema, self.present_id(own)));
                 last.filter(|it| it.table.properties.is_sequence)
                     .inspect(|it| self.need_for_call("currval", &it.table));
                 return self.recall(None, "lastval").map(Some);
@@ -133,7 +133,7 @@ impl Binder<'_> {
 
     fn recall(&mut self, sequence: Option<SequenceId>, what: &str) -> Result<Expr> {
         self.draws.recalled.push(sequence);
-        match self.environment.last_values.of(|own| sequence.is_none_or(|wanted| self.is_same_sequence(own, wanted))) {
+        match self.environment.last_values.of(|own| sequence.is_none_or(|wanted| self.present_id(own) == wanted)) {
             None if self.parameters.will_run() => {
                 fail(SqlState::NOT_IN_PREREQUISITE_STATE, format!("{what} is not yet defined in this session"))
             }

@@ -34,9 +34,14 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Whether the session drew from `wanted`. A restart gives a sequence another counter, and a release another id.
-    pub fn is_same_sequence(&self, (id, counter): (SequenceId, CounterId), wanted: SequenceId) -> bool {
-        counter.heir() == wanted.origin || id == wanted && self.schema.table_by_origin(counter.heir()).is_none()
+    /// The present id of a sequence that the session drew from. A restart gives it another counter, and a release another id.
+    pub fn present_id(&self, (id, counter): (SequenceId, CounterId)) -> SequenceId {
+        let owned = self.schema.table_by_origin(id.origin).map(|it| it.properties.owned_sequences.clone());
+        let later = owned.into_iter().flatten().filter(|&(origin, at)| at == id.position && origin > counter.heir());
+        let mut later = later.filter_map(|(origin, _)| self.schema.table_by_origin(origin));
+        let released_after_restart = || later.find(|it| it.properties.counters().any(|own| own.heir() == it.origin));
+        let released = self.schema.table_by_origin(counter.heir()).or_else(released_after_restart);
+        released.map_or(id, |it| SequenceId { origin: it.origin, position: 0 })
     }
 
     /// For a table that has got its first serial or identity column. Default privileges on sequences say who may set it.

@@ -31,9 +31,14 @@ impl Binder<'_> {
         self.table(name).or_else(|error| {
             let partition = self.partition_named(name).ok_or(error)?;
             self.check_not_closed(&partition.view)?;
+            self.rely_on_name_of(&partition);
             self.note_partition_use(&partition.parent, PartitionUse::Names(partition.bound.clone()));
             Ok(self.written_partition.insert(partition).parent.clone())
         })
+    }
+
+    fn rely_on_name_of(&self, Partition { view, .. }: &Partition) {
+        self.rely_on_usage(&crate::rights::Secured::View(view.name.clone()), &view.name.schema);
     }
 
     /// In PostgreSQL a partitioned table has no rows of its own. Here it has all of them.
@@ -125,6 +130,7 @@ impl Binder<'_> {
         }
         self.needs_of(&mut truncate)?;
         partitions.iter().for_each(|partition| self.need(&partition.parent, Privileges::TRUNCATE));
+        partitions.iter().for_each(|partition| self.rely_on_name_of(partition));
         partitions.iter().for_each(|partition| self.note_partition_event(partition, PartitionEvent::Truncated));
         let steps = partitions.iter().map(|partition| self.emptying(partition)).chain([Ok(truncate)]).try_collect()?;
         Ok(Statement::Steps { tag: "TRUNCATE TABLE", steps })

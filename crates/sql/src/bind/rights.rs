@@ -71,7 +71,7 @@ impl Binder<'_> {
 
     /// A name was found by the newest USAGE. The snapshot may have to allow that too.
     /// An object that has been moved since takes USAGE on its new schema as well.
-    fn rely_on_usage(&self, object: &Secured, schema: &str) {
+    pub fn rely_on_usage(&self, object: &Secured, schema: &str) {
         if !self.open_views.is_empty() || is_temporary(schema) || !may_use(self.schema, schema) {
             return;
         }
