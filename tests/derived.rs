@@ -380,6 +380,21 @@ async fn a_query_does_without_a_rollup_whose_shard_is_out_of_reach() {
 }
 
 #[tokio::test]
+async fn another_table_s_lost_file_ends_no_derived_table() {
+    let cluster = Cluster::on_files(1).await;
+    let client = connect(&cluster, 1).await;
+    client.run("CREATE TABLE stores AS SELECT 1 AS store").await;
+    cluster.segments(1).into_keys().for_each(|path| fs::remove_file(path).unwrap());
+    with_lost_files(&cluster, 1).await;
+    client.run(&format!("CREATE DERIVED TABLE extremes AS {EXTREMES}")).await;
+    assert_eq!(client.state(&format!("SELECT * FROM ({EXTREMES}) q JOIN stores ON store = amount")).await, "XX001");
+    // The leader hears of this one later.
+    assert!(!is_derived(&client, TOTALS).await);
+    until_count(&client, "name = 'totals'", 0).await;
+    assert!(is_derived(&client, EXTREMES).await);
+}
+
+#[tokio::test]
 async fn a_lost_derived_file_that_nobody_reads_holds_up_no_drain() {
     let cluster = Cluster::on_files(4).await;
     let client = with_lost_files(&cluster, 4).await;

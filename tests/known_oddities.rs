@@ -44,6 +44,29 @@ async fn rare_queries_give_postgresql_s_answers() {
     }
 }
 
+/// As `ODDITIES`, for those in which we still differ.
+const OPEN: &[(&str, &str)] = &[
+    ("SELECT 'a'::char(2) IN ('a '::name, 'b'::name)", "f"),
+    (r#"SELECT upper((array_agg(c))[1]) FROM (SELECT 'é' COLLATE "C" AS c) q"#, "é"),
+    ("PREPARE z AS SELECT '2020-01-01'::timestamptz; SET TIME ZONE 'Asia/Tokyo'; EXECUTE z", "2020-01-01 09:00:00+09"),
+    ("CREATE TABLE t AS SELECT 1 AS a; PREPARE s AS TABLE t; ALTER TABLE t ADD b int; EXECUTE s", "0A000"),
+    (
+        "SELECT CASE WHEN n = 1 THEN (WITH RECURSIVE r (k) AS (
+            SELECT k FROM generate_series(1, 2) k WHERE k = n UNION ALL SELECT k * k FROM r WHERE k > 1) SELECT count(*) FROM r) END
+        FROM generate_series(1, 2) n ORDER BY n",
+        "1",
+    ),
+    ("BEGIN; DISCARD ALL", "25001"),
+];
+
+#[tokio::test]
+async fn more_rare_statements_give_postgresql_s_answers() {
+    let cluster = Cluster::start(1).await;
+    for (sql, expected) in OPEN {
+        known_bug::shows(sql, first_value(&cluster.connect(1).await, sql).await.as_deref() == Some(*expected));
+    }
+}
+
 #[tokio::test]
 async fn a_variance_of_floats_has_postgresql_s_last_digits() {
     let cluster = Cluster::start(1).await;

@@ -57,6 +57,19 @@ async fn every_type_goes_to_files_and_comes_back_as_it_was() {
 }
 
 #[tokio::test]
+async fn very_large_and_very_small_quotients_are_exported_with_all_their_digits() {
+    let (_cluster, admin, lake) = with_lake(3).await;
+    admin.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 99) n").await;
+    let quotients = "SELECT n / 7e12 AS tiny, n * 1e15 / 7 AS huge, n / 7.0 AS usual FROM t";
+    for name in ["one.parquet", "many"] {
+        admin.run(&format!("COPY ({quotients}) TO '{lake}/{name}'")).await;
+        let same = format!("SELECT count(*) FROM read_parquet('{lake}/{name}') f NATURAL JOIN ({quotients}) q");
+        assert_eq!(admin.row(&same).await, "99");
+    }
+    assert_eq!(admin.state(&format!("COPY (SELECT 1 / 7e12 UNION SELECT 1e15 / 7) TO '{lake}/both'")).await, "22003");
+}
+
+#[tokio::test]
 async fn a_large_file_is_divided_among_the_nodes_and_joins_as_its_table_would() {
     let (cluster, admin, lake) = with_lake(4).await;
     admin

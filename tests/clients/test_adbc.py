@@ -157,20 +157,18 @@ def test_averages_quotients_and_roundings_are_decimals_that_drop_no_digit(cursor
         table = cursor.fetch_arrow_table()
         assert table.schema.types == types
         assert list(table.to_pylist()[0].values()) == [Decimal(value) for _, _, value in outputs]
-    for unfit in ["price / 3e12", "price * 1e15 / 3"]:
-        with pytest.raises(Exception, match="does not fit"):
-            rows(cursor, f"SELECT {unfit} FROM t")
+    with pytest.raises(Exception, match="does not fit"):
+        rows(cursor, "SELECT price / 3e12 FROM t UNION ALL SELECT price * 1e15 / 3 FROM t")
     assert rows(cursor, "SELECT (max(price) / 3e12)::text FROM t") == [("0.00000000000033333333333333333333",)]
 
 
 @flight_only
-@pytest.mark.xfail(strict=True, reason="a known bug: they do not fit in a decimal(38,24)")
 @pytest.mark.parametrize(
     "output, value",
     [("avg(g * 1000000000000000)", "2e15"), ("0.15 * (min(g) / 30000.0)", "0.00000499999999999999999995")],
 )
 def test_very_large_and_very_small_quotients_arrive(cursor, output, value):
-    assert Decimal(rows(cursor, f"SELECT {output} FROM generate_series(1, 3) g")[0][0]) == Decimal(value)
+    assert rows(cursor, f"SELECT {output} FROM generate_series(1, 3) g") == [(Decimal(value),)]
 
 
 def test_an_ingest_heeds_keys_and_an_upsert_returns_rows(cursor):
@@ -398,7 +396,7 @@ def test_ingest_fills_in_defaults_and_meets_constraints(cursor):
 def test_a_value_that_arrow_cannot_hold_fails_its_statement_and_saves_nothing(cluster):
     with by_flight(cluster.nodes[0], autocommit=True) as connection, connection.cursor() as cursor:
         cursor.executescript("CREATE TABLE shifts (ends time, hours numeric(30, 0))")
-        for value in ["ends", "ARRAY[ends]", "hours / 0.7"]:
+        for value in ["ends", "ARRAY[ends]", "hours + 1 / 3e3"]:
             with pytest.raises(Error, match="does not fit"):
                 cursor.execute(f"INSERT INTO shifts VALUES ('24:00', 1e29) RETURNING {value}")
                 cursor.fetchall()

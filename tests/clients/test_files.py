@@ -91,7 +91,12 @@ def test_computed_numerics_are_exported_as_decimals_or_not_at_all(cluster, tmp_p
     shardline(cluster, "export", query, tmp_path / "a.csv")
     assert (tmp_path / "a.csv").read_text().splitlines()[1] == "3.0,2.0,0.66666666666666666667"
     tiny = "SELECT g / 3e12 FROM generate_series(1, 3) g"
-    assert "does not fit" in shardline(cluster, "export", tiny, tmp_path / "b.parquet", fails=True)
+    shardline(cluster, "export", f"SELECT tiny, 1e15 / 3 AS huge FROM ({tiny} LIMIT 1) q (tiny)", tmp_path / "c.parquet")
+    assert pq.read_table(tmp_path / "c.parquet").to_pylist() == [
+        {"tiny": Decimal("3.3333333333333333333e-13"), "huge": Decimal("333333333333333.3333")}
+    ]
+    both = f"{tiny} UNION ALL SELECT 1e15 / 3"
+    assert "does not fit" in shardline(cluster, "export", both, tmp_path / "b.parquet", fails=True)
     assert not (tmp_path / "b.parquet").exists()
 
 

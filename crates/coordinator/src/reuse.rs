@@ -154,6 +154,8 @@ pub(crate) struct Offered {
     pub are_given_up: bool,
     /// The nodes that an attempt could not reach.
     unreachable: Vec<NodeId>,
+    /// Those of a plan that met a lost file. It was one of theirs only if the query succeeds without them.
+    suspects: Vec<TableId>,
     pub saved_share: f64,
     /// The copies that would have helped the plan that ran.
     wanted: Vec<Demand>,
@@ -242,10 +244,8 @@ impl Run {
             return false;
         }
         tracing::warn!(query = %self.id, %error, "a query does without derived tables");
-        let none = Offered { are_given_up: true, ..Offered::default() };
-        if let (Some(used), SqlState::DATA_CORRUPTED) = (mem::replace(&mut self.derived, none).used, error.state) {
-            self.scope.node.reuse.note(|notes| notes.broken.extend(used));
-        }
+        let suspects = self.derived.used.take().filter(|_| error.state == SqlState::DATA_CORRUPTED).unwrap_or_default();
+        self.derived = Offered { are_given_up: true, suspects, ..Offered::default() };
         true
     }
 
@@ -259,6 +259,9 @@ impl Run {
 
     /// For a query whose last attempt has succeeded, at this cost.
     pub(crate) fn tell_adviser(&self, query: &Query, seconds: f64) {
+        if !self.derived.suspects.is_empty() {
+            self.scope.node.reuse.note(|notes| notes.broken.extend(&self.derived.suspects));
+        }
         let (reuse, snapshot) = (&self.scope.node.reuse, &self.view.snapshot);
         if let Some(used) = self.derived.used.as_ref().filter(|used| !used.is_empty()) {
             let saved_share = self.derived.saved_share;

@@ -26,6 +26,8 @@ pub struct Run {
     pub(crate) explanation: Vec<String>,
     /// The only rows that it is to read.
     pub part: Option<sql::Part>,
+    /// Whether its client takes the columns' types from the answer, so that they may depend on its values.
+    pub fits_decimals: bool,
     pub totals: Totals,
     /// Those that its latest attempt at a query read.
     pub tables: Vec<TableId>,
@@ -58,6 +60,7 @@ impl Run {
             explain: false,
             explanation: Vec::new(),
             part: None,
+            fits_decimals: false,
             totals: Totals::default(),
             tables: Vec::new(),
             ticket,
@@ -129,9 +132,24 @@ impl Run {
         path: String,
         options: FileOptions,
     ) -> Result<u64> {
-        let destination = files::Destination::open(location, path, options, columns).await?;
+        let open = |columns| files::Destination::open(location.clone(), path.clone(), options.clone(), columns);
+        let work = |to: &files::Destination| Work::Query(query.clone(), Goal::Export(to.export.clone()));
+        let mut destination = open(columns.clone()).await?;
         self.fetch_statistics(&query).await;
-        let finished = self.persist(Work::Query(query, Goal::Export(destination.export.clone()))).await?;
+        let finished = match self.persist(work(&destination)).await {
+            Err(error) if error.message.starts_with(expression::UNFIT_DECIMAL) => {
+                let (rows, mut fitted) = (Box::pin(self.spool(query.clone())).await?, columns.clone());
+                crate::statement::decimals::fit(
+                    || self.read(rows),
+                    &query.output,
+                    fitted.iter_mut().map(|it| &mut it.ty).collect(),
+                )
+                .await?;
+                destination = open(Some(fitted).filter(|fitted| *fitted != columns).ok_or(error)?).await?;
+                Box::pin(self.persist(work(&destination))).await?
+            }
+            outcome => outcome?,
+        };
         self.ticket.release();
         destination.finish(finished.exported).await
     }

@@ -1,5 +1,7 @@
 //! What each kind of statement does.
 
+pub(crate) mod decimals;
+
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -79,11 +81,13 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
     match statement {
         Statement::Query { query, columns } => {
             let output = query.output.clone();
-            Ok(described(run.answer(query).await?, &output, columns))
+            let rows = run.spool(query).await?;
+            described(run, || run.read(rows.clone()), &output, columns).await
         }
         Statement::Drawing { step, query, columns } => {
             let output = query.output.clone();
-            Ok(described(Box::pin(writes::answer_after(run, transaction, *step, query)).await?, &output, columns))
+            let rows = Box::pin(writes::answer_after(run, transaction, *step, query)).await?;
+            described(run, || rows.clone().read(run), &output, columns).await
         }
         Statement::Write(write) => writes::execute(run, transaction, *write).await,
         Statement::Load(insert) => Ok(match Box::pin(perform(run, transaction, *insert)).await? {
@@ -219,9 +223,17 @@ fn node_named(members: &[Member], name: &str, id: Option<NodeId>) -> Result<Node
 }
 
 /// An answer with these columns of a query, in the types that the client is told of.
-pub(crate) fn described(batches: Batches, output: &[Column], columns: Vec<(String, Type)>) -> Outcome {
+pub(crate) async fn described(
+    run: &Run,
+    read: impl Fn() -> Batches,
+    output: &[Column],
+    mut columns: Vec<(String, Type)>,
+) -> Result<Outcome> {
+    if run.fits_decimals {
+        decimals::fit(&read, output, columns.iter_mut().map(|it| &mut it.1).collect()).await?;
+    }
     let changes = Vec::from_iter(output.iter().zip(&columns).map(|(own, &(_, ty))| (own.ty != ty).then_some(ty)));
-    Outcome::Rows { columns, batches: batches.map(move |batch| as_described(batch?, &changes)).boxed() }
+    Ok(Outcome::Rows { columns, batches: read().map(move |batch| as_described(batch?, &changes)).boxed() })
 }
 
 /// `changes` has a type for each column that the client gets as the other kind of numeric.

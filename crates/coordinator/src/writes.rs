@@ -36,7 +36,11 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: Wr
     let rows = Some(written.rows + written.dropped_rows);
     keys::add_rows(run, transaction, table, written, keys).await?;
     let Some(answer) = last_step.filter(|_| !columns.is_empty()) else { return Ok(Outcome::Done { tag, rows }) };
-    Ok(described(answer.read(run).map(move |batch| Ok(batch?.project(&places)?)).boxed(), &output, columns))
+    let read = || {
+        let places = places.clone();
+        answer.clone().read(run).map(move |batch| Ok(batch?.project(&places)?)).boxed()
+    };
+    described(run, read, &output, columns).await
 }
 
 /// Also gives the answer of the last step.
@@ -65,7 +69,7 @@ pub async fn write(
 }
 
 /// For `Statement::Drawing`.
-pub async fn answer_after(run: &mut Run, transaction: &mut Transaction, step: Step, query: Query) -> Result<Batches> {
+pub async fn answer_after(run: &mut Run, transaction: &mut Transaction, step: Step, query: Query) -> Result<StepRows> {
     if transaction.read_only == Some(true) {
         return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot change a sequence in a read-only transaction"));
     }
@@ -74,7 +78,7 @@ pub async fn answer_after(run: &mut Run, transaction: &mut Transaction, step: St
     transaction.note_read(&tables_read(&step.query));
     let drawer = transaction.counters.drawer(&run.scope.node, &owner, step.draws);
     let input = StepRows::of(run, step.query, None).await?.numbered(run, drawer).await?;
-    Ok(StepRows::of(run, query, Some(input)).await?.read(run))
+    StepRows::of(run, query, Some(input)).await
 }
 
 impl StepRows {
@@ -93,7 +97,7 @@ impl StepRows {
         Ok(Arc::new(drawer).number(self.clone().read(run)))
     }
 
-    fn read(self, run: &Run) -> Batches {
+    pub(crate) fn read(self, run: &Run) -> Batches {
         match self {
             Self::Computed(batches) => stream::iter(batches).map(Ok).boxed(),
             Self::Spooled(answer) => run.read(answer),

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use files::{FILE_BYTES, Format, Location, WriteOptions};
 use indicatif::{HumanBytes, HumanCount};
+use model::{Numeric, TableColumn, Type};
 use tokio_postgres::error::SqlState;
 
 use crate::{
@@ -61,11 +62,22 @@ impl Export {
             return Ok(());
         }
 
+        connection.run("SAVEPOINT export").await?;
+        match self.write(&connection, &rows, location.clone(), is_one_file).await {
+            Err(error) if error.root_cause().to_string().starts_with(expression::UNFIT_DECIMAL) => {
+                connection.run("ROLLBACK TO export").await?;
+                self.write(&connection, &with_fitting_scales(&connection, &rows).await?, location, is_one_file).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn write(&self, connection: &Connection, rows: &Rows, location: Location, is_one_file: bool) -> Result<()> {
         let mut output =
             Output::new(location, &rows.columns, &self.options, (!is_one_file).then_some(self.file_bytes))?;
         let progress = row_bar("exporting".into(), rows.expected);
         let written = async {
-            interruptible(output.write(&connection, &rows, &progress)).await?;
+            interruptible(output.write(connection, rows, &progress)).await?;
             output.name_files().await?;
             output.unmark().await
         };
@@ -93,6 +105,26 @@ impl Export {
         }
         Ok(rows)
     }
+}
+
+/// The same rows, in which very large or very small quotients have as many places as their values need.
+async fn with_fitting_scales(connection: &Connection, rows: &Rows) -> Result<Rows> {
+    let (mut outputs, source) = (Vec::new(), &rows.source);
+    for TableColumn { name, ty, .. } in &rows.columns {
+        let mut output = expression::quote_ident(name).to_string();
+        if let Type::Numeric(Numeric { precision, scale }) = *ty {
+            let places = format!("max(length(rtrim(split_part({output}::text, '.', 2), '0')))");
+            let whole = format!("max(length(ltrim(trunc(abs({output}))::text, '0')))");
+            let is_unfit = format!("{places} > {scale} OR {whole} > {}", precision - scale);
+            let needs =
+                format!("SELECT {places} FROM {source} q HAVING ({is_unfit}) AND {whole} + {places} <= {precision}");
+            if let Some([places]) = connection.rows(&needs).await?.pop() {
+                output = format!("{output}::numeric({precision}, {places})");
+            }
+        }
+        outputs.push(output);
+    }
+    Rows::of_query(connection, &format!("SELECT {} FROM {source} q", outputs.join(", "))).await
 }
 
 /// Under row policies, the catalog's count says nothing of how many rows should come, and a table has no parts.

@@ -46,6 +46,8 @@ pub struct Session {
     memory: ClientMemory,
     settings_memory: Held,
     is_hidden: bool,
+    /// As `Run::fits_decimals`.
+    fits_decimals: bool,
     /// The latest statement has committed, although its client has yet to get all of its answer.
     has_committed_early: bool,
     /// As `Transaction::contested_table`, for the latest commit, with whether that truncated a partition.
@@ -102,6 +104,7 @@ impl Session {
             requested_micros: 0,
             latest: (Deadline::default(), Instant::now()),
             is_hidden: false,
+            fits_decimals: false,
             has_committed_early: false,
             contested_table: None,
             is_in_script: false,
@@ -131,6 +134,7 @@ impl Session {
 
     /// For a frontend that has no numerics but those of one scale.
     pub fn with_decimals(mut self) -> Self {
+        self.fits_decimals = true;
         for settings in [&mut self.settings, &mut self.startup] {
             settings.set("shardline.decimals", "on").expect("it is a switch");
         }
@@ -409,6 +413,7 @@ impl Session {
         let settings = self.settings.clone();
         Request {
             role_ids: self.settings.role_ids,
+            fits_decimals: self.fits_decimals,
             allows_reuse: !self.settings.forbids_reuse,
             engine: self.engine.clone(),
             login: self.login(),

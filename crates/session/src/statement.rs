@@ -32,6 +32,7 @@ pub struct Request {
     /// As in `Settings`.
     pub role_ids: [Option<model::role::RoleId>; 2],
     pub allows_reuse: bool,
+    pub fits_decimals: bool,
 }
 
 impl Request {
@@ -93,7 +94,7 @@ impl Request {
             ticket = Some(engine.catalog().ticket_out_of_turn(login.name()));
         }
         let mut run = Run::new(scope.clone(), view, ticket, record.id());
-        run.part = parsed.part();
+        (run.part, run.fits_decimals) = (parsed.part(), self.fits_decimals);
         let is_fingerprinted =
             !matches!(statement, Statement::AlterTable(_)) && run.part.is_none() && self.allows_reuse;
         let span = tracing::warn_span!("statement", query = %record.id());

@@ -50,6 +50,9 @@ pub fn from_fixed(array: &ArrayRef) -> Result<ArrayRef> {
     })
 }
 
+/// How the error of `as_numeric` begins.
+pub const UNFIT_DECIMAL: &str = "a value does not fit in a decimal";
+
 /// The same values in the other kind of numeric. Unlike a cast, it never rounds: what does not fit is an error.
 pub fn as_numeric(array: &ArrayRef, to: Type) -> Result<ArrayRef> {
     let Type::Numeric(Numeric { precision, scale }) = to else {
@@ -67,7 +70,7 @@ pub fn as_numeric(array: &ArrayRef, to: Type) -> Result<ArrayRef> {
         parts.unscaled()?.checked_mul(decimal::pow10(zeros as u8)).filter(|&digits| decimal::fits(digits, precision))
     };
     let unfit = || {
-        Error::new(SqlState::NUMERIC_OUT_OF_RANGE, format!("a value does not fit in a decimal({precision},{scale})"))
+        Error::new(SqlState::NUMERIC_OUT_OF_RANGE, format!("{UNFIT_DECIMAL}({precision},{scale})"))
             .with_hint("Cast it to numeric(p, s), float8 or text.")
     };
     let values = array.as_binary::<i64>().iter().map(|value| value.map(|it| fit(it).ok_or_else(unfit)).transpose());

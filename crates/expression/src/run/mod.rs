@@ -26,7 +26,7 @@ pub use cast::{cast, from_text, to_text, with_padding};
 use compare::ValueSet;
 pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
-pub use long::as_numeric;
+pub use long::{UNFIT_DECIMAL, as_numeric};
 use model::{
     Column, Comparison, Error, Expr, Function, Result, SqlState, Type, Value,
     form::{Form, flatten},

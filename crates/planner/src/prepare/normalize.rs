@@ -6,6 +6,7 @@ use model::{
     logical::{JoinKind, Logical},
 };
 
+use super::branches::guard_columns;
 use crate::prepare::conditions::{
     checks_rows, implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls,
     restriction, split, substitute, without_row_checks,
@@ -23,7 +24,8 @@ pub fn normalize(node: Logical) -> Logical {
             push(normalize(*input), conditions)
         }
         Logical::Map { input, exprs } => {
-            map(normalize(*input), exprs.into_iter().map(|(column, expr)| (column, fold(expr))).collect())
+            let exprs = exprs.into_iter().map(|(column, expr)| (column, fold(guard_columns(expr, &input)))).collect();
+            map(normalize(*input), exprs)
         }
         Logical::Join { kind, left, right, on } => {
             Join { kind, left: normalize(*left), right: normalize(*right), on: vec![] }.add(split(on), vec![])
