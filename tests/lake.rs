@@ -66,7 +66,10 @@ async fn very_large_and_very_small_quotients_are_exported_with_all_their_digits(
         let same = format!("SELECT count(*) FROM read_parquet('{lake}/{name}') f NATURAL JOIN ({quotients}) q");
         assert_eq!(admin.row(&same).await, "99");
     }
-    assert_eq!(admin.state(&format!("COPY (SELECT 1 / 7e12 UNION SELECT 1e15 / 7) TO '{lake}/both'")).await, "22003");
+    assert_eq!(
+        admin.state(&format!("COPY (SELECT n / 7e12 FROM t UNION SELECT n * 1e15 / 7 FROM t) TO '{lake}/both'")).await,
+        "22003"
+    );
 }
 
 #[tokio::test]
