@@ -14,6 +14,8 @@ PostgreSQL's digits come only from its own formula, by Youngs and Cramer, with t
 So it gives the last digit of the first row, and brings back the wrong first digits that [331](../331-small-and-ill-conditioned-numerics.md) removed, which `precision.slt` and `moments_lose_no_digits_to_a_large_mean` forbid.
 Using it only for sorted rows is no better, as the third row shows. Over unsorted rows PostgreSQL has no one answer ([769](769-rare-queries.md)). An answer cannot be both PostgreSQL's and accurate, and we keep the accurate one.
 
+PostgreSQL 15 itself gives three answers for the first three values, by their order: 0.12037037037037035 for 1, 1/2, 1/3; ..36 for 1, 1/3, 1/2; and ..39 for 1/2, 1/3, 1. Ours, ..38, lies among them.
+
 ## An ungrouped column on the catalog
 
 In `SELECT n FROM (SELECT k, count(*) n .. GROUP BY k) q GROUP BY k`, DataFusion sees that `k` decides `n`, and adds `n` to the keys. The rows are those of `GROUP BY k, n`, where PostgreSQL gives 42803.

@@ -122,7 +122,7 @@ SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, c
     array_position(unique_key, confkey[array_position(conkey, attnum)]) AS position_in_unique_constraint
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = connamespace
     JOIN pg_attribute ON attrelid = conrelid
-    LEFT JOIN (SELECT indexrelid, indkey::int2[] AS unique_key FROM pg_index) i ON indexrelid = conindid
+    LEFT JOIN (SELECT indexrelid, indkey[:] AS unique_key FROM pg_index) i ON indexrelid = conindid
 WHERE contype <> 'c' AND attnum = ANY (conkey);
 
 CREATE VIEW pg_catalog.pg_sequences AS
