@@ -586,3 +586,19 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2442](2442-a-node-without-descriptors-failed-its-clients.md) A node without file descriptors failed its own clients
 - [2443](2443-a-disk-error-aborted-the-node.md) A disk error aborted the node
 - [2444](2444-a-crowded-link-that-was-then-lost.md) A crowded link that was then lost
+- [2300](2300-a-limit-took-a-later-side-of-a-union-all-first.md) A LIMIT took a later side of a UNION ALL first
+- [2301](2301-a-limit-did-not-end-a-recursion-under-a-set-returning-select-list.md) A LIMIT did not end a recursion under a set-returning select list
+- [2302](2302-a-correlated-recursion-ran-for-keys-that-nobody-asked-for.md) A correlated recursion ran for keys that nobody asked for
+- [2303](2303-a-char-beyond-ascii-sorted-as-its-escape.md) A "char" beyond ASCII sorted as its escape
+- [2304](2304-a-cast-int2vector-counted-from-one-after-a-subquery.md) A cast int2vector counted from one after a subquery
+- [2305](2305-very-large-and-very-small-quotients-could-not-leave-as-decimals.md) Very large and very small quotients could not leave as decimals
+- [2306](2306-a-query-on-the-catalog-had-lost-its-limit-of-20-seconds.md) A query on the catalog had lost its limit of 20 seconds
+- [2307](2307-psql-could-not-list-partitioned-tables-with-their-sizes.md) psql could not list partitioned tables with their sizes
+- [2308](2308-an-array-did-not-equal-itself-in-a-file.md) An array did not equal itself in a file
+- [2309](2309-an-uncorrelated-sample-was-drawn-for-each-outer-row.md) An uncorrelated sample was drawn for each outer row
+- [2310](2310-a-correlated-limit-took-any-element-of-an-array.md) A correlated LIMIT took any element of an array
+- [2311](2311-a-primary-key-beside-rollup-determined-no-column.md) A primary key beside ROLLUP determined no column
+- [2312](2312-a-query-failed-because-its-rollup-was-out-of-reach.md) A query failed because its rollup was out of reach
+- [2313](2313-another-tables-lost-file-dropped-a-sound-derived-table.md) Another table's lost file dropped a sound derived table
+- [2314](2314-a-case-did-not-guard-a-views-expression.md) A CASE did not guard a view's expression
+- [2316](2316-the-test-of-rewrites-could-fail-by-chance.md) The test of rewrites could fail by chance
