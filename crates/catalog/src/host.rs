@@ -65,7 +65,7 @@ impl Host {
                 Answer::done(&(self.node.follower.version(), *self.node.client.seen.borrow()))
             }
             (Request::Bulletin(bulletin), _) => {
-                self.node.transport.health().update(|monitor| monitor.hear(self.node.id, bulletin));
+                self.node.transport.health().update(|monitor| monitor.hear_from(self.node.id, from, bulletin));
                 Answer::done(&())
             }
             (Request::Vitals, _) => Answer::done(&self.node.transport.health().read(Monitor::vitals)),

@@ -39,6 +39,8 @@ pub struct Monitor {
     /// When each that is unwell was last said to have made progress, or else first said to be unwell.
     last_advanced: BTreeMap<NodeId, Duration>,
     bulletin_ends: Duration,
+    /// The last bulletin of a leader that was well itself, with its sender and its end.
+    sound_bulletin: Option<(NodeId, Bulletin, Duration)>,
     /// Until when each node is not worth a long wait, because it failed a request or a statement does without it.
     shunned: BTreeMap<NodeId, Duration>,
     /// The last failure of each of those that failed.
@@ -187,6 +189,22 @@ impl Monitor {
     /// A statement does without these nodes, so its writes should not wait long for them either.
     pub fn shun(&mut self, nodes: &[NodeId]) {
         self.shunned.extend(nodes.iter().map(|&node| (node, self.now + FAILURE_REMEMBERED)));
+    }
+
+    /// A leader that names itself as unwell may have a successor of which it knows nothing, and bulletins carry no term. So
+    /// its verdicts are added to those of another leader, for as long as these last, and do not replace them.
+    pub fn hear_from(&mut self, me: NodeId, leader: NodeId, mut bulletin: Bulletin) {
+        let named = BTreeSet::from_iter(bulletin.unwell.iter().map(|(node, _)| *node));
+        if !named.contains(&leader) {
+            self.sound_bulletin = Some((leader, bulletin.clone(), self.now + BULLETIN_LASTS));
+        } else if let Some((sender, sound, ends)) = &self.sound_bulletin
+            && *sender != leader
+            && self.now < *ends
+        {
+            bulletin.unwell.extend(sound.unwell.iter().filter(|(node, _)| !named.contains(node)).cloned());
+            bulletin.advancing.extend(sound.advancing.iter().filter(|node| !named.contains(node)));
+        }
+        self.hear(me, bulletin);
     }
 
     pub fn hear(&mut self, me: NodeId, bulletin: Bulletin) {

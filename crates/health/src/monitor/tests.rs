@@ -196,3 +196,19 @@ fn suspicions_and_bulletins_that_are_not_renewed_end() {
         assert_eq!(suspected(&format!("{event}{}", ".".repeat(20))), "x".repeat(20) + "-");
     }
 }
+
+#[test]
+fn a_leader_that_is_unwell_erases_no_verdict_of_another_and_keeps_none_alive() {
+    let (mut monitor, [old, new]) = (Monitor::default(), [3, 4].map(NodeId));
+    let hear = |monitor: &mut Monitor, leader, node| {
+        let unwell = vec![(node, Ailment::Stalled(Resource::Disk))];
+        monitor.hear_from(ME, leader, Bulletin { unwell, ..Bulletin::default() });
+        Vec::from_iter(monitor.unwell().keys().copied())
+    };
+    assert_eq!(hear(&mut monitor, old, PEER), [PEER]);
+    assert_eq!(hear(&mut monitor, old, old), [old]);
+    assert_eq!(hear(&mut monitor, new, PEER), [PEER]);
+    assert_eq!(hear(&mut monitor, old, old), [PEER, old]);
+    (0..timeouts::ticks(BULLETIN_LASTS, CONNECTION_TICK)).for_each(|_| monitor.tick(ME, []));
+    assert_eq!(hear(&mut monitor, old, old), [old]);
+}
