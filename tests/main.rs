@@ -29,6 +29,7 @@ mod durability;
 mod faults;
 mod few_descriptors;
 mod files;
+mod filling_disks;
 mod gauge;
 mod harness;
 mod hostile;

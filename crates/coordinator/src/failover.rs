@@ -180,6 +180,13 @@ impl<'a> Failover<'a> {
         &self.avoided
     }
 
+    /// Whether attempts use the node, and the next could do without it for its lack of room.
+    pub fn could_spare(&self, node: NodeId) -> bool {
+        !self.avoided.contains(&node)
+            && self.exhausted_nodes < EXHAUSTED_NODES_SPARED
+            && Assignment::new(&self.map, &[&self.avoided[..], &[node]].concat()).is_ok()
+    }
+
     pub fn has_considered(&self, node: NodeId) -> bool {
         self.considered.contains(&node)
     }

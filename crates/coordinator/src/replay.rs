@@ -1,5 +1,5 @@
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -14,7 +14,7 @@ use futures::{
 };
 use memory::{Account, Reservation, Spool, record};
 use model::{Batches, Error, Result, SqlState, Type, schema_of};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 
 /// Beyond this the rows go to disk. Memory serves the load better as larger row groups.
 const MEMORY_BYTES: u64 = 1 << 20;
@@ -34,6 +34,7 @@ const SHARE_BYTES_PER_PACKER: usize = 48 << 20;
 pub struct Replay {
     state: Arc<Mutex<State>>,
     is_whole: Arc<AtomicBool>,
+    disk_failure: Arc<(OnceLock<Error>, Notify)>,
     account: Account,
 }
 
@@ -73,12 +74,31 @@ impl Replay {
             spool: Some(Spool::new(account)),
             unspilled: account.reservation(),
         };
-        Self { state: Arc::new(Mutex::new(state)), is_whole: Arc::new(true.into()), account: account.clone() }
+        Self {
+            state: Arc::new(Mutex::new(state)),
+            is_whole: Arc::new(true.into()),
+            disk_failure: Arc::default(),
+            account: account.clone(),
+        }
     }
 
     /// Whether `read` can still start from the first row.
     pub fn is_whole(&self) -> bool {
         self.is_whole.load(Relaxed)
+    }
+
+    /// Ends, for one caller only, when this node's disk has failed in a way that would fail its segments too. The rows then
+    /// fit into memory only for a while, so an attempt that needs the disk should not wait to find that out.
+    pub async fn disk_failure(&self) -> Option<Error> {
+        self.disk_failure.1.notified().await;
+        self.disk_failure.0.get().cloned().filter(|_| self.is_whole())
+    }
+
+    fn note_failed_spill(&self, error: Error) {
+        let fails_segments = error.state != SqlState::DISK_FULL || self.account.governor().is_disk_full();
+        if fails_segments && self.disk_failure.0.set(error).is_ok() {
+            self.disk_failure.1.notify_one();
+        }
     }
 
     pub fn read(&self) -> Batches {
@@ -114,7 +134,10 @@ impl Replay {
             let (packed, unspilled) = (packed?, &mut state.unspilled);
             let bytes = unspilled.bytes() + packed.get_array_memory_size();
             match spool.push(packed).and_then(|()| if spool.bytes() > MEMORY_BYTES { spool.spill() } else { Ok(()) }) {
-                Err(error) if error.is_local_to_files() && bytes <= most_bytes && unspilled.try_resize(bytes) => Ok(()),
+                Err(error) if error.is_local_to_files() && bytes <= most_bytes && unspilled.try_resize(bytes) => {
+                    self.note_failed_spill(error);
+                    Ok(())
+                }
                 kept => {
                     unspilled.resize(0);
                     kept

@@ -126,6 +126,7 @@ impl<'a> Retries<'a> {
             Some(node) = suspect => Error::unreachable(node, "it has stopped answering").into(),
             Some(outage) = self.overdue() => outage.into(),
             Some(error) = self.lost_catalog() => error.into(),
+            Some(error) = self.own_disk_failure(work) => error.into(),
             error = self.stopped_node() => error.into(),
             () = self.way_around(work) => Setback::Moved,
         }
@@ -161,6 +162,12 @@ impl<'a> Retries<'a> {
                 }
             }
         }
+    }
+
+    async fn own_disk_failure(&self, work: &Work) -> Option<Error> {
+        let (Work::Load(_, Goal::Write(_), rows), me) = (work, self.catalog.me()) else { return None };
+        let error = rows.disk_failure().await?;
+        self.failover.could_spare(me).then(|| error.blaming(me))
     }
 
     /// A node whose progress has stopped. Its connections stay alive, so nothing else would end the attempt.

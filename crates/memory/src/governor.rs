@@ -186,6 +186,11 @@ impl Governor {
         self.disk.quota_bytes.load(Relaxed)
     }
 
+    /// Whether the disk has no room even for segments. Spill files are refused earlier.
+    pub fn is_disk_full(&self) -> bool {
+        self.disk.is_full()
+    }
+
     /// The size of all spill files that are open.
     pub fn spill_bytes(&self) -> u64 {
         self.disk.used_bytes.load(Relaxed)

@@ -73,6 +73,10 @@ impl Disk {
         Ok(space.check_for_spill(bytes)?)
     }
 
+    pub fn is_full(&self) -> bool {
+        disk_space(&self.dir).is_ok_and(|space| space.check_for_segment(0).is_err())
+    }
+
     /// Counts the bytes as used, if the quota allows.
     fn try_use(&self, bytes: u64) -> bool {
         let grown = |used: u64| Some(used + bytes).filter(|&used| used <= self.quota_bytes.load(Relaxed));

@@ -1,0 +1,53 @@
+//! A long `COPY` whose own node's disk fills. That disk keeps its rows for another attempt, and takes some of its segments.
+#![cfg(target_os = "linux")]
+
+use std::{fs, pin::pin};
+
+use bytes::Bytes;
+use futures::SinkExt;
+
+use crate::{harness::refusal, known_bug, scarcity::start};
+
+/// About 24 MB when packed, which is more than may be kept in memory, and more than sockets hold when sent.
+const ROWS_IN_STEP: usize = 48_000;
+const ROWS_IN_MESSAGE: usize = 100;
+
+/// The rows come in steps, before each of which the disk has so many MiB free. Says whether the `COPY` succeeded.
+async fn outlasts(free_mib: &[u64]) -> bool {
+    let cluster = start(4).await;
+    let (client, other) = (cluster.connect(4).await, cluster.connect(1).await);
+    other.run("CREATE TABLE t (k int, note text) DISTRIBUTED BY (k)").await;
+    let row =
+        |key: u16| format!("{key}\t{}\n", String::from_iter((0..32).map(|_| format!("{:x}", rand::random::<u128>()))));
+    let copy = async {
+        let mut sink = pin!(client.copy_in::<_, Bytes>("COPY t FROM STDIN").await?);
+        for free_mib in free_mib {
+            // Renamed, since a marker that is seen empty means a full disk.
+            let marker = cluster.node(4).data.join("no-space");
+            fs::write(marker.with_extension("new"), free_mib.to_string()).unwrap();
+            fs::rename(marker.with_extension("new"), marker).unwrap();
+            for _ in 0..ROWS_IN_STEP / ROWS_IN_MESSAGE {
+                sink.send(String::from_iter((0..ROWS_IN_MESSAGE).map(|_| row(0))).into()).await?;
+            }
+        }
+        // Only these reach all shards, so no segment shows earlier that the disk is full.
+        sink.send(String::from_iter((0..1000).map(row)).into()).await?;
+        sink.finish().await
+    };
+    let outcome = copy.await;
+    let rows = if outcome.is_ok() { free_mib.len() * ROWS_IN_STEP + 1000 } else { 0 };
+    assert!(outcome.is_ok() || refusal(outcome).code().code() == "53100");
+    assert_eq!(other.row("SELECT count(*), count(DISTINCT left(note, 30)) FROM t").await, format!("{rows}|{rows}"));
+    rows > 0
+}
+
+#[tokio::test]
+async fn a_copy_leaves_its_own_full_disk_while_it_can_still_start_again() {
+    assert!(outlasts(&[1000, 0]).await);
+}
+
+/// At first the disk has room for segments, but no longer for spill files.
+#[tokio::test]
+async fn a_copy_outlasts_its_own_disk_filling_slowly() {
+    known_bug::may_show("a COPY goes on when its own node's disk fills slowly", outlasts(&[1000, 150, 0]).await);
+}
