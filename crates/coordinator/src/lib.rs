@@ -11,6 +11,10 @@ mod copy;
 mod dependents;
 mod failover;
 mod keys;
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../../../tests/known_bug.rs"]
+mod known_bug;
 mod materialized;
 mod node;
 mod outcome;

@@ -29,11 +29,13 @@ mod hung_disks;
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
+mod late_commits;
 mod links;
 mod logins;
 mod lost_data;
 mod moved_votes;
 mod network;
+mod old_snapshots;
 mod overload;
 mod process;
 mod restarts;

@@ -231,3 +231,14 @@ fn a_node_that_is_unwell_again_and_again_cannot_keep_a_long_statement_from_endin
     }
     assert!(!failover.should_move_off(NodeId(1), &conditions("x-----"), LONG_ATTEMPT));
 }
+
+#[test]
+fn a_sixth_node_that_turns_unwell_under_a_long_statement_is_left() {
+    let map = map();
+    let mut failover = Failover::new(&map, []);
+    for nodes in ["x", "-x", "--x", "---x", "----x"] {
+        failover.after_move(&conditions(nodes), LONG_ATTEMPT, STALL_LIMIT);
+    }
+    let is_left = failover.should_move_off(NodeId(6), &conditions("-----x"), LONG_ATTEMPT);
+    crate::known_bug::shows("a statement goes around a sixth unwell node as soon as around the first", is_left);
+}

@@ -1,6 +1,7 @@
 //! Statements and tasks that a test runs on the nodes, and what it asks them.
 
 use std::{
+    path::PathBuf,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -83,6 +84,11 @@ impl Cluster {
     /// The node must be up.
     pub fn voters_known_to(&self, machine: usize) -> Vec<model::NodeId> {
         self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().latest().voters().to_vec()
+    }
+
+    pub fn segment_files(&self, machine: usize) -> usize {
+        let list = |dir: PathBuf| dir.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
+        list(self.machines[machine - 1].dir.join("shards")).flat_map(list).count()
     }
 
     pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {

@@ -64,6 +64,7 @@ pub struct Cluster {
     root: PathBuf,
     dirs: usize,
     inline_bytes: usize,
+    domains: usize,
     pub has_clones: bool,
 }
 
@@ -100,6 +101,11 @@ impl Cluster {
 
     /// The same, but commits of up to this many bytes write no file.
     pub fn found_inlining(seed: u64, root: &Path, machines: usize, inline_bytes: usize) -> Self {
+        Self::found_with(seed, root, machines, inline_bytes, usize::MAX)
+    }
+
+    /// The machines are dealt out to so many failure domains.
+    pub fn found_with(seed: u64, root: &Path, machines: usize, inline_bytes: usize, domains: usize) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let network = Arc::new(Mutex::new(Network::new(StdRng::from_rng(&mut random))));
         let longest_disk_wait = Duration::from_millis(2);
@@ -114,6 +120,7 @@ impl Cluster {
             root: root.into(),
             dirs: 0,
             inline_bytes,
+            domains,
             has_clones: false,
         };
         for _ in 0..machines {
@@ -191,7 +198,7 @@ impl Cluster {
             http_address: None,
             flight_address: None,
             start,
-            domain: format!("machine{machine}"),
+            domain: format!("machine{}", machine % self.domains),
             memory_bytes: 256 << 20,
             backstop: None,
             spill_bytes: Some(1 << 30),
