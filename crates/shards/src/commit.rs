@@ -46,10 +46,6 @@ const CHECKS_BEFORE_TURN: usize = 3;
 /// What a commit keeps of `ABORT_COMMIT_WITH` if its error is overdue.
 const LEAST_TIME_TO_ABORT: Duration = Duration::from_secs(2);
 
-/// A commit that compares deleted rows gives up once its node is unwell, and the disk has finished nothing for this long.
-/// It is in a race with other writers, so its client must be ready to run it again anyway.
-const COMPARISON_PATIENCE: Duration = timeouts::PROBE_STALLED_AFTER.saturating_add(timeouts::UNWELL_WAIT);
-
 /// Segments that are being topped up at once.
 const TOP_UPS: usize = 8;
 
@@ -166,7 +162,7 @@ impl Shards {
             let outcome = self.0.catalog.commit_unless(intent, changes, stop().inspect(|_| was_stopped = true)).await;
             let (began, before) = (Instant::now(), outcome.is_err().then(|| (checked, segments.clone())));
             let check_deletions = || {
-                let (this, inlined) = (self.clone(), inlined.clone());
+                let (this, vectors, inlined) = (self.clone(), vectors.clone(), inlined.clone());
                 async move { this.check_deletions(&vectors, &inlined, checked).await }
             };
             let prepared = match outcome {
@@ -175,7 +171,7 @@ impl Shards {
                     match checks > DELETION_CHECKS || is_out_of_time() {
                         true => Err(concurrent_update().with_detail("Rows among its own kept changing.")),
                         false => {
-                            let check = self.unless_disk_hangs(COMPARISON_PATIENCE, check_deletions());
+                            let check = self.compare_despite_own_disk(check_deletions);
                             let check = self.unless_lapsed(read, intent, check);
                             let compared = unless(stop(), check).await.map(|version| checked = version);
                             if let Some(keys) = keys.as_mut().filter(|_| checks >= CHECKS_BEFORE_TURN) {
@@ -191,7 +187,7 @@ impl Shards {
                 {
                     let Err(error) = unless(stop(), keys.heed(error)).await else { continue };
                     // If both have replaced one row, that is the conflict, and the client may try again.
-                    let check = self.unless_disk_hangs(COMPARISON_PATIENCE, check_deletions());
+                    let check = self.compare_despite_own_disk(check_deletions);
                     if error.state == SqlState::UNIQUE_VIOLATION {
                         unless(stop(), check).await.and(Err(error))
                     } else {

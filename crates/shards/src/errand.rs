@@ -2,11 +2,11 @@
 //!
 //! Each can be repeated: a comparison changes nothing, and files count only once the commit lists them (journal 2204).
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use catalog::{Inlined, IntentId, MemberState, Segment, Snapshot};
 use memory::{Account, TheNode};
-use model::{ClusterVersion, Error, NodeId, Result, RowId, Table, Version};
+use model::{ClusterVersion, Error, NodeId, Result, RowId, SqlState, Table, Version};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 use transport::Service;
@@ -16,7 +16,10 @@ use crate::{Shards, Written, transfer::Request};
 /// If so many others have failed too, it is not one disk that is at fault.
 const NODES_ASKED: usize = 4;
 
-#[derive(Serialize, Deserialize)]
+/// A comparison leaves this node's disk once the node is unwell, and the disk has finished nothing for this long.
+const COMPARISON_PATIENCE: Duration = timeouts::PROBE_STALLED_AFTER.saturating_add(timeouts::UNWELL_WAIT);
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Errand {
     /// Whether one of the first `count` deletion vectors names a row that one of the rest names too.
     ShareARow { vectors: Vec<Segment>, count: usize },
@@ -45,20 +48,47 @@ impl Shards {
         snapshot: &Arc<Snapshot>,
         account: &Account,
     ) -> Result<Done> {
-        let has_errands = || self.0.catalog.latest().cluster_version() >= ClusterVersion::V4;
-        let own_error = match self.perform(&errand, snapshot, account).await {
-            Err(error) if error.is_local_to_files() && has_errands() => error,
-            outcome => return outcome,
+        let own_error = match self.disk_stalls() && !matches!(errand, Errand::Spill { .. }) && self.has_errands() {
+            true => None,
+            false => match self.perform(&errand, snapshot, account).await {
+                Err(error) if error.is_local_to_files() && self.has_errands() => Some(error),
+                outcome => return outcome,
+            },
         };
         let nodes = self.helpers(&errand);
-        let request = Request::Errand(Box::new(errand), snapshot.version());
+        let request = Request::Errand(Box::new(errand.clone()), snapshot.version());
         for node in nodes {
             match self.0.request(node, self.0.transport.call(node, Service::Shards, &request)).await {
                 Ok(done) => return Ok(done),
                 Err(error) => tracing::warn!(%node, %error, "a node could not stand in for this one's disk"),
             }
         }
-        Err(own_error)
+        match own_error {
+            Some(error) => Err(error),
+            None => self.perform(&errand, snapshot, account).await,
+        }
+    }
+
+    /// A comparison that waits for this node's stalled disk is begun again, and its errands then go to other nodes first.
+    pub(crate) async fn compare_despite_own_disk<F>(&self, compare: impl Fn() -> F) -> Result<Version>
+    where
+        F: Future<Output = Result<Version>> + Send + 'static,
+    {
+        let has_time = || self.disk_stalls() && !self.0.transport.health().read(|it| it.own_disk_hangs(self.0.me));
+        match self.unless_disk_hangs(COMPARISON_PATIENCE, compare()).await {
+            Err(error) if error.state == SqlState::NODE_UNAVAILABLE && has_time() => {
+                self.unless_disk_hangs(timeouts::UNWELL_GIVES_UP_AFTER, compare()).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn disk_stalls(&self) -> bool {
+        self.0.transport.health().read(|monitor| monitor.own_disk_stalls(self.0.me))
+    }
+
+    fn has_errands(&self) -> bool {
+        self.0.catalog.latest().cluster_version() >= ClusterVersion::V4
     }
 
     /// The sound nodes with room come first, and of those the ones that have most of the files.

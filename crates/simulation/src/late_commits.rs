@@ -1,7 +1,8 @@
-//! Commits that meet several failures at once, and whose answers may come later than promised.
+//! Commits that meet hung disks or a lost failure domain, and when their answers come.
 
 use std::time::Duration;
 
+use model::{SqlState, Value};
 use timeouts::{PROMISED_AVOIDANCE, PROMISED_DELAY, PROMISED_ERROR};
 
 use crate::{cluster::Cluster, history::History, known_bug, runner::Runner};
@@ -57,5 +58,26 @@ fn commits_wait_no_longer_for_a_failure_domain_than_for_a_node() {
         }
         cluster.note(format_args!("the longest wait was {longest:.2?}"));
         known_bug::may_show("commits wait at most 5 seconds for a failure domain", longest <= PROMISED_DELAY);
+    });
+}
+
+/// Another transaction has deleted a row between its own, or one of them. The seeds go through the nodes that do not lead.
+#[test]
+fn other_nodes_compare_deletions_for_a_commit_whose_own_disk_hangs() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let (mut cluster, victim) = (Cluster::found(0, root, 5), 2 + seed as usize % 4);
+        let (theirs, state, rows) =
+            [(500, None, 997), (900, Some(SqlState::SERIALIZATION_FAILURE), 999)][seed as usize / 4 % 2];
+        cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k, n FROM generate_series(1, 1000) n").unwrap();
+        cluster.holds_commits.send_replace(true);
+        let commit = cluster.submit(victim, "BEGIN; DELETE FROM t WHERE n IN (1, 900); COMMIT");
+        cluster.run_for(Duration::from_secs(2));
+        cluster.execute(1, &format!("DELETE FROM t WHERE n = {theirs}")).unwrap();
+
+        cluster.set_disk_hung(victim, true);
+        cluster.holds_commits.send_replace(false);
+        cluster.run_for(PROMISED_AVOIDANCE);
+        assert_eq!(commit.get().expect("it still waits").1.as_ref().err().map(|error| error.state), state);
+        assert_eq!(cluster.execute(1, "SELECT count(*) FROM t").unwrap(), [[Value::Int(rows)]]);
     });
 }
