@@ -1,6 +1,6 @@
 # A long COPY stayed on its own full disk (mended in part)
 
-**Found by** an independent test of full disks. A `COPY` failed with 53100 when the disk of its own node filled, although all others had room.
+**Found by** an independent test of faults, and left by [2217](2217-a-copy-failed-when-its-nodes-disk-filled.md). A `COPY` failed with 53100 when the disk of its own node filled, although all others had room.
 
 **Cause.** That disk keeps the rows for another attempt. Once it is full they stay in memory, up to a quarter of the pool, and are then let go. The attempt ran on until one of its own segments met the full disk, and by then it could not start again.
 
