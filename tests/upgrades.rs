@@ -167,7 +167,7 @@ async fn what_has_no_rows_of_its_own_is_kept_too() {
     assert_eq!(log_in(&cluster, "plain").await.unwrap().state("SELECT count(*) FROM pets").await, "42501");
     assert_eq!(client.state("SELECT * FROM incomplete").await, "55000");
     client.run("SET ROLE first").await;
-    assert_eq!(client.row("SELECT count(*) FROM events_2023").await, "0");
+    assert_eq!(client.state("SELECT count(*) FROM events_2023").await, "0A000", "it has row security of its own");
     assert_eq!(client.row("SELECT nextval('tickets') > 9").await, "t");
 }
 

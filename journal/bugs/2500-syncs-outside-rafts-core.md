@@ -21,7 +21,7 @@
 
 1. A task of its own writes and purges the log (`catalog-voter/src/appender.rs`). Heartbeats go on until a write has lasted 8 seconds. From then on that voter counts as down.
    A leader whose write stalls hands over sooner, if a second survey finds the others faster. This replaces `pace.rs`, which stretched three timers by a guess at the disk's speed.
-2. While a proposal waits, the leader sends its caller an empty message whenever the commit index rises or a slow write of its own ends. That renews the call's 8 seconds and the statement's 20. It needs cluster version 5.
+2. While a proposal waits, the leader sends its caller an empty message whenever the commit index rises or its own slow write of the next uncommitted entries ends. That renews the call's 8 seconds and the statement's 20. It needs cluster version 5.
 3. The backoff of [360](360-no-election-on-slow-disks.md) also learns from writes of entries, so it covers the first slow election too.
 
 **Options that we did not take.**
@@ -29,6 +29,7 @@
 - *Sending entries while the leader still syncs them*, as the library allows, would save one sync in each round. But a restarted voter takes its vote fence from what its witnesses have on disk.
   It could have acknowledged an entry that no witness shows yet, and forget it. So every reader of the log waits for the sync, and the order of events on disks and wire is as before.
 - *Counting every write of the leader as progress.* A leader with a sound disk goes on writing for ten seconds after its followers hang, and the error would come at 30 seconds.
+  We first counted every slow write. An independent test of this fix made the leader slow too, and got its errors after 32 to 36 seconds.
 - *Counting any new version as progress*, which needs no message. A proposal that never arrives would then wait for ever.
 
 **Wrong guess.** 2255 took this for too large a change, because replacing a leader whose disk hangs relied on its silence. One check of the write's age gives that silence back.

@@ -25,6 +25,8 @@ struct State {
     running: Option<Running>,
     finished: u64,
     last_took: Duration,
+    /// The first entry of the write that finished last.
+    last_start: Option<u64>,
     /// Nothing is written after a failure, since that would leave a gap.
     failure: Option<String>,
 }
@@ -88,6 +90,7 @@ impl Appender {
             let failure = log.write_entries(entries, purge_through).await.err().map(|error| error.to_string());
             self.0.send_modify(|state| {
                 (state.finished, state.last_took, state.failure) = (state.finished + 1, began.elapsed(), failure);
+                state.last_start = state.running.as_ref().and_then(|it| it.first_index);
                 callbacks.into_iter().for_each(|callback| callback.io_completed(state.check()));
                 if state.failure.is_some() {
                     state.queued = Batch::default();
@@ -118,9 +121,10 @@ impl Appender {
         self.until(|it| it.running.is_none() || it.finished > finished, |_| ()).await
     }
 
-    pub async fn after_write_of(&self, at_least: Duration) -> io::Result<()> {
+    /// Gives the index of that write's first entry.
+    pub async fn after_write_of(&self, at_least: Duration) -> io::Result<Option<u64>> {
         let finished = self.0.borrow().finished;
-        self.until(|it| it.finished > finished && it.last_took >= at_least, |_| ()).await
+        self.until(|it| it.finished > finished && it.last_took >= at_least, |it| it.last_start).await
     }
 
     pub fn writing_for(&self) -> Duration {

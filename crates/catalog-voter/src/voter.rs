@@ -30,7 +30,7 @@ use crate::{
     queue::Queue,
     raft::{LogId, Proposal, Types, Vote},
     succession::Succession,
-    transfers::Transfers,
+    transfers::{Transfers, index},
     vote_fence::{VoteFence, can_be_outnumbered},
 };
 
@@ -287,8 +287,8 @@ impl Voter {
         Ok(self.raft.client_write(Proposal { draw: self.draw, command }).await.map_err(Error::internal)?.data)
     }
 
-    /// Ends once the proposals that wait at this leader have come a step further: a slow write of its own has ended,
-    /// or a majority has written more of the log.
+    /// Ends once the proposals that wait at this leader have come a step further: a majority has written more of the log,
+    /// or a slow write of the next entries has ended here.
     pub async fn until_log_advances(&self) {
         let mut metrics = self.raft.data_metrics();
         let committed = metrics.borrow_watched().local_committed;
@@ -298,9 +298,18 @@ impl Voter {
             }
             Some(())
         };
+        // Further writes go on while the followers hang, and bring no proposal nearer to its answer.
+        let has_written_next = async {
+            loop {
+                let start = self.machine.disk.appender.after_write_of(timeouts::SLOW_LOG_WRITE).await.ok()?;
+                if start <= Some(index(self.raft.data_metrics().borrow_watched().local_committed) + 1) {
+                    return Some(());
+                }
+            }
+        };
         let has_advanced = tokio::select! {
             committed = has_committed => committed.is_some(),
-            written = self.machine.disk.appender.after_write_of(timeouts::SLOW_LOG_WRITE) => written.is_ok(),
+            written = has_written_next => written.is_some(),
         };
         if !(has_advanced && self.is_leader()) {
             std::future::pending().await
