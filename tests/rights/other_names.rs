@@ -201,3 +201,31 @@ async fn a_partition_is_detached_after_the_role_of_its_policy_was_dropped() {
     }
     assert_eq!(ann.row("SELECT count(*) FROM t").await, "0");
 }
+
+#[tokio::test]
+async fn a_partition_that_is_attached_again_follows_its_parents_policies() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    let (detach, attach) =
+        ("ALTER TABLE notes DETACH PARTITION recent", "ALTER TABLE notes ATTACH PARTITION recent DEFAULT");
+    admin.run(&format!("CREATE POLICY wide ON notes USING (true); {detach}; {attach}")).await;
+    for step in ["DROP POLICY wide ON notes", detach] {
+        admin.run(step).await;
+        assert_eq!(ann.row("SELECT count(*) FROM recent").await, "1", "{step}");
+    }
+}
+
+#[tokio::test]
+async fn a_partitions_own_policy_holds_only_its_columns() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_notes(&cluster).await;
+    admin.run("CREATE TABLE t AS SELECT 0 AS k, 0 AS junk, generate_series(1, 2) AS n, 0 AS last").await;
+    admin.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (n = 1)").await;
+    admin.run("CREATE TABLE whole (LIKE t) PARTITION BY LIST (k); ALTER TABLE whole ATTACH PARTITION t DEFAULT").await;
+    for column in ["junk", "last"] {
+        admin.run(&format!("ALTER TABLE whole DROP {column}")).await;
+        assert_eq!(admin.state("ALTER TABLE whole DROP n").await, "0A000");
+    }
+    admin.run("ALTER TABLE whole DETACH PARTITION t").await;
+    assert_eq!(ann.rows("TABLE t").await, ["0|1"]);
+}

@@ -116,7 +116,8 @@ const ATTACHING: &[(&str, &[&str])] = &[
         &[
             "ALTER TABLE s.p ATTACH PARTITION s.high FOR VALUES FROM (100) TO (200)",
             "ALTER TABLE s.high $SWITCH ROW LEVEL SECURITY",
-            "CREATE POLICY wide ON s.high TO $GRANTEE USING (k > 2)",
+            // With a copy of its parent's policies, it would follow their later changes.
+            "CREATE POLICY own ON s.high TO $GRANTEE USING (k > 2)",
             "CREATE POLICY p@ ON s.high TO $GRANTEE USING (k % 3 = @ % 3)",
             "REVOKE $PRIVILEGE ON s.high FROM $ROLE",
             "ALTER TABLE s.high OWNER TO $ROLE",

@@ -21,7 +21,7 @@ use super::{
     create_table::positions,
     fail,
     partition_bounds::{condition, scheme_of},
-    policies::{as_table, check_columns_kept, kept_as_partition, kept_when_detached},
+    policies::{follow_columns, kept_as_partition, kept_when_detached},
     refuse,
     relations::Named,
 };
@@ -145,7 +145,7 @@ impl Binder<'_> {
         let comments = table.properties.comments.iter().map(|(on, text)| (on.and_then(place), text.clone())).collect();
         let kept = Properties {
             acl: table.properties.acl.clone(),
-            row_security: kept_as_partition(&table),
+            row_security: kept_as_partition(&table, &old),
             comments,
             ..Default::default()
         };
@@ -260,9 +260,9 @@ impl Binder<'_> {
         for old in self.partitions_of(new) {
             if scheme_of(new)?.bounds.iter().any(|bound| Some(bound) == old.properties.partition_bound.as_deref()) {
                 let (name, properties) = (old.name.clone(), old.properties.clone());
-                let view = view_of(new, Outline { name, order: positions_in_parent(&old), properties })?;
+                let mut view = view_of(new, Outline { name, order: positions_in_parent(&old), properties })?;
                 if old.properties.row_security.is_some() {
-                    check_columns_kept(&as_table(&old), &as_table(&view))?;
+                    follow_columns(&old, Arc::make_mut(&mut view), new)?;
                 }
                 steps.extend((view != old).then_some(Statement::CreateView { view, or_replace: true }));
             }

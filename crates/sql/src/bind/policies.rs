@@ -273,9 +273,25 @@ fn hides_as_much(parent: &Table, partition: &Table) -> bool {
     })
 }
 
-/// Its row security, for a partition, which has no dropped columns.
-pub fn kept_as_partition(table: &Table) -> Option<Arc<RowSecurity>> {
-    policies_for(&Table::new(table.id, table.full_name(), table.visible_columns(), table.distribution.clone()), table)
+/// What a table keeps of its row security as a partition of `parent`. A mere copy of the parent's policies, as a DETACH leaves
+/// one, would outlast their replacement.
+pub fn kept_as_partition(table: &Table, parent: &Table) -> Option<Arc<RowSecurity>> {
+    let is_copy = table.policies().next().is_some() && hides_as_much(parent, table);
+    let as_view = Table::new(table.id, table.full_name(), table.visible_columns(), table.distribution.clone());
+    policies_for(&as_view, table).filter(|_| !is_copy)
+}
+
+/// Moves a partition's own policies to its `new` columns, among which a dropped one leaves no gap.
+pub fn follow_columns(old: &View, new: &mut View, parent: &Table) -> Result<()> {
+    let old_columns = super::partitions::positions_in_parent(old).into_iter().zip(old.columns.iter().cloned());
+    let (old, mut before) = (as_table(old), parent.clone());
+    old_columns.for_each(|(at, column)| {
+        before.columns[at] = column;
+        before.properties.hidden.remove(&at);
+    });
+    before.properties.row_security = policies_for(&before, &old);
+    new.properties.row_security = policies_for(&as_table(new), &old);
+    check_columns_kept(&before, parent)
 }
 
 /// It counts as naming every column that its text may name, so that no change of those gives it another meaning.
