@@ -32,12 +32,16 @@
   We first counted every slow write. An independent test of this fix made the leader slow too, and got its errors after 32 to 36 seconds.
 - *Counting any new version as progress*, which needs no message. A proposal that never arrives would then wait for ever.
 
-**Wrong guess.** 2255 took this for too large a change, because replacing a leader whose disk hangs relied on its silence. One check of the write's age gives that silence back.
+**Wrong guesses.** 2255 took this for too large a change, because replacing a leader whose disk hangs relied on its silence. One check of the write's age gives that silence back.
+At first a follower whose disk hung kept the leader's calls from its Raft. Three such followers then gave each other pre-votes, and deposed a sound leader: `waves_that_stall_all_replicas_of_a_shard_fail_no_statement` failed.
+Now such a voter only withholds its answers, and takes no part in pre-votes.
 
 **Found on the way.** The limit of 4 MiB on small proposals in Raft never applied. It looked for a bare proposal, and every real one is wrapped with its sender's history. Its test sent bare ones too. Both now use the real form.
 
 **Tests.** `writes_slow_down_and_succeed_while_every_sync_takes_four_seconds`, `raft_goes_on_during_a_write_but_nobody_gets_its_entries` and `small_proposals_in_raft_are_bounded_and_the_smallest_pass_them`.
 
-**Cost.** A busy leader whose disk hangs was replaced by an election after about 3 seconds. The handover begins only after five commits have each taken 0.6 seconds, which is within the promised 10.
+**Cost.** A busy leader whose disk hangs was replaced by an election after about 3 seconds. The handover begins only after five commits have each taken 0.6 seconds, and an independent test measured about 4 seconds.
+With syncs of a second, that test's 120 and 180 writers made 267 and 393 commits in 40 seconds, where 2c573293 made 591 and 661. Up to 0.4 seconds a sync, the loss was at most 10%.
+These are single runs on a busy machine. We guess that applying entries waits for the next sync, since both need the one file.
 
 **Left.** Votes are still synced inside the core, so an election on such disks takes about six syncs. A sync of over 8 seconds still counts as a hang.

@@ -392,7 +392,10 @@ impl Membership {
                 if voter.is_contradicted_by(&request) {
                     return Err(node.halt(other_history(voter.machine.applied().borrow().mark())));
                 }
-                sent(voter.raft.append_entries(request).await.map(Appended::from))
+                // Raft hears the leader even while the disk hangs, or it would stand against that leader afterwards.
+                let appended = voter.raft.append_entries(request).await;
+                voter.machine.disk.appender.check_not_hanging()?;
+                sent(appended.map(Appended::from))
             }
             Message::Image(vote, meta) => {
                 let snapshot = receive_image(channel, &self.dir).await?;
@@ -408,7 +411,9 @@ impl Membership {
             Message::PreVote(request, incarnations) => {
                 self.register.learn(&incarnations);
                 let voter = Some(self.willing(from, &request)?).filter(|it| !it.succession.has_living_leader());
-                let response = voter.ok_or_else(not_ready)?.raft.pre_vote(request).await;
+                let voter = voter.ok_or_else(not_ready)?;
+                voter.machine.disk.appender.check_not_hanging()?;
+                let response = voter.raft.pre_vote(request).await;
                 sent(response.map(|response| Ballot { response: Some(response), incarnations: self.register.all() }))
             }
             Message::Vote(request, incarnations) => {
@@ -436,7 +441,6 @@ impl Membership {
         }
         let voter = self.voter().ok_or_else(not_ready)?;
         voter.succession.note_call(vote);
-        voter.machine.disk.appender.check_not_hanging()?;
         // Raft turns a deposed leader away. If that one has another history, it is the one that must stop.
         if vote.leader_id < voter.raft.metrics().borrow_watched().vote.leader_id {
             return Ok(voter);

@@ -208,6 +208,7 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         // Every election that Raft's timer starts begins here. The timer tries again, after a time that it draws anew.
+        self.network.appender.check_not_hanging().map_err(unreachable)?;
         if !self.network.backoff.is_over() {
             return Err(unreachable(Error::internal("the last election may still be under way")).into());
         }
