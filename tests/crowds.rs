@@ -1,6 +1,6 @@
 //! Many statements at once, resource groups, and a node that is slow.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use futures::future::join_all;
 use nix::sys::signal::Signal;
@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::{
     admission::{ENDLESS, HEAVY},
-    harness::{Client, Cluster, Joins, eventually},
+    harness::{Client, Cluster, Joins, eventually, patiently, refusal},
     known_bug,
     memory::numbers,
     users::log_in,
@@ -19,6 +19,9 @@ const GROUPS: &str = "SELECT * FROM shardline.resource_groups";
 /// The planner cannot know that these rows take about 20 MB, which no codec makes much smaller.
 const WIDE_GROUPS: &str = "SELECT count(*) FROM (SELECT DISTINCT md5(n::text) || md5((n + 0.1)::text) || \
     md5((n + 0.2)::text) || md5((-n)::text) FROM generate_series(1, 150000) n) d";
+
+const WIDE_SORT: &str = "SELECT count(*) FROM (SELECT repeat(md5(n::text), 20000), repeat(md5((-n)::text), 20000) \
+    FROM generate_series(1, 60) n ORDER BY 1, 2 OFFSET 1) s (a, b)";
 
 async fn spilled_bytes(client: &Client, sql: &str) -> u64 {
     let latest = format!("SELECT bytes_spilled FROM shardline.queries WHERE query = '{sql}' ORDER BY started_at DESC");
@@ -39,11 +42,64 @@ async fn queries_that_each_fit_into_the_spill_quota_all_succeed_together() {
 async fn short_statements_that_each_fit_into_memory_all_succeed_together() {
     let cluster = Cluster::start_with(1, "--memory 128MiB --threads 2").await;
     let clients = join_all((0..6).map(|_| cluster.connect(1))).await;
-    let sort = "SELECT count(*) FROM (SELECT repeat(md5(n::text), 20000), repeat(md5((-n)::text), 20000) \
-        FROM generate_series(1, 60) n ORDER BY 1, 2 OFFSET 1) s (a, b)";
-    assert_eq!(clients[0].row(sort).await, "59");
-    let outcomes = join_all(clients.iter().map(|client| client.simple_query(sort))).await;
+    assert_eq!(clients[0].row(WIDE_SORT).await, "59");
+    let outcomes = join_all(clients.iter().map(|client| client.simple_query(WIDE_SORT))).await;
     known_bug::may_show("a statement waits for memory that others hold", outcomes.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn short_statements_with_long_texts_wait_for_memory_too() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 2").await;
+    let clients = join_all((0..6).map(|_| cluster.connect(1))).await;
+    let sql = format!("{WIDE_SORT} HAVING {}", crate::memory::list(600, " AND ", |at| format!("count(*) + {at} > 0")));
+    assert_eq!(clients[0].row(&sql).await, "59");
+    let outcomes = join_all(clients.iter().map(|client| client.simple_query(&sql))).await;
+    known_bug::may_show("a statement waits for memory that others hold", outcomes.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn loads_analyses_and_short_statements_start_again_if_others_hold_the_memory() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 2").await;
+    let clients = join_all((0..11).map(|_| cluster.connect(1))).await;
+    let rows = bytes::Bytes::from(format!("1\t{0}\t{0}\n", "x".repeat(640_000)).repeat(20));
+    clients[0].run("CREATE TABLE t (n int, a text, b text); CREATE TABLE u (LIKE t)").await;
+    clients[0].copy("COPY u FROM STDIN", rows.clone()).await.unwrap();
+    let (loaded, refused, is_done) = (Cell::new(0), Cell::new(false), Cell::new(false));
+    let started_again = "SELECT count(DISTINCT query) FROM shardline.queries WHERE attempts > 1 AND state = 'finished'";
+    let work = async |(at, client): (usize, &Client)| {
+        while !is_done.get() {
+            let outcome = match at {
+                0 => {
+                    sleep(Duration::from_millis(200)).await;
+                    client.query_one(started_again, &[]).await.map(|row| is_done.set(row.get::<_, i64>(0) >= 3))
+                }
+                1 | 2 => {
+                    client.copy("COPY t FROM STDIN", rows.clone()).await.map(|rows| loaded.update(|all| all + rows))
+                }
+                3 | 4 => client.batch_execute("ANALYZE u").await,
+                _ => client.batch_execute(WIDE_SORT).await,
+            };
+            if outcome.is_err() {
+                assert_eq!(refusal(outcome).code().code(), "53200");
+                refused.set(true);
+            }
+        }
+    };
+    patiently(join_all(clients.iter().enumerate().map(work))).await;
+    assert_eq!(clients[0].row("SELECT count(*) FROM t").await, loaded.get().to_string());
+    known_bug::may_show("a COPY waits for the memory to parse its rows", !refused.get());
+}
+
+#[tokio::test]
+async fn spill_space_is_taken_back_from_the_user_who_holds_most() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 2 --spill 32MiB").await;
+    let admin = cluster.connect(1).await;
+    admin.run("CREATE USER hog PASSWORD 'pw' RIGHTS read; SET shardline.query_memory = '4MB'").await;
+    assert_eq!(admin.row(WIDE_GROUPS).await, "150000");
+    let (hog, rows) =
+        (log_in(&cluster, 1, "hog", "pw").await.unwrap(), WIDE_GROUPS.replace("count(*)", "*").replace("DISTINCT", ""));
+    hog.run(&format!("SET shardline.query_memory = '4MB'; BEGIN; DECLARE c CURSOR FOR {rows}; FETCH 1 FROM c")).await;
+    known_bug::shows("no user can keep spill space from another", admin.simple_query(WIDE_GROUPS).await.is_ok());
 }
 
 #[tokio::test]

@@ -125,3 +125,18 @@ async fn what_was_altered_under_a_view_means_the_same_in_postgres() {
     succeeds("psql", &["-Xq", "-f", file.to_str().unwrap(), &server.dsn()]).await;
     assert_eq!(postgres.row("SELECT price, q.*, s.* FROM m, qualified q, sampled s").await, "100|100|100");
 }
+
+/// Today only a staged transaction can make such a view, which earlier releases let anybody make.
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_view_that_is_named_like_a_serials_sequence_is_dumped() {
+    let cluster = Cluster::start(1).await;
+    let ours = cluster.connect(1).await;
+    for sql in ["BEGIN STAGED", "CREATE TABLE t (id serial); CREATE VIEW t_id_seq AS SELECT 1", "COMMIT"] {
+        ours.run(sql).await;
+    }
+    let output = Command::new("pg_dump").arg(cluster.node(1).dsn).output().await.unwrap();
+    crate::known_bug::shows("pg_dump reads every cluster", output.status.success());
+    ours.run("ALTER VIEW t_id_seq RENAME TO v").await;
+    succeeds("pg_dump", &[&cluster.node(1).dsn]).await;
+}

@@ -28,6 +28,16 @@ pub fn make_older(folder: &Path, change: impl FnOnce(&mut serde_json::Value)) {
     fs::write(&path, as_older(&fs::read(&path).unwrap(), change)).unwrap();
 }
 
+#[tokio::test]
+async fn a_view_that_no_longer_binds_is_restored() {
+    let (old, new) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    old.connect(1).await.run("CREATE TABLE t (a int); CREATE VIEW v AS TABLE t").await;
+    tool(&old, &["backup", "saved", "--without", "t"]).await.unwrap();
+    tool(&new, &["restore", old.dir().join("saved").to_str().unwrap()]).await.unwrap();
+    let views = new.connect(1).await.rows("SELECT viewname FROM pg_views WHERE schemaname = 'public'").await;
+    crate::known_bug::shows("a restore brings back every view", views == ["v"]);
+}
+
 /// Each table has a segment in every shard.
 async fn many_tables_come_back(options: &str, budget_mib: u64, nodes: usize, tables: usize, columns: usize) {
     let (old, new) = tokio::join!(Cluster::start(1), Cluster::start_with(nodes, options));

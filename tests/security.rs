@@ -195,19 +195,32 @@ async fn a_directory_that_others_could_read_is_closed_at_the_start() {
 
 #[tokio::test]
 async fn a_locations_key_is_not_readable_on_a_nodes_disk() {
-    let (cluster, key) = (Cluster::start(1).await, "a-key-that-opens-nothing");
-    let unused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let endpoint = unused.local_addr().unwrap();
-    let settings =
-        format!("endpoint 'http://{endpoint}', region 'none', access_key_id 'id', secret_access_key '{key}'");
-    let client = cluster.connect(1).await;
-    client.run(&format!("CREATE LOCATION lake URL 's3://lake' ({settings})")).await;
-    client.run(&format!("ALTER LOCATION lake ({settings}, session_token '{key}')")).await;
-    let is_on_disk = |text: &str| {
-        let mut search = std::process::Command::new("grep");
-        search.args(["-rqF", text]).arg(cluster.node(1).data).status().unwrap().success()
-    };
-    assert!(is_on_disk(&endpoint.to_string()) && !is_on_disk(key));
+    let cluster = Cluster::start(1).await;
+    assert!(hides_a_locations_key(&cluster.connect(1).await, &cluster.node(1).data).await);
+}
+
+#[tokio::test]
+async fn a_node_without_a_secret_hides_a_locations_key() {
+    let cluster = Cluster::start(1).await;
     cluster.launcher("down").await;
-    assert!(is_on_disk(&endpoint.to_string()) && !is_on_disk(key));
+    let (node, data) = (cluster.node(1), cluster.dir().join("fresh"));
+    let start =
+        format!("node --init {REFERENCE} --data {} --listen {} --sql {}", data.display(), node.listen, node.sql);
+    let _node = shardline().args(start.split(' ')).spawn().unwrap();
+    let anybody = format!("postgresql://anybody@{}", node.sql);
+    eventually("it serves", async || Client::connect(&anybody).await.is_ok()).await;
+    let is_hidden = hides_a_locations_key(&Client::connect(&anybody).await.unwrap(), &data).await;
+    crate::known_bug::shows("a location's key is not readable on a node's disk", is_hidden);
+}
+
+async fn hides_a_locations_key(admin: &Client, data: &std::path::Path) -> bool {
+    let (unused, key) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), "a-key-that-opens-nothing");
+    let endpoint = format!("http://{}", unused.local_addr().unwrap());
+    let settings = format!("endpoint '{endpoint}', region 'none', access_key_id 'id', secret_access_key '{key}'");
+    admin.run(&format!("CREATE LOCATION lake URL 's3://lake' ({settings})")).await;
+    admin.run(&format!("ALTER LOCATION lake ({settings}, session_token '{key}')")).await;
+    let is_on_disk =
+        |text| std::process::Command::new("grep").args(["-rqF", text]).arg(data).status().unwrap().success();
+    assert!(is_on_disk(&endpoint));
+    !is_on_disk(key)
 }

@@ -474,3 +474,10 @@ def test_subtotals_without_labels_are_refused(db, tmp_path, lines):
 def test_data_that_resembles_such_a_line_needs_no_option(db, tmp_path, lines):
     (tmp_path / "a.csv").write_text(lines.replace("|", "\n"))
     assert len(db.execute(f"SELECT * FROM read_csv('{tmp_path}')").fetchall()) == lines.count("|")
+
+
+@pytest.mark.xfail(strict=True, reason="a known bug: clean files have the same shapes")
+@pytest.mark.parametrize("lines", ["Crew,March|who,port|ann,Oslo", "store,amount|a,10|b,20|,30|c,5|d,7|,12"])
+def test_a_title_or_a_total_that_looks_like_data_is_noticed(cluster, tmp_path, lines):
+    (tmp_path / "a.csv").write_text(lines.replace("|", "\n"))
+    assert load(cluster, "t", tmp_path, "--create", "--dry-run").stderr

@@ -62,6 +62,11 @@ impl Ticket {
         self.wanted_back.clone().cancelled_owned()
     }
 
+    /// Completes `wanted_back` at once.
+    pub fn want_back(&self) {
+        self.wanted_back.cancel();
+    }
+
     pub(crate) async fn wait_for(node: Arc<CatalogNode>, claim: Claim) -> Result<Self> {
         let (tell, outcome) = oneshot::channel();
         let ticket = Self::kept(node, claim, Some(tell));

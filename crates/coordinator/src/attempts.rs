@@ -3,7 +3,7 @@
 //! This file reads the clocks and does the I/O. `failover` decides what follows a failure, and `retry` says when an
 //! attempt is not worth waiting for.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use catalog::{Class, Segment, Snapshot, Ticket};
 use executor::Finished;
@@ -108,9 +108,9 @@ impl Run {
                     clocks.attempt.restart();
                 }
                 Err(Setback::Failed(error))
-                    if matches!(work, Work::Query(..))
+                    if work.can_start_again()
                         && memory::check().is_ok()
-                        && self.ticket.ask_to_run_alone(&error) =>
+                        && self.ticket.ask_to_run_alone(&error, self.scope.canceller.plan_bytes().load(Relaxed)) =>
                 {
                     tracing::warn!(query = %self.id, %error, "a statement waits for more room, and starts again");
                     // Before the next plan is made, since planning may be what lacked the memory.

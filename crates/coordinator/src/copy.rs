@@ -154,7 +154,7 @@ async fn write_in_rounds(
         // What it keeps would otherwise grow with every round.
         run.scope.may_inline &= written.kept.is_empty();
         worked += started.elapsed();
-        run.ticket.give_way();
+        run.ticket.end_round();
     }
 }
 

@@ -1,5 +1,5 @@
 //! A location's credentials as the catalog keeps them: encrypted under a key that follows from the cluster's secret, which
-//! every node has and no node's directory holds (journal 2390).
+//! every node has and no node's directory holds (journal 2399).
 
 use std::{collections::BTreeMap, sync::OnceLock};
 

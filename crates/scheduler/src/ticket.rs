@@ -20,6 +20,10 @@ const TRIES_ALONE: usize = 3;
 /// After a long wait the leader lets it in beside statements that have yet to end. So many such tries count as one.
 const LATE_TRIES_PER_TRY: usize = 10;
 
+/// A short statement waits to run alone only with a plan of at most this size. It keeps its syntax tree meanwhile, in a line
+/// that moves one at a time, and large ones would themselves be what fills the node.
+const WAITING_PLAN_BYTES: usize = 400 << 10;
+
 /// One statement's permission to run, kept across its attempts: it holds, or waits for, a `Ticket` from the catalog's
 /// leader. It waits before its first stage, and so while it holds nothing on any other node.
 pub struct AdmissionTicket {
@@ -66,13 +70,15 @@ impl AdmissionTicket {
     }
 
     /// If the statement has failed only for want of room beside others, it gives its ticket back, and the next is one to run alone.
-    pub fn ask_to_run_alone(&mut self, error: &Error) -> bool {
-        // Short statements that a node has no memory for would keep their syntax trees there, in a line that moves one at a time.
-        let may_wait = error.state == SqlState::DISK_FULL || self.holds(Class::Heavy);
+    pub fn ask_to_run_alone(&mut self, error: &Error, plan_bytes: usize) -> bool {
+        let may_wait =
+            error.state == SqlState::DISK_FULL || self.holds(Class::Heavy) || plan_bytes <= WAITING_PLAN_BYTES;
         let may_help =
             may_wait && memory::is_from_crowding(error) && self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY;
         if may_help {
             self.room = if self.room.is_alone() { Room::Exclusive } else { Room::Alone };
+            // A COPY then ends its round, and so does not wait for its client while it runs alone.
+            self.granted.iter().for_each(Ticket::want_back);
             self.give_way();
         }
         may_help
@@ -133,6 +139,12 @@ impl AdmissionTicket {
     /// For a statement that may wait long before it has any work.
     pub fn release(&mut self) {
         self.granted = None;
+    }
+
+    /// As `give_way`, after a part of the work has succeeded. The rest need not run alone.
+    pub fn end_round(&mut self) {
+        (self.room, self.tries_alone) = (Room::Percent(0), 0);
+        self.give_way();
     }
 
     /// Gives the ticket back. The next will be among the heavy statements.

@@ -79,11 +79,16 @@ fn in_order(snapshot: &Snapshot) -> impl Iterator<Item = (Object, i64)> {
 /// Types come first too. A default draws only from a named sequence, or from a column of a table that is no newer than its own.
 fn sequences_first(snapshot: &Snapshot) -> impl Iterator<Item = Arc<Table>> {
     let permanent = || snapshot.tables().filter(|table| !is_temporary(&table.schema));
-    let draws = |table: &Arc<Table>| !table.properties.drawn_from.is_empty();
-    let plain = permanent().filter(move |table| table.properties.is_of_table() && !draws(table));
-    let drawing = iter::once_with(move || BTreeSet::from_iter(permanent().filter(draws).map(|table| table.origin)));
-    let drawing = drawing.flatten().filter_map(|origin| snapshot.table_by_origin(origin));
-    permanent().filter(|table| !table.properties.is_of_table()).chain(plain).chain(drawing)
+    let place = |table: Arc<Table>| {
+        let is_of_table = |origin: &_| snapshot.table_by_origin(*origin).is_some_and(|it| it.properties.is_of_table());
+        let newer = table.properties.drawn_from.values().map(|it| it.origin).filter(|&it| it > table.origin);
+        let awaited = newer.filter(is_of_table).max();
+        (awaited.unwrap_or(table.origin), awaited.is_some(), table.origin)
+    };
+    let places =
+        iter::once_with(move || BTreeSet::from_iter(permanent().filter(|it| it.properties.is_of_table()).map(place)));
+    let tables = places.flatten().filter_map(|(.., origin)| snapshot.table_by_origin(origin));
+    permanent().filter(|table| !table.properties.is_of_table()).chain(tables)
 }
 
 impl Object {
