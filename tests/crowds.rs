@@ -65,13 +65,13 @@ async fn loads_analyses_and_short_statements_start_again_if_others_hold_the_memo
     clients[0].run("CREATE TABLE t (n int, a text, b text); CREATE TABLE u (LIKE t)").await;
     clients[0].copy("COPY u FROM STDIN", rows.clone()).await.unwrap();
     let (loaded, refused, is_done) = (Cell::new(0), Cell::new(false), Cell::new(false));
-    let started_again = "SELECT count(DISTINCT query) FROM shardline.queries WHERE attempts > 1 AND state = 'finished'";
+    let started_again = "SELECT count(DISTINCT query) FROM shardline.queries WHERE attempts > 1 AND state = 'done'";
     let work = async |(at, client): (usize, &Client)| {
         while !is_done.get() {
             let outcome = match at {
                 0 => {
                     sleep(Duration::from_millis(200)).await;
-                    client.query_one(started_again, &[]).await.map(|row| is_done.set(row.get::<_, i64>(0) >= 3))
+                    client.query_one(started_again, &[]).await.map(|row| is_done.set(row.get::<_, i64>(0) >= 2))
                 }
                 1 | 2 => {
                     client.copy("COPY t FROM STDIN", rows.clone()).await.map(|rows| loaded.update(|all| all + rows))

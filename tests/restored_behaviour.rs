@@ -127,6 +127,23 @@ async fn without_views_an_unfilled_materialized_one_is_no_empty_table() {
     assert_eq!([client.row("TABLE filled").await, client.state("TABLE unfilled").await], ["1", "42P01"]);
 }
 
+#[tokio::test]
+async fn without_its_source_an_unfilled_materialized_view_is_no_empty_table() {
+    let (old, new) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let setup = "CREATE TABLE t (a int); CREATE MATERIALIZED VIEW m AS TABLE t WITH NO DATA; COMMENT ON MATERIALIZED VIEW m IS 'x'";
+    old.connect(1).await.run(setup).await;
+    tool(&old, &["backup", "saved", "--without", "t"]).await.unwrap();
+    tool(&new, &["restore", old.dir().join("saved").to_str().unwrap()]).await.unwrap();
+    assert_eq!(new.connect(1).await.state("TABLE m").await, "42P01");
+}
+
+#[tokio::test]
+async fn a_table_may_still_draw_from_an_older_one_that_was_rewritten() {
+    let setup =
+        "CREATE TABLE older (id serial, n int); CREATE TABLE newer (id int); ALTER TABLE older ALTER n TYPE bigint";
+    both_answer(setup, &[("ALTER TABLE newer ALTER id SET DEFAULT nextval('older_id_seq')", "")]).await;
+}
+
 /// The tools of earlier releases parse it.
 #[tokio::test]
 async fn the_plain_definition_needs_no_words_that_only_backups_have() {

@@ -12,4 +12,6 @@
 
 **Not chosen.** Any word above numbers: clean files have `N/A` or `absent` in their first row.
 
+**Wrong guess.** At first the last word of a value counted as a name, and an independent test had `Kansas City,Mexico City` refused. Only whole values count now, and a first line of lower-case names is never doubted. One word above one column of numbers is no sign either.
+
 **What is left.** Above nothing but texts with unusual names, a title has the shape of a clean file. No rule can tell them apart.

@@ -6,12 +6,14 @@
 
 **Cause.** Only a label started the search for totals.
 
-**Fix.** A first or last row of nothing but numbers is refused if it leaves a column blank that all others fill, and half of its numbers are the sums of the others. If the others add up to twice as much, they include subtotals, and `--totals skip` refuses it too.
+**Fix.** A last row of nothing but numbers is refused if it alone leaves the first column blank, and all of its numbers are the sums of the others. If the others add up to twice as much, they include subtotals, and `--totals skip` refuses it too.
 
 **Test.** As for [2391](2391-a-full-title-was-the-header.md), and `test_subtotals_without_labels_are_refused`.
 
-**Chance.** The ids 1, 2, 3 add up. So two rows are enough only if the first column is blank and the total is not 3.
+**Chance.** The ids 1, 2, 3 add up, so a total of 3 takes three rows.
+
+**Failed attempt.** At first the row could also come first, have its blank anywhere, and add up in half of its numbers. An independent test showed that this refuses the root of `id,parent,budget`, and that `--totals skip` dropped an order without a coupon.
 
 **Cost.** The file is read again only if such a row has a number that could be its block's sum.
 
-**What is left.** Subtotals without labels and without a grand total are data.
+**What is left.** Without a label, these are data: a total that comes first or has averages, and subtotals with no grand total.

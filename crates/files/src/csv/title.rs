@@ -22,9 +22,6 @@ const USUAL_NAMES: &[&str] = &[
     "betrag", "datum", "kunde", "menge", "ort", "preis", "stadt", "montant", "nom", "prix", "ville", "ciudad", "fecha", "nombre",
 ];
 
-/// That the only text of a column is in its first row is hardly chance, if so many other values follow.
-const TELLING_VALUES: usize = 8;
-
 /// What to tell the user, if the first row of the sample looks like a title.
 pub fn doubt(sample: &Records, reading: &Reading) -> Option<String> {
     let first = sample.rows().next()?.line;
@@ -47,6 +44,10 @@ fn header_below_gaps(sample: &Records) -> Option<u64> {
 fn header_below_full_title(sample: &Records, reading: &Reading) -> Option<u64> {
     let rows = Vec::from_iter(sample.rows().filter(|row| !row.is_empty()));
     let columns = rows.iter().copied().map(filled_width).max()?;
+    // Nobody writes a title as a program's names.
+    if texts(rows[0]).flatten().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_')) {
+        return None;
+    }
     let is_name = |text: &[u8]| text != reading.dialect.null.as_bytes() && is_word(text) && !is_placeholder(text);
     let is_header = |&at: &usize| {
         let (row, below) = (rows[at], &rows[at + 1..]);
@@ -55,9 +56,10 @@ fn header_below_full_title(sample: &Records, reading: &Reading) -> Option<u64> {
         }
         let typed =
             Vec::from_iter((0..columns).filter(|&it| !row.field(it).is_blank()).map(|it| typed_values(below, it)));
-        let (typed_columns, names) = (typed.iter().filter(|&&values| values > 0).count(), usual_names(row));
-        let has_name = |row: &Row| texts(*row).any(is_usual_name);
-        match (likeness(row).cmp(&likeness(rows[0])), typed_columns) {
+        let (typed_columns, names) =
+            (typed.iter().filter(|&&values| values > 0).count(), texts(row).filter(|it| is_plain_name(it)).count());
+        let has_name = |row: &Row| texts(*row).any(is_plain_name);
+        match ((names as isize).cmp(&likeness(rows[0])), typed_columns) {
             (Ordering::Greater, 0) => {
                 names >= 2.max(columns / 2)
                     && likeness(rows[0]) <= 0
@@ -65,7 +67,7 @@ fn header_below_full_title(sample: &Records, reading: &Reading) -> Option<u64> {
                     && !below.iter().any(has_name)
             }
             (Ordering::Greater, _) => at == 1 || names > 0,
-            (Ordering::Equal, _) => at == 1 && (typed_columns > 1 || typed.iter().sum::<usize>() >= TELLING_VALUES),
+            (Ordering::Equal, _) => at == 1 && typed_columns > 1,
             (Ordering::Less, _) => false,
         }
     };
@@ -92,6 +94,11 @@ fn likeness(row: Row) -> isize {
 fn usual_names(row: Row) -> usize {
     let last_words = texts(row).filter_map(|text| text.rsplit(|byte| b" _".contains(byte)).next());
     last_words.filter(|word| is_usual_name(word)).count()
+}
+
+/// As `city` or `order_id`. Values such as `Kansas City` end in a usual name too.
+fn is_plain_name(text: &[u8]) -> bool {
+    text.rsplit(|&byte| byte == b'_').next().is_some_and(is_usual_name)
 }
 
 fn is_usual_name(word: &[u8]) -> bool {

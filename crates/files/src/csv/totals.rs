@@ -74,7 +74,7 @@ impl Totals {
         let mut outer =
             filled().take(is_first.into()).chain(filled().rev().take(CLOSING_ROWS * usize::from(is_closing)));
         let may_have_one =
-            outer.any(|row| self.label(row).is_some()) || self.may_have_unlabelled(&records, is_first, is_closing);
+            outer.any(|row| self.label(row).is_some()) || is_closing && self.may_end_unlabelled(&records);
         drop(outer);
         let place = |(line, label): &Labelled| {
             let label = if label.is_empty() { "without a label".into() } else { format!("{label:?}") };
@@ -104,32 +104,21 @@ impl Totals {
         Ok(records)
     }
 
-    /// Whether a row of numbers at one end of the file has a gap, and a number that is large enough for a total.
-    fn may_have_unlabelled(&self, records: &Records, is_first: bool, is_closing: bool) -> bool {
+    /// Whether the last row with numbers begins with a blank, as few others of its block do, and has no text.
+    fn may_end_unlabelled(&self, records: &Records) -> bool {
         let has_numbers = |row: &Row| row.fields().any(|field| self.amount(field).is_some());
-        let first = records.rows().take(CLOSING_ROWS * usize::from(is_first)).find(has_numbers);
-        let last = records.rows().rev().take(CLOSING_ROWS * usize::from(is_closing)).find(has_numbers);
-        first.into_iter().chain(last).any(|end| {
-            let others = || records.rows().filter(|row| row.line != end.line && row.width() == end.width());
-            let is_gap = |at| {
-                self.is_blank(end, at)
-                    && others().filter(has_numbers).take(CLOSING_ROWS).any(|row| !self.is_blank(row, at))
-            };
-            // Without negative numbers, no total is less than a part of it.
-            let may_be_sum = |at| {
-                let Some(total) = self.amount(end.field(at)) else { return false };
-                let parts = || others().filter_map(|row| self.amount(row.field(at))).map(|it| it.value);
-                parts().any(|part| part < 0.0) && others().all(|row| !self.has_gaps_of(row, end) || !has_numbers(&row))
-                    || total.value != 0.0 && 3.0 * total.value.abs() >= parts().sum::<f64>().abs()
-            };
-            (0..end.width()).all(|at| self.is_blank(end, at) || self.amount(end.field(at)).is_some())
-                && (0..end.width()).any(is_gap)
-                && (0..end.width()).any(may_be_sum)
-        })
-    }
-
-    fn has_gaps_of(&self, row: Row, other: Row) -> bool {
-        (0..other.width()).all(|at| self.is_blank(row, at) || !self.is_blank(other, at))
+        let Some(last) = records.rows().rev().take(CLOSING_ROWS).find(has_numbers) else { return false };
+        let others = || records.rows().filter(|row| row.line < last.line && row.width() == last.width());
+        // Beside subtotals it is half of the sum. Where numbers are negative, only the whole file can tell.
+        let may_be_sum = |at| {
+            let parts = || others().filter_map(|row| self.amount(row.field(at))).map(|it| it.value);
+            self.amount(last.field(at)).is_some_and(|total| {
+                3.0 * total.value.abs() >= parts().sum::<f64>().abs() || parts().any(|part| part < 0.0)
+            })
+        };
+        self.is_blank(last, 0)
+            && (0..last.width()).all(|at| self.is_blank(last, at) || may_be_sum(at))
+            && 2 * others().filter(|row| !row.is_empty() && self.is_blank(*row, 0)).count() <= others().count()
     }
 
     fn is_blank(&self, row: Row, at: usize) -> bool {
@@ -170,7 +159,10 @@ impl Totals {
             }
         }
         let mut found = search.finish();
-        if let Some(Unlabelled { line, has_subtotals }) = ends.finish() {
+        // A later total has counted it as data.
+        if let Some(Unlabelled { line, has_subtotals }) = ends.finish()
+            && found.lines.last().is_none_or(|&labelled| labelled < line)
+        {
             found.lines.insert(line);
             found.outer.get_or_insert((line, String::new()));
             found.misfit = found.misfit.or(has_subtotals.then(|| (line, String::new())));

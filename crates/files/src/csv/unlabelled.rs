@@ -1,4 +1,4 @@
-//! A total without a label: a row at one end of a file that has nothing but the sums of the others (journal 2392).
+//! A total without a label: a last row that has nothing in its first column, and only the sums of the other rows after that (journal 2392).
 
 use super::totals::{Sum, add, is_total};
 
@@ -9,11 +9,10 @@ pub struct Ends {
     sums: Vec<Sum>,
     blanks: Vec<u64>,
     rows: u64,
-    first: Option<End>,
     last: Option<End>,
 }
 
-/// A row that has only numbers and blanks.
+/// A row that begins with a blank, and has only numbers and blanks.
 #[derive(Clone)]
 struct End {
     line: u64,
@@ -38,36 +37,30 @@ impl Ends {
         add(amounts.iter().map(|amount| amount.filter(|it| it.value != 0.0)), &mut self.sums);
         self.blanks.iter_mut().enumerate().for_each(|(at, count)| *count += u64::from(is_blank(at)));
         let has_no_text = amounts.iter().enumerate().all(|(at, amount)| amount.is_some() || is_blank(at));
-        self.last = has_no_text.then(|| End { line, amounts: amounts.into() });
-        if self.rows == 0 {
-            self.first.clone_from(&self.last);
-        }
+        self.last = (has_no_text && is_blank(0)).then(|| End { line, amounts: amounts.into() });
         self.rows += 1;
     }
 
     pub fn finish(self) -> Option<Unlabelled> {
         let found = |has_subtotals| {
-            let end = self.last.iter().chain(&self.first).find(|end| self.is_total(end, has_subtotals))?;
+            let end = self.last.as_ref().filter(|end| self.is_total(end, has_subtotals))?;
             Some(Unlabelled { line: end.line, has_subtotals })
         };
         found(false).or_else(|| found(true))
     }
 
-    /// With no label to go by, it must lack what the rows of data have, and half of its numbers must add up.
+    /// With no label to go by, it must lack what the rows of data have, and all of its numbers must add up.
     fn is_total(&self, End { amounts, .. }: &End, has_subtotals: bool) -> bool {
-        let is_telling = |at: usize| match has_subtotals {
-            true => self.sums[at].rows == 0 && (3..=self.rows / 2).contains(&self.blanks[at]),
-            false => self.blanks[at] == 1,
-        };
-        let Some(gap) = (0..amounts.len()).find(|&at| amounts[at].is_none() && is_telling(at)) else { return false };
-        let adds_up = |(total, all): &(Sum, &Sum)| {
+        let has_other_gaps = |at: usize| self.sums[at].rows == 0 && (3..=self.rows / 2).contains(&self.blanks[at]);
+        let stands_out = if has_subtotals { (0..amounts.len()).any(has_other_gaps) } else { self.blanks[0] == 1 };
+        let adds_up = |(total, all): (Sum, &Sum)| {
             let value = (all.value - total.value) / if has_subtotals { 2.0 } else { 1.0 };
-            // Rows that are numbered 1, 2, 3 or 10, 20, 30 add up by chance.
-            let least_rows = if gap == 0 && total.value != 3.0 { 2 } else { 3 };
-            is_total(*total, &Sum { value, rows: all.rows.saturating_sub(1), ..**all }, least_rows)
+            // Rows that are numbered 1, 2, 3 add up by chance.
+            let least_rows = if total.value == 3.0 { 3 } else { 2 };
+            is_total(total, &Sum { value, rows: all.rows.saturating_sub(1), ..*all }, least_rows)
         };
         let numbers =
-            || amounts.iter().zip(&self.sums).filter_map(|(it, all)| Some((it.filter(|it| it.value != 0.0)?, all)));
-        2 * numbers().filter(adds_up).count() >= numbers().count().max(1)
+            amounts.iter().zip(&self.sums).filter_map(|(it, all)| Some((it.filter(|it| it.value != 0.0)?, all)));
+        stands_out && numbers.clone().next().is_some() && numbers.into_iter().all(adds_up)
     }
 }
