@@ -581,6 +581,21 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2351](2351-a-default-took-its-columns-collation.md) A default took its column's collation
 - [2352](2352-a-views-constant-meant-the-readers-table.md) A view's constant meant the reader's table
 - [2353](2353-a-policy-committed-beside-the-drop-of-its-role.md) A policy committed beside the drop of its role
+- [2390](2390-an-empty-sample-chose-the-type.md) An empty sample chose a column's type
+- [2391](2391-a-full-title-was-the-header.md) A title that filled every column was the header
+- [2392](2392-a-total-without-a-label-was-data.md) A total without a label was data
+- [2393](2393-unknown-units-were-data.md) A row of units with an unknown one was data
+- [2394](2394-rounding-hid-a-row-from-the-totals.md) The slack for rounding hid a row from the totals
+- [2395](2395-an-empty-list-chose-the-type.md) An empty list of Parquet chose the type
+- [2396](2396-an-exports-null-could-not-be-read.md) An export's NULL could not be read back
+- [2397](2397-a-cut-start-failed-an-upload.md) A cut answer failed the start of an upload
+- [2398](2398-a-restore-forgot-the-order-of-keys-and-tables.md) A restore forgot the order of keys and of tables
+- [2399](2399-a-locations-keys-lay-on-the-disks.md) A location's keys lay readable on the disks
+- [2400](2400-zstandard-under-another-name.md) Zstandard under another name took no turn
+- [2401](2401-only-heavy-queries-waited-for-memory.md) Only heavy queries waited for memory
+- [2402](2402-a-dump-left-a-parent-without-its-heirs.md) A dump left a parent without the tables that inherit from it
+- [2403](2403-dumps-of-altered-definitions.md) Dumps of altered definitions changed their meaning or did not load
+- [2404](2404-a-broken-unfilled-view-became-a-table.md) A broken view that was never filled became an empty table
 - [2440](2440-replicas-that-were-away-in-turn.md) Replicas that were away in turn were taken for an outage
 - [2441](2441-a-drain-of-five-minutes.md) A drain of five minutes
 - [2442](2442-a-node-without-descriptors-failed-its-clients.md) A node without file descriptors failed its own clients
