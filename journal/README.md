@@ -401,3 +401,4 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2204](2204-errands-of-a-commit.md) Errands of a commit
 - [2205](2205-the-mark-of-our-files.md) The mark of our files
 - [2206](2206-packed-extremes.md) The least and greatest texts of many groups share an allocation
+- [2502](2502-what-the-fixes-since-7cc14ac4-cost.md) What the fixes since 7cc14ac4 cost

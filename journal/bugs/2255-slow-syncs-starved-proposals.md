@@ -30,3 +30,5 @@ A cure needs syncs outside Raft's core, and a deadline that counts the catalog's
 
 **Tests.** `only_two_slow_writes_in_a_row_excuse_silence` holds the bounds, and `proposals_that_are_gathered_for_a_slow_disk_each_get_their_own_outcome` runs the gathering. No test in CI fails without the fix, since the gain has too little margin for a busy machine.
 `writes_wait_for_voters_whose_disks_are_slow` was written to show it, and fails alike with and without the fix. The simulation delays all work on a disk, and from 0.6 seconds a piece the nodes say that their disks hang. It is now expected to fail.
+
+[2500](2500-syncs-outside-rafts-core.md) has since replaced this fix.

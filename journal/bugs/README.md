@@ -567,6 +567,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2253](2253-a-drain-waited-for-a-paused-derived-table.md) A drain waited for a paused derived table
 - [2254](2254-a-sweep-failed-on-a-file-that-was-gone.md) A sweep failed on a file that was gone
 - [2255](2255-slow-syncs-starved-proposals.md) Slow syncs starved proposals (mended in part)
+- [2500](2500-syncs-outside-rafts-core.md) Slow syncs silenced the catalog
+- [2501](2501-a-test-raced-the-logs-cut.md) A test raced the cut of the log
 - [2340](2340-a-cascade-followed-an-old-self-reference.md) A cascade followed an old self-reference
 - [2341](2341-any-staged-binary-copy-passed-for-a-restore.md) Any staged binary COPY passed for a restore
 - [2342](2342-three-statements-differed-from-postgresql.md) Three statements differed from PostgreSQL
