@@ -618,6 +618,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2312](2312-a-query-failed-because-its-rollup-was-out-of-reach.md) A query failed because its rollup was out of reach
 - [2313](2313-another-tables-lost-file-dropped-a-sound-derived-table.md) Another table's lost file dropped a sound derived table
 - [2314](2314-a-case-did-not-guard-a-views-expression.md) A CASE did not guard a view's expression
+- [2315](2315-dbt-never-refreshed-a-materialized-view-that-had-an-index.md) dbt never refreshed a materialized view that had an index
 - [2316](2316-the-test-of-rewrites-could-fail-by-chance.md) The test of rewrites could fail by chance
 - [2445](2445-a-long-copy-stayed-on-its-full-disk.md) A long COPY stayed on its own full disk (mended in part)
 - [2446](2446-a-deposed-leader-still-erased-verdicts.md) A deposed leader still erased verdicts

@@ -100,7 +100,9 @@ impl<'a> Directory<'a> {
                 parts.insert((oid, name), own);
             }
             let Properties { checks, keys, sequences, owned_sequences, foreign_keys, .. } = &table.properties;
-            with_parts.extend((keys.len() + sequences.len() + owned_sequences.len() > 0).then_some(table.origin));
+            let hints = super::keys::shown_hints(&table.properties).count();
+            with_parts
+                .extend((keys.len() + hints + sequences.len() + owned_sequences.len() > 0).then_some(table.origin));
             with_foreign_keys.extend(foreign_keys.values().flat_map(|key| key.table.into_iter().chain([table.origin])));
             for name in checks.keys().chain(keys.keys()).chain(foreign_keys.keys()) {
                 constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use expression::{oids, quote_ident};
 use itertools::Itertools;
 use model::{
-    FullName, Generated, KeyKind, Properties, Result, Table, UniqueKey,
+    FullName, Generated, IndexHint, KeyKind, Properties, Result, Table, UniqueKey,
     acl::{Acl, AclItem, Kind, Privileges},
 };
 
@@ -28,7 +28,20 @@ pub(super) const PG_CONSTRAINT: u32 = 2606;
 pub(super) fn part_names(table: &Table) -> Vec<String> {
     let sequences = table.properties.sequences.keys().filter(|_| !table.properties.is_sequence);
     let indexes = table.properties.enforced_keys().map(|(name, _)| name.clone());
+    let indexes = indexes.chain(shown_hints(&table.properties).map(|(name, _)| name.clone()));
     indexes.chain(sequences.map(|&at| table.sequence_name(at))).collect()
+}
+
+/// Those that are shown as indexes. dbt refreshes a materialized view only if it finds all of that view's indexes.
+pub(super) fn shown_hints(properties: &Properties) -> impl Iterator<Item = (&String, &IndexHint)> {
+    properties.indexes.iter().filter(|_| properties.materialized.is_some())
+}
+
+/// The index of a key, or a hint.
+struct Index<'a> {
+    columns: Vec<usize>,
+    key: Option<&'a UniqueKey>,
+    definition: &'a dyn Fn() -> String,
 }
 
 /// Those that are constraints.
@@ -40,13 +53,13 @@ impl Directory<'_> {
     /// As `each_relation`, and then for the parts of tables.
     pub(super) fn each_relation_or_part(&self, mut visit: impl FnMut(Described) -> Result<()>) -> Result<()> {
         self.each_relation(|relation| if relation.kind == 'S' { Ok(()) } else { visit(relation) })?;
-        self.each_index(|table, name, key, oid| {
+        self.each_index(|table, name, index, oid| {
             let acl = Some(Acl::owned_by(table.properties.acl().owner).into());
             let (name, properties) = (
                 &FullName::new(&table.schema, name),
                 &Properties { acl, partition_bound: table.properties.partition_bound.clone(), ..Properties::default() },
             );
-            let columns = &key.columns.iter().map(|&at| table.columns[at].clone()).collect_vec();
+            let columns = &index.columns.iter().map(|&at| table.columns[at].clone()).collect_vec();
             let kind = if table.properties.partitioned.is_some() { 'I' } else { 'i' };
             visit(Described { oid, name, columns, properties, table: None, view: None, kind })
         })?;
@@ -64,10 +77,19 @@ impl Directory<'_> {
     }
 
     /// A key that is not enforced has none, or tools would rely on it.
-    fn each_index(&self, mut visit: impl FnMut(&Table, &String, &UniqueKey, u32) -> Result<()>) -> Result<()> {
+    fn each_index(&self, mut visit: impl FnMut(&Table, &String, Index, u32) -> Result<()>) -> Result<()> {
         self.tables_with_parts().chain(self.all_partitions().map(|it| it.0.into())).try_for_each(|table| {
-            let mut keys = table.properties.enforced_keys();
-            keys.try_for_each(|(name, key)| visit(&table, name, key, self.part_oid(&table, name)))
+            for (name, key) in table.properties.enforced_keys() {
+                let (columns, definition) = (key.columns.clone(), &|| index_definition(&table, name, key));
+                visit(&table, name, Index { columns, key: Some(key), definition }, self.part_oid(&table, name))?;
+            }
+            shown_hints(&table.properties).try_for_each(|(name, hint)| {
+                let columns = hint.keys.iter().map(|key| key.0).collect();
+                let definition = &|| {
+                    crate::index_definition(name, hint, &table.full_name(), &table.columns, |it| quote_ident(it).into())
+                };
+                visit(&table, name, Index { columns, key: None, definition }, self.part_oid(&table, name))
+            })
         })
     }
 
@@ -92,17 +114,18 @@ impl Directory<'_> {
     /// None for any other table.
     pub(super) fn fill_with_parts(&self, table: &str, rows: &mut Rows) -> Option<Result<()>> {
         Some(match table {
-            "pg_index" => self.each_index(|table, _, key, oid| {
-                let (count, is_primary) = (key.columns.len(), key.kind == KeyKind::Primary);
+            "pg_index" => self.each_index(|table, _, Index { columns, key, .. }, oid| {
+                let (count, is_primary) = (columns.len(), key.is_some_and(|key| key.kind == KeyKind::Primary));
                 let (table, zeros) = (oid_of_origin(table.origin), format!("{{{}}}", vec!["0"; count].join(",")));
                 rows.add(&[
                     &oid,
                     &table,
                     &count,
                     &count,
-                    &!key.nulls_distinct,
+                    &key.is_some(),
+                    &key.is_some_and(|key| !key.nulls_distinct),
                     &is_primary,
-                    &numbers(&key.columns),
+                    &numbers(&columns),
                     &zeros,
                     &zeros,
                     &zeros,
@@ -143,10 +166,10 @@ impl Directory<'_> {
         })
     }
 
-    /// For `pg_indexes`.
+    /// For `pg_indexes`, which has all hints already.
     pub(super) fn index_definitions(&self, rows: &mut Rows) -> Result<()> {
-        self.each_index(|table, name, key, _| {
-            rows.add(&[&table.schema, &table.name, name, &index_definition(table, name, key)])
+        self.each_index(|table, name, index, _| {
+            index.key.map_or(Ok(()), |_| rows.add(&[&table.schema, &table.name, name, &(index.definition)()]))
         })
     }
 
@@ -223,9 +246,9 @@ impl Directory<'_> {
                     )
                 })
             }),
-            "index" => self.each_index(|table, name, key, oid| {
-                let columns = key.columns.iter().map(|&at| quote_ident(&table.columns[at].name).into());
-                let mut texts = [index_definition(table, name, key)].into_iter().chain(columns).enumerate();
+            "index" => self.each_index(|table, _, index, oid| {
+                let columns = index.columns.iter().map(|&at| quote_ident(&table.columns[at].name).into());
+                let mut texts = [(index.definition)()].into_iter().chain(columns).enumerate();
                 texts.try_for_each(|(number, text)| add(&format!("{oid} {number}"), &text))
             }),
             "partition ancestors" => self.partition_kin(true, add),

@@ -112,7 +112,7 @@ impl Directory<'_> {
                 })?;
                 self.schema_comments().try_for_each(|(oid, text)| rows.add(&[&oid, &PG_NAMESPACE, &0, &text]))
             }
-            // Hints are not in `pg_index` or `pg_class`, where tools would take them for indexes.
+            // The hints of tables are not in `pg_index` or `pg_class`, where tools would take them for indexes.
             "pg_indexes" => self
                 .each_relation(|Described { name: table, columns, properties, .. }| {
                     properties.indexes.iter().try_for_each(|(name, index)| {
@@ -171,7 +171,7 @@ impl Directory<'_> {
             &if matches!(kind, 'i' | 'I') { BTREE } else { 0 },
             &pages,
             &tuples,
-            &properties.enforced_keys().next().is_some(),
+            &(properties.enforced_keys().count() + super::keys::shown_hints(properties).count() > 0),
             &persistence,
             &kind,
             &columns.len(),
