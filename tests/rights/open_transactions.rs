@@ -40,6 +40,15 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
                 "REVOKE ALL ON t FROM ann",
             ],
         ),
+        ("t", &["DROP VIEW v; ALTER TABLE p ATTACH PARTITION t DEFAULT", "REVOKE ALL ON t FROM ann", "DROP TABLE t"]),
+        (
+            "t",
+            &[
+                "DROP VIEW v; ALTER TABLE p ATTACH PARTITION t DEFAULT",
+                "ALTER TABLE p DETACH PARTITION t",
+                "REVOKE ALL ON t FROM ann; DROP TABLE t",
+            ],
+        ),
         ("t", &["REVOKE ALL ON t FROM ann; DROP TABLE t CASCADE"]),
         ("v", &["REVOKE ALL ON v FROM ann; DROP TABLE t CASCADE"]),
         ("v", &["REVOKE ALL ON v FROM ann", "DROP VIEW v"]),

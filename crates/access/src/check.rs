@@ -33,7 +33,7 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
     if since >= latest.version() {
         return None;
     }
-    let (mut moved_to, mut view) = (None, None);
+    let (mut moved_to, mut view, mut successor) = (None, None, None);
     let mut note_place = |old: &str, new: &str, version| {
         let acl = || latest.last_seen_schema_acl(new, version).unwrap_or_default();
         moved_to = (old != new).then(|| (new.to_owned(), acl()));
@@ -43,12 +43,15 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
             let old = pinned.table_by_origin(*origin)?;
             let is_same = latest.table_by_origin(*origin).as_ref() == Some(&old);
             let last = if is_same { None } else { latest.last_seen_table(*origin, since) };
+            successor = last.as_ref().and_then(|(it, _)| latest.successor((Some(*origin), it.full_name(), since)));
             let last = last.inspect(|(it, version)| note_place(&old.schema, &it.schema, *version)).map(|it| it.0);
             (is_same, last.as_ref().map(|it| it.properties.acl()), last)
         }
         Secured::View(name) => {
             let is_same = Some(pinned.view(name)?) == latest.view(name);
             let last = latest.last_seen_view(name, since);
+            let partition = last.as_ref().filter(|(it, _)| it.properties.partition_bound.is_some());
+            successor = partition.and_then(|(it, named)| latest.successor((None, it.name.clone(), *named)));
             let last = last.inspect(|(it, version)| note_place(&name.schema, &it.name.schema, *version));
             view = last.map(|(it, _)| it);
             (is_same, view.as_ref().map(|it| it.properties.acl()), None)
@@ -63,8 +66,8 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
         return None;
     }
     // If its last grants are not known, it has none, and no owner either.
-    let mut acl = last.unwrap_or_else(|| Acl::owned_by(NO_ROLE).into());
-    if let Some(other) = successor(object, pinned, latest) {
+    let mut acl = last.filter(|_| successor != Some(None)).unwrap_or_else(|| Acl::owned_by(NO_ROLE).into());
+    if let Some(other) = successor.flatten() {
         Arc::make_mut(&mut acl).limit_to(&other.acl());
         Arc::make_mut(&mut acl).owner = other.acl().owner;
         let of_table = table.iter_mut().map(|it| &mut Arc::make_mut(it).properties);
@@ -73,21 +76,6 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
         }
     }
     Some(Newer { acl, table, view, moved_to })
-}
-
-/// ATTACH turns a table into a view of the same name, and DETACH the reverse. Gives the properties of that.
-fn successor(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<model::Properties> {
-    let partition = |snapshot: &Snapshot, name: &model::FullName| {
-        snapshot.view(name).filter(|it| it.properties.partition_bound.is_some())
-    };
-    match object {
-        Secured::Table(origin) if latest.table_by_origin(*origin).is_none() => {
-            let name = pinned.table_by_origin(*origin)?.full_name();
-            Some(partition(latest, &name)?.properties.clone())
-        }
-        Secured::View(name) => Some(partition(pinned, name).and(latest.table(name))?.properties.clone()),
-        _ => None,
-    }
 }
 
 fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {

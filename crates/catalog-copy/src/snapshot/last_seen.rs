@@ -16,6 +16,15 @@ impl Snapshot {
         self.read_rows(|rows| last_seen::view(rows, name, since, self.version))
     }
 
+    /// See `last_seen::successor`.
+    pub fn successor(
+        &self,
+        (origin, name, since): (Option<TableId>, FullName, Version),
+    ) -> Option<Option<model::Properties>> {
+        let relation = || last_seen::Relation { origin, last_name: name.clone(), since };
+        self.read_rows(|rows| last_seen::successor(rows, relation(), self.version))
+    }
+
     pub fn last_seen_schema_acl(&self, name: &str, since: Version) -> Option<Arc<Acl>> {
         self.read_rows(|rows| last_seen::schema_acl(rows, name, since, self.version))
     }

@@ -3,7 +3,7 @@
 
 use std::{io, sync::Arc};
 
-use model::{FullName, Table, TableId, Version, View, acl::Acl};
+use model::{FullName, Properties, Table, TableId, Version, View, acl::Acl};
 
 use super::{
     objects::{NEWEST, ObjectKey, Overlay, entry},
@@ -83,6 +83,45 @@ pub fn view(
             Arc::make_mut(Arc::make_mut(&mut view).properties.acl.get_or_insert_default()).limit_to(&before);
         }
         return Ok(Some((view, since)));
+    }
+}
+
+/// A table, with its origin, or else a partition.
+pub struct Relation {
+    pub origin: Option<TableId>,
+    pub last_name: FullName,
+    /// A version that has it. A partition has its last name there.
+    pub since: Version,
+}
+
+/// ATTACH turns a table into a view of the same name, and DETACH the reverse. If that has happened, gives the last properties
+/// of what the relation has become, or None within if no version has its last rights.
+pub fn successor(rows: &impl ReadRows, mut it: Relation, now: Version) -> io::Result<Option<Option<Properties>>> {
+    let (unchanged, mut found) = (Overlay::default(), None);
+    loop {
+        let key = it.origin.map_or_else(|| ObjectKey::View(it.last_name.clone()), ObjectKey::TableOrigin);
+        let Some((ended, _)) = entries_between(rows, &key, it.since, now)?.into_iter().find(|(_, exists)| !exists)
+        else {
+            return Ok(found);
+        };
+        let (objects, name) = (unchanged.over(rows, ended), &it.last_name);
+        let id = objects.table_id(&ObjectKey::TableName(name.clone()))?;
+        let next = match (it.origin, id.map_or(Ok(None), |id| objects.table(id))?, objects.view(name)?) {
+            (None, Some(new), _) => table(rows, new.origin, ended, now)?.map(|(last, _)| {
+                (
+                    Relation { origin: Some(last.origin), last_name: last.full_name(), since: ended },
+                    last.properties.clone(),
+                )
+            }),
+            (Some(_), _, Some(new)) if new.properties.partition_bound.is_some() => {
+                view(rows, name, ended, now)?.map(|(last, since)| {
+                    (Relation { origin: None, last_name: last.name.clone(), since }, last.properties.clone())
+                })
+            }
+            _ => return Ok(found),
+        };
+        let Some((next, properties)) = next else { return Ok(Some(None)) };
+        (it, found) = (next, Some(Some(properties)));
     }
 }
 
