@@ -13,4 +13,6 @@ Naming both tables, or adding the key again, settles it. Two tables count as nam
 
 **Test.** `a_cascade_stops_at_an_old_key_that_may_mean_its_own_table` in [dependencies.rs](../../tests/dependencies.rs).
 
-**Cost.** A backup does not tell a key's age, so a deliberate key of this shape is in doubt after a restore. An old key whose table 2c573293 has altered or restored passes for a new one.
+At first every restored key of this shape was in doubt, which an independent test of the fix found. A backup now marks a sure one with `NOT VALID`, which no earlier release wrote (`a_key_to_a_namesake_stays_deliberate`).
+
+**Cost.** A deliberate key of this shape is in doubt if it is old, or comes from an older backup. An old key whose table 2c573293 has altered or restored passes for a new one.

@@ -11,3 +11,5 @@
 **Wrong guesses.** Readers could distrust any view whose drop came with a short-lived name. That would refuse them whenever a tool swaps two views and drops the old one.
 
 **Tests.** `what_has_been_moved_takes_usage_on_its_new_schema` and `a_revoke_outlasts_a_rename_and_a_drop` in [open_transactions.rs](../../tests/rights/open_transactions.rs).
+
+An independent test of this fix found that writes to a moved partition asked only for its parent's schema. They ask for both now.

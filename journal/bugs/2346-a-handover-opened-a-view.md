@@ -13,3 +13,5 @@
 **Test.** `no_handover_shows_the_readers_of_a_view_more_rows` in [other_names.rs](../../tests/rights/other_names.rs).
 
 **Cost.** PostgreSQL allows these statements. Here the view's grants must be revoked first, and made again.
+
+An independent test of this fix found two ways past it: readers who had only a view above, and a first step to an owner without `SELECT`. Both are refused now.

@@ -10,3 +10,7 @@ By reading: a policy that the parent got later opened the partition, and an open
 **Fix.** A partition always keeps them. Each statement decides whether the parent hides as much, in its snapshot and in the newest catalog. Backups, `DROP POLICY`, `FORCE` and changes of columns treat them as a table's.
 
 **Tests.** `a_laxer_parent_does_not_open_an_attached_table`, `a_partition_keeps_the_policies_that_it_was_attached_with`, and the random `nor_does_it_after_an_attach_or_a_drop`.
+
+An independent test of this fix showed that "always" was too much. A `DETACH` copies the parent's policies, and after the next `ATTACH` those copies outlasted their replacement. A mere copy is dropped again.
+It also found that a partition's policy forbade dropping any earlier column, and did not hold its type. See `a_partition_that_is_attached_again_follows_its_parents_policies`,
+`a_partitions_own_policy_holds_only_its_columns` and `a_partitions_own_policy_keeps_its_type`.

@@ -12,3 +12,5 @@ Default privileges on sequences did not reach a new serial column.
 **Wrong guesses.** The counter alone would not do, since a `RESTART` replaces it and `currval` outlasts that.
 
 **Tests.** `the_right_to_set_a_serial_comes_by_default_and_outlasts_a_new_default` and `currval_stays_with_a_sequence_that_leaves_its_column`.
+
+An independent test of this fix found `currval` lost after a restart and then a release. The session's value now also passes to a later heir that the column owns.

@@ -9,3 +9,5 @@
 **Fix.** It has no owner either.
 
 **Test.** `a_revoke_outlasts_a_rename_and_a_drop` in [open_transactions.rs](../../tests/rights/open_transactions.rs).
+
+Longer runs found a second case. A table was attached, revoked and dropped, and stayed readable, since its partition was looked for only in the newest catalog. It is now followed through the versions between.
