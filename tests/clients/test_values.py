@@ -322,7 +322,9 @@ def test_a_row_of_totals_is_neither_counted_nor_dropped_unasked(cluster, db, tmp
         ("North,,30|a,,10|b,,20|Grand Total,,30", None),
         ("a,,10|b,,20|,,30|Total,,60", 60),
         pytest.param("a,1,7|b,2,8|Total Oil,3,9|" + "c,4,100|" * 500 + "Total,,50024", None, id="a long list of firms"),
-        pytest.param("a,1,9000|A total,1,9000|" + "b,1,9|" * 400 + "B total,400,3600|Total,401,12600", None, id="groups"),
+        pytest.param(
+            "a,1,9000|A total,1,9000|" + "b,1,9|" * 400 + "B total,400,3600|Total,401,12600", None, id="groups"
+        ),
         ("North total,,30|a,,10|b,,20|South total,,12|c,,5|d,,7", None),
     ],
 )
@@ -442,7 +444,9 @@ def test_a_line_that_is_no_data_is_refused_with_the_option_that_leaves_it_out(cl
     assert len(expected) == len(clean) - 1 and loaded(lines.split("|"), *option.split()) == expected
 
 
-@pytest.mark.parametrize("lines", ["n,a,10|n,b,20|n,,30|s,c,5|s,d,7|s,,12|,,42", "n,a,10|n,b,20|,,30|s,c,5|s,d,7|,,12|,,42"])
+@pytest.mark.parametrize(
+    "lines", ["n,a,10|n,b,20|n,,30|s,c,5|s,d,7|s,,12|,,42", "n,a,10|n,b,20|,,30|s,c,5|s,d,7|,,12|,,42"]
+)
 def test_subtotals_without_labels_are_refused(db, tmp_path, lines):
     (tmp_path / "a.csv").write_text("region,store,amount\n" + lines.replace("|", "\n"))
     for options in "", ", totals => 'skip'":
