@@ -19,3 +19,11 @@ A gate within the plan, which joins `b` with a row that exists only if `a` is sh
 **Test.** `union_order.slt`. 845 random unions under random settings also had PostgreSQL's number of rows from each side.
 
 **Cost.** A stage for each turn, and no point plan for such a query. Plain `EXPLAIN` shows only the first turn.
+
+Six alternating runs of each build, on a shared machine, in ms:
+
+| `LIMIT` | 7cc14ac4 | 2c573293 | with turns |
+|---|---|---|---|
+| 10 | 5 to 9 | 6 to 13 | 5 to 49 |
+| 1,000,000 | 55 to 76 | 242 to 354 | 53 to 139 |
+| 4,000,000 | 153 to 201 | 801 to 1,165 | 242 to 380 |

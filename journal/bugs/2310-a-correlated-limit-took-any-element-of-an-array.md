@@ -6,7 +6,7 @@
 
 **Cause.** A LIMIT ignored the order of a list, so that it could stop early. A correlated one is a ranking, whose rows come in any order once they span batches.
 
-**Fix.** A correlated LIMIT sorts by all of its input's order.
+**Fix.** A correlated LIMIT sorts by all of its input's order. At first it also took the placeholder of a `nextval` for an outer column, and so sorted an endless series.
 
 **Test.** `subquery_order.slt`.
 

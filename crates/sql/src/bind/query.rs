@@ -249,7 +249,7 @@ impl Binder<'_> {
         if offset > 0 || count.is_some() {
             let mut order = rows.order.shown_keys();
             if let (Some(first), true) = (rows.order.columns().next(), order.is_empty())
-                && sorts_cheaply(&mut rows.plan, first, count.map(|count| count.saturating_add(offset)))
+                && self.sorts_cheaply(&mut rows.plan, first, count.map(|count| count.saturating_add(offset)))
             {
                 order = rows.order.breaking_ties_of(&[]);
             }
@@ -258,21 +258,22 @@ impl Binder<'_> {
         Ok(rows)
     }
 
+    /// Whether a LIMIT can afford to sort by an order that no ORDER BY asks for, and whose first key is `first`.
+    ///
+    /// If not, it takes rows as they come, and the planner takes the sides of a UNION ALL in turn.
+    fn sorts_cheaply(&self, plan: &mut Logical, first: Column, count: Option<u64>) -> bool {
+        let is_drawn_later = |column: &Column| self.draws.pending.iter().any(|it| it.0 == *column);
+        // A correlated subquery never stops early, and ranks the rows of each outer one anyway.
+        count.is_some_and(|count| count <= MOST_SORTED_ROWS && limit_each_side(plan, first, count))
+            || !tree::outer_columns(plan).iter().all(is_drawn_later)
+    }
+
     fn row_count(&mut self, count: Option<&ast::Expr>, clause: &'static str, state: SqlState) -> Result<Option<u64>> {
         let Some(count) = count else { return Ok(None) };
         let count = self.within(Scope::default(), Clause::Plain(clause), |binder| binder.expr(count))?;
         let count = self.constant_integer(count, clause)?.map(u64::try_from).transpose();
         count.or_else(|_| fail(state, format!("{clause} must not be negative")))
     }
-}
-
-/// Whether a LIMIT can afford to sort by an order that no ORDER BY asks for, and whose first key is `first`.
-///
-/// If not, it takes rows as they come, and the planner takes the sides of a UNION ALL in turn.
-fn sorts_cheaply(plan: &mut Logical, first: Column, count: Option<u64>) -> bool {
-    // A correlated subquery never stops early, and ranks the rows of each outer one anyway.
-    count.is_some_and(|count| count <= MOST_SORTED_ROWS && limit_each_side(plan, first, count))
-        || !tree::outer_columns(plan).is_empty()
 }
 
 /// Whether to wait for `count` rows of a later side, which PostgreSQL may never start. It must not fail, nor cost more than a scan.
