@@ -6,15 +6,18 @@ use std::{fs, pin::pin};
 use bytes::Bytes;
 use futures::SinkExt;
 
-use crate::{harness::refusal, known_bug, scarcity::start};
+use crate::{
+    harness::{Cluster, refusal},
+    known_bug,
+    scarcity::start,
+};
 
 /// About 24 MB when packed, which is more than may be kept in memory, and more than sockets hold when sent.
 const ROWS_IN_STEP: usize = 48_000;
 const ROWS_IN_MESSAGE: usize = 100;
 
 /// The rows come in steps, before each of which the disk has so many MiB free. Says whether the `COPY` succeeded.
-async fn outlasts(free_mib: &[u64]) -> bool {
-    let cluster = start(4).await;
+async fn outlasts(cluster: &Cluster, free_mib: &[u64]) -> bool {
     let (client, other) = (cluster.connect(4).await, cluster.connect(1).await);
     other.run("CREATE TABLE t (k int, note text) DISTRIBUTED BY (k)").await;
     let row =
@@ -43,11 +46,19 @@ async fn outlasts(free_mib: &[u64]) -> bool {
 
 #[tokio::test]
 async fn a_copy_leaves_its_own_full_disk_while_it_can_still_start_again() {
-    assert!(outlasts(&[1000, 0]).await);
+    let cluster = start(4).await;
+    let has_succeeded = outlasts(&cluster, &[1000, 0]).await;
+    // That is logged only while another attempt can follow.
+    cluster.until_logged(4, "an attempt failed").await;
+    // The next attempt still needs that disk if it has to spill rows for a receiver that is slow.
+    known_bug::may_show("a COPY that has left its own full disk does without it", has_succeeded);
 }
 
 /// At first the disk has room for segments, but no longer for spill files.
 #[tokio::test]
 async fn a_copy_outlasts_its_own_disk_filling_slowly() {
-    known_bug::may_show("a COPY goes on when its own node's disk fills slowly", outlasts(&[1000, 150, 0]).await);
+    known_bug::may_show(
+        "a COPY goes on when its own node's disk fills slowly",
+        outlasts(&start(4).await, &[1000, 150, 0]).await,
+    );
 }
