@@ -8,6 +8,6 @@
 
 **Fix.** One test, `Error::is_local_to_files`, stands in all three. It covers a full disk, a lack of descriptors and an I/O error.
 
-**Test.** [few_descriptors.rs](../../tests/few_descriptors.rs), which fails on 2c573293.
+**Test.** [few_descriptors.rs](../../tests/few_descriptors.rs), which fails on 2c573293, and for the rows of a `COPY`, a unit test in `coordinator/src/replay.rs`.
 
-**Cost.** None without a fault. Such a node still cannot make new connections, and a `COPY` still keeps only a quarter of its node's memory for queries.
+**Cost.** None without a fault. Such a node still cannot make new connections, and a `COPY` still keeps only a quarter of its node's memory for queries, and fails if it must spill for a slow receiver ([2445](2445-a-long-copy-stayed-on-its-full-disk.md)).

@@ -219,6 +219,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn rows_are_kept_and_the_failure_is_told_if_no_spill_file_can_be_opened() {
+        let noise = Arc::new(Int64Array::from_iter_values((0..1 << 18).map(|_| rand::random()))) as ArrayRef;
+        let (batches, dir) = ([RecordBatch::try_from_iter([("n", noise)]).unwrap()], tempfile::tempdir().unwrap());
+        let account = Governor::new(64 << 20, dir.path().into()).unwrap().account();
+        drop(dir);
+        let replay = Replay::new(stream::iter(batches.clone()).map(Ok).boxed(), &account);
+        for _ in 0..2 {
+            assert!(replay.read().try_collect::<Vec<_>>().await.unwrap() == batches);
+        }
+        assert_eq!(replay.disk_failure().await.unwrap().state, SqlState::IO_ERROR);
+    }
+
+    #[tokio::test]
     async fn no_attempt_reads_past_a_batch_that_failed() {
         let dir = tempfile::tempdir().unwrap();
         let account = Governor::new(1 << 24, dir.path().into()).unwrap().account();
