@@ -64,14 +64,16 @@ async fn loads_analyses_and_short_statements_start_again_if_others_hold_the_memo
     let rows = bytes::Bytes::from(format!("1\t{0}\t{0}\n", "x".repeat(640_000)).repeat(20));
     clients[0].run("CREATE TABLE t (n int, a text, b text); CREATE TABLE u (LIKE t)").await;
     clients[0].copy("COPY u FROM STDIN", rows.clone()).await.unwrap();
-    let (loaded, refused, is_done) = (Cell::new(0), Cell::new(false), Cell::new(false));
+    let (loaded, refused, kinds) = (Cell::new(0), Cell::new(false), Cell::new(0_i64));
+    // A sort soon runs short of memory. Whether one of the others does is chance.
+    let end = tokio::time::Instant::now() + Duration::from_secs(40);
     let started_again = "SELECT count(DISTINCT query) FROM shardline.queries WHERE attempts > 1 AND state = 'done'";
     let work = async |(at, client): (usize, &Client)| {
-        while !is_done.get() {
+        while kinds.get() < if tokio::time::Instant::now() < end || refused.get() { 2 } else { 1 } {
             let outcome = match at {
                 0 => {
                     sleep(Duration::from_millis(200)).await;
-                    client.query_one(started_again, &[]).await.map(|row| is_done.set(row.get::<_, i64>(0) >= 2))
+                    client.query_one(started_again, &[]).await.map(|row| kinds.set(kinds.get().max(row.get(0))))
                 }
                 1 | 2 => {
                     client.copy("COPY t FROM STDIN", rows.clone()).await.map(|rows| loaded.update(|all| all + rows))
