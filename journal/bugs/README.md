@@ -624,3 +624,5 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2446](2446-a-deposed-leader-still-erased-verdicts.md) A deposed leader still erased verdicts
 - [2447](2447-a-short-stall-failed-a-commit.md) A stall of six seconds failed a commit
 - [2448](2448-stalls-that-stay-open.md) Stalls that stay open
+- [2480](2480-what-grows-under-small-commits.md) What grows under small commits (explained in part)
+- [2481](2481-the-tests-that-had-been-eased.md) The tests that had been eased
