@@ -239,13 +239,6 @@ impl<'a> Binder<'a> {
         if expression::least_coercion(value.ty(), to).is_none_or(|least| coercion < least) {
             return expression::cast(value, to, coercion, &self.environment);
         }
-        let table = match (&value, to) {
-            (Expr::Literal(Value::Text(name), Type::Unknown), Type::Reg(model::Registry::Class)) => {
-                self.table_of_constant(name)
-            }
-            _ => None,
-        };
-        let value = table.map_or(value, |name| quoted(&name));
         let is_literal = matches!(value, Expr::Literal(..));
         let named = self.catalog_function(&to.to_string(), &[value]).expect("each of these types has its function")?;
         Ok(if is_literal { Expr::Literal(self.constant(named, "a name")?, to) } else { named })

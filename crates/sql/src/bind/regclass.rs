@@ -1,4 +1,4 @@
-//! A constant such as `'t'::regclass` in a view goes on meaning the relation that it meant when the view was made.
+//! A constant such as `'t'::regclass` in a view keeps the schema that it meant when the view was made.
 
 use std::ops::ControlFlow;
 
@@ -10,11 +10,10 @@ use super::{
     Binder,
     expr::unnested,
     function::{built_in, plain_call},
-    relations::Named,
 };
 use crate::{
     parse::{Syntax, ViewDefinition, parse, relation_name, respelled},
-    pg_catalog, quote_full_name,
+    pg_catalog,
 };
 
 impl Binder<'_> {
@@ -45,22 +44,6 @@ impl Binder<'_> {
         });
         found.into_iter().sorted().dedup().collect()
     }
-
-    /// The present name of the table that such a constant means. It is one of the view's sources, so a rename is followed and a
-    /// drop takes CASCADE. None for any other relation, and in a view that an earlier release has made.
-    pub fn table_of_constant(&mut self, text: &str) -> Option<String> {
-        if self.catalog.is_in_view || self.defined_view.is_none() && self.open_views.is_empty() {
-            return None;
-        }
-        let known = self.defined_view.as_ref().map_or(0, |(_, sources)| sources.len());
-        match self.source(&relation_name(text).ok()?) {
-            Ok((_, Named::Table(table))) if table.properties.is_of_table() => Some(quote_full_name(&table.full_name())),
-            _ => {
-                self.defined_view.iter_mut().for_each(|(_, sources)| sources.truncate(known));
-                None
-            }
-        }
-    }
 }
 
 /// Those that the expression takes as a `regclass`.
@@ -70,7 +53,11 @@ fn relation_operands(expr: &ast::Expr) -> Vec<&ast::Expr> {
             let is_regclass = ["regclass", "pg_catalog.regclass"].contains(&&*data_type.to_string().to_lowercase());
             Vec::from_iter(is_regclass.then_some(&**expr))
         }
-        ast::Expr::Function(function) if let Ok(name) = built_in(&function.name) => {
+        // In PostgreSQL, `has_table_privilege` and its kin take a text, and look it up at each call.
+        ast::Expr::Function(function)
+            if let Ok(name) = built_in(&function.name)
+                && !name.starts_with("has_") =>
+        {
             let args = plain_call(expr, &name).unwrap_or_default();
             let function = pg_catalog::functions(&name).find(|it| it.parameters.len() == args.len());
             let typed = izip!(args, function.iter().flat_map(|it| &it.parameters));
