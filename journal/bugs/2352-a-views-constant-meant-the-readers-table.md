@@ -6,7 +6,9 @@
 
 **Cause.** A view is stored as text, and only the names in `FROM` were bound to their relations.
 
-**Fix.** A new view's text gets the schema in each such constant, also where a function takes it without a cast. A table that is named so is one of the view's sources, so renames, drops and backups know of it.
-Other relations go by the qualified name: a view among its own sources would be a cycle, and no sequence or key can be a source. Older views did not record what they meant.
+**Fix.** A new view's text gets the schema in each such constant, also where a function takes it without a cast. Older views did not record what they meant.
+
+**Wrong guesses.** We also made such a table one of the view's sources, so that a rename was followed. An independent test showed that `DETACH` then took the view for a reader, and that a dump kept the old name and so meant another table.
+That part is undone, and the constant still follows no rename. The same test found that `has_table_privilege` and its kin take a text, so they are left alone.
 
 **Test.** `a_views_constant_keeps_its_relation` in [restored_behaviour.rs](../../tests/restored_behaviour.rs).
