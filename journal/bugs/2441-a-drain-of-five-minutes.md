@@ -18,3 +18,6 @@ While a node drains, a table that has lagged for 10 seconds is now refreshed urg
 **Test.** `a_drain_does_not_wait_for_a_table_that_nobody_reads` in `derived`.
 
 **Cost.** More refreshes during a drain. The adviser drops a table whose upkeep then exceeds its savings.
+
+**Left.** An independent test of this fix found that a drain still waits for a hand-made table whose refresh always fails. No fix was tried: to drop the table would lose an admin's definition, which is in no backup.
+`a_drain_does_not_wait_for_a_table_that_cannot_be_refreshed` is expected to fail.

@@ -165,3 +165,14 @@ fn a_table_is_computed_anew_while_its_difference_is_known_to_cost_much_more() {
     };
     assert_eq!([1, 2, 3, 4, 5].map(is_whole), [false, true, true, false, true]);
 }
+
+#[test]
+fn a_drain_does_not_wait_for_a_table_that_cannot_be_refreshed() {
+    let mut ledger = ledger_of(&[Seen { state: State::Stale, reason: None, ..ADVISED }]);
+    let is_given_up = |minute: u64| {
+        let job = next(&mut ledger, 60 * minute, Conditions { has_drain: true, ..USUAL }).unwrap();
+        ledger.done(Duration::from_secs(60 * minute), &job, TABLE, &Err(Error::new(SqlState::DIVISION_BY_ZERO, "")));
+        !matches!(job, Job::Refresh { .. })
+    };
+    crate::known_bug::shows("no drain waits for a derived table", (0..5).any(is_given_up));
+}
