@@ -114,6 +114,18 @@ async fn random_catalogs_survive_a_backup_and_a_restore() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+/// Seed 249 meets this, since a restore moves a sequence's first value.
+#[tokio::test]
+async fn a_sequence_shows_the_value_just_before_its_first_once_it_has_given_that() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE SEQUENCE s START 5").await;
+    client.run("SELECT setval('s', 3)").await;
+    assert_eq!(client.row("SELECT nextval('s')").await, "4");
+    crate::known_bug::shows("a sequence shows its last value", client.row("TABLE s").await == "4|0|t");
+    assert_eq!(client.row("SELECT nextval('s')").await, "5");
+}
+
 async fn compare([old, new]: &[Cluster; 2], seed: u64, done: &mut Vec<String>) -> Result<(), String> {
     let (clients, mut random) = (tokio::join!(emptied(old), emptied(new)).into(), StdRng::seed_from_u64(seed));
     let [original, _] = &clients;
