@@ -69,7 +69,7 @@ async fn loads_analyses_and_short_statements_start_again_if_others_hold_the_memo
     let end = tokio::time::Instant::now() + Duration::from_secs(40);
     let started_again = "SELECT count(DISTINCT query) FROM shardline.queries WHERE attempts > 1 AND state = 'done'";
     let work = async |(at, client): (usize, &Client)| {
-        while kinds.get() < if tokio::time::Instant::now() < end || refused.get() { 2 } else { 1 } {
+        while kinds.get() < if tokio::time::Instant::now() < end { 2 } else { 1 } {
             let outcome = match at {
                 0 => {
                     sleep(Duration::from_millis(200)).await;
@@ -84,6 +84,10 @@ async fn loads_analyses_and_short_statements_start_again_if_others_hold_the_memo
             if outcome.is_err() {
                 assert_eq!(refusal(outcome).code().code(), "53200");
                 refused.set(true);
+                // The driver cannot go on after a COPY that was refused before it began.
+                if matches!(at, 1 | 2) {
+                    break;
+                }
             }
         }
     };

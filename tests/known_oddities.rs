@@ -56,6 +56,13 @@ const OPEN: &[(&str, &str)] = &[
         FROM generate_series(1, 2) n ORDER BY n",
         "1",
     ),
+    (
+        "CREATE TABLE keyed (a int PRIMARY KEY);
+        WITH RECURSIVE r (k, n) AS (SELECT indkey::int2[], 0 FROM pg_index WHERE indrelid = 'keyed'::regclass
+            UNION ALL SELECT ARRAY[8, 9]::int2[], n + 1 FROM r WHERE n < 1) SELECT k[1] FROM r WHERE n = 1",
+        "8",
+    ),
+    ("SELECT CASE WHEN n = 0 THEN (SELECT 1 / floor(random())::int) ELSE 7 END FROM generate_series(1, 2) n", "7"),
     ("BEGIN; DISCARD ALL", "25001"),
 ];
 

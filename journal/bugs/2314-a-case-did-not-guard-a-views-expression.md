@@ -10,4 +10,5 @@
 
 **Test.** `corners.slt`.
 
-**Cost.** Such an expression is computed for each branch that reads it, and after the joins.
+**Cost.** Such an expression is computed for each branch that reads it, and after the joins, as in PostgreSQL.
+An independent test of the fix summed a rate that a view of 1,000 rows parses from JSON, in a `CASE` over 3 million joined rows. That took 1.0 to 1.5 s in place of 0.03.

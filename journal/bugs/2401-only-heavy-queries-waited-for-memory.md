@@ -11,3 +11,5 @@
 **Test.** `loads_analyses_and_short_statements_start_again_if_others_hold_the_memory` in [crowds.rs](../../tests/crowds.rs).
 
 **What is left.** A statement whose own session is refused memory, as while it parses a COPY's rows, is stopped for good. So is a COPY that had no room to keep its rows. One COPY in about 130 still failed in such a crowd, for one of these reasons. Spill space is not taken back.
+
+The test demands a new start of only one kind of statement, since chance decides which others run short.
