@@ -22,8 +22,9 @@ impl ClusterVersion {
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
     /// The last that this build has.
-    pub const NEWEST: Self = Self::V5;
+    pub const NEWEST: Self = Self::V6;
 
     /// The first version that has all of these.
     pub fn of_all(versions: impl IntoIterator<Item = Self>) -> Self {
