@@ -81,6 +81,7 @@ async fn a_node_whose_directory_is_unmounted_or_replaced_confirms_nothing_that_i
         ),
         keeps_its_word(insert, replace_by_copy, |_, _| ()),
         keeps_its_word(truncate, |data, aside| replace_by_copy(&data.join("catalog/voter.redb"), aside), |_, _| ()),
+        keeps_its_word(truncate, |data, aside| replace_by_copy(&data.join("catalog/voter.wal"), aside), |_, _| ()),
     );
 }
 

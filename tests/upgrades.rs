@@ -237,8 +237,14 @@ async fn an_upgrade_survives_a_kill_or_a_loss_of_power_at_every_step() {
     first.launcher("up").await;
     first.launcher("down").await;
 
-    let names =
-        ["cluster.json", "cluster.json.new", "n1/catalog/identity", "n1/catalog/identity.new", "n1/catalog/voter.redb"];
+    let names = [
+        "cluster.json",
+        "cluster.json.new",
+        "n1/catalog/identity",
+        "n1/catalog/identity.new",
+        "n1/catalog/voter.redb",
+        "n1/catalog/voter.wal",
+    ];
     let mut distinct = BTreeMap::new();
     for image in fs::read_dir(images).unwrap().map(|entry| entry.unwrap().path()) {
         distinct.insert(names.map(|name| fs::read(image.join(name)).ok()), image);

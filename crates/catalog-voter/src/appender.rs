@@ -37,6 +37,8 @@ pub struct Batch {
     pub entries: Vec<LogEntry>,
     pub callbacks: Vec<IOFlushed<Types>>,
     pub purge_through: Option<LogId>,
+    /// Whether a vote has been noted for it.
+    pub has_vote: bool,
 }
 
 struct Running {
@@ -46,8 +48,8 @@ struct Running {
 
 impl State {
     fn start_next(&mut self) -> Option<Batch> {
-        let batch =
-            Some(mem::take(&mut self.queued)).filter(|it| !it.callbacks.is_empty() || it.purge_through.is_some());
+        let has_work = |it: &Batch| !it.callbacks.is_empty() || it.purge_through.is_some() || it.has_vote;
+        let batch = Some(mem::take(&mut self.queued)).filter(has_work);
         self.running = batch.as_ref().map(|batch| Running { began: Instant::now(), first_index: batch.first_index() });
         batch
     }
@@ -85,9 +87,13 @@ impl Appender {
 
     async fn write(self, log: Log, first: Batch) {
         let mut next = Some((log, first));
-        while let Some((log, Batch { entries, callbacks, purge_through })) = next.take() {
+        while let Some((log, Batch { entries, callbacks, purge_through, has_vote })) = next.take() {
             let began = Instant::now();
             let failure = log.write_entries(entries, purge_through).await.err().map(|error| error.to_string());
+            match has_vote {
+                true => log.0.backoff.note_vote_written(began.elapsed()),
+                false => log.0.backoff.note_entries_written(began.elapsed()),
+            }
             self.0.send_modify(|state| {
                 (state.finished, state.last_took, state.failure) = (state.finished + 1, began.elapsed(), failure);
                 state.last_start = state.running.as_ref().and_then(|it| it.first_index);
@@ -146,32 +152,45 @@ impl Appender {
 
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, TryStreamExt};
-    use openraft::{EntryPayload, RaftLogReader, storage::RaftLogStorage};
-    use redb::Durability;
+    use std::sync::Arc;
+
+    use futures::{FutureExt, TryStreamExt, stream};
+    use openraft::{
+        EntryPayload, RaftLogReader,
+        storage::{RaftLogStorage, RaftStateMachine},
+    };
+    use parking_lot::Mutex;
 
     use super::*;
-    use crate::{disk::Disk, raft::Vote};
+    use crate::{disk::Disk, machine::Machine, raft::Vote};
 
     #[tokio::test]
     async fn raft_goes_on_during_a_write_but_nobody_gets_its_entries() {
         let dir = tempfile::tempdir().unwrap();
-        let mut log = Log(Disk::open(&dir.path().join("voter.redb")).unwrap());
+        let gate = Arc::new(Mutex::new(()));
+        let before_sync = {
+            let gate = gate.clone();
+            move |_: &_| {
+                drop(gate.lock());
+                Ok(())
+            }
+        };
+        let mut log = Log(Disk::open_with(dir.path(), None, Arc::new(before_sync)).unwrap());
         let id = |index| LogId::new(Vote::new(1, model::NodeId(1)).leader_id, index);
         let entry = |index| LogEntry { log_id: id(index), payload: EntryPayload::Blank };
         log.append([entry(0), entry(1)], IOFlushed::noop()).await.unwrap();
         log.0.appender.until_idle().await.unwrap();
-        let while_the_file_is_taken = |_: &_| {
-            let mut log = log.clone();
+        let mut machine = Machine::open(log.0.clone(), catalog_state::Limits::SMALL).unwrap();
+        machine.apply(stream::iter([Ok((entry(0), None))])).await.unwrap();
+        {
+            let _syncs_wait = gate.lock();
             for index in [2, 3] {
-                log.append([entry(index)], IOFlushed::noop()).now_or_never().unwrap()?;
+                log.append([entry(index)], IOFlushed::noop()).now_or_never().unwrap().unwrap();
             }
-            log.purge(id(0)).now_or_never().unwrap()?;
-            assert_eq!(log.limited_get_log_entries(1, 4).now_or_never().unwrap()?.len(), 1);
+            log.purge(id(0)).now_or_never().unwrap().unwrap();
+            assert_eq!(log.limited_get_log_entries(1, 4).now_or_never().unwrap().unwrap().len(), 1);
             assert!(log.0.appender.until_synced_below(3).now_or_never().is_none());
-            Ok(())
-        };
-        log.0.write(Durability::None, while_the_file_is_taken).unwrap();
+        }
         let entries: Vec<_> = log.entries_stream(..).await.map_ok(|it| it.log_id).try_collect().await.unwrap();
         assert_eq!(entries, [1, 2, 3].map(id));
         assert_eq!(log.state().unwrap().last_purged_log_id, Some(id(0)));

@@ -1,7 +1,7 @@
 //! Keeps a voter on a slow disk from ending an election that is still under way.
 //!
 //! Raft's timers are constants, and run while votes are written. A voter that has written its vote may hear nothing
-//! until the winner has written the outcome and its first entry. If the voter stands meanwhile, all begins again.
+//! until the winner has written its own vote and its first entry. If the voter stands meanwhile, all begins again.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -31,6 +31,11 @@ impl Backoff {
         let mut state = self.0.lock();
         let usual = mem::replace(&mut state.last_write, took).min(took);
         state.until = Some(Instant::now() + LONGEST.min(WRITES * usual));
+    }
+
+    /// A candidate's timer runs while its own vote is written.
+    pub fn note_vote_begun(&self) {
+        self.0.lock().until = Some(Instant::now() + LONGEST);
     }
 
     pub fn note_entries_written(&self, took: Duration) {

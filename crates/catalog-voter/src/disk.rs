@@ -1,108 +1,96 @@
 use std::{
     io,
     path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
 use catalog_copy::identity::Badge;
-use catalog_state::state::rows::{FrozenRows, ROWS, decode};
+use catalog_state::state::rows::{FrozenRows, ROWS, Rows};
 use memory::TheNode;
-use model::{Error, SqlState, format::CATALOG};
+use model::{Error, SqlState};
 use parking_lot::Mutex;
-use redb::{
-    Database, DatabaseError, Durability, ReadTransaction, ReadableDatabase, ReadableTable, StorageError,
-    TableDefinition, WriteTransaction,
+use redb::{Database, Durability, ReadableDatabase, WriteTransaction};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    appender::Appender,
+    backoff::Backoff,
+    file::{BeforeSync, damage},
+    log::Log,
+    log_file::LogFile,
+    log_tail::LogTail,
+    machine::progress,
+    pairing::{self, LOG_FILE},
+    raft::{LogId, Vote},
+    state_file::StateFile,
 };
-use serde::de::DeserializeOwned;
-use tokio::time::sleep;
 
-use crate::{appender::Appender, backoff::Backoff, file::CheckedFile, log_tail::LogTail, raft::Vote};
-
-/// redb's default is 1 GiB. The kernel caches the file too, and that does not count against the node's budget.
-const CACHE_BYTES: usize = 2 << 20;
-
-pub const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
-pub const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks");
-
-/// Has one row: the version of the format of all other tables.
-const FORMAT: TableDefinition<(), u64> = TableDefinition::new("format");
-
-/// The scrub rests this long between two stretches of the file.
+/// The scrub rests this long between two stretches of a file.
 const SCRUB_PAUSE: Duration = Duration::from_millis(20);
 
-/// Among the marks: the node whose file this is.
-const OWNER: &str = "owner";
+/// The frames of the log that the scrub takes for one stretch.
+const SCRUBBED_FRAMES: usize = 64;
 
-pub const VOTE: &str = "vote";
+/// A voter that starts replays the entries of at most about this long.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 
-/// A voter's one file, with Raft's log and the state. Transactions reach the disk in order, so the state needs no
-/// fsync of its own: the log entries that could replay it are purged only by a later, synced transaction.
+/// A voter's two files: Raft's log, and the state.
+///
+/// A commit waits only for the log. The state gets to the disk behind it, by checkpoints, and the log is purged only of
+/// entries that a checkpoint has.
 #[derive(Clone)]
 pub struct Disk {
     database: Arc<Database>,
-    pub file: CheckedFile,
+    state_file: StateFile,
+    pub log_file: Arc<LogFile>,
+    /// Held for a whole checkpoint.
+    checkpointing: Arc<tokio::sync::Mutex<()>>,
+    /// The last entry of the state on the disk.
+    checkpointed: Arc<Mutex<Option<LogId>>>,
     pub backoff: Backoff,
     pub appender: Appender,
-    /// Whether a commit may be on this disk alone.
-    is_alone: Arc<AtomicBool>,
     pub log_tail: LogTail,
     /// It is set before a vote is written, and so before any candidate can count it.
     pub latest_vote: Arc<Mutex<Option<Vote>>>,
 }
 
 impl Disk {
-    /// Fails with `InvalidData` if the file is damaged.
-    pub fn open(path: &Path) -> io::Result<Self> {
-        Self::open_with(path, Duration::ZERO)
+    /// For tests.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        Self::open_with(dir, None, Arc::new(|_| Ok(())))
     }
 
-    pub fn open_with(path: &Path, sync_delay: Duration) -> io::Result<Self> {
-        let (file, mut builder) = (CheckedFile::open(path, sync_delay)?, Database::builder());
-        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let database = builder.create_with_backend(file.clone()).map_err(|error| match error {
-            DatabaseError::Storage(error) if is_damage(&error) => io::Error::new(io::ErrorKind::InvalidData, error),
-            other => io::Error::other(other),
-        })?;
+    /// Fails as `pairing::open` does.
+    pub fn open_with(dir: &Path, me: Option<Badge>, before_sync: BeforeSync) -> io::Result<Self> {
+        let (database, state_file, log_file) = pairing::open(dir, me, before_sync)?;
+        state_file.defer_syncs()?;
+        let (checkpointing, checkpointed, backoff, appender, log_tail) = Default::default();
+        let latest_vote = Arc::new(Mutex::new(log_file.marks().vote));
+        let (database, log_file) = (Arc::new(database), Arc::new(log_file));
         let disk = Self {
-            database: Arc::new(database),
-            file,
-            backoff: Backoff::default(),
-            appender: Appender::default(),
-            is_alone: Arc::default(),
-            log_tail: LogTail::default(),
-            latest_vote: Arc::default(),
+            database,
+            state_file,
+            log_file,
+            checkpointing,
+            checkpointed,
+            backoff,
+            appender,
+            log_tail,
+            latest_vote,
         };
-        CATALOG.check(disk.format()?, path.display()).map_err(io::Error::other)?;
-        disk.write(Durability::Immediate, |transaction| {
-            transaction.open_table(FORMAT)?.insert((), u64::from(CATALOG.version))?;
-            transaction.open_table(ROWS)?;
-            transaction.open_table(LOG)?;
-            transaction.open_table(MARKS)?;
-            Ok(())
-        })?;
-        catalog_copy::identity::sync_parent(path)?;
-        *disk.latest_vote.lock() = disk.mark(VOTE)?;
-        Ok(disk)
-    }
-
-    /// The node whose file it is, which for a new one is `me`.
-    pub fn claim(&self, me: Badge) -> io::Result<Badge> {
-        if let Some(owner) = self.mark(OWNER)? {
-            return Ok(owner);
+        let applied = progress(&disk.rows()?)?.last_log_id;
+        *disk.checkpointed.lock() = applied;
+        if applied < disk.log_file.marks().purged {
+            return Err(damage(format_args!("it is older than the first entry of {LOG_FILE}")));
         }
-        self.write(Durability::Immediate, |transaction| {
-            Ok(transaction.open_table(MARKS)?.insert(OWNER, &model::encode(&me)[..]).map(|_| me)?)
-        })
-    }
-
-    pub fn mark<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
-        self.read(|transaction| {
-            Ok(transaction.open_table(MARKS)?.get(name)?.map(|mark| decode(mark.value())).transpose()?)
-        })
+        // The log ends before the state if the process ended just after it was sent the whole state.
+        match applied.map(|applied| Log(disk.clone()).id_at(applied.index)).transpose()?.flatten() {
+            logged if logged.is_some() && logged != applied => {
+                Err(damage(format_args!("{LOG_FILE} has another history")))
+            }
+            _ => Ok(disk),
+        }
     }
 
     /// Whether this voter is sure to have cast no vote since it took on this leader's.
@@ -111,67 +99,96 @@ impl Disk {
     }
 
     pub fn set_voters(&self, voters: &openraft::Membership<model::NodeId, openraft::EmptyNode>) {
-        self.is_alone.store(voters.get_joint_config().iter().any(|voters| voters.len() == 1), SeqCst);
+        self.log_file.is_alone.store(voters.get_joint_config().iter().any(|voters| voters.len() == 1), SeqCst);
     }
 
-    /// A file with no tables is new, and so in this build's version.
-    fn format(&self) -> io::Result<Option<u64>> {
-        self.read(|transaction| match transaction.open_table(FORMAT) {
-            Err(redb::TableError::TableDoesNotExist(_)) => {
-                Ok(transaction.list_tables()?.next().is_none().then_some(CATALOG.version.into()))
-            }
-            table => Ok(table?.get(())?.map(|version| version.value())),
-        })
+    /// Whether damage was found, or a call has failed that nobody waited for. The files must then be opened again.
+    pub fn has_failed(&self) -> bool {
+        self.state_file.has_failed() || self.log_file.has_failed()
     }
 
-    pub fn read<T>(&self, work: impl FnOnce(&ReadTransaction) -> Result<T, redb::Error>) -> io::Result<T> {
-        work(&self.database.begin_read().map_err(io::Error::other)?).map_err(io::Error::other)
+    pub fn rows(&self) -> io::Result<FrozenRows> {
+        let transaction = self.database.begin_read().map_err(io::Error::other)?;
+        Ok(FrozenRows(transaction.open_table(ROWS).map_err(io::Error::other)?, None))
     }
 
-    pub fn write<T>(
-        &self,
-        durability: Durability,
-        work: impl FnOnce(&WriteTransaction) -> Result<T, redb::Error>,
-    ) -> io::Result<T> {
-        let is_synced = matches!(durability, Durability::Immediate);
-        let result = self.commit(durability, work)?;
-        // redb takes damage in the last transaction for a torn write, and falls back to the one before. Other voters make
-        // up for that, as for any old disk. Without them, the transaction that matters must not be the last.
-        if is_synced && self.is_alone.load(SeqCst) {
-            self.commit(Durability::Immediate, |transaction| {
-                Ok(transaction.open_table(FORMAT)?.insert((), u64::from(CATALOG.version)).map(drop)?)
-            })?;
-        }
-        Ok(result)
-    }
-
-    fn commit<T>(
-        &self,
-        durability: Durability,
-        work: impl FnOnce(&WriteTransaction) -> Result<T, redb::Error>,
-    ) -> io::Result<T> {
+    /// Changes the state. That is durable after the next checkpoint.
+    pub fn write<T>(&self, work: impl FnOnce(&WriteTransaction) -> Result<T, redb::Error>) -> io::Result<T> {
         let mut transaction = self.database.begin_write().map_err(io::Error::other)?;
-        transaction.set_durability(durability).map_err(io::Error::other)?;
+        transaction.set_durability(Durability::None).map_err(io::Error::other)?;
         let result = work(&transaction).map_err(io::Error::other)?;
         transaction.commit().map_err(io::Error::other)?;
         Ok(result)
+    }
+
+    /// Makes the present state durable. Commits go on meanwhile. It runs to its end even if its caller gives up.
+    pub async fn checkpoint(&self) -> io::Result<()> {
+        let (this, turn) = (self.clone(), self.checkpointing.clone().lock_owned().await);
+        let checkpoint = async move {
+            let (disk, began) = (this.clone(), Instant::now());
+            let applied = blocking(move || {
+                pairing::commit(&disk.database, |transaction| {
+                    pairing::name_log(transaction, &disk.log_file)?;
+                    Ok(progress(&Rows(transaction.open_table(ROWS)?))?.last_log_id)
+                })
+            });
+            let applied = applied.await?;
+            let step = |file: StateFile| blocking(move || file.publish_step());
+            while !step(this.state_file.clone()).await? {}
+            *this.checkpointed.lock() = applied;
+            if began.elapsed() > CHECKPOINT_EVERY {
+                tracing::info!(took_ms = began.elapsed().as_millis(), "a checkpoint of the catalog was slow");
+            }
+            // This lets go of the files before anybody hears that the work is done.
+            drop((this, turn));
+            Ok(())
+        };
+        memory::spawn(TheNode, checkpoint).await?
+    }
+
+    /// Returns once the state on the disk has this entry, which must have been applied.
+    pub async fn checkpoint_through(&self, index: u64) -> io::Result<()> {
+        let has_it = || self.checkpointed.lock().is_some_and(|last| last.index >= index);
+        if !has_it() {
+            drop(self.checkpointing.lock().await);
+        }
+        if !has_it() {
+            self.checkpoint().await?;
+        }
+        has_it().then_some(()).ok_or_else(|| io::Error::other(format!("entry {index} has not been applied")))
+    }
+
+    /// `applied` gives the index of the last entry that the state has.
+    pub async fn keep_checkpointing(&self, applied: impl Fn() -> u64) -> model::Result<()> {
+        loop {
+            sleep(CHECKPOINT_EVERY).await;
+            if let index @ 1.. = applied() {
+                self.checkpoint_through(index).await?;
+            }
+        }
     }
 
     /// Damage in pages that nobody reads would otherwise add up, unseen, on one voter after another.
     pub async fn scrub(&self, every: Duration) -> model::Result<()> {
         loop {
             sleep(every).await;
-            let mut next = Some(0);
-            while let Some(offset) = next {
-                let file = self.file.clone();
-                next = blocking(move || file.scrub(offset)).await?;
-                sleep(SCRUB_PAUSE).await;
-            }
+            self.scrub_by(|disk, offset| disk.state_file.scrub(offset)).await?;
+            self.scrub_by(Self::scrub_log).await?;
         }
     }
 
-    pub fn rows(&self) -> io::Result<FrozenRows> {
-        self.read(|transaction| Ok(FrozenRows(transaction.open_table(ROWS)?, None)))
+    async fn scrub_by(&self, scrub_stretch: fn(&Self, u64) -> io::Result<Option<u64>>) -> io::Result<()> {
+        let mut next = Some(0);
+        while let Some(start) = next {
+            let disk = self.clone();
+            next = blocking(move || scrub_stretch(&disk, start)).await?;
+            sleep(SCRUB_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    fn scrub_log(&self, first: u64) -> io::Result<Option<u64>> {
+        (0..SCRUBBED_FRAMES).try_fold(Some(first), |next, _| next.map_or(Ok(None), |it| self.log_file.scrub(it)))
     }
 }
 
@@ -183,13 +200,6 @@ pub fn only_copy_lost(path: &Path, how: impl std::fmt::Display) -> Error {
         )
 }
 
-fn is_damage(error: &StorageError) -> bool {
-    match error {
-        StorageError::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
-        other => matches!(other, StorageError::Corrupted(_)),
-    }
-}
-
 /// Runs disk work away from the thread that sends heartbeats.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
     memory::spawn_blocking(TheNode, work).await?
@@ -198,48 +208,48 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pairing::{FORMAT, STATE_FILE};
 
-    #[test]
-    fn a_bit_that_flips_while_the_file_is_open_fails_the_read_and_the_scrub() {
+    #[tokio::test]
+    async fn a_bit_that_flips_while_the_file_is_open_fails_the_read_and_the_scrub() {
         let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("voter.redb");
-        let disk = Disk::open(&path).unwrap();
-        let write = |key: u8| {
-            let insert =
-                |it: &WriteTransaction| Ok(it.open_table(ROWS)?.insert(&[key][..], &[key; 100_000][..]).map(drop)?);
-            disk.write(Durability::Immediate, insert).unwrap()
-        };
+        let (path, disk) = (dir.path().join(STATE_FILE), Disk::open(dir.path()).unwrap());
         let read =
-            |key: u8| disk.read(|it| Ok(it.open_table(ROWS)?.get(&[key][..])?.unwrap().value() == [key; 100_000]));
+            |key: u8| disk.rows().unwrap().0.get_owned(&[key][..]).map(|it| it.unwrap().value() == [key; 100_000]);
         let scrub = || {
             let mut next = Some(0);
             while let Some(offset) = next {
-                next = disk.file.scrub(offset)?;
+                next = disk.state_file.scrub(offset)?;
             }
             io::Result::Ok(())
         };
-        (1..100).for_each(write);
+        for key in 1..100 {
+            disk.write(|it| Ok(it.open_table(ROWS)?.insert(&[key][..], &[key; 100_000][..]).map(drop)?)).unwrap();
+            disk.checkpoint().await.unwrap();
+        }
         scrub().unwrap();
 
         let mut bytes = std::fs::read(&path).unwrap();
         bytes.chunks_mut(4096).filter(|page| **page == [7; 4096]).for_each(|page| page[9] ^= 1);
         std::fs::write(&path, bytes).unwrap();
-        assert!((8..100).all(|key| read(key).unwrap()) && !disk.file.has_failed());
-        assert!(read(7).is_err() && disk.file.has_failed() && scrub().is_err());
+        assert!((8..100).all(|key| read(key).unwrap()) && !disk.has_failed());
+        assert!(read(7).is_err() && disk.has_failed() && scrub().is_err());
     }
 
-    #[test]
-    fn a_file_of_another_version_is_refused_and_stays_where_it_is() {
-        let dir = tempfile::tempdir().unwrap();
+    #[tokio::test]
+    async fn a_file_of_another_version_is_refused_and_stays_where_it_is() {
         for (version, complaint) in [(Some(9999), "version 9999 of the catalog format"), (None, "from before")] {
-            let path = dir.path().join(format!("{version:?}"));
+            let dir = tempfile::tempdir().unwrap();
             let rewrite = |transaction: &WriteTransaction| match version {
                 Some(version) => Ok(transaction.open_table(FORMAT)?.insert((), version).map(drop)?),
                 None => Ok(transaction.delete_table(FORMAT).map(drop)?),
             };
-            Disk::open(&path).unwrap().write(Durability::Immediate, rewrite).unwrap();
+            let disk = Disk::open(dir.path()).unwrap();
+            disk.write(rewrite).unwrap();
+            disk.checkpoint().await.unwrap();
+            drop(disk);
             for _ in 0..2 {
-                let error = Disk::open(&path).err().unwrap().to_string();
+                let error = Disk::open(dir.path()).err().unwrap().to_string();
                 assert!(error.contains(complaint), "{error}");
             }
         }

@@ -2,8 +2,8 @@
 //!
 //! It must never know who uses the catalog, or how a node starts.
 //!
-//! From the bottom up: the `disk` is one file, with Raft's `log` and the state `machine`. The `network` carries Raft's
-//! messages. A `voter` is a running Raft node that answers requests, and `leader` and `verdicts` are its duties while it leads.
+//! From the bottom up: the `disk` is a `log_file` for Raft's `log`, and a `state_file` for the state `machine`. The `network` carries
+//! Raft's messages. A `voter` is a running Raft node that answers requests, and `leader` and `verdicts` are its duties while it leads.
 //! `membership` starts and stops the voter, and `recovery` first finds out whom it may vote for.
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
@@ -16,6 +16,7 @@ mod confirm;
 mod disk;
 mod epochs;
 mod file;
+mod frame;
 #[cfg(test)]
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
@@ -23,10 +24,12 @@ mod known_bug;
 mod leader;
 mod leases;
 mod log;
+mod log_file;
 mod log_tail;
 mod machine;
 mod membership;
 mod network;
+mod pairing;
 mod queue;
 mod raft;
 mod recovery;
@@ -34,6 +37,7 @@ mod register;
 #[cfg(test)]
 mod replay_tests;
 mod slowness;
+mod state_file;
 mod succession;
 mod transfers;
 mod trimming;
@@ -41,5 +45,6 @@ mod verdicts;
 mod vote_fence;
 mod voter;
 
-pub use membership::{Membership, has_files};
+pub use membership::Membership;
+pub use pairing::has_files;
 pub use voter::{Voter, skip_terms};

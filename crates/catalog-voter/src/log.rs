@@ -4,57 +4,50 @@ use std::{
     ops::{Bound, RangeBounds},
 };
 
+use bytes::Bytes;
 use catalog_state::state::rows::decode;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use openraft::{
     EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
-use redb::{Durability, ReadableTable};
-use tokio::time::Instant;
 
 use crate::{
-    disk::{Disk, LOG, MARKS, VOTE, blocking},
+    disk::{Disk, blocking},
     machine,
     raft::{LogEntry, LogId, Types, Vote},
 };
 
-const PURGED: &str = "purged";
-
 /// One message to another voter carries about this much, so that a slow link does not hold up heartbeats for long.
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Raft's log and vote. Entries are added and purged by the `Appender`. Any other write is synced before it returns.
+/// Raft's log and vote. Entries and votes are written by the `Appender`, and so is a purge.
 #[derive(Clone)]
 pub struct Log(pub Disk);
 
 impl Log {
-    pub fn vote(&self) -> io::Result<Option<Vote>> {
-        self.0.mark(VOTE)
+    pub fn vote(&self) -> Option<Vote> {
+        self.0.log_file.marks().vote
     }
 
     pub fn state(&self) -> io::Result<LogState<Types>> {
-        let last: Option<LogEntry> = self.0.read(|transaction| {
-            Ok(transaction.open_table(LOG)?.last()?.map(|(_, entry)| decode(entry.value())).transpose()?)
-        })?;
-        let last_purged_log_id = self.0.mark(PURGED)?;
-        Ok(LogState { last_purged_log_id, last_log_id: last.map(|entry| entry.log_id).or(last_purged_log_id) })
+        loop {
+            let (position, last_purged_log_id) = (self.0.log_file.position(), self.0.log_file.marks().purged);
+            let last = self.0.log_file.indexes().next_back().map(|index| self.id_at(index)).transpose()?;
+            // The last entry may have been truncated or purged meanwhile.
+            if last.flatten().is_some() || position == self.0.log_file.position() {
+                return Ok(LogState { last_purged_log_id, last_log_id: last.flatten().or(last_purged_log_id) });
+            }
+        }
+    }
+
+    pub fn id_at(&self, index: u64) -> io::Result<Option<LogId>> {
+        Ok(self.entries((Bound::Included(index), Bound::Included(index)), 0)?.pop().map(|entry| entry.log_id))
     }
 
     /// Stops after the entry that passes `limit_bytes`.
     pub fn entries(&self, range: (Bound<u64>, Bound<u64>), limit_bytes: usize) -> io::Result<Vec<LogEntry>> {
-        self.0.read(|transaction| {
-            let (mut entries, mut bytes) = (Vec::new(), 0);
-            for row in transaction.open_table(LOG)?.range(range)? {
-                let entry = row?.1;
-                entries.push(decode(entry.value())?);
-                bytes += entry.value().len();
-                if bytes > limit_bytes {
-                    break;
-                }
-            }
-            Ok(entries)
-        })
+        self.0.log_file.read(range, limit_bytes)?.into_iter().map(|entry| decode(&entry)).collect()
     }
 
     /// The log from `start` on, a batch at a time.
@@ -62,12 +55,10 @@ impl Log {
         self.entries((Bound::Included(start), Bound::Unbounded), BATCH_BYTES)
     }
 
-    async fn write<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&redb::WriteTransaction) -> Result<T, redb::Error> + Send + 'static,
-    ) -> io::Result<T> {
+    /// As `LogFile::write`.
+    pub async fn write(&self, start: Option<u64>, entries: Vec<Bytes>) -> io::Result<()> {
         let disk = self.0.clone();
-        blocking(move || disk.write(Durability::Immediate, work)).await
+        blocking(move || disk.log_file.write(start, &entries)).await
     }
 
     pub async fn write_entries(&self, entries: Vec<LogEntry>, purge_through: Option<LogId>) -> io::Result<()> {
@@ -76,27 +67,35 @@ impl Log {
                 self.0.set_voters(voters);
             }
         }
-        if purge_through.is_some() {
+        if let Some(last) = purge_through {
+            // Whoever asks for a purge has seen to that, so this does not wait.
+            self.0.checkpoint_through(last.index).await?;
             self.0.log_tail.clear();
+            self.0.log_file.note(|marks| marks.purged = Some(last));
         }
-        let written = self.write(move |transaction| {
-            let (mut log, mut written) = (transaction.open_table(LOG)?, Vec::new());
-            for entry in entries {
-                let bytes = model::encode(&entry);
-                log.insert(entry.log_id.index, &bytes[..])?;
-                written.push((entry, bytes.len()));
-            }
-            if let Some(last) = purge_through {
-                transaction.open_table(MARKS)?.insert(PURGED, &model::encode(&last)[..])?;
-                log.retain_in(..=last.index, |_, _| false)?;
-                written.retain(|(entry, _)| entry.log_id.index > last.index);
-            }
-            Ok(written)
-        });
-        let began = Instant::now();
-        self.0.log_tail.extend(written.await?);
-        self.0.backoff.note_entries_written(began.elapsed());
+        let encoded = Vec::from_iter(entries.iter().map(model::encode));
+        let sizes = Vec::from_iter(encoded.iter().map(Bytes::len));
+        self.write(entries.first().map(|entry| entry.log_id.index), encoded).await?;
+        let is_kept = |(entry, _): &(LogEntry, usize)| purge_through.is_none_or(|last| entry.log_id.index > last.index);
+        self.0.log_tail.extend(entries.into_iter().zip(sizes).filter(is_kept).collect());
         Ok(())
+    }
+
+    /// `save_vote` does not wait for a vote for this voter itself. Whoever tells another node of the vote must.
+    pub async fn until_vote_saved(&self) -> io::Result<()> {
+        let latest = *self.0.latest_vote.lock();
+        match latest.is_some_and(|latest| self.is_own(&latest) && !self.has_saved(&latest)) {
+            true => self.0.appender.after_running_write().await,
+            false => Ok(()),
+        }
+    }
+
+    fn is_own(&self, vote: &Vote) -> bool {
+        vote.leader_id.node_id == self.0.log_file.label.owner.node
+    }
+
+    fn has_saved(&self, vote: &Vote) -> bool {
+        self.vote().is_some_and(|saved| saved.leader_id == vote.leader_id)
     }
 
     async fn until_synced(&self, end: Bound<u64>) -> io::Result<()> {
@@ -155,8 +154,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        let log = self.clone();
-        blocking(move || log.vote()).await
+        Ok(self.vote())
     }
 }
 
@@ -173,13 +171,22 @@ impl RaftLogStorage<Types> for Log {
         self.clone()
     }
 
+    /// An election waits for three syncs in a row: the votes, the winner's first entry, and the followers' copies of it.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         *self.0.latest_vote.lock() = Some(*vote);
         self.0.appender.until_idle().await?;
-        let (vote, began) = (model::encode(vote), Instant::now());
-        self.write(move |transaction| Ok(transaction.open_table(MARKS)?.insert(VOTE, &vote[..]).map(drop)?)).await?;
-        self.0.backoff.note_vote_written(began.elapsed());
-        Ok(())
+        self.0.log_file.note(|marks| marks.vote = Some(*vote));
+        // That a vote has won is no new promise, so it can go with the next write.
+        if self.has_saved(vote) {
+            return Ok(());
+        }
+        self.0.backoff.note_vote_begun();
+        self.0.appender.submit(self, |batch| batch.has_vote = true)?;
+        // A candidate asks the others while its own vote is synced. Before it leads it saves that it has won, and so waits above.
+        match self.is_own(vote) && !vote.committed {
+            true => Ok(()),
+            false => self.0.appender.until_idle().await,
+        }
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
@@ -201,7 +208,7 @@ impl RaftLogStorage<Types> for Log {
             return Err(io::Error::other("the leader has another history: it lacks entries that were committed"));
         }
         self.0.log_tail.clear();
-        self.write(move |transaction| Ok(transaction.open_table(LOG)?.retain_in(start.., |_, _| false)?)).await
+        self.write(Some(start), Vec::new()).await
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {

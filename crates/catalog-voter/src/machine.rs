@@ -19,12 +19,12 @@ use openraft::{
     type_config::alias::SnapshotOf,
 };
 use parking_lot::RwLock;
-use redb::Durability;
 use tokio::sync::{Mutex, watch};
 
 use crate::{
     disk::{Disk, blocking},
     epochs::{self, Epoch},
+    log::Log,
     raft::{LogEntry, Progress, Types},
 };
 
@@ -71,8 +71,10 @@ pub struct Applied {
 }
 
 impl Machine {
+    /// It has all that it had applied when the log was last written.
     pub fn open(disk: Disk, limits: &'static Limits) -> io::Result<Self> {
-        let state = State::load(&disk.rows()?, limits)?;
+        let mut state = State::load(&disk.rows()?, limits)?;
+        replay(&disk, &mut state)?;
         let applied = watch::Sender::new(Applied::of(&state, &disk.rows()?)?);
         Ok(Self { disk, applied, state: Arc::new(RwLock::new(Some(state))), scanning: Arc::default() })
     }
@@ -122,13 +124,12 @@ impl Machine {
 
     async fn write<T: Send + 'static>(
         &self,
-        durability: Durability,
         work: impl FnOnce(&mut State, &mut Rows) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let this = self.clone();
         blocking(move || {
-            let (result, now, state, mut slot) = this.disk.write(durability, |transaction| {
-                // Only now, since the transaction may have waited for a sync of the log, and no reader should.
+            let (result, now, state, mut slot) = this.disk.write(|transaction| {
+                // Only now, since the transaction may have waited for a checkpoint to begin, and no reader should.
                 let mut slot = this.state.write();
                 let mut state = slot.take().ok_or_else(broken)?;
                 let mut rows = Rows(transaction.open_table(ROWS)?);
@@ -164,6 +165,23 @@ impl Machine {
 /// The last log entry that the rows reflect, and the voters as of then.
 pub fn progress(rows: &impl ReadRows) -> io::Result<Progress> {
     Ok(rows.read(&Space::Applied.key([]))?.unwrap_or_default())
+}
+
+/// Brings the last checkpoint up to date.
+fn replay(disk: &Disk, state: &mut State) -> io::Result<()> {
+    let Some(last) = disk.log_file.marks().applied else { return Ok(()) };
+    loop {
+        let start = progress(&disk.rows()?)?.last_log_id.map_or(0, |applied| applied.index + 1);
+        if start > last.index {
+            return Ok(());
+        }
+        let mut entries = Log(disk.clone()).batch_from(start)?;
+        entries.truncate((last.index + 1 - start) as usize);
+        if entries.first().is_none_or(|first| first.log_id.index != start) {
+            return Err(io::Error::other(format!("the log lacks entry {start}, which was applied")));
+        }
+        disk.write(|transaction| Ok(apply_entries(state, &mut Rows(transaction.open_table(ROWS)?), entries)?))?;
+    }
 }
 
 fn apply_entries(state: &mut State, rows: &mut Rows, entries: Vec<LogEntry>) -> io::Result<Vec<Outcome>> {
@@ -205,8 +223,9 @@ impl RaftStateMachine<Types> for Machine {
         let mut batches = entries.try_chunks(APPLY_BATCH_ENTRIES);
         while let Some(batch) = batches.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) = batch.map_err(|failed| failed.1)?.into_iter().unzip();
-            let bytes = model::encoded_len(&entries);
-            let outcomes = self.write(Durability::None, |state, rows| apply_entries(state, rows, entries)).await?;
+            let (bytes, last) = (model::encoded_len(&entries), entries.last().map(|entry| entry.log_id));
+            let outcomes = self.write(|state, rows| apply_entries(state, rows, entries)).await?;
+            self.disk.log_file.note(|marks| marks.applied = last);
             self.applied.send_modify(|applied| applied.log_bytes += bytes);
             for (responder, outcome) in responders.into_iter().zip(outcomes) {
                 if let Some(responder) = responder {
@@ -222,7 +241,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, _: &Progress, image: Image) -> io::Result<()> {
-        self.write(Durability::Immediate, |state, rows| {
+        self.write(|state, rows| {
             rows.0.retain(|_, _| false).map_err(io::Error::other)?;
             for piece in image {
                 for (key, value) in piece? {
@@ -232,7 +251,8 @@ impl RaftStateMachine<Types> for Machine {
             *state = State::load(rows, state.limits)?;
             Ok(())
         })
-        .await
+        .await?;
+        self.disk.checkpoint().await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Image>>> {
@@ -283,7 +303,7 @@ mod tests {
     #[test]
     fn commands_are_applied_while_scans_last_and_their_callers_give_up() {
         let dir = tempfile::tempdir().unwrap();
-        let machine = Machine::open(Disk::open(&dir.path().join("voter.redb")).unwrap(), Limits::SMALL).unwrap();
+        let machine = Machine::open(Disk::open(dir.path()).unwrap(), Limits::SMALL).unwrap();
         let transport = transport::Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
         transport.io_runtime().block_on(async {
             let mut scans = Vec::new();
@@ -293,7 +313,7 @@ mod tests {
                 assert!(timeout(Duration::from_millis(100), scan).await.is_err());
                 scans.push(running);
             }
-            let apply = machine.write(Durability::None, |state, rows| state.apply(rows, Command::ReserveTableId));
+            let apply = machine.write(|state, rows| state.apply(rows, Command::ReserveTableId));
             assert_eq!(timeout(Duration::from_secs(30), apply).await.expect("it is held up").unwrap(), Ok(1));
         });
     }
@@ -304,8 +324,8 @@ mod tests {
         const ROW: &[u8] = &[1; 40_000];
         const COUNT: u64 = 400;
         let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("voter.redb");
-        let mut machine = Machine::open(Disk::open(&path).unwrap(), Limits::SMALL).unwrap();
+        let path = dir.path().join(crate::pairing::STATE_FILE);
+        let mut machine = Machine::open(Disk::open(dir.path()).unwrap(), Limits::SMALL).unwrap();
         let mut install = async || {
             let piece = |number: u64| Ok(vec![(Bytes::from_iter((!number).to_be_bytes()), Bytes::from_static(ROW))]);
             machine.install_snapshot(&Progress::default(), Box::new((0..COUNT).map(piece))).await.unwrap();

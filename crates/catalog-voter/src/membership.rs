@@ -3,7 +3,7 @@ use std::{
     convert::Infallible,
     io,
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
@@ -32,21 +32,17 @@ use crate::{
     absence::AbsenceDetector,
     confirm::Confirmer,
     disk::{Disk, blocking, only_copy_lost},
-    file::Unreadable,
+    file::{BeforeSync, Unreadable},
     log::Log,
     machine::Machine,
     network::{Appended, Ballot, Message, Network, Testified, receive, receive_image},
+    pairing::{Foreign, STATE_FILE, has_files, set_aside},
     raft::{PAUSE, Vote, raft_config},
     register::Register,
     transfers::Transfers,
     vote_fence::{Standing, Testimony},
     voter::{Office, Raft, Voter},
 };
-
-const FILE: &str = "voter.redb";
-
-/// Where a damaged file is set aside.
-const DAMAGED_FILE: &str = "voter.damaged";
 
 /// A file that gives errors when it is read counts as damaged at this many tries in a row. A disk may be away for a moment.
 const UNREADABLE_TRIES: usize = 3;
@@ -78,13 +74,8 @@ pub struct Membership {
     unreadable_tries: AtomicUsize,
 }
 
-/// Whether a voter has left anything in the directory.
-pub fn has_files(dir: &Path) -> io::Result<bool> {
-    Ok(dir.join(FILE).try_exists()? || dir.join(DAMAGED_FILE).try_exists()?)
-}
-
 impl Membership {
-    /// `sync_delay` is added to each sync of the voter's file. It is zero but in tests.
+    /// `sync_delay` is added to each sync of the voter's files. It is zero but in tests.
     pub fn new(dir: PathBuf, transport: Transport, tickets: TicketLimits, sync_delay: Duration) -> Self {
         let (disk, voter, called, has_witnesses, gone, has_taken_part, unreadable_tries) = Default::default();
         let (register, (absence, transfers)) = (Register::new(transport), Default::default());
@@ -106,7 +97,7 @@ impl Membership {
     }
 
     pub(super) fn path(&self) -> PathBuf {
-        self.dir.join(FILE)
+        self.dir.join(STATE_FILE)
     }
 
     pub(super) fn network(&self, node: &CatalogNode) -> Network {
@@ -189,6 +180,8 @@ impl Membership {
         if let Some(voter) = self.voter.send_replace(None) {
             let _ = voter.raft.shutdown().await;
             let _ = voter.machine.disk.appender.until_idle().await;
+            let applied = voter.machine.applied().borrow().log_index;
+            let _ = voter.machine.disk.checkpoint_through(applied).await;
             // The claims that it serves would keep its file open.
             *voter.office.lock() = Office::default();
         }
@@ -196,46 +189,59 @@ impl Membership {
         self.disk.lock().take();
     }
 
-    /// A damaged file is set aside, unless it is the only one. To start with none is no worse than with an old one.
+    /// Damaged files are set aside, unless no other voter has the catalog. To start with none is no worse than with old ones.
     async fn open(&self, node: &CatalogNode) -> Result<Disk> {
         self.has_taken_part.store(true, SeqCst);
-        let (path, aside, delay) = (self.path(), self.dir.join(DAMAGED_FILE), self.sync_delay);
+        let (me, delay) = (Badge { cluster: node.cluster, node: node.id }, self.sync_delay);
+        let before_sync: BeforeSync = Arc::new(move |_| {
+            std::thread::sleep(delay);
+            Ok(())
+        });
+        let open = |is_damaged: bool| {
+            let (dir, before_sync) = (self.dir.clone(), before_sync.clone());
+            blocking(move || {
+                if is_damaged {
+                    set_aside(&dir)?;
+                }
+                Disk::open_with(&dir, Some(me), before_sync)
+            })
+        };
         let is_damage = |error: &io::Error| match error.get_ref().is_some_and(|inner| inner.is::<Unreadable>()) {
             true => self.unreadable_tries.fetch_add(1, SeqCst) + 1 >= UNREADABLE_TRIES,
             false => error.kind() == io::ErrorKind::InvalidData,
         };
-        let disk = match blocking(move || Disk::open_with(&path, delay)).await {
+        let disk = match open(false).await {
+            Err(error) if error.get_ref().is_some_and(|inner| inner.is::<Foreign>()) => {
+                return Err(node.halt(
+                    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, error.to_string()).with_hint(
+                        "Put the files of one node together. To add a new node, give it an empty directory.",
+                    ),
+                ));
+            }
             Err(error) if is_damage(&error) => {
                 let path = self.path();
+                if node.knows_no_peer() {
+                    sleep(timeouts::LONE_VOTER_LISTENS_FOR).await;
+                }
                 if node.knows_no_peer() {
                     return Err(node.halt(only_copy_lost(&path, format_args!("is damaged: {error}"))));
                 }
                 tracing::error!("{} is damaged, and will be rebuilt from the other voters: {error}", path.display());
-                blocking(move || std::fs::rename(&path, aside).and_then(|()| Disk::open_with(&path, delay))).await?
+                open(true).await?
             }
             opened => opened?,
         };
         self.unreadable_tries.store(0, SeqCst);
-        let (me, claimed) = (Badge { cluster: node.cluster, node: node.id }, disk.clone());
-        let owner = blocking(move || claimed.claim(me)).await?;
-        if owner != me {
-            let message =
-                format!("{} belongs to {owner}, but the identity beside it is that of {me}", self.path().display());
-            return Err(node.halt(
-                Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
-                    .with_hint("Put the files of one node together. To add a new node, give it an empty directory."),
-            ));
-        }
         Ok(disk)
     }
 
     /// A cluster is founded once: `founding` is cleared as soon as there is a log, which this node may later lose.
     async fn take_part(&self, node: &CatalogNode, founding: &mut bool) -> Result<()> {
         let disk = self.open(node).await?;
-        self.register.load(disk.clone()).await?;
-        *self.disk.lock() = Some(disk.clone());
+        self.register.load(&disk);
         let (mut log, limits) = (Log(disk.clone()), node.limits);
         let machine = blocking(move || Machine::open(disk, limits)).await?;
+        *self.disk.lock() = Some(machine.disk.clone());
         let last_node = machine.applied().borrow().last_node;
         let stored = machine.read(|state, _| Ok(Snapshot::latest(&state.records))).await?;
         node.directory.remember(&stored);
@@ -284,6 +290,7 @@ impl Membership {
             never = voter.succeed_dead_leaders(node) => match never {},
             _ = self.absence.until_absent() => Ok(()),
             result = voter.machine.disk.scrub(node.limits.scrub_every) => result,
+            result = voter.machine.disk.keep_checkpointing(|| voter.machine.applied().borrow().log_index) => result,
             () = pass_on_versions(node, &voter) => Ok(()),
         }
     }
@@ -301,8 +308,11 @@ impl Membership {
             if may_stand && voter.vote_fence.lock().last_log.is_some() {
                 self.testify().await?;
             }
-            if voter.machine.disk.file.has_failed() {
-                return Err(Error::new(SqlState::DATA_CORRUPTED, "a page of its file is damaged, or cannot be read"));
+            if voter.machine.disk.has_failed() {
+                return Err(Error::new(
+                    SqlState::DATA_CORRUPTED,
+                    "one of its files is damaged, or cannot be read or synced",
+                ));
             }
             voter.raft.metrics().borrow_watched().running_state.clone().map_err(Error::internal)?;
             voter.machine.disk.appender.check_written()?;
@@ -335,6 +345,7 @@ impl Membership {
     pub(super) async fn testify(&self) -> Result<Testimony> {
         let disk = self.disk.lock().clone().ok_or_else(not_ready)?;
         self.register.save(disk.clone()).await?;
+        Log(disk.clone()).until_vote_saved().await?;
         let running = self.voter().map(|voter| (voter.vote_fence.lock().last_log, voter.vote_fence.clone()));
         let mut testimony = blocking(move || Testimony::read(&disk)).await?;
         if let Some((_, vote_fence)) = running.filter(|(goal, _)| testimony.last_log >= *goal) {
@@ -379,7 +390,9 @@ impl Membership {
             Message::Fence(vote) => match self.voter() {
                 Some(voter) => {
                     let request = VoteRequest::new(vote, voter.raft.data_metrics().borrow_watched().last_log);
-                    sent(voter.raft.vote(request).await.map(|answer| answer.vote.leader_id >= vote.leader_id))
+                    let answer = voter.raft.vote(request).await;
+                    Log(voter.machine.disk.clone()).until_vote_saved().await?;
+                    sent(answer.map(|answer| answer.vote.leader_id >= vote.leader_id))
                 }
                 None => {
                     // It takes the vote on by itself, when it hears the witnesses.
@@ -391,6 +404,9 @@ impl Membership {
                 let voter = self.called_by(node, from, request.vote).await?;
                 if voter.is_contradicted_by(&request) {
                     return Err(node.halt(other_history(voter.machine.applied().borrow().mark())));
+                }
+                if !request.entries.is_empty() {
+                    voter.until_applying_keeps_up().await?;
                 }
                 // Raft hears the leader even while the disk hangs, or it would stand against that leader afterwards.
                 let appended = voter.raft.append_entries(request).await;

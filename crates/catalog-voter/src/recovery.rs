@@ -279,6 +279,7 @@ async fn fence_witnesses(network: &Network, others: &Testimonies, vote: Vote) ->
 async fn raise_vote(log: &mut Log, vote: Option<Vote>) -> Result<()> {
     if let Some(vote) = (VoteFence { vote, last_log: None }).raised(log.read_vote().await?) {
         log.save_vote(&vote).await?;
+        log.until_vote_saved().await?;
     }
     Ok(())
 }

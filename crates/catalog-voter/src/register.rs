@@ -13,15 +13,11 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use catalog_state::state::rows::decode;
 use model::{Incarnation, NodeId};
 use parking_lot::Mutex;
-use redb::{Durability, ReadableTable};
 use transport::Transport;
 
-use crate::disk::{Disk, MARKS, blocking};
-
-const MARK: &str = "incarnations";
+use crate::{disk::Disk, log::Log};
 
 /// The latest of each node that has ever had a part in Raft.
 pub type Incarnations = BTreeMap<NodeId, Incarnation>;
@@ -67,32 +63,19 @@ impl Register {
         covers(other, &self.known.lock())
     }
 
-    pub async fn load(&self, disk: Disk) -> io::Result<()> {
-        self.learn(&blocking(move || stored(&disk)).await?);
-        Ok(())
+    pub fn load(&self, disk: &Disk) {
+        self.learn(&disk.log_file.marks().incarnations);
     }
 
     /// It writes only if the disk lacks something.
     pub async fn save(&self, disk: Disk) -> io::Result<()> {
-        let mut known = self.all();
-        blocking(move || {
-            if covers(&stored(&disk)?, &known) {
-                return Ok(());
-            }
-            disk.write(Durability::Immediate, |transaction| {
-                let mut marks = transaction.open_table(MARKS)?;
-                // Another save may have overtaken this one.
-                let stored = marks.get(MARK)?.map(|mark| decode(mark.value())).transpose()?;
-                merge(&mut known, &stored.unwrap_or_default());
-                Ok(marks.insert(MARK, &model::encode(&known)[..]).map(drop)?)
-            })
-        })
-        .await
+        let known = self.all();
+        if covers(&disk.log_file.marks().incarnations, &known) {
+            return Ok(());
+        }
+        disk.log_file.note(|marks| merge(&mut marks.incarnations, &known));
+        Log(disk).write(None, Vec::new()).await
     }
-}
-
-fn stored(disk: &Disk) -> io::Result<Incarnations> {
-    Ok(disk.mark(MARK)?.unwrap_or_default())
 }
 
 fn merge(into: &mut Incarnations, other: &Incarnations) {

@@ -13,7 +13,7 @@ use crate::{
     machine::{Machine, progress},
 };
 
-const VOTER: &str = "n1/catalog/voter.redb";
+const VOTER: &str = "n1/catalog";
 
 fn all_rows(disk: &Disk) -> BTreeMap<Vec<u8>, Vec<u8>> {
     let rows = disk.rows().unwrap();
@@ -29,7 +29,8 @@ async fn the_log_of_each_release_leads_to_the_state_that_it_saved() {
     for archive in archives {
         let dir = tempfile::tempdir().unwrap();
         assert!(Command::new("tar").arg("-xf").arg(&archive).arg(VOTER).current_dir(&dir).status().unwrap().success());
-        let [saved, fresh] = [VOTER, "fresh"].map(|file| Disk::open(&dir.path().join(file)).unwrap());
+        let [saved, fresh] = [VOTER, "."].map(|folder| Disk::open(&dir.path().join(folder)).unwrap());
+        Machine::open(saved.clone(), catalog_state::Limits::REAL).unwrap();
         let applied = progress(&saved.rows().unwrap()).unwrap().last_log_id.unwrap().index;
         let entries = Log(saved.clone()).entries((Bound::Unbounded, Bound::Included(applied)), usize::MAX).unwrap();
         assert_eq!(entries.len() as u64, applied + 1, "the log is whole");

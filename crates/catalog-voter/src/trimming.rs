@@ -28,6 +28,7 @@ impl Voter {
                     break cut;
                 }
             };
+            self.machine.disk.checkpoint_through(cut).await?;
             // Raft purges only what a snapshot covers. Making one costs nothing.
             while index(self.raft.data_metrics().borrow_watched().snapshot) < cut {
                 self.raft.trigger().snapshot().await.map_err(Error::internal)?;

@@ -65,7 +65,7 @@ impl Testimony {
                 }
             }
         }
-        Ok(Self { vote: log.vote()?, last_log, voters, earlier_voters, standing: Standing::Starting })
+        Ok(Self { vote: log.vote(), last_log, voters, earlier_voters, standing: Standing::Starting })
     }
 
     /// Whether a few voters have gone on by themselves, from disks that are older than a change which `other` knows to be
@@ -269,11 +269,11 @@ mod tests {
     fn a_disk_testifies_to_a_state_that_was_installed_just_before_a_crash() {
         use catalog_state::state::rows::{ROWS, Rows, Space};
         let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::open(&dir.path().join("voter.redb")).unwrap();
+        let disk = Disk::open(dir.path()).unwrap();
         let progress = crate::raft::Progress { last_log_id: entry(3, 200), ..Default::default() };
         let install =
             |it: &redb::WriteTransaction| Ok(Rows(it.open_table(ROWS)?).write(&Space::Applied.key([]), &progress)?);
-        disk.write(redb::Durability::Immediate, install).unwrap();
+        disk.write(install).unwrap();
         assert_eq!(Testimony::read(&disk).unwrap().last_log, entry(3, 200));
     }
 

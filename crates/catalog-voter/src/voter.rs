@@ -1,4 +1,4 @@
-use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc, time::Duration};
 
 use catalog_copy::{
     HistoryMark, TicketLimits,
@@ -14,14 +14,14 @@ use catalog_state::{
     },
 };
 use health::{Evidence, Judge};
-use model::{Error, NodeId, Result, Version};
+use model::{Error, NodeId, Result, SqlState, Version};
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
     confirm::Confirmer,
-    disk::{Disk, LOG},
+    disk::Disk,
     epochs,
     leases::Leases,
     log::Log,
@@ -33,6 +33,10 @@ use crate::{
     transfers::{Transfers, index},
     vote_fence::{VoteFence, can_be_outnumbered},
 };
+
+/// Raft reads all committed entries into memory before it applies them. So a follower takes no more entries while it has
+/// this much to apply.
+const UNAPPLIED_BYTES: usize = 2 << 20;
 
 pub type Raft = openraft::Raft<Types, Machine>;
 
@@ -316,6 +320,24 @@ impl Voter {
         }
     }
 
+    /// It gives up before the leader does, so that the leader's tries do not pile up here.
+    pub(crate) async fn until_applying_keeps_up(&self) -> Result<()> {
+        let (mut applied, log_file) = (self.machine.applied(), &self.machine.disk.log_file);
+        let keeps_up = applied.wait_for(|applied| {
+            let committed = index(self.raft.data_metrics().borrow_watched().local_committed);
+            log_file.bytes_in(applied.log_index + 1..=committed) <= UNAPPLIED_BYTES
+        });
+        match tokio::time::timeout(timeouts::RAFT_ANSWER / 2, keeps_up).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(Error::new(SqlState::NODE_UNAVAILABLE, "this voter is still applying earlier entries")),
+        }
+    }
+
+    /// Since this voter last started.
+    pub fn longest_log_sync(&self) -> Duration {
+        self.machine.disk.log_file.longest_write()
+    }
+
     fn update_from_memory(&self, node: NodeId, position: &Position) -> Option<(Update, HistoryMark)> {
         let (feed, mark) = {
             let applied = self.machine.applied();
@@ -336,19 +358,15 @@ impl Voter {
 
     /// For tests: the positions in Raft's log that the disk still has.
     pub fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
-        use redb::ReadableTable;
-        let ends = |transaction: &redb::ReadTransaction| {
-            let log = transaction.open_table(LOG)?;
-            let [first, last] = [log.first()?, log.last()?].map(|entry| entry.map_or(0, |(index, _)| index.value()));
-            Ok(first..=last)
-        };
-        self.machine.disk.read(ends).unwrap()
+        let indexes = self.machine.disk.log_file.indexes();
+        if indexes.is_empty() { 0..=0 } else { indexes.start..=indexes.end - 1 }
     }
 }
 
 /// For tests: raises the vote on a stopped voter's disk.
 pub async fn skip_terms(dir: &std::path::Path, terms: u64) {
-    let mut log = Log(Disk::open(&dir.join("voter.redb")).unwrap());
-    let last = log.vote().unwrap().unwrap().leader_id;
+    let mut log = Log(Disk::open(dir).unwrap());
+    let last = log.vote().unwrap().leader_id;
     openraft::storage::RaftLogStorage::save_vote(&mut log, &Vote::new(last.term + terms, last.node_id)).await.unwrap();
+    log.0.appender.until_idle().await.unwrap();
 }

@@ -128,6 +128,11 @@ impl Catalog {
         self.host.membership.voter().is_some_and(|voter| voter.is_leader() && !voter.has_lost_majority())
     }
 
+    /// Since this node's voter last started. It is zero on a node that does not vote.
+    pub fn longest_log_sync(&self) -> Duration {
+        self.host.membership.voter().map_or(Duration::ZERO, |voter| voter.longest_log_sync())
+    }
+
     /// One small round trip to the leader, which checks with a majority that it still leads, and writes nothing.
     pub async fn pin(&self) -> Result<Pin> {
         self.pin_at(self.node.client.ask(Request::Pin { statements: 0, loans_in_use: 0 }).await?).await

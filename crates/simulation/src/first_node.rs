@@ -92,7 +92,7 @@ fn the_few_that_went_on_alone_stop_and_the_majority_never_does() {
 
         for &machine in &first {
             cluster.kill(machine);
-            assert!(std::fs::read(cluster.voter_file(machine)).unwrap().windows(6).any(|bytes| bytes == b"alone3"));
+            assert!(std::fs::read(cluster.voter_log(machine)).unwrap().windows(6).any(|bytes| bytes == b"alone3"));
             cluster.wipe(machine);
         }
         first.iter().for_each(|&machine| cluster.start(machine));

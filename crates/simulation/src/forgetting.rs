@@ -78,7 +78,7 @@ fn empty_disks_that_have_not_caught_up_are_no_witnesses() {
         cluster.network().longest_delay = Duration::from_millis(100);
         cluster.machines().into_iter().for_each(|machine| cluster.start(machine));
         let has_begun = |cluster: &Cluster, machine| {
-            let file = std::fs::read(cluster.voter_file(machine)).unwrap_or_default();
+            let file = std::fs::read(cluster.voter_log(machine)).unwrap_or_default();
             file.windows(64).step_by(4096).any(|bytes| bytes == [b'x'; 64])
         };
         while !(has_begun(&cluster, 2) && has_begun(&cluster, 3)) {
@@ -292,7 +292,7 @@ fn a_voter_with_another_history_stops_and_keeps_its_log() {
         cluster.heal();
         assert!(cluster.run_until(SETTLE, |cluster| cluster.exits(1).len() >= 2), "it went on");
         cluster.kill(1);
-        assert!(std::fs::read(cluster.voter_file(1)).unwrap().windows(11).any(|bytes| bytes == b"forgotten19"));
+        assert!(std::fs::read(cluster.voter_log(1)).unwrap().windows(11).any(|bytes| bytes == b"forgotten19"));
         all_have(&mut cluster, "later0");
     });
 }
@@ -338,12 +338,12 @@ fn files_in(dir: &Path) -> usize {
 fn what_was_written_before_a_failed_sync_is_written_again_before_it_is_believed() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
         let mut cluster = Cluster::found(seed, root, 1);
-        disk::fail_next_large_sync(&cluster.voter_file(1));
+        disk::fail_next_large_sync(&cluster.voter_log(1));
         // The entry is in the cache, so the voter finds it when it opens its file again.
         cluster.execute(1, &format!("CREATE VIEW first AS SELECT '{}'", "x".repeat(disk::LARGE_SYNC_BYTES))).unwrap();
         assert!(cluster.now() > Duration::from_secs(5), "no sync has failed");
         create(&mut cluster, 1, "second");
-        disk::forget_failed_writes(&cluster.voter_file(1));
+        disk::forget_failed_writes(&cluster.voter_log(1));
         cluster.cut_power(1);
         cluster.start(1);
         all_have(&mut cluster, "first");

@@ -10,7 +10,7 @@ use crate::{
     runner::Runner,
 };
 
-const FILES: [&str; 3] = ["identity", "memo", "voter.redb"];
+const FILES: [&str; 4] = ["identity", "memo", "voter.redb", "voter.wal"];
 
 /// Nodes lose their power, and start again, at moments that are close together.
 fn flicker(cluster: &mut Cluster, machines: &[usize], mut meanwhile: impl FnMut(&mut Cluster)) {
@@ -27,6 +27,15 @@ fn flicker(cluster: &mut Cluster, machines: &[usize], mut meanwhile: impl FnMut(
 
 #[test]
 fn no_mix_of_old_and_missing_files_loses_a_commit_that_one_voter_still_has() {
+    mix_old_and_missing_files(false);
+}
+
+#[test]
+fn no_log_or_state_that_is_put_back_without_the_other_loses_a_commit_that_one_voter_still_has() {
+    mix_old_and_missing_files(true);
+}
+
+fn mix_old_and_missing_files(parts_the_pair: bool) {
     Runner::new(0..4).expect_no_failure(|seed, root| {
         let count = 2 + seed as usize % 4;
         let mut cluster = Cluster::found(seed, root, count);
@@ -40,14 +49,22 @@ fn no_mix_of_old_and_missing_files_loses_a_commit_that_one_voter_still_has() {
             cluster.run_for(Duration::from_secs(1));
             for (position, &machine) in voters.iter().enumerate() {
                 cluster.cut_power(machine);
-                for name in FILES {
-                    let file = cluster.voter_file(machine).with_file_name(name);
-                    let old = copies[machine - 1][cluster.random.random_range(0..=round)].join("catalog").join(name);
-                    // An operator must speak if most logs are missing, or an identity is.
-                    match cluster.random.random_range(0..3) {
-                        0 if name != "identity" && position < count / 2 => drop(fs::remove_file(file)),
-                        1 if old.exists() => crate::disk::put_back(&old, &file),
-                        _ => {}
+                // An operator must speak if most logs are missing, or an identity is. A log that does not match its state is missing.
+                let may_be_blank = position < count / 2;
+                let groups = match may_be_blank && parts_the_pair {
+                    true => Vec::from_iter(FILES.chunks(1)),
+                    false => vec![&FILES[..1], &FILES[1..2], &FILES[2..]],
+                };
+                for names in groups {
+                    let old = copies[machine - 1][cluster.random.random_range(0..=round)].join("catalog");
+                    let fate = cluster.random.random_range(0..3);
+                    for &name in names {
+                        let file = cluster.voter_file(machine).with_file_name(name);
+                        match fate {
+                            0 if name != "identity" && may_be_blank => drop(fs::remove_file(file)),
+                            1 if old.join(name).exists() => crate::disk::put_back(&old.join(name), &file),
+                            _ => {}
+                        }
                     }
                 }
             }
@@ -135,9 +152,8 @@ fn nodes_that_have_given_up_a_join_accept_the_next_node_with_its_id() {
         cluster.run_for(SETTLE / 10);
         cluster.machines().into_iter().for_each(|machine| cluster.kill(machine));
         for (machine, old) in old {
-            let file = cluster.voter_file(machine);
-            crate::disk::put_back(&old.join("catalog/voter.redb"), &file);
-            fs::remove_file(file.with_file_name("memo")).unwrap();
+            cluster.put_back_catalog(machine, &old);
+            fs::remove_file(cluster.voter_file(machine).with_file_name("memo")).unwrap();
             cluster.start(machine);
         }
         cluster.run_for(SETTLE / 10);
@@ -163,9 +179,8 @@ fn a_node_that_joins_while_the_voters_give_up_a_join_stops_neither() {
         cluster.run_for(SETTLE / 10);
         cluster.machines().into_iter().for_each(|machine| cluster.kill(machine));
         for (machine, old) in old {
-            let file = cluster.voter_file(machine);
-            crate::disk::put_back(&old.join("catalog/voter.redb"), &file);
-            fs::remove_file(file.with_file_name("memo")).unwrap();
+            cluster.put_back_catalog(machine, &old);
+            fs::remove_file(cluster.voter_file(machine).with_file_name("memo")).unwrap();
             cluster.start(machine);
         }
         let (new, asked) = (cluster.add_machine(), 1 + seed as usize % 2);

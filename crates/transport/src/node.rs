@@ -24,8 +24,8 @@ use crate::{
     relay, socket, ticks,
 };
 
-/// For the catalog. Two may be waiting for a sync, while two read the state and one writes the node's own copy.
-const DISK_THREADS: usize = 5;
+/// For the catalog. Three may be waiting for a sync, while two read the state and one writes the node's own copy.
+const DISK_THREADS: usize = 6;
 
 /// Data that may wait for all of the node's sockets together. It comes out of the budget's fixed part.
 const NODE_UNSENT_BYTES: usize = 4 << 20;

@@ -100,7 +100,10 @@ fn catalog(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
         ("cluster_shards", "The shards in the shard map.", shards.len() as u64),
         ("cluster_replicas_incoming", "Replicas that are being made.", incoming as u64),
     ];
-    figures.into_iter().try_for_each(|(name, help, value)| gauge(out, name, help, value))
+    figures.into_iter().try_for_each(|(name, help, value)| gauge(out, name, help, value))?;
+    let help = "The longest write and sync of the catalog's log since this node's voter started.";
+    let mut longest = out.encode_descriptor("catalog_log_longest_sync_seconds", help, None, MetricType::Gauge)?;
+    longest.encode_gauge(&node.catalog().longest_log_sync().as_secs_f64())
 }
 
 fn health(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {

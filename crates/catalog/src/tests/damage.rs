@@ -74,10 +74,11 @@ async fn a_lone_node_refuses_a_damaged_last_commit_and_leaves_its_file() {
     drop(paused);
     cluster.stop(0).await;
     cluster.restore_disk(0, &killed);
-    flip(&cluster.dir(0).join("voter.redb"), b"the_last_commit");
+    flip(&cluster.dir(0).join("voter.wal"), b"the_last_commit");
     let error = cluster.open(0, Start::Init).await.err().unwrap();
     assert_eq!(error.state, SqlState::DATA_CORRUPTED, "{error}");
-    assert!(cluster.dir(0).join("voter.redb").exists() && !cluster.dir(0).join("voter.damaged").exists());
+    assert!(["voter.redb", "voter.wal"].iter().all(|name| cluster.dir(0).join(name).exists()));
+    assert!(!cluster.dir(0).join("voter.damaged").exists());
 }
 
 #[tokio::test]

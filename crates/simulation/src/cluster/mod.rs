@@ -354,6 +354,18 @@ impl Cluster {
     pub fn lose_catalog(&mut self, machine: usize) {
         self.note(format_args!("n{machine} loses its catalog"));
         let _ = fs::remove_file(self.voter_file(machine));
+        let _ = fs::remove_file(self.voter_log(machine));
+    }
+
+    /// Both of the voter's files come from a copy of its disk. The node must not be running.
+    pub fn put_back_catalog(&self, machine: usize, copy: &Path) {
+        for file in [self.voter_file(machine), self.voter_log(machine)] {
+            disk::put_back(&copy.join("catalog").join(file.file_name().unwrap()), &file);
+        }
+    }
+
+    pub fn voter_log(&self, machine: usize) -> PathBuf {
+        self.voter_file(machine).with_file_name("voter.wal")
     }
 
     pub fn voter_file(&self, machine: usize) -> PathBuf {
