@@ -14,6 +14,8 @@ mod backoff;
 mod bookmarks;
 mod confirm;
 mod disk;
+#[cfg(test)]
+mod disk_tests;
 mod epochs;
 mod file;
 mod frame;

@@ -79,7 +79,9 @@ impl StateFile {
     pub fn open(path: &Path, before_sync: BeforeSync) -> io::Result<Self> {
         let (file, sums) = (WatchedFile::open(path, before_sync)?, PageSums::default());
         file.file.try_lock()?;
+        // A growth that was not synced may be there in part. redb takes any length that is a number of whole pages.
         let (len, mut stretch) = (file.len()?, Vec::new());
+        let len = if len > PAGE_BYTES as u64 { len - len % PAGE_BYTES as u64 } else { len };
         for mut offset in (0..len).step_by(STRETCH_BYTES) {
             stretch.resize(STRETCH_BYTES.min((len - offset) as usize), 0);
             file.read(offset, &mut stretch)?;

@@ -1,6 +1,6 @@
 //! Single files of the catalog are old or missing, and the power fails at any step of the recovery that follows.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use rand::{Rng, seq::SliceRandom};
 
@@ -27,58 +27,56 @@ fn flicker(cluster: &mut Cluster, machines: &[usize], mut meanwhile: impl FnMut(
 
 #[test]
 fn no_mix_of_old_and_missing_files_loses_a_commit_that_one_voter_still_has() {
-    mix_old_and_missing_files(false);
+    Runner::new(0..4).expect_no_failure(|seed, root| mix_old_and_missing_files(seed, root, false));
 }
 
 #[test]
 fn no_log_or_state_that_is_put_back_without_the_other_loses_a_commit_that_one_voter_still_has() {
-    mix_old_and_missing_files(true);
+    Runner::new(0..4).expect_no_failure(|seed, root| mix_old_and_missing_files(seed, root, true));
 }
 
-fn mix_old_and_missing_files(parts_the_pair: bool) {
-    Runner::new(0..4).expect_no_failure(|seed, root| {
-        let count = 2 + seed as usize % 4;
-        let mut cluster = Cluster::found(seed, root, count);
-        let mut copies = vec![Vec::new(); count];
-        for round in 0..3 {
-            cluster.machines().into_iter().for_each(|machine| copies[machine - 1].push(cluster.copy_disk(machine)));
-            let mut voters = cluster.machines();
-            voters.shuffle(&mut cluster.random);
-            let (keeper, view) = (voters.pop().unwrap(), format!("v{round}"));
-            create(&mut cluster, keeper, &view);
-            cluster.run_for(Duration::from_secs(1));
-            for (position, &machine) in voters.iter().enumerate() {
-                cluster.cut_power(machine);
-                // An operator must speak if most logs are missing, or an identity is. A log that does not match its state is missing.
-                let may_be_blank = position < count / 2;
-                let groups = match may_be_blank && parts_the_pair {
-                    true => Vec::from_iter(FILES.chunks(1)),
-                    false => vec![&FILES[..1], &FILES[1..2], &FILES[2..]],
-                };
-                for names in groups {
-                    let old = copies[machine - 1][cluster.random.random_range(0..=round)].join("catalog");
-                    let fate = cluster.random.random_range(0..3);
-                    for &name in names {
-                        let file = cluster.voter_file(machine).with_file_name(name);
-                        match fate {
-                            0 if name != "identity" && may_be_blank => drop(fs::remove_file(file)),
-                            1 if old.join(name).exists() => crate::disk::put_back(&old.join(name), &file),
-                            _ => {}
-                        }
+fn mix_old_and_missing_files(seed: u64, root: &Path, parts_the_pair: bool) {
+    let count = 2 + seed as usize % 4;
+    let mut cluster = Cluster::found(seed, root, count);
+    let mut copies = vec![Vec::new(); count];
+    for round in 0..3 {
+        cluster.machines().into_iter().for_each(|machine| copies[machine - 1].push(cluster.copy_disk(machine)));
+        let mut voters = cluster.machines();
+        voters.shuffle(&mut cluster.random);
+        let (keeper, view) = (voters.pop().unwrap(), format!("v{round}"));
+        create(&mut cluster, keeper, &view);
+        cluster.run_for(Duration::from_secs(1));
+        for (position, &machine) in voters.iter().enumerate() {
+            cluster.cut_power(machine);
+            // An operator must speak if most logs are missing, or an identity is. A log that does not match its state is missing.
+            let may_be_blank = position < count / 2;
+            let groups = match may_be_blank && parts_the_pair {
+                true => Vec::from_iter(FILES.chunks(1)),
+                false => vec![&FILES[..1], &FILES[1..2], &FILES[2..]],
+            };
+            for names in groups {
+                let old = copies[machine - 1][cluster.random.random_range(0..=round)].join("catalog");
+                let fate = cluster.random.random_range(0..3);
+                for &name in names {
+                    let file = cluster.voter_file(machine).with_file_name(name);
+                    match fate {
+                        0 if name != "identity" && may_be_blank => drop(fs::remove_file(file)),
+                        1 if old.join(name).exists() => crate::disk::put_back(&old.join(name), &file),
+                        _ => {}
                     }
                 }
             }
-            cluster.isolate(&[keeper]);
-            voters.iter().for_each(|&machine| cluster.start(machine));
-            flicker(&mut cluster, &voters, |_| {});
-            cluster.run_for(SETTLE / 3);
-            never_denies(&mut cluster, voters[0], &view);
-            cluster.heal();
-            let all = cluster.machines();
-            flicker(&mut cluster, &all, |_| {});
-            all_have(&mut cluster, &view);
         }
-    });
+        cluster.isolate(&[keeper]);
+        voters.iter().for_each(|&machine| cluster.start(machine));
+        flicker(&mut cluster, &voters, |_| {});
+        cluster.run_for(SETTLE / 3);
+        never_denies(&mut cluster, voters[0], &view);
+        cluster.heal();
+        let all = cluster.machines();
+        flicker(&mut cluster, &all, |_| {});
+        all_have(&mut cluster, &view);
+    }
 }
 
 /// The segments of the lost commit would be swept away. In some seeds there are other voters, which have all forgotten too.

@@ -3,7 +3,7 @@
 //! A frame is written only once the one before it is synced. So only the frame with the highest number can be torn, and
 //! nobody was told of it. Any other that is missing or unreadable was damaged.
 
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
 
 use catalog_copy::page_sums::PAGE_BYTES;
 
@@ -13,7 +13,7 @@ use crate::{
     frame::{Checksum, Head, ID_BYTES, Label, RECORD_PREFIX_BYTES, from_record},
 };
 
-/// What is read at a time in the search for frames.
+/// What is read at a time when much of the file is.
 const STRETCH_BYTES: u64 = 64 * PAGE_BYTES as u64;
 
 /// None if the file is missing, or its first page is damaged.
@@ -56,27 +56,43 @@ impl LogFile {
         if contents.first_index != contents.marks.first_index() {
             return Err(damage("its log has a gap"));
         }
-        // If the last frame's sync failed, only the kernel's cache has it, and no later sync would write it.
-        let mut frame = vec![0; last.frame_bytes() as usize];
-        file.read(last_offset, &mut frame)?;
-        file.write(last_offset, &frame)?;
+        // If the last sync failed, only the kernel's cache has that frame and the zeros behind it. No later sync would write them.
+        rewrite(&file, last_offset..last_offset + last.frame_bytes())?;
+        rewrite(&file, last.least_file_bytes..file_bytes)?;
         file.sync()?;
         Ok(Self::new(file, label, contents))
     }
 }
 
+fn rewrite(file: &WatchedFile, range: Range<u64>) -> io::Result<()> {
+    visit_stretches(file, range, |start, stretch| file.write(start, stretch))
+}
+
+fn visit_stretches(
+    file: &WatchedFile,
+    range: Range<u64>,
+    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut stretch = Vec::new();
+    for start in range.clone().step_by(STRETCH_BYTES as usize) {
+        stretch.resize(STRETCH_BYTES.min(range.end - start) as usize, 0);
+        file.read(start, &mut stretch)?;
+        visit(start, &stretch)?;
+    }
+    Ok(())
+}
+
 /// The number and the offset of each frame whose head is sound, in the order of their numbers.
 fn find_heads(file: &WatchedFile, id: u128, file_bytes: u64) -> io::Result<Vec<(u64, u64)>> {
-    let (mut found, mut stretch) = (Vec::new(), Vec::new());
-    for start in (0..file_bytes).step_by(STRETCH_BYTES as usize) {
-        stretch.resize(STRETCH_BYTES.min(file_bytes - start) as usize, 0);
-        file.read(start, &mut stretch)?;
+    let mut found = Vec::new();
+    visit_stretches(file, 0..file_bytes, |start, stretch| {
         for (offset, page) in (start..).step_by(PAGE_BYTES).zip(stretch.chunks(PAGE_BYTES)) {
             if page.starts_with(&id.to_le_bytes()) {
                 found.extend(read_head(file, id, offset)?.map(|head| (head.number, offset)));
             }
         }
-    }
+        Ok(())
+    })?;
     found.sort_unstable();
     Ok(found)
 }
