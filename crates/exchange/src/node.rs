@@ -169,7 +169,8 @@ impl OneWayHandler for Switchboard {
     }
 
     fn lost(&self, peer: NodeId, error: &Error) {
-        let live: Vec<_> = self.attempts.lock().live.values().cloned().collect();
-        live.iter().for_each(|traffic| traffic.lost(peer, error));
+        // In order, since no seed of a simulation decides that of this map.
+        let live = std::collections::BTreeMap::from_iter(self.attempts.lock().live.clone());
+        live.values().for_each(|traffic| traffic.lost(peer, error));
     }
 }

@@ -161,6 +161,8 @@ impl Links {
         quarantine.next_test = now + LINK_QUARANTINE;
         if passes {
             tracing::info!(domain, "a failure domain's link is as good as the others again");
+            // Or the losses from just before it got better would convict it again, and for twice as long.
+            self.complaints.retain(|complaint| !quarantine.nodes.contains(&complaint.of));
             quarantine.nodes.clear();
         }
     }

@@ -339,6 +339,18 @@ fn a_link_is_quarantined_until_it_is_as_fast_as_another() {
     assert_eq!(court.transcript(), expected);
 }
 
+#[test]
+fn a_link_that_has_passed_is_not_convicted_again_by_earlier_losses() {
+    let mut court = Court::new(12, 2);
+    court.link_millis = 200;
+    court.lose_packets(|by, of| by == 1 || of == 1);
+    court.pass(44.0);
+    court.link_millis = 30;
+    assert_eq!(court.lose_packets(|_, of| of == 1), [2, 3]);
+    court.pass(2.0);
+    assert!(court.lose_packets(|by, of| by == 3 && of == 4).is_empty());
+}
+
 /// Each number is for how many seconds the disk's probe has waited at one report.
 #[test]
 fn a_node_advances_when_a_stall_ends_and_not_because_it_reports() {
