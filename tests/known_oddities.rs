@@ -46,8 +46,6 @@ async fn rare_queries_give_postgresql_s_answers() {
 
 /// As `ODDITIES`, for those in which we still differ.
 const OPEN: &[(&str, &str)] = &[
-    ("SELECT 'a'::char(2) IN ('a '::name, 'b'::name)", "f"),
-    (r#"SELECT upper((array_agg(c))[1]) FROM (SELECT 'é' COLLATE "C" AS c) q"#, "é"),
     ("PREPARE z AS SELECT '2020-01-01'::timestamptz; SET TIME ZONE 'Asia/Tokyo'; EXECUTE z", "2020-01-01 09:00:00+09"),
     ("CREATE TABLE t AS SELECT 1 AS a; PREPARE s AS TABLE t; ALTER TABLE t ADD b int; EXECUTE s", "0A000"),
     (
@@ -55,12 +53,6 @@ const OPEN: &[(&str, &str)] = &[
             SELECT k FROM generate_series(1, 2) k WHERE k = n UNION ALL SELECT k * k FROM r WHERE k > 1) SELECT count(*) FROM r) END
         FROM generate_series(1, 2) n ORDER BY n",
         "1",
-    ),
-    (
-        "CREATE TABLE keyed (a int PRIMARY KEY);
-        WITH RECURSIVE r (k, n) AS (SELECT indkey::int2[], 0 FROM pg_index WHERE indrelid = 'keyed'::regclass
-            UNION ALL SELECT ARRAY[8, 9]::int2[], n + 1 FROM r WHERE n < 1) SELECT k[1] FROM r WHERE n = 1",
-        "8",
     ),
     ("SELECT CASE WHEN n = 0 THEN (SELECT 1 / floor(random())::int) ELSE 7 END FROM generate_series(1, 2) n", "7"),
     ("BEGIN; DISCARD ALL", "25001"),
@@ -117,14 +109,4 @@ async fn a_portal_that_ends_its_transaction_is_closed_at_once() {
         assert_eq!(replies, format!("1 2 C:{end} 2 Z:I"));
         assert_eq!(client.ask(&[bind, b"S"]).await, "2 Z:I");
     }
-}
-
-#[tokio::test]
-async fn an_array_that_was_a_vector_prints_its_bounds() {
-    let cluster = Cluster::start(1).await;
-    let client = cluster.connect(1).await;
-    client.run("CREATE TABLE t (a int, b int, PRIMARY KEY (a, b))").await;
-    let answer = client.row("SELECT indkey::int2[] FROM pg_index WHERE indrelid = 't'::regclass").await;
-    assert!(answer.ends_with("{1,2}"), "{answer}");
-    known_bug::shows("an array that was a vector prints its bounds", answer == "[0:1]={1,2}");
 }

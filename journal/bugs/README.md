@@ -608,6 +608,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2302](2302-a-correlated-recursion-ran-for-keys-that-nobody-asked-for.md) A correlated recursion ran for keys that nobody asked for
 - [2303](2303-a-char-beyond-ascii-sorted-as-its-escape.md) A "char" beyond ASCII sorted as its escape
 - [2304](2304-a-cast-int2vector-counted-from-one-after-a-subquery.md) A cast int2vector counted from one after a subquery
+- [2720](2720-an-array-s-lower-bound-was-not-in-its-value.md) An array's lower bound was not in its value
+- [2721](2721-a-name-lost-to-other-strings.md) A name lost to other strings, and `array_agg` lost its collation
 - [2305](2305-very-large-and-very-small-quotients-could-not-leave-as-decimals.md) Very large and very small quotients could not leave as decimals
 - [2306](2306-a-query-on-the-catalog-had-lost-its-limit-of-20-seconds.md) A query on the catalog had lost its limit of 20 seconds
 - [2307](2307-psql-could-not-list-partitioned-tables-with-their-sizes.md) psql could not list partitioned tables with their sizes

@@ -65,8 +65,8 @@ pub use typing::{
     Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, catalog_call, coalesce, common_type,
     common_type_of, compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function,
     json_object_of_row, json_record_field, least_coercion, number_literal, pair, paired_statistic, require_order,
-    retyped, set_call, several_dimensions, slice, sortable_letter, sorted_letter, spread, starts_at_zero, subscript,
-    sum_type, summand_type,
+    retyped, set_call, several_dimensions, slice, sortable_letter, sorted_letter, spread, subscript, sum_type,
+    summand_type,
 };
 pub use unicode::{UNICODE_VERSION, unicode_tables};
 pub use zone::{TimeZone, zone_rules_edition};

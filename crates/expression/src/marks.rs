@@ -17,7 +17,11 @@ fn marked(value: Expr, notes: impl IntoIterator<Item = Expr>) -> Expr {
 }
 
 pub(crate) fn is_mark(function: Function) -> bool {
-    matches!(function, Function::Builtin(id) if builtins::get(id).name() == MARKED)
+    is_named(function, MARKED)
+}
+
+fn is_named(function: Function, name: &str) -> bool {
+    matches!(function, Function::Builtin(id) if builtins::get(id).name() == name)
 }
 
 /// `value COLLATE "C"`, or else `value COLLATE "default"`. Both sort by bytes, but in C only ASCII has cases and classes.
@@ -35,9 +39,14 @@ pub fn is_in_c(operands: &[Expr], column_is_in_c: &impl Fn(&Column) -> bool) -> 
 fn collation(operands: &[Expr], of_column: &impl Fn(&Column) -> bool) -> (bool, bool) {
     let own = |operand: &Expr| match operand {
         Expr::Call { function, args, .. } if is_mark(*function) => (true, args[1] == text("C")),
+        // The bytea in which `array_agg` gathers its elements has their collation.
+        Expr::Call { function, args, .. } if is_named(*function, "array_of_parts") => {
+            (false, args[0].columns().into_iter().any(|column| of_column(&column)))
+        }
         Expr::Call { args, .. } => collation(args, of_column),
         Expr::Column(column) => (false, of_column(column)),
-        Expr::Literal(..) => (false, false),
+        // C is the collation of the type `name`.
+        Expr::Literal(_, ty) => (false, ty.scalar() == Type::Name),
     };
     operands.iter().filter(|operand| operand.ty().scalar().is_string()).map(own).max().unwrap_or_default()
 }

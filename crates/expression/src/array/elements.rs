@@ -262,15 +262,24 @@ pub fn to_elements(arrays: &ArrayRef, ty: Type) -> (ArrayRef, OffsetBuffer<i32>)
 
 /// A column of arrays, each of which has a range of `elements` or is NULL. `ty` is the elements'.
 pub fn from_elements(elements: &ArrayRef, ty: Type, rows: impl Iterator<Item = Option<Range<usize>>>) -> ArrayRef {
+    from_bounded_elements(elements, ty, rows.map(|row| Some((row?, 1))))
+}
+
+/// As `from_elements`, with each array's lower bound.
+pub fn from_bounded_elements(
+    elements: &ArrayRef,
+    ty: Type,
+    rows: impl Iterator<Item = Option<(Range<usize>, i32)>>,
+) -> ArrayRef {
     let (mut encoder, mut draft) = (Encoder::new(elements, ty), Draft::default());
     let mut arrays = LargeBinaryBuilder::with_capacity(rows.size_hint().0, 0);
     for row in rows {
-        let Some(row) = row else {
+        let Some((row, lower_bound)) = row else {
             arrays.append_null();
             continue;
         };
         row.for_each(|at| encoder.push(at, &mut draft));
-        draft.finish(|array| arrays.append_value(array));
+        draft.start_at(lower_bound).finish(|array| arrays.append_value(array));
     }
     Arc::new(arrays.finish())
 }

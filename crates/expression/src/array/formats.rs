@@ -8,7 +8,7 @@ use arrow::{
 };
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type};
 
-use super::{Decoder, from_elements, items, to_elements};
+use super::{Decoder, from_bounded_elements, items, lower_bound, to_elements};
 use crate::{ColumnBuilder, ColumnWriter, TimeZone, formats::invalid_binary, oids, typing::several_dimensions};
 
 /// Builds a column of arrays from fields.
@@ -17,7 +17,8 @@ pub struct ArrayReader {
     ty: Type,
     /// Counts those of failed fields too, which no row's range includes.
     count: usize,
-    rows: Vec<Option<Range<usize>>>,
+    /// Each row's elements, and its lower bound.
+    rows: Vec<Option<(Range<usize>, i32)>>,
     scratch: Vec<u8>,
 }
 
@@ -46,10 +47,10 @@ impl ArrayReader {
             Error::new(SqlState::INVALID_TEXT, message)
         };
         let (first, mut rest) = (self.count, trimmed(field));
-        let mut stated_length = None;
+        let mut stated_bounds = None;
         if let Some(after) = rest.strip_prefix(b"[") {
             let (bounds, list) = after.split_at(memchr::memchr(b'=', after).ok_or_else(malformed)?);
-            stated_length = Some(read_bounds(bounds)?.ok_or_else(malformed)?);
+            stated_bounds = Some(read_bounds(bounds)?.ok_or_else(malformed)?);
             rest = trimmed(&list[1..]);
         }
         rest = trimmed(rest.strip_prefix(b"{").ok_or_else(malformed)?);
@@ -66,10 +67,10 @@ impl ArrayReader {
             }
             self.count_one()?;
         }
-        if !trimmed(&rest[1..]).is_empty() || stated_length.is_some_and(|length| length != self.count - first) {
+        if !trimmed(&rest[1..]).is_empty() || stated_bounds.is_some_and(|(_, length)| length != self.count - first) {
             return Err(malformed());
         }
-        self.rows.push(Some(first..self.count));
+        self.rows.push(Some((first..self.count, stated_bounds.map_or(1, |(lower, _)| lower))));
         Ok(())
     }
 
@@ -86,10 +87,10 @@ impl ArrayReader {
             let message = format!("binary data has array element type {oid} instead of {}", oids::oid(self.ty));
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        let length = match (dimensions, flags) {
-            (0, 0 | 1) => 0,
+        let (length, lower) = match (dimensions, flags) {
+            (0, 0 | 1) => (0, 1),
             (1, 0 | 1) => match (word(&mut field)?, word(&mut field)?) {
-                (length @ 0, _) | (length @ 1.., 1) => length,
+                bounds @ ((0, _) | (1.., 0 | 1)) => bounds,
                 (1.., _) => return Err(other_lower_bound()),
                 _ => return Err(invalid_binary()),
             },
@@ -104,7 +105,7 @@ impl ArrayReader {
             }
             self.count_one()?;
         }
-        field.is_empty().then(|| self.rows.push(Some(first..self.count))).ok_or_else(invalid_binary)
+        field.is_empty().then(|| self.rows.push(Some((first..self.count, lower)))).ok_or_else(invalid_binary)
     }
 
     fn count_one(&mut self) -> Result<()> {
@@ -121,22 +122,26 @@ impl ArrayReader {
 
     pub fn finish(&mut self) -> ArrayRef {
         self.count = 0;
-        from_elements(&self.elements.finish(), self.ty, std::mem::take(&mut self.rows).into_iter())
+        from_bounded_elements(&self.elements.finish(), self.ty, std::mem::take(&mut self.rows).into_iter())
     }
 }
 
 fn other_lower_bound() -> Error {
-    Error::unsupported("an array whose lower bound is not 1")
+    Error::unsupported("an array whose lower bound is neither 0 nor 1")
 }
 
-/// The length that `1:3]` or `3]` states. None if it is neither.
-fn read_bounds(bounds: &[u8]) -> Result<Option<usize>> {
+/// The lower bound and the length that `1:3]` or `3]` states. None if it is neither.
+fn read_bounds(bounds: &[u8]) -> Result<Option<(i32, usize)>> {
     let bounds = String::from_utf8_lossy(bounds);
     let Some(bounds) = bounds.trim_end().strip_suffix(']') else { return Ok(None) };
     let (lower, upper) = bounds.split_once(':').unwrap_or(("1", bounds));
     match lower.parse::<i32>() {
         _ if bounds.contains('[') => Err(several_dimensions()),
-        Ok(1) => Ok(upper.parse().ok().filter(|&length| length > 0)),
+        Ok(lower @ (0 | 1)) => Ok(upper
+            .parse::<i32>()
+            .ok()
+            .filter(|&upper| upper >= lower)
+            .map(|upper| (lower, (upper - lower) as usize + 1))),
         Ok(_) => Err(other_lower_bound()),
         Err(_) => Ok(None),
     }
@@ -224,6 +229,10 @@ impl ArrayWriter {
                 elements.write_text(at, out);
             });
         }
+        let array = self.arrays.as_binary::<i64>().value(row);
+        if lower_bound(array) == 0 {
+            out.extend_from_slice(format!("[0:{}]=", items(array).count() - 1).as_bytes());
+        }
         out.push(b'{');
         self.each(row, |elements, at| {
             let start = out.len();
@@ -248,9 +257,10 @@ impl ArrayWriter {
     }
 
     pub fn write_binary(&self, row: usize, out: &mut Vec<u8>) {
-        let mut items = items(self.arrays.as_binary::<i64>().value(row));
+        let array = self.arrays.as_binary::<i64>().value(row);
+        let (mut items, lower) = (items(array), if self.is_vector { 0 } else { lower_bound(array) });
         let (length, has_null) = (items.clone().count() as u32, items.any(|item| item.is_null()));
-        let header = [length.min(1), has_null.into(), oids::oid(self.ty), length, (!self.is_vector).into()];
+        let header = [length.min(1), has_null.into(), oids::oid(self.ty), length, lower as u32];
         header[..if length == 0 { 3 } else { 5 }].iter().for_each(|word| out.extend(word.to_be_bytes()));
         self.each(row, |elements, at| {
             out.extend((-1_i32).to_be_bytes());

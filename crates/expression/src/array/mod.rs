@@ -11,7 +11,8 @@
 //! | `ZERO` + n, `ZERO` - 1 - n | the n bytes that an integer needs, the highest first | integers of any width, booleans, dates and times |
 //! | `NULL` | nothing | |
 //!
-//! The tags around `END` are free for arrays of other shapes, which PostgreSQL sorts by their elements first.
+//! An array whose subscripts start at zero ends in `END_FROM_ZERO` instead. PostgreSQL sorts by elements first, and by lower
+//! bounds last. The tags after `END` are free for arrays of other shapes.
 
 mod elements;
 mod formats;
@@ -20,13 +21,14 @@ mod members;
 mod tests;
 
 use arrow::array::LargeBinaryArray;
-pub use elements::{Decoder, Encoder, from_elements, to_elements};
+pub use elements::{Decoder, Encoder, from_bounded_elements, from_elements, to_elements};
 pub use formats::{ArrayReader, ArrayWriter};
 pub use members::{Members, integer_series};
 use model::Result;
 
 use crate::spelling::{self, Trailer};
 
+const END_FROM_ZERO: u8 = 3;
 const END: u8 = 4;
 const STRING: u8 = 0x10;
 const NUMBER: u8 = 0x11;
@@ -93,6 +95,12 @@ pub fn keys(array: &[u8]) -> Items<'_> {
     Items { keys: array.get(1..).unwrap_or_default(), trailer: &[] }
 }
 
+/// The subscript of an array's first element, which is zero or one.
+#[inline]
+pub fn lower_bound(array: &[u8]) -> i32 {
+    i32::from(spelling::split(array).0.last() != Some(&END_FROM_ZERO))
+}
+
 impl<'a> Iterator for Items<'a> {
     type Item = Item<'a>;
 
@@ -106,7 +114,7 @@ impl<'a> Iterator for Items<'a> {
             NUMBER => number_length(rest),
             EIGHT => 8,
             SIXTEEN => 16,
-            END => return None,
+            END_FROM_ZERO | END => return None,
             _ => usize::from(ZERO - 1 - tag),
         };
         Some(Item { key: self.keys.split_off(..=length)?, spelling: spelling::next(&mut self.trailer) })
@@ -130,7 +138,7 @@ impl Iterator for Integers<'_> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Option<i64>> {
-        let (&tag, rest) = self.0.split_first().filter(|(tag, _)| **tag != END)?;
+        let (&tag, rest) = self.0.split_first().filter(|(tag, _)| **tag > END)?;
         let sign = u64::from(tag >> 7).wrapping_sub(1);
         let length = if tag == NULL { 0 } else { usize::from((tag ^ sign as u8) & !ZERO) };
         let integer = match rest.first_chunk() {
@@ -190,15 +198,23 @@ fn arrays_of_one(integers: &[impl Copy + Into<i64>]) -> LargeBinaryArray {
 pub struct Draft {
     bytes: Vec<u8>,
     trailer: Trailer,
+    end: u8,
 }
 
 impl Default for Draft {
     fn default() -> Self {
-        Self { bytes: vec![0], trailer: Trailer::default() }
+        Self { bytes: vec![0], trailer: Trailer::default(), end: END }
     }
 }
 
 impl Draft {
+    /// The lower bound is zero or one. An array that stays empty has none.
+    #[inline]
+    pub fn start_at(&mut self, lower_bound: i32) -> &mut Self {
+        self.end = if lower_bound == 0 { END_FROM_ZERO } else { END };
+        self
+    }
+
     #[inline]
     pub fn push(&mut self, item: Item) {
         self.bytes.extend_from_slice(item.key);
@@ -291,7 +307,8 @@ impl Draft {
 
     #[inline]
     pub fn finish<T>(&mut self, take: impl FnOnce(&[u8]) -> T) -> T {
-        self.bytes.push(END);
+        let end = std::mem::replace(&mut self.end, END);
+        self.bytes.push(if self.bytes.len() == 1 { END } else { end });
         self.trailer.move_to(&mut self.bytes);
         let taken = take(&self.bytes);
         self.bytes.truncate(1);

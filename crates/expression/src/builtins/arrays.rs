@@ -12,7 +12,7 @@ use model::{Column, ColumnId, Error, Result, SqlState, schema_of};
 use super::{Builtin, CAST_ELEMENTS, fallible, kinds::*, seeing_nulls, total};
 use crate::{
     Coercion, Compiled, Environment,
-    array::{ArrayWriter, Decoder, Encoder, Integers, Item, from_elements, items, keys},
+    array::{ArrayWriter, Decoder, Draft, Encoder, Integers, Item, from_bounded_elements, items, keys, lower_bound},
     run::Call,
 };
 
@@ -26,16 +26,23 @@ pub const ALL: &[Builtin] = &[
     Builtin::new(CAST_ELEMENTS, &[], cast_elements).failing(|_| true),
     Builtin::new("array_to_string", &[], join).seeing_nulls(),
     total!("cardinality", (array: List) -> Int, count(array)),
-    Builtin::new("array_length array_upper", &[List::TYPE, Int::TYPE], lengths).returning(|_| Int::TYPE),
-    total!("array_lower", (array: List, dimension: Int) -> Int, items(array).next().filter(|_| dimension == 1).map(|_| 1)),
+    total!("from_zero", (array: List) -> List, filled(|out| out.start_at(0).extend(items(array)))),
+    Builtin::new("array_length", &[List::TYPE, Int::TYPE], lengths).returning(|_| Int::TYPE),
+    total!("array_lower", (array: List, dimension: Int) -> Int, bounds(array).filter(|_| dimension == 1).map(|it| it.0)),
+    total!("array_upper", (array: List, dimension: Int) -> Int, bounds(array).filter(|_| dimension == 1).map(|it| it.1)),
     total!("array_ndims", (array: List) -> Int, items(array).next().map(|_| 1)),
-    total!("array_dims", (array: List) -> Text, length(array).map(|length| format!("[1:{length}]"))),
-    total!("slice", (array: List, from: Int, to: Int) -> List,
-        filled(|out| out.extend(items(array).take(to.max(0) as usize).skip(from.max(1) as usize - 1)))),
+    total!("array_dims", (array: List) -> Text, bounds(array).map(|(lower, upper)| format!("[{lower}:{upper}]"))),
+    total!("slice", (array: List, from: Int, to: Int) -> List, filled(|out| {
+        let before = |subscript: i64| (subscript - i64::from(lower_bound(array))).max(0) as usize;
+        out.extend(items(array).take(before(i64::from(to) + 1)).skip(before(from.into())))
+    })),
     fallible!("trim_array", (array: List, count: Int) -> List,
         filled(|out| out.extend(items(array).take(trimmed_length(array, count)?)))),
-    seeing_nulls!("array_cat", (first: List, second: List) -> List,
-        first.or(second).and(filled(|out| [first, second].into_iter().flatten().try_for_each(|it| out.extend(items(it)))))),
+    seeing_nulls!("array_cat", (first: List, second: List) -> List, first.or(second).and(filled(|out| {
+        let leading = first.filter(|first| keys(first).next().is_some()).or(second);
+        concatenate([first, second], leading, out)
+    }))),
+    seeing_nulls!("array_prepend", (one: List, array: List) -> List, filled(|out| concatenate([one, array], array, out))),
     Builtin::new("array_position", &[List::TYPE, One::TYPE], first_positions).returning(|_| Int::TYPE),
     seeing_nulls!("array_position_from", (array: List, one: One, from: Int) -> Int, position_from(array, one, from)?)
         .failing(|_| true),
@@ -43,9 +50,10 @@ pub const ALL: &[Builtin] = &[
         positions(array, one).for_each(|position| out.push_integer(position.into()));
         Ok(())
     })),
-    total!("array_remove", (array: List, one: One) -> List, filled(|out| out.extend(items(array).filter(|it| !it.equals(one))))),
+    total!("array_remove", (array: List, one: One) -> List,
+        filled(|out| out.start_at(lower_bound(array)).extend(items(array).filter(|it| !it.equals(one))))),
     total!("array_replace", (array: List, old: One, new: One) -> List,
-        filled(|out| out.extend(items(array).map(|item| if item.equals(old) { new } else { item })))),
+        filled(|out| out.start_at(lower_bound(array)).extend(items(array).map(|item| if item.equals(old) { new } else { item })))),
     seeing_nulls!("array_fill", (one: One, lengths: List) -> List,
         filled(|out| out.extend(std::iter::repeat_n(one.unwrap_or(Item::NULL), filled_length(lengths)?))))
         .failing(|_| true),
@@ -58,9 +66,17 @@ pub const ALL: &[Builtin] = &[
     total!("array_of_parts", (parts: Bytea) -> List, filled(|out| out.extend_from_arrays(parts))),
 ];
 
-/// An empty array has no dimension, and so no length.
-fn length(array: &[u8]) -> Option<i32> {
-    Some(count(array)).filter(|&length| length > 0)
+/// The first and the last subscript. An empty array has no dimension, and so has neither.
+fn bounds(array: &[u8]) -> Option<(i32, i32)> {
+    let (lower, length) = (lower_bound(array), count(array));
+    (length > 0).then_some((lower, lower + length - 1))
+}
+
+/// The result takes the lower bound of `leading`.
+#[inline]
+fn concatenate(arrays: [Option<&[u8]>; 2], leading: Option<&[u8]>, out: &mut Draft) -> Result<()> {
+    out.start_at(leading.map_or(1, lower_bound));
+    arrays.into_iter().flatten().try_for_each(|array| out.extend(items(array)))
 }
 
 /// Unlike `Iterator::count`, it is inlined.
@@ -73,24 +89,27 @@ fn count(array: &[u8]) -> i32 {
     count
 }
 
-/// A number for each row, and a NULL for each zero. For these short functions, a builder would cost as much as they do.
+/// A number or a NULL for each row. For these short functions, a builder would cost as much as they do.
 #[inline(always)]
 fn numbers(call: &Call, number: impl Fn(usize) -> Option<i32>) -> Result<(Vec<i32>, Option<NullBuffer>)> {
+    const NULL: i32 = i32::MIN;
     let (mut numbers, is_long) = (vec![0; call.rows], call.has_long_values());
     for (row, place) in numbers.iter_mut().enumerate() {
         if is_long {
             memory::check()?;
         }
-        *place = number(row).unwrap_or(0);
+        *place = number(row).unwrap_or(NULL);
     }
-    let nulls = numbers.contains(&0).then(|| BooleanBuffer::collect_bool(call.rows, |row| numbers[row] != 0).into());
+    let nulls =
+        numbers.contains(&NULL).then(|| BooleanBuffer::collect_bool(call.rows, |row| numbers[row] != NULL).into());
     Ok((numbers, nulls))
 }
 
 fn lengths(call: &Call) -> Result<ArrayRef> {
     let (arrays, dimensions) = (Input::<List>::new(&call.args[0]), Input::<Int>::new(&call.args[1]));
-    let (lengths, nulls) =
-        numbers(call, |row| arrays.optional(row).filter(|_| dimensions.optional(row) == Some(1)).map(count))?;
+    let (lengths, nulls) = numbers(call, |row| {
+        arrays.optional(row).filter(|_| dimensions.optional(row) == Some(1)).map(count).filter(|&it| it > 0)
+    })?;
     Ok(Arc::new(Int32Array::new(lengths.into(), nulls)))
 }
 
@@ -103,7 +122,7 @@ fn first_positions(call: &Call) -> Result<ArrayRef> {
 /// Unlike the first of `positions`, it is inlined.
 #[inline(always)]
 fn first_position(array: &[u8], wanted: Item) -> Option<i32> {
-    let (mut keys, mut position) = (keys(array), 1);
+    let (mut keys, mut position) = (keys(array), lower_bound(array));
     while !keys.next()?.equals(wanted) {
         position += 1;
     }
@@ -137,7 +156,7 @@ fn filled_length(lengths: Option<&[u8]>) -> Result<usize> {
 
 #[inline]
 fn positions<'a>(array: &'a [u8], wanted: Item<'a>) -> impl Iterator<Item = i32> {
-    keys(array).zip(1..).filter(move |(item, _)| item.equals(wanted)).map(|(_, position)| position)
+    keys(array).zip(lower_bound(array)..).filter(move |(item, _)| item.equals(wanted)).map(|(_, position)| position)
 }
 
 fn position_from(array: Option<&[u8]>, one: Option<Item>, from: Option<i32>) -> Result<Option<i32>> {
@@ -205,8 +224,8 @@ fn subscript(call: &Call) -> Result<ArrayRef> {
         (call.args[0].as_binary(), call.args[0].len() - 1, call.ty.physical().is_integer());
     let (mut decoder, is_long) = (Decoder::new(call.ty), call.has_long_values());
     for row in 0..call.rows {
-        let at = positions.optional(row).and_then(|position| usize::try_from(position).ok()?.checked_sub(1));
-        match arrays.optional(row).zip(at) {
+        let wanted = arrays.optional(row).zip(positions.optional(row));
+        match wanted.and_then(|(array, at)| Some((array, usize::try_from(at.checked_sub(lower_bound(array))?).ok()?))) {
             Some((_, at)) if is_integer => decoder.push_integer(nth(Integers::of(column, row.min(last)), at).flatten()),
             wanted => decoder.push(wanted.and_then(|(array, at)| nth(items(array), at)).unwrap_or(Item::NULL)),
         }
@@ -242,10 +261,10 @@ fn cast_elements(call: &Call) -> Result<ArrayRef> {
             decoder.push(item);
             within_limit(decoder.bytes() / 4 + decoder.rows() * padding_bytes)?;
         }
-        rows.push(arrays.optional(row).map(|_| start..decoder.rows()));
+        rows.push(arrays.optional(row).map(|array| (start..decoder.rows(), lower_bound(array))));
     }
     let elements = cast.evaluate(&RecordBatch::try_new(schema_of([column.ty]), vec![decoder.finish()])?)?;
-    Ok(from_elements(&elements, to, rows.into_iter()))
+    Ok(from_bounded_elements(&elements, to, rows.into_iter()))
 }
 
 /// Its arguments are the arrays, the separator, what stands for a NULL, and the time zone.

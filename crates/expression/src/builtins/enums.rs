@@ -11,7 +11,7 @@ use model::{
 use super::Builtin;
 use crate::{
     Environment,
-    array::{from_elements, to_elements},
+    array::{from_bounded_elements, lower_bound, to_elements},
     run::{self, Call},
     typing::text,
 };
@@ -45,6 +45,7 @@ fn enum_in(call: &Call) -> Result<ArrayRef> {
         return convert(&given);
     }
     let (labels, ends) = to_elements(&given, Type::Text);
-    let arrays = (0..call.rows).map(|row| given.is_valid(row).then(|| ends[row] as usize..ends[row + 1] as usize));
-    Ok(from_elements(&convert(&labels)?, call.ty.scalar(), arrays))
+    let arrays = given.as_binary::<i64>().iter().zip(ends.windows(2));
+    let arrays = arrays.map(|(array, ends)| Some((ends[0] as usize..ends[1] as usize, lower_bound(array?))));
+    Ok(from_bounded_elements(&convert(&labels)?, call.ty.scalar(), arrays))
 }

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Environment,
     array::to_elements,
-    builtins::{self, CAST_ELEMENTS, RETYPED, special},
+    builtins::{CAST_ELEMENTS, special},
     fold::fold_call,
 };
 
@@ -34,11 +34,11 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
     // With the type of the result, unless that is the array's.
     let (builtin, parameters, result): (_, &[_], _) = match (name, args) {
         ("||" | "@>" | "<@" | "&&", _) if !args.iter().any(is_array) => return None,
-        ("||", [first, _]) if !may_be_array(first) => ("array_cat", &[Element, Array], None),
+        ("||", [first, _]) if !may_be_array(first) => ("array_prepend", &[Element, Array], None),
         ("||", [_, second]) if !may_be_array(second) => ("array_cat", &[Array, Element], None),
         ("||" | "array_cat", _) => ("array_cat", &[Array, Array], None),
         ("array_append", _) => ("array_cat", &[Array, Element], None),
-        ("array_prepend", _) => ("array_cat", &[Element, Array], None),
+        ("array_prepend", _) => ("array_prepend", &[Element, Array], None),
         ("@>" | "<@" | "&&", [left, right]) if operand_type(left.ty(), right.ty()).is_none() => return None,
         ("<@", [inner, outer]) => return call("@>", &[outer.clone(), inner.clone()], environment),
         ("@>" | "&&", _) => (name, &[Array, Array], Some(Boolean)),
@@ -84,18 +84,6 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
             Plain(ty) => implicit(arg.clone(), ty, environment),
         };
         let mut passed = pairs().map(pass).collect::<Result<Vec<_>>>()?;
-        if starts_at_zero(&args[0]) {
-            match name {
-                "array_lower" | "array_upper" | "array_position" => {
-                    if let Some(from) = passed.get_mut(2) {
-                        *from = position(&args[0], from.clone(), environment)?;
-                    }
-                    return super::call("-", vec![special(builtin, passed, Integer), integer(1)], environment);
-                }
-                "array_dims" | "array_positions" => return Err(Error::unsupported(format!("{name} of an int2vector"))),
-                _ => {}
-            }
-        }
         passed.extend((name == "array_to_string").then(|| zone_for([array], environment)));
         Ok(special(builtin, passed, result.unwrap_or(array)))
     };
@@ -121,6 +109,7 @@ pub fn elements_of(array: &Value, ty: Type) -> Result<Vec<Expr>> {
 /// From one type of array to another.
 pub fn cast(array: Expr, to: Type, coercion: Coercion, environment: &Environment) -> Expr {
     use Type::{BigInt, Integer, SmallInt, Text, Varchar};
+    let array = without_vector(array);
     let from = array.ty();
     let has_same_items = match (from.scalar(), to.scalar()) {
         (SmallInt, Integer) | (SmallInt | Integer, BigInt) => true,
@@ -150,8 +139,8 @@ pub fn subscript(value: Expr, mut positions: Vec<Expr>, environment: &Environmen
         // No array has so many dimensions.
         Type::Array(element) if positions.len() > 1 => Ok(Expr::Literal(Value::Null, element.ty())),
         Type::Array(element) => {
-            let at = position(&value, positions.remove(0), environment)?;
-            Ok(special("subscript", vec![value, at], element.ty()))
+            let at = position(positions.remove(0), environment)?;
+            Ok(special("subscript", vec![without_vector(value), at], element.ty()))
         }
         ty => Err(no_subscripts(ty)),
     }
@@ -159,28 +148,29 @@ pub fn subscript(value: Expr, mut positions: Vec<Expr>, environment: &Environmen
 
 /// `array[from:to]`.
 pub fn slice(array: Expr, from: Option<Expr>, to: Option<Expr>, environment: &Environment) -> Result<Expr> {
+    let array = without_vector(array);
     let ty = Some(array.ty()).filter(|ty| ty.is_array()).ok_or_else(|| no_subscripts(array.ty()))?;
-    let end = |(end, open): (Option<Expr>, _)| end.map_or(Ok(integer(open)), |end| position(&array, end, environment));
-    let [from, to] = [(from, 1), (to, i32::MAX)].map(end);
-    Ok(special("slice", vec![array, from?, to?], if ty == Type::VECTOR { ty.unmodified() } else { ty }))
+    let end = |(end, open): (Option<Expr>, _)| end.map_or(Ok(integer(open)), |end| position(end, environment));
+    let [from, to] = [(from, 0), (to, i32::MAX)].map(end);
+    Ok(special("slice", vec![array, from?, to?], ty))
 }
 
 fn no_subscripts(ty: Type) -> Error {
     Error::new(SqlState::DATATYPE_MISMATCH, format!("cannot subscript type {ty} in this way"))
 }
 
-/// A subscript of `array`, counted from one.
-fn position(array: &Expr, subscript: Expr, environment: &Environment) -> Result<Expr> {
-    let subscript = super::cast(subscript, Type::Integer, Coercion::Assignment, environment)?;
-    if starts_at_zero(array) { super::call("+", vec![subscript, integer(1)], environment) } else { Ok(subscript) }
+fn position(subscript: Expr, environment: &Environment) -> Result<Expr> {
+    super::cast(subscript, Type::Integer, Coercion::Assignment, environment)
 }
 
-/// The subscripts of the catalog's `int2vector` do, and so do those of an array that is made from one by a cast or an edit.
-pub fn starts_at_zero(array: &Expr) -> bool {
-    const KEEP_BOUND: [&str; 5] = [RETYPED, CAST_ELEMENTS, "array_cat", "array_remove", "array_replace"];
-    array.ty() == Type::VECTOR
-        || matches!(array, Expr::Call { function: Function::Builtin(id), args, .. }
-            if KEEP_BOUND.contains(&builtins::get(*id).name()) && starts_at_zero(&args[0]))
+/// The catalog's `int2vector` as a `smallint[]`, or any other value as it is. A vector's subscripts start at zero,
+/// but only its type says so.
+pub fn without_vector(value: Expr) -> Expr {
+    if value.ty() == Type::VECTOR {
+        fold_call(special("from_zero", vec![value], Type::VECTOR.unmodified()))
+    } else {
+        value
+    }
 }
 
 /// `value operator ANY (array)`, or else `ALL`. None if the operator is no comparison.

@@ -170,14 +170,21 @@ pub fn common_type(types: &[Type]) -> Result<Type> {
     })?;
     Ok(match common {
         Type::Unknown => Type::Text,
-        // Each converts to the other, so the first decides.
-        Type::Text if matches!(types.iter().find(|&&ty| ty != Type::Unknown), Some(Type::Varchar(_))) => {
-            Type::Varchar(None)
+        _ if let Some(string) = common_string(types).filter(|ty| *ty != common.scalar().unmodified()) => {
+            if common.is_array() { string.array().unwrap_or(common) } else { string }
         }
         // A quoted literal may be longer or more precise than the others.
         _ if !common.is_numeric() && types.contains(&Type::Unknown) => common.unmodified(),
         ty => ty,
     })
+}
+
+/// The type in which strings meet, or the elements of arrays of them. Most convert to each other unasked, so the first
+/// decides. But a `name` converts unasked only to `text`, and so wins over a `varchar` or a `char`.
+fn common_string(types: &[Type]) -> Option<Type> {
+    let known = || types.iter().map(|ty| ty.scalar().unmodified()).filter(|&ty| ty != Type::Unknown);
+    let first = known().next().filter(|_| known().all(Type::is_string))?;
+    Some(if first != Type::Text && known().any(|ty| ty == Type::Name) { Type::Name } else { first })
 }
 
 /// As `common_type`, but a quoted literal among numerics keeps its own digits and scale.

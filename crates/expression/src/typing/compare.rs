@@ -30,6 +30,7 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
     let prepare = |side: Expr| match (side.ty(), ty) {
         (Type::Unknown, _) if ty.is_numeric() => numeric::own(side, environment),
         (Type::Unknown, _) if types.contains(&Type::Name) => implicit(side, Type::Name, environment),
+        (Type::VECTOR, _) if types[0] != types[1] && !types.contains(&Type::Unknown) => implicit(side, ty, environment),
         (Type::Unknown | Type::Bpchar | Type::Reg(_), _) => implicit(side, ty, environment),
         _ if side.columns().is_empty() => Ok(fold(side)),
         _ => Ok(side),

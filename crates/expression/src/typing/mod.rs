@@ -16,7 +16,7 @@ mod sets;
 pub use aggregate::{
     Spread, average, interpolate, is_paired_statistic, pair, paired_statistic, spread, sum_type, summand_type,
 };
-pub use arrays::{array_of, compare_with_elements, elements_of, several_dimensions, slice, starts_at_zero, subscript};
+pub use arrays::{array_of, compare_with_elements, elements_of, several_dimensions, slice, subscript};
 pub use catalog::catalog_call;
 pub use coerce::{Coercion, cast, common_type, common_type_of, least_coercion};
 use coerce::{implicit, unify};

@@ -46,11 +46,8 @@ pub fn set_call(name: &str, args: Vec<Expr>, environment: &Environment) -> Resul
             if array.ty() == Type::Unknown {
                 return Err(unknown_type());
             }
-            let length = call("array_length", args[..2].to_vec(), environment).map_err(|_| undefined(name, &types))?;
-            let (first, last) = match super::arrays::starts_at_zero(array) {
-                true => (integer(0), call("-", vec![length, integer(1)], environment)?),
-                false => (integer(1), length),
-            };
+            let bound = |end| call(end, args[..2].to_vec(), environment).map_err(|_| undefined(name, &types));
+            let (first, last) = (bound("array_lower")?, bound("array_upper")?);
             let ends = [(first.clone(), last.clone()), (last, first), (integer(1), integer(-1))];
             let end = |(rising, falling)| match rest {
                 [reverse] => {

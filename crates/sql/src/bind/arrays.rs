@@ -50,6 +50,7 @@ impl Binder<'_> {
         let (gathering, part) = Gathering::new("array_agg", &[field.column.into()], false, &self.environment)?;
         let args = self.builder.compute(&mut plan, [part, tree::null(Type::Bytea)]);
         let call = AggregateCall { order, ..self.builder.call(Aggregate::StringAgg, args, "array_agg", Type::Bytea) };
+        self.builder.pass_on_collation(&[field.column.into()], call.output);
         let array = gathering.finish(call.output.into(), &self.environment)?;
         let empty = expression::array_of(Vec::new(), array.ty().scalar())?;
         plan = tree::aggregate(plan, Vec::new(), vec![call]);
@@ -94,7 +95,7 @@ impl Binder<'_> {
             [AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, stride: None })] => {
                 let [from, to] =
                     [lower_bound, upper_bound].map(|end| end.as_ref().map(|end| self.expr(end)).transpose());
-                expression::slice(self.builder.with_bounds(value), from?, to?, &self.environment)?
+                expression::slice(value, from?, to?, &self.environment)?
             }
             _ => {
                 let position = |access: &AccessExpr| match access {
@@ -103,7 +104,7 @@ impl Binder<'_> {
                     AccessExpr::Dot(_) => Err(Error::unsupported("a field of a row")),
                 };
                 let positions = chain.iter().map(position).collect::<Result<_>>()?;
-                expression::subscript(self.builder.with_bounds(value), positions, &self.environment)?
+                expression::subscript(value, positions, &self.environment)?
             }
         };
         Ok(self.parameters.learn(picked))

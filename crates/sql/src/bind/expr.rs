@@ -179,7 +179,6 @@ impl Binder<'_> {
         expression::marks::check_collations(&args)
             .or_else(|error| if self.is_in_stored_text() { Ok(()) } else { Err(error) })?;
         self.mark_constants(name, &mut args);
-        let args = args.into_iter().map(|arg| self.builder.with_bounds(arg)).collect();
         let is_in_c = |column: &_| self.builder.in_c.contains(column);
         Ok(self.parameters.learn(expression::marks::collated_call(name, args, &is_in_c, &self.environment)?))
     }

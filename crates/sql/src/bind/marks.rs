@@ -25,7 +25,9 @@ impl Binder<'_> {
 
     /// For the columns of a scan.
     pub fn note_collations(&mut self, table: &Table, columns: &[(usize, Column)]) {
-        self.builder.in_c.extend(columns.iter().filter(|(at, _)| table.properties.in_c.contains(at)).map(|it| it.1));
+        let is_in_c =
+            |(at, column): &&(usize, Column)| table.properties.in_c.contains(at) || column.ty.scalar() == Type::Name;
+        self.builder.in_c.extend(columns.iter().filter(is_in_c).map(|it| it.1));
     }
 
     /// Whether what is being bound may be taken for a key of a grouping set.

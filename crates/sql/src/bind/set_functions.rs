@@ -15,7 +15,6 @@ const GUESSED_MEMBERS: u64 = 10;
 
 impl Binder<'_> {
     pub fn set_call(&mut self, name: &str, args: Vec<Expr>) -> Result<Vec<SetColumn>> {
-        let args = args.into_iter().map(|arg| self.builder.with_bounds(arg)).collect();
         let columns = expression::set_call(name, args, &self.environment)?.into_iter();
         Ok(columns.map(|column| SetColumn { set: self.parameters.learn(column.set), ..column }).collect())
     }

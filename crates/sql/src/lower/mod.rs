@@ -48,8 +48,6 @@ pub struct Builder {
     pub scales: HashMap<Column, Scale>,
     /// The texts whose collation is C.
     pub in_c: Columns,
-    /// The arrays whose subscripts start at zero, although neither their type nor their values say so.
-    from_zero: Columns,
 }
 
 /// What the user wrote of a numeric column's scale.
@@ -77,25 +75,11 @@ impl Builder {
         twin
     }
 
-    /// Gives `column` the collation of the `values` that it is made from, and their lower bound if they are arrays.
+    /// Gives `column` the collation of the `values` that it is made from.
     pub fn pass_on_collation(&mut self, values: &[Expr], column: Column) {
         if expression::marks::is_in_c(values, &|read| self.in_c.contains(read)) {
             self.in_c.insert(column);
         }
-        if column.ty.is_array() && values.iter().all(|it| expression::starts_at_zero(&self.with_bounds(it.clone()))) {
-            self.from_zero.extend(values.first().map(|_| column));
-        }
-    }
-
-    /// The same value, written so that `expression::starts_at_zero` can tell.
-    pub fn with_bounds(&self, value: Expr) -> Expr {
-        if self.from_zero.is_empty() || !value.ty().is_array() {
-            return value;
-        }
-        value.replace(&mut |part| {
-            matches!(part, Expr::Column(column) if column.ty != Type::VECTOR && self.from_zero.contains(column))
-                .then(|| expression::retyped(expression::retyped(part.clone(), Type::VECTOR), part.ty()))
-        })
     }
 
     pub fn note_scale(&mut self, column: Column, scale: Option<Scale>) {
