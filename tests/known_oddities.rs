@@ -48,8 +48,6 @@ async fn rare_queries_give_postgresql_s_answers() {
 const OPEN: &[(&str, &str)] = &[
     ("SELECT 'a'::char(2) IN ('a '::name, 'b'::name)", "f"),
     (r#"SELECT upper((array_agg(c))[1]) FROM (SELECT 'é' COLLATE "C" AS c) q"#, "é"),
-    ("PREPARE z AS SELECT '2020-01-01'::timestamptz; SET TIME ZONE 'Asia/Tokyo'; EXECUTE z", "2020-01-01 09:00:00+09"),
-    ("CREATE TABLE t AS SELECT 1 AS a; PREPARE s AS TABLE t; ALTER TABLE t ADD b int; EXECUTE s", "0A000"),
     (
         "SELECT CASE WHEN n = 1 THEN (WITH RECURSIVE r (k) AS (
             SELECT k FROM generate_series(1, 2) k WHERE k = n UNION ALL SELECT k * k FROM r WHERE k > 1) SELECT count(*) FROM r) END
@@ -63,7 +61,6 @@ const OPEN: &[(&str, &str)] = &[
         "8",
     ),
     ("SELECT CASE WHEN n = 0 THEN (SELECT 1 / floor(random())::int) ELSE 7 END FROM generate_series(1, 2) n", "7"),
-    ("BEGIN; DISCARD ALL", "25001"),
 ];
 
 #[tokio::test]

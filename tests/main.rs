@@ -56,6 +56,7 @@ mod pairs;
 mod partition_wise;
 mod partitions;
 mod planning;
+mod prepared_statements;
 mod protocol;
 mod raw_client;
 mod regret;

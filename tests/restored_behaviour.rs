@@ -198,11 +198,52 @@ async fn a_views_constant_keeps_its_relation() {
 
 #[tokio::test]
 async fn a_views_constant_follows_a_rename() {
+    let setup = r#"CREATE SCHEMA s; CREATE TABLE t (n serial PRIMARY KEY); CREATE VIEW w AS TABLE t; CREATE SEQUENCE q;
+        CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE part PARTITION OF whole DEFAULT;
+        CREATE VIEW v (said) AS SELECT concat_ws(' ', 'T'::regclass, CAST('public.w' AS regclass), regclass 'q', 't',
+            't_pkey'::regclass, 't_n_seq'::regclass, 'part'::regclass, 't'::text::regclass, (SELECT count(*) FROM w));
+        CREATE MATERIALIZED VIEW m AS SELECT 't'::regclass::text; CREATE VIEW names_m AS SELECT 'm'::regclass::text;
+        CREATE VIEW me AS SELECT ''::text AS a; CREATE OR REPLACE VIEW me AS SELECT 'me'::regclass::text AS a;
+        ALTER TABLE t RENAME TO "it's"; ALTER VIEW w RENAME TO x; ALTER SEQUENCE q RENAME TO r; ALTER VIEW me RENAME TO i;
+        ALTER TABLE "it's" RENAME CONSTRAINT t_pkey TO k; ALTER SEQUENCE t_n_seq RENAME TO ns; CREATE TABLE t (n int);
+        ALTER TABLE part RENAME TO piece; ALTER MATERIALIZED VIEW m RENAME TO n"#;
+    let expected = [
+        ("TABLE v", r#""it's" x r t k ns piece t 0"#),
+        ("TABLE i", "i"),
+        ("TABLE names_m", "n"),
+        (r#"ALTER TABLE "it's" SET SCHEMA s; ALTER TABLE whole DETACH PARTITION piece"#, ""),
+        ("TABLE v", r#"s."it's" x r t s.k s.ns piece t 0"#),
+        ("REFRESH MATERIALIZED VIEW n; TABLE n", r#"s."it's""#),
+        ("BEGIN; ALTER VIEW x RENAME TO y; ROLLBACK; SELECT split_part(said, ' ', 2) FROM v", "x"),
+    ];
+    both_answer(setup, &expected).await;
+}
+
+#[tokio::test]
+async fn a_rename_conflicts_with_a_new_view_whose_constant_has_the_old_name() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = tokio::join!(cluster.connect(1), cluster.connect(1));
+    for create in ["CREATE TABLE t (n int)", "CREATE VIEW t AS SELECT 1"] {
+        let (rename, view) = ("ALTER TABLE t RENAME TO u", "CREATE VIEW v AS SELECT 'T'::regclass::text");
+        for (slow, quick) in [(rename, view), (view, rename)] {
+            first
+                .run(&format!("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s; {create}"))
+                .await;
+            first.run(&format!("BEGIN; {slow}")).await;
+            second.run(&format!("SET search_path = s; {quick}")).await;
+            assert_eq!(answer(&first, "COMMIT").await, "40001", "{create}; {slow}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_defaults_constant_follows_a_rename() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
-    client.run("CREATE TABLE t (n int); CREATE VIEW v AS SELECT 't'::regclass::text").await;
+    client.run("CREATE TABLE t (n int); CREATE TABLE log (name text DEFAULT 't'::regclass::text)").await;
     client.run("ALTER TABLE t RENAME TO u; CREATE TABLE t (n int)").await;
-    crate::known_bug::shows("a view's regclass constant follows a rename", client.row("TABLE v").await == "u");
+    let name = client.row("INSERT INTO log DEFAULT VALUES RETURNING name").await;
+    crate::known_bug::shows("a default's regclass constant follows a rename", name == "u");
 }
 
 #[tokio::test]

@@ -626,3 +626,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2448](2448-stalls-that-stay-open.md) Stalls that stay open
 - [2480](2480-what-grows-under-small-commits.md) What grows under small commits (explained in part)
 - [2481](2481-the-tests-that-had-been-eased.md) The tests that had been eased
+- [2700](2700-a-prepared-statement-changed-its-meaning.md) A prepared statement changed its meaning
+- [2701](2701-a-count-of-zero-meant-not-called.md) A count of zero meant "not called"
+- [2702](2702-a-views-constant-followed-no-rename.md) A view's constant followed no rename
+- [2703](2703-like-all-of-a-subquery.md) LIKE ALL of a subquery was a syntax error

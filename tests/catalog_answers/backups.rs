@@ -122,7 +122,7 @@ async fn a_sequence_shows_the_value_just_before_its_first_once_it_has_given_that
     client.run("CREATE SEQUENCE s START 5").await;
     client.run("SELECT setval('s', 3)").await;
     assert_eq!(client.row("SELECT nextval('s')").await, "4");
-    crate::known_bug::shows("a sequence shows its last value", client.row("TABLE s").await == "4|0|t");
+    assert_eq!(client.row("TABLE s").await, "4|0|t");
     assert_eq!(client.row("SELECT nextval('s')").await, "5");
 }
 

@@ -211,6 +211,8 @@ pub enum Premise {
     SameUsers(Vec<TableId>),
     /// No foreign key with an action has come to reference the table.
     SameActions(TableId),
+    /// No view whose text contains one of these has been made or replaced.
+    NoViewQuotes(Vec<String>),
 }
 
 /// One step in moving or repairing replicas.

@@ -122,6 +122,7 @@ impl Premise {
             Self::SameColumns(_) | Self::SameReaders(_) => V2,
             Self::NotDropped(_) | Self::SameUsers(_) => V3,
             Self::SameActions(_) => ClusterVersion::V4,
+            Self::NoViewQuotes(_) => ClusterVersion::V6,
         }
     }
 }

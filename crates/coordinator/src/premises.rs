@@ -53,6 +53,7 @@ pub fn of(
         }
     }
     premises.extend(of_types_and_sequences(snapshot, changes));
+    premises.extend(of_constants(snapshot, cluster_version, changes));
     // Also the views that are read through others: two replacements far apart can close a cycle.
     let mut reached = BTreeSet::new();
     while let Some(view) = views.pop() {
@@ -93,4 +94,31 @@ fn of_types_and_sequences(snapshot: &Snapshot, changes: &[Change]) -> Vec<Premis
     }
     let kept = used.into_iter().filter(|&origin| snapshot.table_by_origin(origin).is_some()).map(Premise::NotDropped);
     kept.chain((!dropped.is_empty()).then(|| Premise::SameUsers(Vec::from_iter(dropped)))).collect()
+}
+
+/// One transaction must not rename a relation while another makes a view that names it in a constant.
+fn of_constants(snapshot: &Snapshot, cluster_version: ClusterVersion, changes: &[Change]) -> Vec<Premise> {
+    let (mut premises, mut old_names) = (Vec::new(), Vec::new());
+    for at in 0..changes.len() {
+        match &changes[at..] {
+            [Change::CreateView { view, .. }, ..] => {
+                for name in sql::relations_in_constants(view) {
+                    premises.extend(snapshot.table(&name).map(|table| Premise::NotRenamed(table.id)));
+                    premises.extend(snapshot.view(&name).map(|_| Premise::SameView(name)));
+                }
+            }
+            [Change::AlterTable(new), ..] => {
+                let old = snapshot.table_by_origin(new.origin).map(|old| old.full_name());
+                old_names.extend(old.filter(|old| !new.is_called(old)));
+            }
+            [Change::ExpectView(old), Change::CreateView { replace: false, .. }, Change::DropView(_), ..] => {
+                old_names.push(old.name.clone())
+            }
+            _ => {}
+        }
+    }
+    if !old_names.is_empty() && cluster_version >= ClusterVersion::V6 {
+        premises.push(Premise::NoViewQuotes(old_names.iter().map(sql::relation_constant).collect()));
+    }
+    premises
 }

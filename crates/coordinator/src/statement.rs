@@ -119,7 +119,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             }
             Ok(outcome)
         }
-        Statement::CommentOnView { old, new } => {
+        Statement::AnnotateView { old, new } => {
             transaction.annotate(Change::ExpectView(old), Change::CreateView { view: new, replace: true });
             Ok(Outcome::done("COMMENT"))
         }

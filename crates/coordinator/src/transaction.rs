@@ -103,7 +103,11 @@ impl Transaction {
     /// Fixes `now()`, and whether it may write.
     pub fn start(&mut self, read_only_by_default: bool) {
         self.read_only.get_or_insert(read_only_by_default);
-        self.started_micros = Some(self.now());
+        self.fix_now();
+    }
+
+    pub fn fix_now(&mut self) -> i64 {
+        *self.started_micros.get_or_insert_with(now_micros)
     }
 
     pub fn now(&self) -> i64 {

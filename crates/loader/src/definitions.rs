@@ -192,7 +192,7 @@ impl Made {
         }
         // No other definition depends on what these add.
         for parsed in additions.iter().filter(|it| !self.needs_a_node.get() && it.referenced_table().is_none()) {
-            use Statement::{AlterTable, Annotate, CommentOnSchema, CommentOnView, Drawing, Steps};
+            use Statement::{AlterTable, Annotate, AnnotateView, CommentOnSchema, Drawing, Steps};
             let addition = sql::bind(parsed, self, environment, Parameters::NONE).map_err(explained)?.statement;
             ensure!(
                 matches!(
@@ -200,7 +200,7 @@ impl Made {
                     AlterTable(_)
                         | Annotate { .. }
                         | CommentOnSchema { .. }
-                        | CommentOnView { .. }
+                        | AnnotateView { .. }
                         | Drawing { .. }
                         | Steps { tag: "ALTER TABLE", .. }
                 ),

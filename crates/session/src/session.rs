@@ -10,7 +10,7 @@ use coordinator::{Canceller, CopyIn, Outcome, Scope, TemporarySchema, text_colum
 use expression::Environment;
 use model::{Error, Result, Right, SqlState, Type, Value, temporary};
 use scheduler::{ClientMemory, Held};
-use sql::{Parameters, Parsed, SessionCommand};
+use sql::{Parameters, Parsed, PreparedAt, SessionCommand};
 use system::Caller;
 use timeouts::Deadline;
 use tokio::time::Instant;
@@ -194,6 +194,11 @@ impl Session {
                 .map(resolve)
                 .collect(),
         }
+    }
+
+    /// For a statement that is being prepared. That begins the transaction, as in PostgreSQL, so `'now'` agrees with `now()`.
+    pub fn prepared_at(&mut self) -> PreparedAt {
+        PreparedAt { now: self.transaction.work.fix_now(), time_zone: self.settings.time_zone }
     }
 
     pub fn transaction_status(&self) -> TransactionStatus {

@@ -18,12 +18,13 @@ mod statement;
 mod tests;
 
 pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, partition_condition, signed_number};
-pub use bind::{any_change_within, follow_recipe};
+pub use bind::{any_change_within, follow_recipe, relation_constant, relations_in_constants};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{
-    GroupCommand, MAX_NAME_BYTES, Parsed, controls_transaction, declared_type, defaulted_columns, has_begin,
-    identifier, is_untyped, memory_needed, names_in_list, parse, partition_of, quote_name, sql_type, statements_in,
+    GroupCommand, MAX_NAME_BYTES, Parsed, PreparedAt, controls_transaction, declared_type, defaulted_columns,
+    has_begin, identifier, is_untyped, memory_needed, names_in_list, parse, partition_of, quote_name, sql_type,
+    statements_in,
 };
 pub use rights_script::{role_additions, role_definition};
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};

@@ -353,7 +353,7 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
         Statement::CommentOnSchema { name, text: Some(text) } => {
             check(vec![comment("SCHEMA", &quote(name), text)], MAX_PIECE_BYTES)
         }
-        Statement::CreateView { view, .. } | Statement::CommentOnView { new: view, .. } => {
+        Statement::CreateView { view, .. } | Statement::AnnotateView { new: view, .. } => {
             let word = "\"".repeat(MAX_NAME_BYTES);
             let name = FullName::new(&word, &word);
             let renamed = View { name: name.clone(), ..View::clone(view) };

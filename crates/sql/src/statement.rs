@@ -49,7 +49,8 @@ pub enum Statement {
         tag: &'static str,
         tables: Vec<(Arc<Table>, Table)>,
     },
-    CommentOnView {
+    /// A view before and after a change of its comments, or of a name in its text.
+    AnnotateView {
         old: Arc<View>,
         new: Arc<View>,
     },

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use model::{CounterId, TableId};
+use model::{ClusterVersion, Counter, CounterId, TableId};
 
 use super::{
     Fault, State,
@@ -20,7 +20,13 @@ impl State {
     pub(super) fn draw(&mut self, rows: &mut Rows, counter: CounterId, count: u32, offset: i64) -> Result<u64, Fault> {
         let (mut draft, key) = (Draft::default(), ObjectKey::Counter(counter));
         let (drawn, object) = match draft.objects.over(rows, NEWEST).get(&key)? {
-            Some(Object::Count(drawn)) if offset == 0 => (drawn, Object::Count(drawn.wrapping_add(count.into()))),
+            Some(Object::Count(drawn)) if offset == 0 => {
+                let mut it = Counter::plain(drawn);
+                it.draw(count.into());
+                // After a `setval` to before the first value, draws bring the count back to zero, which alone means "not called".
+                let is_count = it.is_plain() || self.cluster_version() < ClusterVersion::V6;
+                (drawn, if is_count { Object::Count(it.drawn) } else { Object::Counter(it) })
+            }
             Some(Object::Counter(mut it)) if offset == it.offset => (it.draw(count.into()).drawn, Object::Counter(it)),
             _ => return Err(conflict("the column's sequence was restarted or dropped by another statement").into()),
         };

@@ -25,7 +25,12 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         Premise::SameView(name) => ObjectKey::View(name.clone()),
         Premise::SameSchema(name) => ObjectKey::Schema(name.clone()),
         Premise::SameColumns(origin) => return check_columns(rows, *origin, since),
-        Premise::SameReaders(origin) => return check_readers(rows, *origin, since),
+        Premise::SameReaders(origin) => {
+            return check_views(rows, since, |view| view.sources.iter().any(|it| it.table == Some(*origin)));
+        }
+        Premise::NoViewQuotes(texts) => {
+            return check_views(rows, since, |view| texts.iter().any(|text| view.sql.contains(text)));
+        }
         Premise::NotDropped(origin) if Overlay::default().over(rows, NEWEST).table_by_origin(*origin)?.is_none() => {
             return Err(conflict("a type or a sequence that is used here was dropped by another statement").into());
         }
@@ -56,7 +61,8 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
             | Premise::SameReaders(_)
             | Premise::NotDropped(_)
             | Premise::SameUsers(_)
-            | Premise::SameActions(_),
+            | Premise::SameActions(_)
+            | Premise::NoViewQuotes(_),
             _,
         ) => {
             unreachable!("these have no one key")
@@ -99,9 +105,9 @@ fn check_columns(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fau
     }
 }
 
-fn check_readers(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fault> {
+fn check_views(rows: &Rows, since: Version, is_meant: impl Fn(&View) -> bool) -> Result<(), Fault> {
     for found in Overlay::default().over(rows, NEWEST).all(Kind::View) {
-        if let Some(view) = found?.1.into_view().filter(|view| view.sources.iter().any(|it| it.table == Some(origin))) {
+        if let Some(view) = found?.1.into_view().filter(|view| is_meant(view)) {
             check(rows, &Premise::SameView(view.name.clone()), since)?;
         }
     }

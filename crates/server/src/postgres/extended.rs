@@ -18,10 +18,10 @@ use pgwire::messages::{
     simplequery::Query,
 };
 use session::{Held, Session};
-use sql::{Parsed, SessionCommand};
+use sql::{Parsed, PreparedAt, SessionCommand};
 
 use super::{
-    connection::Connection,
+    connection::{Answer, Connection},
     rows::{Cursor, Formats},
     types,
     wire::RESULT_CHANGED,
@@ -46,6 +46,7 @@ pub struct Prepared {
 /// It is kept as text, which is far smaller than its syntax tree, and bound anew at each execution's snapshot.
 struct Statement {
     text: String,
+    prepared_at: PreparedAt,
     /// Each with the OID under which the client knows it.
     parameters: Vec<(u32, Type)>,
     /// Whether the client gave each one's type. `columns` were described from those that it did.
@@ -183,8 +184,18 @@ impl Connection {
         let is_query = columns.is_some() && statements.iter().all(|it| it.session_command().is_none() && !it.writes());
         let changes_answers = statements.iter().any(changes_answers);
         let is_begin = sql::has_begin(&text);
-        let statement =
-            Statement { text, parameters, is_declared, columns, is_query, changes_answers, is_begin, _memory };
+        let prepared_at = self.session.prepared_at();
+        let statement = Statement {
+            text,
+            prepared_at,
+            parameters,
+            is_declared,
+            columns,
+            is_query,
+            changes_answers,
+            is_begin,
+            _memory,
+        };
         self.prepared.statements.insert(name, Arc::new(statement));
         Ok(())
     }
@@ -335,23 +346,44 @@ impl Connection {
             parsed.may_run_again() || matches!(parsed.session_command(), Some(sql::SessionCommand::Execute { .. }));
         // A client that wants a reply must send something more, so this does not wait for long.
         let is_alone = may_repeat && self.session.is_between_batches() && self.wire.is_sync_next().await?;
-        let Some(answer) = self.execute(&parsed, parameters, formats, is_alone).await? else {
-            return Ok(Progress::Done);
-        };
-        // The client will read the rows by the description that it was given, perhaps of a table since dropped.
+        let answer = self.execute_prepared(statement, parsed, parameters, formats, is_alone).await?;
+        Ok(answer.map_or(Progress::Done, |answer| Progress::Rows(answer.cursor)))
+    }
+
+    /// The client will read the rows by the description that it was given, so it fails if the tables no longer fit that.
+    async fn execute_prepared(
+        &mut self,
+        statement: &Statement,
+        parsed: Parsed,
+        parameters: &[(Value, Type)],
+        formats: Formats,
+        ends_batch: bool,
+    ) -> Result<Option<Answer>> {
+        let parsed = parsed.prepared(statement.prepared_at);
+        // An upsert may have committed by the time that its columns are seen.
+        if parsed.may_run_again() && statement.columns.is_some() {
+            self.check_description(statement, &parsed).await?;
+        }
+        let Some(answer) = self.execute(&parsed, parameters, formats, ends_batch).await? else { return Ok(None) };
         let described = statement.columns.as_deref().unwrap_or_default();
-        let mut is_unchanged = looks_alike(&answer.columns, described, oids::modifier);
-        // A result's scale can follow from a parameter's value, so only a new description shows whether it has changed.
-        if !is_unchanged && !parameters.is_empty() && looks_alike(&answer.columns, described, |_| 0) {
-            let types = statement.parameters.iter().zip(&statement.is_declared);
-            let declared = Vec::from_iter(types.map(|(&(_, ty), is_declared)| is_declared.then_some(ty)));
-            let now = self.wire.while_connected(self.session.describe(&parsed, &declared)).await?;
-            is_unchanged = looks_alike(&now.columns.unwrap_or_default(), described, oids::modifier);
+        if !looks_alike(&answer.columns, described, oids::modifier) {
+            if parameters.is_empty() || !looks_alike(&answer.columns, described, |_| 0) {
+                return Err(result_changed());
+            }
+            // A result's scale can follow from a parameter's value, so only a new description shows whether it has changed.
+            self.check_description(statement, &parsed).await?;
         }
-        if !is_unchanged {
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, RESULT_CHANGED));
-        }
-        Ok(Progress::Rows(answer.cursor))
+        Ok(Some(answer))
+    }
+
+    async fn check_description(&mut self, statement: &Statement, parsed: &Parsed) -> Result<()> {
+        let types = statement.parameters.iter().zip(&statement.is_declared);
+        let declared = Vec::from_iter(types.map(|(&(_, ty), is_declared)| is_declared.then_some(ty)));
+        let now = self.wire.while_connected(self.session.describe(parsed, &declared)).await?;
+        let described = statement.columns.as_deref().unwrap_or_default();
+        looks_alike(&now.columns.unwrap_or_default(), described, oids::modifier)
+            .then_some(())
+            .ok_or_else(result_changed)
     }
 
     fn close(&mut self, close: Close) -> Result<()> {
@@ -382,6 +414,10 @@ pub(super) fn changes_answers(statement: &Parsed) -> bool {
 fn looks_alike(one: &[(String, Type)], other: &[(String, Type)], modifier: fn(Type) -> i32) -> bool {
     let look = |ty: Type| (oids::oid(ty), modifier(ty));
     one.len() == other.len() && one.iter().zip(other).all(|(a, b)| a.0 == b.0 && look(a.1) == look(b.1))
+}
+
+fn result_changed() -> Error {
+    Error::new(SqlState::FEATURE_NOT_SUPPORTED, RESULT_CHANGED)
 }
 
 fn no_statement(name: &str) -> Error {

@@ -59,6 +59,10 @@ impl Session {
                 if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
             }
             SessionCommand::DiscardTemporary => self.discard_temporary_tables().await.map(|()| "DISCARD TEMP")?,
+            SessionCommand::DiscardAll if self.is_in_script || matches!(self.block, Block::Explicit { .. }) => {
+                let message = "DISCARD ALL cannot run inside a transaction block";
+                return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
+            }
             SessionCommand::DiscardAll => {
                 self.discard_temporary_tables().await?;
                 self.cursors.close(None)?;

@@ -46,7 +46,7 @@ impl Binder<'_> {
                 Ok(Statement::Annotate { tag: "COMMENT", tables: vec![(old, new)] })
             }
             Named::View(old) => {
-                Ok(Statement::CommentOnView { new: Arc::new(View { properties, ..View::clone(&old) }), old })
+                Ok(Statement::AnnotateView { new: Arc::new(View { properties, ..View::clone(&old) }), old })
             }
         }
     }

@@ -282,12 +282,8 @@ impl Binder<'_> {
         pattern: &ast::Expr,
         escape: &Option<ast::ValueWithSpan>,
     ) -> Result<Expr> {
-        // The parser takes ALL for a function.
-        let all = super::function::plain_call(pattern, "all")
-            .and_then(|args| args.first().copied().filter(|_| args.len() == 1));
-        if any || all.is_some() {
-            refuse(&[(escape.is_some(), "LIKE ANY or ALL with ESCAPE")])?;
-            return self.quantified(value, operator, all.unwrap_or(pattern), !any);
+        if any {
+            return fail(SqlState::SYNTAX_ERROR, "ANY needs an array or a subquery in parentheses");
         }
         let (value, mut pattern) = (self.expr(value)?, self.expr(pattern)?);
         if let Some(escape) = escape {

@@ -97,12 +97,13 @@ pub use partition_bounds::condition as partition_condition;
 pub use partition_bounds::{any_change_within, bound_text};
 pub use partitions::positions_in_parent;
 pub use portable::{portable_formula, portable_view};
+pub use regclass::{relation_constant, relations_in_constants};
 use row_order::RowOrder;
 pub use sequences::Found as FoundSequence;
 pub use window::NAMES as WINDOW_FUNCTIONS;
 
 use crate::{
-    Bound, Parameters, Parsed, Schema,
+    Bound, Parameters, Parsed, PreparedAt, Schema,
     limits::{on_large_stack, too_complex},
     lower::Builder,
     parse::ListedSource,
@@ -115,6 +116,10 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
     environment
         .search_path
         .retain(|name| schema.has_schema(name) && rights::may_use(schema, name) || is_built_in(name));
+    let is_earlier = |at: &PreparedAt| (at.now, at.time_zone) != (environment.now, environment.time_zone);
+    if let Some(PreparedAt { now, time_zone }) = parsed.prepared_at().filter(is_earlier) {
+        environment.literal_clock = Some(views::clock_at(now, time_zone));
+    }
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
         let mut statement = binder.statement(parsed.syntax());

@@ -27,7 +27,7 @@ impl Binder<'_> {
             self.need_on_view(&old, None);
             let ((tag, security), mut new) = (self.row_security_after(&as_table(&old), command)?, View::clone(&old));
             new.properties.row_security = security;
-            return Ok(Statement::Steps { tag, steps: vec![Statement::CommentOnView { old, new: Arc::new(new) }] });
+            return Ok(Statement::Steps { tag, steps: vec![Statement::AnnotateView { old, new: Arc::new(new) }] });
         }
         let old = self.table(table)?;
         let ((tag, security), mut new) = (self.row_security_after(&old, command)?, Table::clone(&old));

@@ -216,7 +216,7 @@ impl Binder<'_> {
                     .filter(|_| *tag == "CREATE INDEX")
                     .for_each(|(old, _)| self.need_to_create_in(&old.schema));
             }
-            Statement::CommentOnView { old, .. } => self.need_on_view(old, None),
+            Statement::AnnotateView { old, .. } => self.need_on_view(old, None),
             Statement::CommentOnSchema { name, .. } => self.need_on_schema(name, None),
             Statement::Drop { views, tables, schemas, .. } if schemas.is_empty() => self.need_to_drop(tables, views),
             Statement::Drop { schemas, .. } => schemas.iter().for_each(|name| self.need_on_schema(name, None)),

@@ -149,10 +149,9 @@ impl Binder<'_> {
 }
 
 pub fn literal_clock(ViewClock { now, time_zone }: &ViewClock) -> Result<Arc<LiteralClock>> {
-    Ok(Arc::new(LiteralClock {
-        now: *now,
-        time_zone: TimeZone::parse(time_zone)?,
-        was_read: false.into(),
-        quoted: Default::default(),
-    }))
+    Ok(clock_at(*now, TimeZone::parse(time_zone)?))
+}
+
+pub fn clock_at(now: i64, time_zone: TimeZone) -> Arc<LiteralClock> {
+    Arc::new(LiteralClock { now, time_zone, was_read: false.into(), quoted: Default::default() })
 }

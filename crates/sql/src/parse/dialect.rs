@@ -55,10 +55,10 @@ impl Postgres {
         Ok(Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }))
     }
 
-    /// `OPERATOR(pg_catalog.=) ANY (..)`, of which `quantified_operator` has seen the first eight tokens.
-    fn qualified_quantifier(parser: &mut Parser, value: &Expr, compare_op: BinaryOperator) -> Parse<Expr> {
-        let is_all = is_any(&parser.peek_nth_token_ref(6).token, &["all"]);
-        (0..7).for_each(|_| parser.advance_token());
+    /// `ANY (..)` or `ALL (..)` after an operator of so many tokens.
+    fn quantifier(parser: &mut Parser, value: &Expr, (compare_op, tokens): (BinaryOperator, usize)) -> Parse<Expr> {
+        let is_all = is_any(&parser.peek_nth_token_ref(tokens).token, &["all"]);
+        (0..=tokens).for_each(|_| parser.advance_token());
         let right = match parser.parse_prefix()? {
             Expr::Nested(inner) => inner,
             query => Box::new(query),
@@ -214,8 +214,8 @@ impl Dialect for Postgres {
             // `sqlparser` reads this part of a type only within CAST, and would take it for an alias.
             let (expr, data_type) = (expr.clone(), data_type.clone());
             Some(Ok(Expr::Cast { kind: CastKind::Cast, expr, data_type, array: true, format: None }))
-        } else if let Some(op) = quantified_operator(parser) {
-            Some(Self::qualified_quantifier(parser, left, op))
+        } else if let Some(op) = quantified_operator(parser).map(|op| (op, 6)).or_else(|| quantified_like(parser)) {
+            Some(Self::quantifier(parser, left, op))
         } else if is_at_bracketed_list(parser) {
             Some(Self::in_list(parser, left))
         } else if is_any(&parser.peek_token_ref().token, &["isnull"]) {
@@ -274,6 +274,23 @@ fn quantified_operator(parser: &Parser) -> Option<BinaryOperator> {
         Token::GtEq => Some(BinaryOperator::GtEq),
         _ => None,
     }
+}
+
+/// The operator and the number of its tokens, if `NOT LIKE ALL (` or the like follows. `sqlparser` knows only ANY there.
+fn quantified_like(parser: &Parser) -> Option<(BinaryOperator, usize)> {
+    let token = |ahead: usize| &parser.token_at(parser.index() + ahead).token;
+    let is_negated = parser.peek_keyword(Keyword::NOT);
+    let at = usize::from(is_negated);
+    let follows = is_any(token(at), &["like", "ilike"])
+        && is_any(token(at + 1), &["any", "some", "all"])
+        && *token(at + 2) == Token::LParen;
+    let operator = match (is_negated, follows.then(|| is_any(token(at), &["ilike"]))?) {
+        (false, false) => BinaryOperator::PGLikeMatch,
+        (false, true) => BinaryOperator::PGILikeMatch,
+        (true, false) => BinaryOperator::PGNotLikeMatch,
+        (true, true) => BinaryOperator::PGNotILikeMatch,
+    };
+    Some((operator, at + 1))
 }
 
 /// Whether `[NOT] IN ((..), ..` follows, whose first item `sqlparser` would take for the whole if it is a query.

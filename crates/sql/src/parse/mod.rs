@@ -53,7 +53,7 @@ pub use names::{names_in_list, quote_name, relation_name};
 pub use offsets::respelled;
 pub use partitions::{PartitionCommand, partition_of};
 pub use policies::{PolicyCommand, PolicyDefinition};
-pub use prepared::is_untyped;
+pub use prepared::{PreparedAt, is_untyped};
 pub use reader::{MAX_NAME_BYTES, Name, ends_in_collate, expr_in, identifier};
 pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
@@ -117,7 +117,7 @@ fn without_panics<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 
 /// One statement whose names are not yet resolved. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Parsed(Arc<(String, Syntax)>);
+pub struct Parsed(Arc<(String, Syntax)>, Option<PreparedAt>);
 
 impl Parsed {
     fn new(text: &str, syntax: Syntax) -> Self {
@@ -126,7 +126,26 @@ impl Parsed {
             Syntax::Location(command) => command.without_settings(),
             _ => None,
         };
-        Self(Arc::new((shown.unwrap_or_else(|| text.into()), syntax)))
+        Self(Arc::new((shown.unwrap_or_else(|| text.into()), syntax)), None)
+    }
+
+    /// Has its quoted times read as of its preparation. Definitions and COPY read theirs when they run, as in PostgreSQL.
+    pub fn prepared(self, at: PreparedAt) -> Self {
+        let is_analyzed = matches!(
+            self.0.1,
+            Syntax::Query(_)
+                | Syntax::Insert(_)
+                | Syntax::Modify(_)
+                | Syntax::Merge(_)
+                | Syntax::Declare { .. }
+                | Syntax::Explain { .. }
+                | Syntax::CreateTable { contents: Contents::Query { .. }, .. }
+        );
+        Self(self.0, is_analyzed.then_some(at))
+    }
+
+    pub(crate) fn prepared_at(&self) -> Option<PreparedAt> {
+        self.1
     }
 
     /// The statement as the client wrote it, but for a password.

@@ -1,5 +1,6 @@
 //! The grammar of PREPARE and EXECUTE.
 
+use expression::TimeZone;
 use model::{Error, Result};
 use sqlparser::tokenizer::Token;
 
@@ -10,6 +11,14 @@ use super::{
     tokens::{is_any, tokenize},
 };
 use crate::SessionCommand;
+
+/// When a statement was prepared, and under what time zone.
+#[derive(Clone, Copy, Debug)]
+pub struct PreparedAt {
+    /// Microseconds since 1970, UTC.
+    pub now: i64,
+    pub time_zone: TimeZone,
+}
 
 impl Reader<'_> {
     pub fn prepared_command(&mut self) -> Result<Option<SessionCommand>> {

@@ -42,7 +42,7 @@ impl Connection {
             // The protocol can prepare anything, even an EXECUTE of its own name.
             let parsed = statements.pop().filter(|parsed| parsed.session_command().is_none());
             let parsed = parsed.ok_or_else(|| Error::unsupported("EXECUTE of this statement"))?;
-            self.execute(&parsed, &values, formats, ends_batch).await
+            self.execute_prepared(&statement, parsed, &values, formats, ends_batch).await
         };
         execute.boxed()
     }
