@@ -102,6 +102,17 @@ SELECT setval('tens', 55, false);
 SELECT nextval('tens');
 CREATE TYPE size AS ENUM ('small', 'large')
 
+CREATE SEQUENCE uncalled;
+CREATE SEQUENCE fives INCREMENT 5;
+CREATE TABLE counted (id serial, word text DEFAULT 'é' COLLATE "C", prices numeric(6, 2)[], codes char(3)[])
+
+-- Each commits by itself, and leaves a counter that draws alone could not have made.
+SELECT setval('uncalled', 40, false), setval('fives', 13), setval('counted_id_seq', 90, false)
+
+SELECT nextval('fives');
+INSERT INTO counted (prices, codes) VALUES ('{1.5,2.00}', '{"a ",b}');
+CREATE VIEW named AS SELECT 'counted'::regclass::text AS name
+
 CREATE TABLE sized (id bigint PRIMARY KEY DEFAULT nextval('tickets'), size size UNIQUE NULLS NOT DISTINCT)
 
 INSERT INTO sized (size) VALUES ('large'), ('small'), (NULL)
@@ -159,6 +170,8 @@ ALTER ROLE plain RESOURCE GROUP dashboards
 CREATE LOCATION lake URL '/srv/lake';
 CREATE LOCATION bucket URL 's3://bucket/sales' (endpoint 'http://127.0.0.1:9', access_key_id 'sample', secret_access_key 'sample');
 GRANT READ ON LOCATION lake TO first
+
+ALTER LOCATION bucket (endpoint 'http://127.0.0.1:9', access_key_id 'second', secret_access_key 'second', session_token 'second')
 
 CREATE TABLE collated AS SELECT 1 AS id, 'é' COLLATE "C" AS word
 

@@ -169,6 +169,10 @@ async fn what_has_no_rows_of_its_own_is_kept_too() {
     client.run("SET ROLE first").await;
     assert_eq!(client.state("SELECT count(*) FROM events_2023").await, "0A000", "it has row security of its own");
     assert_eq!(client.row("SELECT nextval('tickets') > 9").await, "t");
+    let cluster = check_what_has_no_rows("2668466f").await;
+    let draws =
+        "SELECT nextval('tens') % 10, nextval('fives') % 5, nextval('uncalled'), nextval('counted_id_seq') > 90";
+    assert_eq!(cluster.connect(1).await.row(draws).await, "5|3|40|t");
 }
 
 async fn check_what_has_no_rows(release: &str) -> Cluster {
