@@ -4,7 +4,26 @@
 logs=target/ci
 rm -rf $logs
 mkdir -p $logs
-touch $logs/passed $logs/failed
+touch $logs/stages
+
+# Clusters keep their files in memory if there is room, since a disk that they all shared would stall them for seconds.
+least_scratch_kib=$((8 << 20))
+scratch=$(mktemp -d /dev/shm/ci-XXXX 2>/dev/null || true)
+if [ -z "$scratch" ] || [ "$(df -Pk "$scratch" | awk 'NR == 2 { print $4 }')" -lt $least_scratch_kib ] ||
+    findmnt -no OPTIONS -T "$scratch" | grep -q noexec; then
+    [ -z "$scratch" ] || rmdir "$scratch"
+    scratch=$(mktemp -d)
+fi
+chmod 1777 "$scratch" # PostgreSQL does not run as root.
+trap 'cp "$scratch/host.jsonl" $logs; $as_root rm -rf "$scratch"' EXIT
+
+# It ends with this shell. No `wait` must wait for it.
+python3 .ci/host.py $logs >"$scratch/host.jsonl" &
+disown
+
+in_scratch() {
+    TMPDIR=$scratch "$@"
+}
 
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 
@@ -13,13 +32,13 @@ in_turn() {
     local name start outcome
     trap - INT QUIT
     for name in "$@"; do
-        start=$SECONDS
+        start=$EPOCHSECONDS
         # In the background, since bash ignores `set -e` inside any command whose status is being tested.
         # Background jobs ignore Ctrl-C unless they are told otherwise.
         (trap - INT QUIT; "$name") >"$logs/$name.txt" 2>&1 &
         if wait $!; then outcome=passed; else outcome=failed; fi
-        echo "$name" >>$logs/$outcome
-        echo "stage $name $outcome in $((SECONDS - start)) s" | tee -a $logs/summary
+        echo "$name $outcome $start $EPOCHSECONDS" >>$logs/stages
+        echo "stage $name $outcome in $((EPOCHSECONDS - start)) s" | tee -a $logs/summary
     done
 }
 
@@ -42,20 +61,19 @@ on_cores() {
 }
 
 # The logs of a failed test's nodes are long, so what failed is said again at the end.
+# The last line sums up all of cargo's results in cargo's own form, and no other line has that form.
 report() {
     local name
-    cat $logs/passed $logs/failed | while read -r name; do
+    sort -s -k2,2r $logs/stages | while read -r name _; do
         echo "=== $name ==="
-        cat "$logs/$name.txt"
+        sed 's/^test result:/of these tests:/' "$logs/$name.txt"
     done
-    while read -r name; do
-        echo "=== what failed in $name ==="
-        { grep -a -A14 'panicked at' "$logs/$name.txt" || cat "$logs/$name.txt"; } | cut -c1-500 | tail -n 60
-    done <$logs/failed
-    cat $logs/summary
-    echo "It took $SECONDS s."
+    python3 .ci/closing.py $logs "$scratch/host.jsonl" | tee $logs/closing
 }
 
 stop_if_failed() {
-    [ ! -s $logs/failed ] || { report; exit 1; }
+    if grep -q ' failed ' $logs/stages; then
+        report
+        exit 1
+    fi
 }

@@ -7,6 +7,7 @@ import argparse
 import itertools
 import os
 import random
+import shlex
 import subprocess
 import sys
 import time
@@ -225,7 +226,9 @@ if __name__ == "__main__":
         namespaces = ["--net", "--mount", "--pid", "--ipc", "--fork", "--kill-child", "--mount-proc"]
         os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.argv])
     args.record.mkdir(parents=True)
-    shell("mount -t tmpfs shm /dev/shm")  # libfaketime leaves files there when its process is killed.
+    # libfaketime leaves files in /dev/shm when its process is killed. The record may be there too, and must stay in sight.
+    folder, path = os.open(args.record, os.O_RDONLY), shlex.quote(str(args.record.resolve()))
+    shell(f"mount -t tmpfs shm /dev/shm; mkdir -p {path}; mount --no-canonicalize --bind /proc/1/fd/{folder} {path}")
     run(args)
     if is_broken := verify.main([args.record]):
         shell(f"tar -cf {args.record}/disks.tar /run/disks/*/data || true")  # The disks end with the run.

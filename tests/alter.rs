@@ -257,7 +257,11 @@ async fn die_during_changes(pause: Pause, deaths: &[(usize, &str, &str)]) {
                 watcher.row(&found).await == "1"
             };
             if pause != Pause::BeforeTheChange {
-                eventually("rows are being copied", async || is("progress > 0").await).await;
+                // Only the coordinator's own scans show as progress, and a later attempt may do without those.
+                let is_copying = async || {
+                    is("progress > 0").await || (is("attempts > 1").await && cluster.node_at("write").is_some())
+                };
+                eventually("rows are being copied", is_copying).await;
                 cluster.signal(paused, Signal::SIGSTOP);
             }
             if pause != Pause::WithTheDeath {

@@ -46,12 +46,13 @@ async fn an_ordered_result_whose_senders_have_disjoint_ranges() {
     assert!(client.row(ranked).await.starts_with("200000|"));
 }
 
+#[cfg(target_os = "linux")]
 #[tokio::test]
-#[ignore = "needs prlimit"]
 async fn queries_that_each_hold_files_and_want_more() {
     tokio::join!(want_more_files(Joins::SendRows), want_more_files(Joins::ReadLocalReplicas));
 }
 
+#[cfg(target_os = "linux")]
 async fn want_more_files(way: Joins) {
     let cluster = Cluster::start_with(2, SMALLEST).await;
     let client = numbers(&cluster, 20_000).await.joining(way).await;
@@ -60,9 +61,7 @@ async fn want_more_files(way: Joins) {
     join_all(clients.iter().map(|client| client.run("SET shardline.query_memory = '8kB'"))).await;
     assert_eq!(client.row(query).await, "19999");
     for node in cluster.nodes() {
-        let limit = format!("--nofile={}", open_files(&node).len() + 12);
-        let limited = std::process::Command::new("prlimit").args([&limit, "--pid", &node.pid.to_string()]).status();
-        assert!(limited.unwrap().success());
+        crate::harness::limit_open_files(&node, open_files(&node).len() + 12);
     }
     let outcomes = patiently(join_all(clients.iter().map(|client| client.query_one(query, &[])))).await;
     let mut refused = 0;

@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use futures::future::join_all;
 
 use crate::{
-    harness::{Cluster, eventually},
+    harness::{Cluster, USUAL_OPTIONS, eventually},
     writes::{Writes, test_both_ways},
 };
 
 #[tokio::test]
 async fn a_cluster_that_is_stopped_and_started_has_all_its_data() {
     for nodes in [1, 4] {
-        let cluster = Cluster::on_files(nodes).await;
+        let cluster = Cluster::on_disk(nodes, USUAL_OPTIONS).await;
         let client = cluster.connect(1).await;
         client.run("CREATE TABLE facts AS SELECT g AS id, g % 10 AS k FROM generate_series(1, 50000) g DISTRIBUTED BY (id)").await;
         client.run("CREATE TABLE kinds AS SELECT g AS k FROM generate_series(0, 4) g DISTRIBUTED REPLICATED").await;

@@ -1,9 +1,7 @@
 //! The clients of a node that is out of file descriptors. Other nodes open the files in its place.
 #![cfg(target_os = "linux")]
 
-use std::process::Command;
-
-use crate::harness::Cluster;
+use crate::harness::{Cluster, limit_open_files};
 
 #[tokio::test]
 async fn a_node_that_can_open_no_file_still_reads_and_commits() {
@@ -16,8 +14,7 @@ async fn a_node_that_can_open_no_file_still_reads_and_commits() {
     writer.run("BEGIN; UPDATE t SET v = 1 WHERE k % 2 = 1").await;
     loser.run("BEGIN; UPDATE t SET v = 5 WHERE k < 500").await;
     sound.run("UPDATE t SET v = 1 WHERE k % 2 = 0").await;
-    let limit = Command::new("prlimit").args(["--nofile=3:", &format!("--pid={}", cluster.node(4).pid)]).status();
-    assert!(limit.unwrap().success());
+    limit_open_files(&cluster.node(4), 3);
 
     writer.run("COMMIT").await;
     assert_eq!(loser.state("COMMIT").await, "40001");

@@ -6,7 +6,8 @@ use std::{
     ops::Deref,
     path::{Path, PathBuf},
     process::Output,
-    time::{Duration, Instant},
+    sync::Mutex,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
@@ -20,19 +21,25 @@ use nix::{
 };
 use serde::Deserialize;
 use tempfile::TempDir;
+use testing::{Claim, Demand};
 use tokio::process::Command;
 use tokio_postgres::{NoTls, SimpleQueryMessage, error::DbError};
 
-/// No test asserts how long anything takes. This only keeps one that hangs from hanging for ever.
+/// This only keeps a test that hangs from hanging for ever.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub const USUAL_OPTIONS: &str = "--memory 256MiB --threads 2";
 
+const NO_INLINING: (&str, &str) = ("SHARDLINE_INLINE_LIMIT", "0");
+
 /// A local cluster that is stopped and deleted when dropped. Nodes are numbered from 1, as in their names.
 pub struct Cluster {
     dir: TempDir,
-    /// A library that nodes load when they are started.
-    preload: Option<PathBuf>,
+    /// A library that nodes load when they are started. It has a folder of its own, since containers forbid code in `/dev/shm`.
+    preload: Option<TempDir>,
+    /// The nodes' share of the machine.
+    claims: Mutex<Vec<Claim<'static>>>,
+    made_at: SystemTime,
     /// More of their environment.
     pub variables: Vec<(&'static str, &'static str)>,
 }
@@ -71,7 +78,7 @@ impl Cluster {
 
     pub fn unstarted_on_files() -> Self {
         let mut cluster = Self::unstarted();
-        cluster.variables.push(("SHARDLINE_INLINE_LIMIT", "0"));
+        cluster.variables.push(NO_INLINING);
         cluster
     }
 
@@ -81,18 +88,32 @@ impl Cluster {
     }
 
     pub fn unstarted() -> Self {
-        Self { dir: TempDir::with_prefix("shardline-").unwrap(), preload: None, variables: Vec::new() }
+        Self::unstarted_in(testing::scratch_dir())
+    }
+
+    /// For a test that depends on how a real file system syncs, caches or names files. Such tests take turns.
+    /// All other clusters are in memory, where the machine has room for that.
+    pub async fn on_disk(nodes: usize, options: &str) -> Self {
+        let mut cluster =
+            Self::unstarted_in(TempDir::with_prefix_in("shardline-", env!("CARGO_TARGET_TMPDIR")).unwrap());
+        cluster.variables.push(NO_INLINING);
+        cluster.up(nodes, options).await
+    }
+
+    fn unstarted_in(dir: TempDir) -> Self {
+        Self { dir, preload: None, claims: Mutex::default(), made_at: SystemTime::now(), variables: Vec::new() }
     }
 
     /// Builds a library from this source, which nodes will load when they are started.
     #[cfg(target_os = "linux")]
     pub fn preload(&mut self, text: &str) {
-        let (source, library) = (self.dir().join("preload.rs"), self.dir().join("preload.so"));
+        let dir = TempDir::with_prefix("shardline-preload-").unwrap();
+        let (source, library) = (dir.path().join("preload.rs"), dir.path().join("preload.so"));
         fs::write(&source, text).unwrap();
         let mut rustc = std::process::Command::new("rustc");
         rustc.args(["--edition=2024", "--crate-type=cdylib", "-o"]).args([&library, &source]);
         assert!(rustc.status().unwrap().success());
-        self.preload = Some(library);
+        self.preload = Some(dir);
     }
 
     pub fn dir(&self) -> &Path {
@@ -107,13 +128,31 @@ impl Cluster {
     }
 
     pub async fn try_launcher(&self, arguments: &str) -> Result<(), String> {
+        self.wait_for_room(arguments);
         let mut command = shardline();
         command.arg("cluster").args(arguments.split_whitespace()).arg("--dir").arg(self.dir());
         command.env("SHARDLINE_GATES", self.dir().join("gates"));
         command.envs(self.variables.iter().copied());
-        command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
+        command.envs(self.preload.iter().map(|dir| ("LD_PRELOAD", dir.path().join("preload.so"))));
         let Output { status, stderr, .. } = command.output().await.unwrap();
         if status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&stderr).into()) }
+    }
+
+    /// Before the launcher starts nodes for the first time, or more of them. Options that are not given count as the usual ones.
+    pub fn wait_for_room(&self, arguments: &str) {
+        let mut claims = self.claims.lock().unwrap();
+        if !claims.is_empty() && !arguments.starts_with("add") {
+            return;
+        }
+        let words = format!("{arguments} --nodes 3 {USUAL_OPTIONS}");
+        let option = |name| words.split_whitespace().skip_while(|word| *word != name).nth(1).unwrap();
+        let number = |text: &str| text.trim_end_matches(char::is_alphabetic).parse::<u64>().unwrap_or(1);
+        let (nodes, memory) = (number(option("--nodes")), option("--memory"));
+        claims.push(Claim::wait(Demand {
+            threads: nodes * number(option("--threads")),
+            memory_bytes: (nodes * number(memory)) << if memory.ends_with("GiB") { 30 } else { 20 },
+            disks: self.dir().starts_with(env!("CARGO_TARGET_TMPDIR")).into(),
+        }));
     }
 
     pub fn nodes(&self) -> Vec<NodeEntry> {
@@ -148,9 +187,19 @@ impl Cluster {
 
     /// Waits until some node is held at the step, and gives its number.
     pub async fn held_at(&self, step: &str) -> usize {
+        let mut held = None;
+        eventually(&format!("a node comes to {step}"), async || {
+            held = self.node_at(step);
+            held.is_some()
+        })
+        .await;
+        held.unwrap()
+    }
+
+    /// The number of a node that has come to the closed gate, if any has.
+    pub fn node_at(&self, step: &str) -> Option<usize> {
         let is_held = |node: &NodeEntry| self.dir().join("gates").join(format!("{step}.{}", node.pid)).exists();
-        eventually(&format!("a node comes to {step}"), async || self.nodes().iter().any(is_held)).await;
-        self.nodes().iter().position(is_held).unwrap() + 1
+        self.nodes().iter().position(is_held).map(|at| at + 1)
     }
 
     /// A thread of its own writes a node's log, so a line may come after the answer to what it tells of.
@@ -191,6 +240,10 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
+            // .ci/closing.py looks up how the host did between these times.
+            let [from, to] =
+                [self.made_at, SystemTime::now()].map(|it| it.duration_since(UNIX_EPOCH).unwrap().as_secs());
+            eprintln!("--- the cluster ran from {from} to {to}, in Unix time ---");
             for node in self.nodes() {
                 eprintln!("--- the log of {} ---\n{}", node.name, fs::read_to_string(node.log).unwrap_or_default());
             }
@@ -203,6 +256,16 @@ impl Drop for Cluster {
 pub fn allow_many_files() {
     let most_files = getrlimit(Resource::RLIMIT_NOFILE).unwrap().1;
     setrlimit(Resource::RLIMIT_NOFILE, most_files.min(1 << 16), most_files).unwrap();
+}
+
+/// Lowers the limit on open files of a node that runs.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "nix has no wrapper for it")]
+pub fn limit_open_files(node: &NodeEntry, files: usize) {
+    let limit = libc::rlimit { rlim_cur: files as _, rlim_max: files as _ };
+    // SAFETY: the call only reads `limit`.
+    let outcome = unsafe { libc::prlimit(node.pid, libc::RLIMIT_NOFILE, &limit, std::ptr::null_mut()) };
+    assert_eq!(outcome, 0, "{}", std::io::Error::last_os_error());
 }
 
 /// Only Linux tells.

@@ -42,7 +42,7 @@ async fn two_nodes_do_not_run_on_one_folder_of_segments() {
 /// Whatever a cluster of one confirms after `displace` must be there when it starts again after `mend`. Both are given the
 /// node's directory, and a path beside it.
 async fn keeps_its_word(statement: &str, displace: fn(&Path, &Path), mend: fn(&Path, &Path)) {
-    let cluster = Cluster::on_files(1).await;
+    let cluster = Cluster::on_disk(1, crate::harness::USUAL_OPTIONS).await;
     let (client, data, aside) = (cluster.connect(1).await, cluster.node(1).data, cluster.dir().join("aside"));
     client.run("CREATE TABLE t AS SELECT 1 AS n").await;
     cluster.signal(1, nix::sys::signal::SIGSTOP);

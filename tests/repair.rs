@@ -9,7 +9,7 @@ use crate::{
 
 #[tokio::test]
 async fn the_scrub_repairs_files_that_no_query_reads() {
-    let cluster = Cluster::on_files_with(3, "--memory 256MiB --threads 2 --scrub-every 1").await;
+    let cluster = Cluster::on_disk(3, "--memory 256MiB --threads 2 --scrub-every 1").await;
     Shop::open(&cluster).await;
     let sound = cluster.segments(2);
     for (position, (file, contents)) in sound.iter().enumerate() {

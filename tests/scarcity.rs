@@ -1,14 +1,14 @@
 //! What happens when a node runs out of something for reasons that are not its own.
 #![cfg(target_os = "linux")]
 
-use std::{fs, process::Command};
+use std::fs;
 
 use futures::TryStreamExt;
 
 use crate::{
     admission::{ENDLESS, SHORT},
     gauge::{MIB, anonymous_bytes, spill_files},
-    harness::{Cluster, eventually, patiently, refusal},
+    harness::{Cluster, eventually, limit_open_files, patiently, refusal},
     memory::{REFERENCE, numbers},
     monitoring::ask,
 };
@@ -130,8 +130,7 @@ async fn statements_do_without_a_node_that_is_out_of_file_descriptors() {
     let contents = "SELECT count(*), sum(i) FROM t WHERE s = md5(i::text)";
     // The nodes connect to each other now, so that it is a file that cannot be opened later.
     client.run("CREATE TABLE copy AS SELECT * FROM t DISTRIBUTED BY (s)").await;
-    let limit = Command::new("prlimit").args(["--nofile=3:", &format!("--pid={}", cluster.node(2).pid)]).status();
-    assert!(limit.unwrap().success());
+    limit_open_files(&cluster.node(2), 3);
 
     assert_eq!(client.row(contents).await, "100000|5000050000");
     assert_eq!(client.row(&format!("SELECT attempts FROM shardline.queries WHERE query = '{contents}'")).await, "2");

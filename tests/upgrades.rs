@@ -31,7 +31,7 @@ fn saved_files(name: &str) -> Vec<PathBuf> {
 fn unpack(archive: &Path, into: &Path) {
     println!("opening {}", archive.display());
     fs::create_dir_all(into).unwrap();
-    assert!(std::process::Command::new("tar").arg("-xf").arg(archive).current_dir(into).status().unwrap().success());
+    testing::unpack(archive, into);
 }
 
 /// Gives a stopped cluster a loopback address of its own, since other copies of it run at the same time. Returns the old one.

@@ -109,9 +109,11 @@ async fn a_burst_from_its_own_address_does_not_end_a_health_check() {
 }
 
 pub async fn node_with_descriptors(limit: usize, memory: &str) -> Cluster {
-    let (cluster, mut up) = (Cluster::unstarted(), Command::new("prlimit"));
-    up.arg(format!("--nofile={limit}:{limit}")).arg(shardline().as_std().get_program());
-    up.args(format!("cluster up --port 0 --nodes 1 --memory {memory} --threads 1 --dir").split(' ')).arg(cluster.dir());
+    let (cluster, mut up) = (Cluster::unstarted(), Command::new("sh"));
+    up.args(["-c", &format!("ulimit -n {limit} && exec \"$0\" \"$@\"")]).arg(shardline().as_std().get_program());
+    let arguments = format!("up --port 0 --nodes 1 --memory {memory} --threads 1");
+    cluster.wait_for_room(&arguments);
+    up.arg("cluster").args(arguments.split(' ')).arg("--dir").arg(cluster.dir());
     assert!(up.output().await.unwrap().status.success());
     cluster
 }

@@ -1,7 +1,7 @@
 //! A new voter replays the entries that an earlier build logged. Unless it comes to the very same state as that build
 //! did, the voters disagree. So this fails if a command has changed its meaning.
 
-use std::{collections::BTreeMap, fs, ops::Bound, process::Command};
+use std::{collections::BTreeMap, fs, ops::Bound};
 
 use futures::stream;
 use openraft::storage::RaftStateMachine;
@@ -28,7 +28,7 @@ async fn the_log_of_each_release_leads_to_the_state_that_it_saved() {
     assert!(!archives.is_empty());
     for archive in archives {
         let dir = tempfile::tempdir().unwrap();
-        assert!(Command::new("tar").arg("-xf").arg(&archive).arg(VOTER).current_dir(&dir).status().unwrap().success());
+        testing::unpack(&archive, dir.path());
         let [saved, fresh] = [VOTER, "fresh"].map(|file| Disk::open(&dir.path().join(file)).unwrap());
         let applied = progress(&saved.rows().unwrap()).unwrap().last_log_id.unwrap().index;
         let entries = Log(saved.clone()).entries((Bound::Unbounded, Bound::Included(applied)), usize::MAX).unwrap();

@@ -51,10 +51,7 @@ struct Cluster {
 impl Cluster {
     /// With one table of an id and a text.
     async fn start(count: usize, distribution: Distribution) -> Self {
-        Self::start_in(tempfile::tempdir().unwrap(), count, distribution).await
-    }
-
-    async fn start_in(dir: TempDir, count: usize, distribution: Distribution) -> Self {
+        let dir = testing::scratch_dir();
         let governor = Governor::new(POOL_BYTES, dir.path().join("spill")).unwrap();
         let mut nodes: Vec<Shards> = Vec::new();
         for at in 0..count {

@@ -32,7 +32,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn stopped(count: usize) -> Self {
         Self {
-            dir: TempDir::new().unwrap(),
+            dir: testing::scratch_dir(),
             addresses: (0..count).map(|_| unused_address()).collect(),
             transports: vec![None; count],
             catalogs: vec![None; count],

@@ -57,7 +57,7 @@ fn cluster(count: u32) -> Vec<TestNode> {
     let node = |id| {
         let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
         transport.identify(1, NodeId(id));
-        let dir = tempfile::tempdir().unwrap();
+        let dir = testing::scratch_dir();
         let governor = Governor::new(POOL_BYTES, dir.path().into()).unwrap();
         let (exchanges, account) = (Exchanges::new(transport.clone(), &governor), governor.account());
         TestNode { transport, governor, exchanges, account, assignment: assignment.clone(), _dir: dir }

@@ -30,7 +30,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(count: usize) -> Self {
-        let mut cluster = Self { dir: TempDir::new().unwrap(), nodes: Vec::new(), attempts: 0 };
+        let mut cluster = Self { dir: testing::scratch_dir(), nodes: Vec::new(), attempts: 0 };
         for at in 0..count {
             cluster.nodes.push(cluster.start_node(format!("n{at}")).await);
         }

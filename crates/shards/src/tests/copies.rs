@@ -217,7 +217,7 @@ async fn a_write_waits_for_a_slow_node_if_no_other_can_take_the_third_copy() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_slow_replica_takes_the_third_copy_if_the_stand_in_that_is_asked_beside_it_fails() {
-    let cluster = Cluster::start_in_memory(4).await;
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
     cluster.answer_probes();
     let (outsider, replicas) = cluster.outsider_and_replicas(&cluster.load(0, 0..1000).await[0]);
     cluster.set_creates_files(outsider, false);
@@ -319,7 +319,7 @@ async fn a_node_that_has_got_over_a_stall_takes_the_third_copy_if_no_other_can()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_whose_majority_finishes_no_copy_goes_to_stand_ins_or_fails() {
     let write_among = async |nodes| {
-        let cluster = Cluster::start_in_memory(nodes).await;
+        let cluster = Cluster::start(nodes, Distribution::Replicated).await;
         cluster.answer_probes();
         let holders = cluster.load(0, 0..1000).await.remove(0).holders;
         holders[1..].iter().for_each(|it| cluster.answer_only_probes(cluster.position(it.node), Duration::MAX));

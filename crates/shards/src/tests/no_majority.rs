@@ -7,14 +7,6 @@ use transport::Service;
 use super::*;
 use crate::{stand_in::choose, transfer::Request};
 
-impl Cluster {
-    /// For stand-ins that must be sound. A late write does not wait for them if the host's disk stalls for seconds.
-    pub(super) async fn start_in_memory(count: usize) -> Self {
-        let dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-        Self::start_in(dir, count, Distribution::Replicated).await
-    }
-}
-
 /// The writer's peers answer probes, and finish no copy. Its two fellow replicas may say so at once.
 async fn write_that_nobody_finishes(replicas_refuse: bool) -> Error {
     let cluster = Cluster::start(4, Distribution::Replicated).await;
@@ -83,7 +75,7 @@ async fn a_stand_in_whose_copy_moves_is_waited_for_although_the_write_is_late() 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stand_in_on_which_the_limit_ends_is_asked_last_but_not_taken_for_stalled() {
-    let cluster = Cluster::start_in_memory(5).await;
+    let cluster = Cluster::start(5, Distribution::Replicated).await;
     cluster.answer_probes();
     let segment = cluster.load(0, 0..1000).await.remove(0);
     let mut holders = segment.holders[..2].to_vec();
@@ -103,7 +95,7 @@ async fn a_stand_in_on_which_the_limit_ends_is_asked_last_but_not_taken_for_stal
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stand_in_ends_the_wait_for_a_third_replica_that_finishes_no_copy() {
-    let cluster = Cluster::start_in_memory(4).await;
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
     cluster.answer_probes();
     let (_, replicas) = cluster.outsider_and_replicas(&cluster.load(0, 0..1000).await[0]);
     cluster.answer_only_probes(replicas[2], Duration::MAX);
@@ -116,7 +108,7 @@ async fn a_stand_in_ends_the_wait_for_a_third_replica_that_finishes_no_copy() {
 /// The counterpart of the tests above: this write has its majority, and so no such limit.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_that_has_its_majority_does_not_wait_long_for_a_third_copy() {
-    let cluster = Cluster::start_in_memory(4).await;
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
     cluster.answer_probes();
     let (outsider, replicas) = cluster.outsider_and_replicas(&cluster.load(0, 0..1000).await[0]);
     [replicas[2], outsider].into_iter().for_each(|node| cluster.answer_only_probes(node, Duration::MAX));
