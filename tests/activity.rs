@@ -157,6 +157,27 @@ async fn the_history_keeps_only_so_many_bytes() {
 }
 
 #[tokio::test]
+async fn a_reading_of_the_history_is_whole_or_fails() {
+    let cluster = Cluster::start_with(3, "--memory 128MiB").await;
+    let client = cluster.connect(1).await;
+    let count = |start: &str| format!("SELECT count(*) FROM shardline.history WHERE query LIKE 'SELECT {start}%'");
+    for round in 1..=8 {
+        client.run(&format!("SELECT {round}, '{}';", "x".repeat(1000)).repeat(200)).await;
+        eventually("they are on disk", async || client.row(&count(&format!("{round},"))).await == "200").await;
+    }
+    assert_eq!(client.state(&count("_,")).await, "54000");
+    // One node has them all, and they take more than its equal part of the room.
+    assert_eq!(client.row(&format!("{} AND query < 'SELECT 6'", count("_,"))).await, "1000");
+    let first = "SELECT left(query, 8) FROM shardline.history WHERE query LIKE 'SELECT _,%' ORDER BY started_at";
+    assert_eq!(client.rows(&format!("{first} LIMIT 2 OFFSET 199")).await, ["SELECT 1", "SELECT 2"]);
+    assert_eq!(client.row(&format!("{first} DESC LIMIT 1")).await, "SELECT 8");
+    client.run("CREATE TABLE kept AS SELECT h.id FROM shardline.history h WHERE query LIKE 'SELECT 1,%'").await;
+    assert_eq!(client.row("SELECT count(*) FROM kept").await, "200");
+    let joined = "SELECT count(*) FROM shardline.history JOIN kept USING (id) WHERE query LIKE 'SELECT 1,%'";
+    assert_eq!(client.state(joined).await, "54000");
+}
+
+#[tokio::test]
 async fn a_key_with_one_value_shows_as_skew() {
     let cluster = Cluster::start(4).await;
     let client = cluster.connect(1).await;

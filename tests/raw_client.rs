@@ -337,6 +337,27 @@ async fn nothing_commits_by_itself_after_a_begin_that_the_node_could_not_read() 
 }
 
 #[tokio::test]
+async fn a_message_must_end_where_its_fields_do() {
+    let cluster = Cluster::start(1).await;
+    let (admin, mut client) = (cluster.connect(1).await, RawClient::connect(&cluster).await);
+    admin.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS id").await;
+    assert_eq!(client.ask(&[b"QDELETE FROM t\0 WHERE id = 1\0"]).await, "E:08P01 Z:I");
+    for parse in [&b"P\0DELETE FROM t\0 WHERE id = 1\0\0\0"[..], b"P\0DELETE FROM t\0\0\0 WHERE id = 1\0\0\0"] {
+        assert_eq!(client.ask(&[parse, BIND, EXECUTE, SYNC]).await, "E:08P01 Z:I");
+    }
+    // What follows a refused BEGIN must not commit by itself.
+    assert_eq!(client.ask(&[b"QBEGIN; SELECT '\0'\0"]).await, "E:08P01 Z:E");
+    for message in [BIND, EXECUTE, SYNC, b"DP\0", b"CS\0", b"H", b"c", b"fno\0"] {
+        let longer = [message, b"\0"].concat();
+        assert_eq!(RawClient::connect(&cluster).await.ask(&[&longer]).await, "E:08P01", "{}", longer.escape_ascii());
+    }
+    let mut socket = TcpStream::connect(cluster.node(1).sql).await.unwrap();
+    socket.write_all(&framed(b"-\0\x03\0\0user\0shardline\0\0options\0-c search_path=s\0\0")[1..]).await.unwrap();
+    assert_eq!(RawClient(socket, Vec::new()).ask(&[]).await, "E:08P01");
+    assert_eq!(admin.row("SELECT count(*) FROM t").await, "100");
+}
+
+#[tokio::test]
 async fn garbage_costs_only_its_own_connection() {
     let cluster = Cluster::start(1).await;
     let bystander = cluster.connect(1).await;

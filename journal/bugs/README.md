@@ -620,6 +620,9 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2314](2314-a-case-did-not-guard-a-views-expression.md) A CASE did not guard a view's expression
 - [2315](2315-dbt-never-refreshed-a-materialized-view-that-had-an-index.md) dbt never refreshed a materialized view that had an index
 - [2316](2316-the-test-of-rewrites-could-fail-by-chance.md) The test of rewrites could fail by chance
+- [2680](2680-a-statement-was-cut-at-a-zero-byte.md) A statement was cut at a zero byte, and ran
+- [2681](2681-a-view-was-counted-from-a-part-of-its-rows.md) A system view was counted from a part of its rows
+- [2682](2682-explain-told-of-a-views-hidden-rows.md) EXPLAIN told of the rows that a view hides
 - [2445](2445-a-long-copy-stayed-on-its-full-disk.md) A long COPY stayed on its own full disk (mended in part)
 - [2446](2446-a-deposed-leader-still-erased-verdicts.md) A deposed leader still erased verdicts
 - [2447](2447-a-short-stall-failed-a-commit.md) A stall of six seconds failed a commit

@@ -70,13 +70,29 @@ async fn a_reader_learns_nothing_of_rows_that_a_view_leaves_out() {
     admin.run(setup).await;
     admin.run("ANALYZE").await;
     assert_eq!(ann.row("SELECT count(*) FROM open WHERE note::int > 0").await, "500");
-    let plan = async |guess| {
-        ann.rows(&format!("EXPLAIN SELECT * FROM open WHERE note = '{guess}'")).await.concat().replace(guess, "")
+    let plans = async |explain| {
+        let plan = async |guess| {
+            ann.rows(&format!("{explain} SELECT * FROM open WHERE note = '{guess}'")).await.concat().replace(guess, "")
+        };
+        [plan("secret").await, plan("absent").await]
     };
-    crate::known_bug::shows(
-        "no estimate tells of a row that a view leaves out",
-        plan("secret").await == plan("absent").await,
-    );
+    for explain in ["EXPLAIN", "EXPLAIN ANALYZE"] {
+        let [right, wrong] = plans(explain).await;
+        assert_eq!(right, wrong);
+    }
+    for view in ["queries", "history"] {
+        let figures = format!(
+            "SELECT count(*), max(nodes), max(bytes_moved) > 0 FROM shardline.{view} WHERE query LIKE 'EXPLAIN ANALYZE%'"
+        );
+        crate::harness::eventually("both are listed", async || admin.row(&figures).await.starts_with("2|1|")).await;
+        assert_eq!(ann.row(&figures).await, "2|0|f");
+    }
+    let profiles = "SELECT count(profile) FROM shardline.queries WHERE query LIKE 'EXPLAIN ANALYZE%'";
+    assert_eq!([admin.row(profiles).await, ann.row(profiles).await], ["2", "0"]);
+    admin.run("GRANT SELECT ON notes, sealed TO ann").await;
+    assert!(plans("EXPLAIN").await[0].contains("Scan notes"));
+    admin.run("ALTER TABLE notes ENABLE ROW LEVEL SECURITY").await;
+    assert!(!plans("EXPLAIN").await[0].contains("Scan notes"));
 }
 
 #[tokio::test]

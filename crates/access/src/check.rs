@@ -5,8 +5,9 @@ use std::sync::Arc;
 use catalog::Snapshot;
 use model::{
     Result, Right,
-    acl::{Acl, Privileges},
+    acl::{Acl, Kind, Privileges},
     role::{Actor, EVERYBODY, RoleId, Roles, denied},
+    temporary::is_temporary,
 };
 use sql::rights::{Need, Newer, Secured, Terms};
 
@@ -24,6 +25,34 @@ pub fn check(needs: &[Need], actor: &Actor, snapshot_roles: &Arc<Roles>) -> Resu
     }
     let actor = actor.among(snapshot_roles);
     needs.iter().try_for_each(|need| check_one(need, &need.terms, &actor))
+}
+
+/// Whether the statement reads, through a view or a partition, a table that the role could not read whole by itself.
+/// Its plan, its estimates and its counts would then tell of rows that the view leaves out.
+pub fn reads_hidden_rows(needs: &[Need], actor: &Actor, snapshots: [&Snapshot; 2]) -> bool {
+    let may_use = |snapshot: &Snapshot, schema: &str| {
+        let granted = || actor.privileges(Kind::Schema, &snapshot.acl(Some(schema)));
+        actor.on_everything().contains(Privileges::USAGE)
+            || is_temporary(schema)
+            || granted().contains(Privileges::USAGE)
+    };
+    let may_read = |origin, snapshot: &Snapshot| {
+        snapshot.table_by_origin(origin).is_none_or(|table| {
+            let granted = || actor.privileges(Kind::Table, &table.properties.acl());
+            (actor.on_everything().contains(Privileges::SELECT) || granted().contains(Privileges::SELECT))
+                && may_use(snapshot, &table.schema)
+                && !table.restricts(actor)
+        })
+    };
+    let table_behind = |need: &Need| match &need.object {
+        Secured::Table(origin) => need.terms.role.map(|_| *origin),
+        Secured::View(name) => {
+            snapshots[0].view(name).filter(|it| it.properties.partition_bound.is_some())?.sources.first()?.table
+        }
+        _ => None,
+    };
+    !actor.is_admin()
+        && needs.iter().filter_map(table_behind).any(|origin| !snapshots.iter().all(|it| may_read(origin, it)))
 }
 
 /// What has become of an object of the snapshot `pinned`, if that is something else. If the transaction has changed the

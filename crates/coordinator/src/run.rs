@@ -24,6 +24,8 @@ pub struct Run {
     /// Whether to profile every operator and fill in `explanation`.
     pub(crate) explain: bool,
     pub(crate) explanation: Vec<String>,
+    /// It reads rows that its user may not see, so EXPLAIN shows no plan.
+    pub conceals_plan: bool,
     /// The only rows that it is to read.
     pub part: Option<sql::Part>,
     /// Whether its client takes the columns' types from the answer, so that they may depend on its values.
@@ -59,6 +61,7 @@ impl Run {
             view,
             explain: false,
             explanation: Vec::new(),
+            conceals_plan: false,
             part: None,
             fits_decimals: false,
             totals: Totals::default(),

@@ -15,6 +15,8 @@ use crate::{Outcome, Run, Transaction, dependents, materialized, run, tables, te
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
+const CONCEALED_PLAN: &str = "The plan is not shown, because it would tell of rows that you may not read. It takes SELECT on the tables behind each view.";
+
 /// Does any statement but a COPY, which `CopyIn` does, and those that depend on who is asking.
 pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: Statement) -> Result<Outcome> {
     // During an outage, the views in `shardline` must still be answered.
@@ -50,6 +52,10 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
         perform(run, transaction, statement).await?;
     } else {
         run.plan_only(query_of(statement)?).await?;
+    }
+    // Not only the figures: the order of the joins and the way in which rows move follow from them too.
+    if run.conceals_plan {
+        run.explanation = vec![CONCEALED_PLAN.into()];
     }
     text_rows(&[PLAN_COLUMN], run.explanation.drain(..).map(|line| vec![line]))
 }

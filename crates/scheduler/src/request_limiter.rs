@@ -49,7 +49,7 @@ const SPARE_COPIES: usize = 2;
 /// A client that has waited this long is better off with an error, since another node may have room.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Statements that read the cluster's history at once. Each holds a few copies of up to 2 MiB.
+/// Statements that read the cluster's history at once. Each holds a few copies of up to 2 MiB, or a 64th of the pool.
 const READERS_OF_HISTORY: QuotaLimits = QuotaLimits { common: 3, spare: 2, spare_per_user: 1 };
 
 /// A reader that runs for longer no longer counts, or a few of them could hide every statement, themselves included.

@@ -84,10 +84,13 @@ impl Request {
             )
             .await?;
             self.authorize(transaction, (&authority.identity, &view), parsed, &bound)?;
+            let snapshots = [&*view.snapshot, &authority.latest];
+            let is_concealed =
+                scope.watched(|| Ok(access::reads_hidden_rows(&bound.needs, &authority.identity.actor, snapshots)))?;
             transaction.work.note_partition_uses(bound.partition_uses);
-            Ok((bound.statement, bound.reads_catalog, reading, view, ticket))
+            Ok((bound.statement, bound.reads_catalog, is_concealed, reading, view, ticket))
         };
-        let (statement, reads_catalog, reading, view, mut ticket) =
+        let (statement, reads_catalog, is_concealed, reading, view, mut ticket) =
             bound.await.inspect_err(|error| record.end(Some(error)))?;
         // An admin must be able to see which statements have taken the tickets.
         if reading.is_some() && login.require(engine.authenticator(), Right::Admin).is_ok() {
@@ -95,6 +98,10 @@ impl Request {
         }
         let mut run = Run::new(scope.clone(), view, ticket, record.id());
         (run.part, run.fits_decimals) = (parsed.part(), self.fits_decimals);
+        if is_concealed {
+            run.conceals_plan = true;
+            record.conceal();
+        }
         let is_fingerprinted =
             !matches!(statement, Statement::AlterTable(_)) && run.part.is_none() && self.allows_reuse;
         let span = tracing::warn_span!("statement", query = %record.id());

@@ -3,7 +3,6 @@
 //! They are lines of JSON, so that any later build can read them. Nothing is synced, and no statement waits for a write.
 
 use std::{
-    collections::VecDeque,
     fs::{self, File},
     io::{self, BufRead, BufReader, Write},
     path::{Path, PathBuf},
@@ -11,16 +10,19 @@ use std::{
     time::Duration,
 };
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
 use catalog::Catalog;
-use expression::Compiled;
 use memory::{Governor, TheNode};
-use model::{Error, Expr, Result, Value, schema_of};
+use model::{Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::{Viewer, ended::Ended, entry::Entry};
+use crate::{
+    ended::Ended,
+    entry::Entry,
+    listing::{Chooser, Listed, Part},
+    peers::Request,
+};
 
 /// Each folder has this many files of about this size. One more ends the oldest.
 const FILES: usize = 16;
@@ -46,14 +48,12 @@ pub struct Archive {
     searching: Arc<tokio::sync::Mutex<()>>,
 }
 
-/// Which of a node's ended statements are wanted. It gives the newest that fit.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Search {
-    pub viewer: Viewer,
-    /// The ids of its columns are their positions in the view.
-    pub condition: Expr,
-    pub with_profiles: bool,
-    pub limit_bytes: usize,
+#[derive(Serialize, Deserialize)]
+struct Line {
+    #[serde(flatten)]
+    statement: Ended,
+    #[serde(default)]
+    is_concealed: bool,
 }
 
 impl Archive {
@@ -90,13 +90,13 @@ impl Archive {
     }
 
     /// One at a time, so that a disk which hangs takes one thread.
-    pub async fn search(&self, search: Search, governor: &Arc<Governor>) -> Result<Vec<Ended>> {
-        let Some(dir) = self.dir.get().cloned() else { return Ok(Vec::new()) };
+    pub async fn search(&self, request: Request, governor: &Arc<Governor>) -> Result<Part<Ended>> {
+        let Some(dir) = self.dir.get().cloned() else { return Ok(Part::default()) };
         let (turn, watch) = (self.searching.clone().lock_owned().await, governor.account().watch());
         let _stop = watch.stop_on_drop();
         let read = move || {
             let _turn = turn;
-            search.run(&dir)
+            search(&request, &dir)
         };
         memory::spawn_blocking(watch, read).await.map_err(Error::internal)?
     }
@@ -109,7 +109,8 @@ fn lines(statements: impl Iterator<Item = Ended>) -> [Vec<u8>; 2] {
         let text = &mut texts[usize::from(statement.is_notable)];
         // The break comes first, so that a line which a crash has cut short spoils no other.
         text.push(b'\n');
-        serde_json::to_writer(text, &statement).expect("it has only numbers and texts");
+        serde_json::to_writer(text, &Line { is_concealed: statement.is_concealed, statement })
+            .expect("it has only numbers and texts");
     }
     texts
 }
@@ -143,78 +144,48 @@ fn newest_first(folder: &Path) -> Vec<u64> {
     numbers
 }
 
-impl Search {
-    fn run(&self, dir: &Path) -> Result<Vec<Ended>> {
-        let (condition, mut found) = (Compiled::new(&self.condition, &self.condition.columns())?, Vec::new());
-        for (folder, _) in FOLDERS {
-            let (folder, mut bytes) = (dir.join(folder), 0);
-            for number in newest_first(&folder) {
-                // It may have been the oldest, and deleted since.
-                if bytes <= self.limit_bytes
-                    && let Ok(file) = File::open(file(&folder, number))
-                {
-                    let matches = self.last_matches(file, &condition)?;
-                    bytes += matches.iter().map(Ended::bytes).sum::<usize>();
-                    found.extend(matches);
-                }
-            }
-        }
-        found.sort_by_key(|statement| std::cmp::Reverse(statement.ended_micros()));
-        let mut bytes = 0;
-        found.retain(|statement| {
+fn search(request: &Request, dir: &Path) -> Result<Part<Ended>> {
+    let files = FOLDERS.iter().flat_map(|(folder, _)| {
+        let folder = dir.join(folder);
+        // One may have been the oldest, and deleted since.
+        newest_first(&folder).into_iter().filter_map(move |number| File::open(file(&folder, number)).ok())
+    });
+    let lines = files.flat_map(|file| BufReader::new(file).split(b'\n').map_while(io::Result::ok));
+    let mut lines = lines.filter_map(|line| serde_json::from_slice::<Line>(&line).ok()).peekable();
+    let mut chooser = Chooser::new(&request.wanted, request.limit_bytes);
+    while !chooser.is_done() && lines.peek().is_some() {
+        memory::check()?;
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(Line { statement, is_concealed }) = lines.next()
+        {
             bytes += statement.bytes();
-            bytes <= self.limit_bytes
-        });
-        Ok(found)
-    }
-
-    /// As many as it takes to pass the limit.
-    fn last_matches(&self, file: File, condition: &Compiled) -> Result<VecDeque<Ended>> {
-        let lines = BufReader::new(file).split(b'\n').map_while(io::Result::ok);
-        let mut statements = lines.filter_map(|line| serde_json::from_slice::<Ended>(&line).ok()).peekable();
-        let (mut matches, mut matched_bytes) = (VecDeque::<Ended>::new(), 0);
-        while statements.peek().is_some() {
-            memory::check()?;
-            let (mut batch, mut bytes) = (Vec::new(), 0);
-            while bytes < BATCH_BYTES
-                && let Some(statement) = statements.next()
-            {
-                bytes += statement.bytes();
-                // Before the condition, which could otherwise test a text that its user may not see.
-                batch.push(statement.shown_to(self.viewer, self.with_profiles));
-            }
-            let holds = condition.select(&self.columns_of(&batch)?)?;
-            for (statement, _) in batch.into_iter().zip(&holds).filter(|(_, holds)| *holds == Some(true)) {
-                matched_bytes += statement.bytes();
-                matches.push_back(statement);
-                while matched_bytes - matches[0].bytes() > self.limit_bytes {
-                    matched_bytes -= matches.pop_front().map_or(0, |oldest| oldest.bytes());
-                }
-            }
+            // Before the condition, which could otherwise test a text that its user may not see.
+            batch.push(Ended { is_concealed, ..statement }.shown_to(request.viewer, request.with_profiles));
         }
-        Ok(matches)
+        chooser.offer(batch)?;
     }
-
-    fn columns_of(&self, statements: &[Ended]) -> Result<RecordBatch> {
-        let (columns, rows) = (self.condition.columns(), Vec::from_iter(statements.iter().map(Ended::row)));
-        let arrays = columns.iter().map(|it| Value::to_array(it.ty, rows.iter().map(|row| &row[it.id.0 as usize])));
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
-        Ok(RecordBatch::try_new_with_options(schema_of(columns.iter().map(|it| it.ty)), arrays.collect(), &options)?)
-    }
+    Ok(chooser.finish())
 }
 
 #[cfg(test)]
 mod tests {
-    use model::{Column, ColumnId, Comparison, Type};
+    use model::{Column, ColumnId, Comparison, Expr, Type, Value};
 
     use super::*;
+    use crate::{
+        Viewer,
+        listing::{OrderKey, Wanted},
+    };
 
-    fn ids(dir: &Path, below: i64, limit_bytes: usize) -> Vec<u64> {
+    fn ids(dir: &Path, below: i64, count: usize) -> Vec<u64> {
         let id = Expr::from(Column { id: ColumnId(0), ty: Type::BigInt });
-        let condition = id.compare(Comparison::Less, Expr::Literal(Value::Int(below), Type::BigInt));
-        let search =
-            Search { viewer: Viewer { user_id: None, is_admin: true }, condition, with_profiles: false, limit_bytes };
-        search.run(dir).unwrap().iter().map(|statement| statement.id).collect()
+        let condition = id.clone().compare(Comparison::Less, Expr::Literal(Value::Int(below), Type::BigInt));
+        let order = vec![OrderKey { expr: id, descending: true, nulls_first: false }];
+        let (viewer, wanted) =
+            (Viewer { user_id: None, is_admin: true }, Wanted { condition, order, count: Some(count) });
+        let found = search(&Request { viewer, wanted, with_profiles: false, limit_bytes: 1 << 20 }, dir).unwrap();
+        found.into_items().iter().map(|statement| statement.id).collect()
     }
 
     fn statement(id: u64) -> Ended {
@@ -226,8 +197,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         (0..200).for_each(|round| append(dir.path(), lines((100 * round..100 * (round + 1)).map(statement))).unwrap());
         assert_eq!(newest_first(&dir.path().join("quick")).len(), FILES);
-        assert_eq!(ids(dir.path(), 1000, 1 << 20), [0]);
-        assert_eq!(ids(dir.path(), 15_000, 3 * statement(1).bytes()), [14_999, 14_998, 14_997]);
+        assert_eq!(ids(dir.path(), 1000, 100), [0]);
+        assert_eq!(ids(dir.path(), 15_000, 3), [14_999, 14_998, 14_997]);
     }
 
     #[test]
@@ -237,6 +208,6 @@ mod tests {
         let written = File::options().write(true).open(file(&dir.path().join("quick"), 1)).unwrap();
         written.set_len(written.metadata().unwrap().len() - 9).unwrap();
         append(dir.path(), lines((3..4).map(statement))).unwrap();
-        assert_eq!(ids(dir.path(), 9, 1 << 20), [3, 1]);
+        assert_eq!(ids(dir.path(), 9, 100), [3, 1]);
     }
 }

@@ -18,11 +18,11 @@ use sql::{
 
 use crate::{
     Caller, System, advice,
-    archive::Search,
-    history::{Selection, coordinator_of},
-    peers::{Question, share_bytes},
+    history::coordinator_of,
+    listing::Wanted,
+    peers::{Question, Request, view_bytes},
     skew,
-    views::{Facts, Heard, Reads},
+    views::{Facts, Heard, Reads, only_query},
 };
 
 /// Gives the location through which the user may read these paths.
@@ -83,11 +83,17 @@ pub async fn bind(
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok((bound, None));
     }
-    let Reads { profiles, skew, shard_states, only_query, in_history } = names.facts.reads(&mut bound.statement);
+    let Reads { profiles, skew, shard_states, of_queries, of_history } = names.facts.reads(&mut bound.statement);
     drop(bound);
     let (node, heard) = (&scope.node, &mut names.facts.heard);
     let mut nodes: Vec<_> = view.snapshot.members().iter().map(|member| member.id).collect();
-    nodes.retain(|node| !view.down().contains(node) && only_query.is_none_or(|id| coordinator_of(id) == *node));
+    nodes.retain(|node| !view.down().contains(node));
+    let (limit_bytes, version) = (view_bytes(&node.governor), view.snapshot.cluster_version());
+    let asking_for = |wanted: &Wanted| {
+        let only = only_query(wanted).map(coordinator_of);
+        let nodes = Vec::from_iter(nodes.iter().copied().filter(|&node| only.is_none_or(|only| only == node)));
+        (nodes, Request { viewer, wanted: wanted.clone(), with_profiles: profiles, limit_bytes })
+    };
     let ask = async {
         for name in &named {
             match name.as_str() {
@@ -96,10 +102,7 @@ pub async fn bind(
                 "shards" if shard_states && !named.contains("replication") => {
                     heard.replication = node.catalog.replication(view.down()).await?
                 }
-                "transactions" => {
-                    let limit_bytes = share_bytes(nodes.len());
-                    heard.transactions = peers.gather(&nodes, || Question::Transactions { limit_bytes }).await;
-                }
+                "transactions" => heard.transactions = peers.transactions(&nodes, limit_bytes).await?,
                 "derived" => {
                     heard.savings = peers.gather(&Vec::from_iter(node.catalog.leader()), || Question::Savings).await
                 }
@@ -107,18 +110,12 @@ pub async fn bind(
                 "tables" if skew => heard.skews = skew::measure(peers, view).await,
                 "advice" => heard.advice = advice::advise(caller, viewer, peers, view, &nodes).await?,
                 "queries" => {
-                    let selection = Selection {
-                        viewer,
-                        only: only_query,
-                        with_profiles: profiles,
-                        limit_bytes: share_bytes(nodes.len()),
-                    };
-                    heard.queries = peers.gather(&nodes, || Question::Entries(selection)).await;
+                    let (nodes, request) = asking_for(&of_queries);
+                    heard.queries = peers.queries(&nodes, request, version).await?;
                 }
                 "history" => {
-                    let (condition, limit_bytes) = (in_history.clone(), share_bytes(nodes.len()));
-                    let search = Search { viewer, condition, with_profiles: profiles, limit_bytes };
-                    heard.history = peers.search(&nodes, search).await?;
+                    let (nodes, request) = asking_for(&of_history);
+                    heard.history = peers.history(&nodes, request, version).await?;
                 }
                 _ => {}
             }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Viewer,
     entry::{ENTRY_BYTES, Entry, State, WITHHELD},
+    listing::Listed,
 };
 
 /// It is stored under its fields' names, so those stay. A field that an earlier build did not write gets its default.
@@ -28,6 +29,9 @@ pub struct Ended {
     pub error: Option<String>,
     pub text: String,
     pub profile: Option<String>,
+    /// As in `Entry`. The archive stores it beside the other fields.
+    #[serde(skip)]
+    pub is_concealed: bool,
 }
 
 impl Ended {
@@ -72,10 +76,11 @@ impl Ended {
             error,
             text: entry.text,
             profile,
+            is_concealed: entry.is_concealed,
         }
     }
 
-    pub fn row(&self) -> [Value; Self::COLUMNS.len()] {
+    pub fn values(&self) -> [Value; Self::COLUMNS.len()] {
         [
             Value::Int(self.id as i64),
             Value::Text(self.node.clone()),
@@ -94,18 +99,23 @@ impl Ended {
         ]
     }
 
-    pub fn shown_to(self, viewer: Viewer, with_profile: bool) -> Self {
+    pub fn shown_to(mut self, viewer: Viewer, with_profile: bool) -> Self {
+        if self.is_concealed && !viewer.is_admin {
+            self = Self { attempts: 0, nodes: 0, moved_bytes: 0, spilled_bytes: 0, profile: None, ..self };
+        }
         match viewer.may_see(self.user_id) {
             true => Self { profile: self.profile.filter(|_| with_profile), ..self },
             false => Self { text: WITHHELD.into(), error: None, profile: None, ..self },
         }
     }
+}
 
-    pub fn ended_micros(&self) -> i64 {
-        self.started_micros + (self.seconds * 1e6) as i64
+impl Listed for Ended {
+    fn row(&self) -> Vec<Value> {
+        self.values().into()
     }
 
-    pub fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         let texts = [Some(&self.user), Some(&self.text), self.error.as_ref(), self.profile.as_ref()];
         ENTRY_BYTES + texts.into_iter().flatten().map(String::len).sum::<usize>()
     }

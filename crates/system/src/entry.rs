@@ -1,8 +1,13 @@
 use bytes::Bytes;
 use coordinator::{Status, Totals};
-use model::QueryId;
+use model::{Float, QueryId, Type, Value};
 use planner::Outline;
 use serde::{Deserialize, Serialize};
+
+use crate::{Viewer, listing::Listed};
+
+/// A profile grows about this many times when it is written as JSON.
+const JSON_GROWTH: usize = 4;
 
 /// What an entry takes beside its texts, once it is a row of the view.
 pub const ENTRY_BYTES: usize = 640;
@@ -27,6 +32,9 @@ pub struct Entry {
     pub totals: Totals,
     /// An encoded `Outline` for each stage.
     pub profile: Option<Bytes>,
+    /// It reads rows that its user may not see, so only admins get its profile and its figures.
+    #[serde(skip)]
+    pub is_concealed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,8 +47,68 @@ pub enum State {
 }
 
 impl Entry {
-    /// What other users may know of it: all but its text, its error and its plan.
-    pub fn redacted(self) -> Self {
+    pub const COLUMNS: [(&str, Type); 18] = [
+        ("id", Type::BigInt),
+        ("node", Type::Text),
+        ("username", Type::Text),
+        ("state", Type::Text),
+        ("waiting_for", Type::Text),
+        ("stage", Type::Integer),
+        ("progress", Type::Double),
+        ("started_at", Type::TimestampTz),
+        ("seconds", Type::Double),
+        ("queued_seconds", Type::Double),
+        ("attempts", Type::Integer),
+        ("nodes", Type::Integer),
+        ("bytes_moved", Type::BigInt),
+        ("bytes_spilled", Type::BigInt),
+        ("error", Type::Text),
+        ("query", Type::Text),
+        ("profile", Type::Text),
+        ("core_seconds", Type::Double),
+    ];
+
+    /// `node` is the name of its coordinator.
+    pub fn values(&self, node: Value) -> [Value; Self::COLUMNS.len()] {
+        let Self { status, totals, .. } = self;
+        let (state, error) = match &self.state {
+            State::Running if status.waiting.is_some_and(|wait| wait.is_queue()) => ("queued", None),
+            State::Running => ("running", None),
+            State::Done => ("done", None),
+            State::Canceled => ("canceled", None),
+            State::Failed(error) => ("failed", error.clone()),
+        };
+        let (int, float) = (|number: u64| Value::Int(number as i64), |number| Value::Float(Float(number)));
+        [
+            int(self.id.0),
+            node,
+            Value::Text(self.user.clone()),
+            Value::Text(state.into()),
+            status.waiting.map_or(Value::Null, |wait| Value::Text(wait.reason().into())),
+            int(status.stage.into()),
+            status.progress.map_or(Value::Null, float),
+            Value::Int(self.started_micros),
+            float(self.seconds),
+            float(status.queued_seconds),
+            int(totals.attempts.into()),
+            int(totals.nodes as u64),
+            int(totals.wire_bytes),
+            int(totals.spilled_bytes),
+            error.map_or(Value::Null, Value::Text),
+            Value::Text(self.text.clone()),
+            self.profile_json().map_or(Value::Null, Value::Text),
+            float(totals.cost_seconds),
+        ]
+    }
+
+    /// Other users may know all but its text, its error and its plan.
+    pub fn shown_to(mut self, viewer: Viewer) -> Self {
+        if self.is_concealed && !viewer.is_admin {
+            (self.totals, self.status.stage, self.profile) = (Totals::default(), 0, None);
+        }
+        if viewer.may_see(self.user_id) {
+            return self;
+        }
         let state = if let State::Failed(_) = self.state { State::Failed(None) } else { self.state };
         Self { text: WITHHELD.into(), state, profile: None, ..self }
     }
@@ -59,8 +127,22 @@ impl Entry {
         self.row_bytes() + self.profile.as_ref().map_or(0, Bytes::len)
     }
 
-    pub fn row_bytes(&self) -> usize {
+    fn row_bytes(&self) -> usize {
         let error = if let State::Failed(Some(error)) = &self.state { error.len() } else { 0 };
         ENTRY_BYTES + self.user.len() + self.text.len() + error
+    }
+}
+
+/// With the name of its coordinator.
+#[derive(Serialize, Deserialize)]
+pub struct EntryOfNode(pub Entry, pub Value);
+
+impl Listed for EntryOfNode {
+    fn row(&self) -> Vec<Value> {
+        self.0.values(self.1.clone()).into()
+    }
+
+    fn bytes(&self) -> usize {
+        self.0.row_bytes() + JSON_GROWTH * self.0.profile.as_ref().map_or(0, Bytes::len)
     }
 }

@@ -7,12 +7,10 @@ use std::{
     time::Instant,
 };
 
-use bytes::Bytes;
 use catalog::Catalog;
 use coordinator::{Canceller, Status, Totals, Tracker, now_micros};
 use model::{Error, NodeId, QueryId, Result, SqlState};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Caller, Tally, Viewer,
@@ -25,9 +23,6 @@ use crate::{
 /// What a node keeps of the statements that have ended: one or two hundred, with their profiles.
 const RECENT_BYTES: usize = 256 << 10;
 const MAX_TEXT_BYTES: usize = 1024;
-
-/// A profile grows about this many times when it is written as JSON.
-const JSON_GROWTH: usize = 4;
 
 /// A query id is its coordinator's id above this many bits of a counter.
 const COUNTER_BITS: u32 = 40;
@@ -54,16 +49,6 @@ struct Running {
 struct Recent {
     entries: VecDeque<Entry>,
     bytes: usize,
-}
-
-/// Which of a node's entries are wanted.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Selection {
-    pub viewer: Viewer,
-    pub only: Option<QueryId>,
-    pub with_profiles: bool,
-    /// Running statements go first, then the newest, and then their profiles.
-    pub limit_bytes: usize,
 }
 
 /// A statement's place in the history. One that is dropped before its `end` was canceled.
@@ -101,6 +86,7 @@ impl History {
                 status: Status::default(),
                 totals: Totals::default(),
                 profile: None,
+                is_concealed: false,
             };
             let (tracker, canceller) = (scope.tracker.clone(), scope.canceller.clone());
             self.running.lock().insert(id, Running { entry, start: Instant::now(), tracker, canceller });
@@ -112,27 +98,20 @@ impl History {
         self.running.lock().len()
     }
 
-    pub fn entries(&self, Selection { viewer, only, with_profiles, limit_bytes }: Selection) -> Vec<Entry> {
-        let is_wanted = |entry: &Entry| only.is_none_or(|id| id == entry.id);
+    /// Running statements go first, and then the newest.
+    pub fn entries(&self, viewer: Viewer, with_profiles: bool) -> Vec<Entry> {
         // Both locks are held, so that a statement that ends just now is in exactly one of the two.
         let (running, recent) = (self.running.lock(), self.recent.lock());
-        let running = running.values().filter(|it| is_wanted(&it.entry)).map(|it| (it.so_far(), Some(&it.tracker)));
-        let recent = recent.entries.iter().rev().filter(|it| is_wanted(it)).map(|it| (it.clone(), None));
-        let mut bytes = 0;
-        let mut fits = |more| {
-            bytes += more;
-            bytes <= limit_bytes
-        };
-        let shown =
-            running.chain(recent).map(|it| if viewer.may_see(it.0.user_id) { it } else { (it.0.redacted(), None) });
-        let listed: Vec<_> = shown.take_while(|(entry, _)| fits(entry.row_bytes())).collect();
-        let mut has_room = with_profiles;
-        let with_profile = |(entry, tracker): (Entry, Option<&Tracker>)| {
-            let profile = tracker.filter(|_| has_room).and_then(Tracker::profile).or(entry.profile);
-            has_room &= fits(JSON_GROWTH * profile.as_ref().map_or(0, Bytes::len));
-            Entry { profile: profile.filter(|_| has_room), ..entry }
-        };
-        listed.into_iter().map(with_profile).collect()
+        let running = running
+            .values()
+            .map(|it| Entry { profile: with_profiles.then(|| it.tracker.profile()).flatten(), ..it.so_far() });
+        let recent = recent
+            .entries
+            .iter()
+            .rev()
+            .cloned()
+            .map(|it| Entry { profile: it.profile.filter(|_| with_profiles), ..it });
+        running.chain(recent).map(|entry| entry.shown_to(viewer)).collect()
     }
 
     pub fn cancel(&self, id: QueryId, viewer: Viewer) -> Result<()> {
@@ -196,6 +175,11 @@ impl Recent {
 impl Record {
     pub fn id(&self) -> QueryId {
         self.id
+    }
+
+    /// From now on, only admins see the statement's profile and figures.
+    pub fn conceal(&self) {
+        self.history.running.lock().entry(self.id).and_modify(|running| running.entry.is_concealed = true);
     }
 
     pub fn end(&mut self, error: Option<&Error>) {

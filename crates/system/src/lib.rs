@@ -13,6 +13,7 @@ mod ended;
 mod entry;
 mod fingerprints;
 mod history;
+mod listing;
 mod naming;
 mod node;
 mod open_transactions;

@@ -2,15 +2,17 @@ use std::{path::Path, sync::Arc};
 
 use catalog::{Catalog, Replication, Snapshot};
 use memory::Governor;
-use model::{QueryId, Result};
+use model::{Error, Expr, QueryId, Result, Value};
 use scheduler::RequestLimiter;
 use tokio::sync::watch;
 use transport::{Service, Transport};
 
 use crate::{
     History, OpenTransactions, Savings, Viewer, Vitals,
+    entry::EntryOfNode,
     history::{coordinator_of, not_running},
-    peers::{Peers, Question},
+    listing::{Chooser, Listed, Part, Wanted},
+    peers::{Peers, Question, Request, Search, Selection},
     replication::LatestReport,
     skew,
 };
@@ -84,8 +86,24 @@ fn serve(
         let savings = savings.clone();
         async move {
             match question {
-                Question::Ended(search) => Ok(model::encode(&history.archive.search(search, &governor).await?)),
-                Question::Entries(selection) => Ok(model::encode(&history.entries(selection))),
+                Question::History(request) => Ok(model::encode(&history.archive.search(request, &governor).await)),
+                Question::Queries(request) => Ok(model::encode(&queries(&history, &catalog, &governor, request).await)),
+                Question::Ended(Search { viewer, condition, with_profiles, limit_bytes }) => {
+                    let wanted = Wanted { condition, ..Wanted::all() };
+                    let found =
+                        history.archive.search(Request { viewer, wanted, with_profiles, limit_bytes }, &governor);
+                    Ok(model::encode(&found.await?.into_items()))
+                }
+                Question::Entries(Selection { viewer, only, with_profiles, limit_bytes }) => {
+                    let (entries, mut bytes) = (history.entries(viewer, with_profiles).into_iter(), 0);
+                    let entries =
+                        entries.filter(|it| only.is_none_or(|id| id == it.id)).map(|it| EntryOfNode(it, Value::Null));
+                    let fitting = entries.take_while(|entry| {
+                        bytes += entry.bytes();
+                        bytes <= limit_bytes
+                    });
+                    Ok(model::encode(&Vec::from_iter(fitting.map(|it| it.0))))
+                }
                 Question::Fingerprints { viewer, limit_bytes } => {
                     Ok(model::encode(&history.fingerprints.latest(viewer, limit_bytes)))
                 }
@@ -99,4 +117,29 @@ fn serve(
             }
         }
     });
+}
+
+/// This node's part of `shardline.queries`.
+async fn queries(
+    history: &History,
+    catalog: &Catalog,
+    governor: &Arc<Governor>,
+    request: Request,
+) -> Result<Part<EntryOfNode>> {
+    let name = catalog.latest().member(catalog.me()).map_or(Value::Null, |me| Value::Text(me.name.clone()));
+    let entries = history.entries(request.viewer, request.with_profiles).into_iter();
+    let entries = Vec::from_iter(entries.map(|entry| EntryOfNode(entry, name.clone())));
+    let has_expressions =
+        !entries.is_empty() && (request.wanted.condition != Expr::TRUE || !request.wanted.order.is_empty());
+    let choose = move || {
+        let mut chooser = Chooser::new(&request.wanted, request.limit_bytes);
+        chooser.offer(entries).map(|()| chooser.finish())
+    };
+    if !has_expressions {
+        return choose();
+    }
+    // A user's expressions may take any time, and must not hold a thread that answers other nodes.
+    let watch = governor.account().watch();
+    let _stop = watch.stop_on_drop();
+    memory::spawn_blocking(watch, choose).await.map_err(Error::internal)?
 }

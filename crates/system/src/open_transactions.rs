@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// What an entry takes once it is a row of the view.
-const ENTRY_BYTES: usize = 384;
+pub const ENTRY_BYTES: usize = 384;
 
 /// This node's transactions that have a snapshot, the oldest first.
 #[derive(Default)]

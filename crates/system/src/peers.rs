@@ -2,18 +2,30 @@
 
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use model::{Error, NodeId, QueryId, Result, ShardId, SqlState};
+use futures::{Stream, StreamExt, stream};
+use memory::Governor;
+use model::{ClusterVersion, Error, Expr, NodeId, QueryId, Result, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 use transport::{Service, Transport};
 
-use crate::{Viewer, archive::Search, ended::Ended, history::Selection};
+use crate::{
+    Viewer,
+    ended::Ended,
+    entry::{Entry, EntryOfNode},
+    listing::{Part, Wanted},
+    open_transactions,
+    views::only_query,
+};
 
 /// What all answers to one question may take together, however many nodes there are.
 const ANSWERS_BYTES: usize = 2 << 20;
 
-const NODES_ASKED_AT_ONCE: usize = 128;
+/// The rows of a view may take this part of the node's pool, if that is more, but no more than the second.
+const POOL_DIVISOR: usize = 64;
+const MOST_VIEW_BYTES: usize = 16 << 20;
+
+pub const NODES_ASKED_AT_ONCE: usize = 128;
 
 /// A node that takes longer is left out. The views are for looking at a cluster in trouble, too.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,14 +35,55 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Serialize, Deserialize)]
 pub enum Question {
+    /// This and `Ended` are asked below cluster version 6. Their answers do not say whether they are whole.
     Entries(Selection),
-    Fingerprints { viewer: Viewer, limit_bytes: usize },
+    Fingerprints {
+        viewer: Viewer,
+        limit_bytes: usize,
+    },
     RowsIn(Vec<ShardId>),
     Vitals,
-    Cancel { id: QueryId, viewer: Viewer },
-    Transactions { limit_bytes: usize },
+    Cancel {
+        id: QueryId,
+        viewer: Viewer,
+    },
+    Transactions {
+        limit_bytes: usize,
+    },
     Ended(Search),
     Savings,
+    Queries(Request),
+    History(Request),
+}
+
+/// Asks for a node's `Part` of a list of statements.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Request {
+    pub viewer: Viewer,
+    pub wanted: Wanted,
+    pub with_profiles: bool,
+    pub limit_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Selection {
+    pub viewer: Viewer,
+    pub only: Option<QueryId>,
+    pub with_profiles: bool,
+    pub limit_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Search {
+    pub viewer: Viewer,
+    pub condition: Expr,
+    pub with_profiles: bool,
+    pub limit_bytes: usize,
+}
+
+/// What the rows of one view may take in one statement.
+pub fn view_bytes(governor: &Governor) -> usize {
+    (governor.pool_bytes() / POOL_DIVISOR).clamp(ANSWERS_BYTES, MOST_VIEW_BYTES)
 }
 
 /// Each node's part of what the answers may take.
@@ -43,7 +96,7 @@ pub struct Peers(pub Transport);
 impl Peers {
     pub async fn ask<Answer: DeserializeOwned>(&self, node: NodeId, question: Question) -> Result<Answer> {
         let patience = match question {
-            Question::Ended(_) => SEARCH_TIMEOUT,
+            Question::Ended(_) | Question::History(_) => SEARCH_TIMEOUT,
             _ if node == self.0.me() => Duration::MAX,
             _ => ANSWER_TIMEOUT,
         };
@@ -60,14 +113,50 @@ impl Peers {
         stream::iter(questions).map(|(node, question)| self.ask(node, question)).buffer_unordered(NODES_ASKED_AT_ONCE)
     }
 
+    pub async fn queries(&self, nodes: &[NodeId], request: Request, version: ClusterVersion) -> Result<Vec<Entry>> {
+        if version < ClusterVersion::V6 {
+            let (Request { viewer, with_profiles, .. }, only) = (request.clone(), only_query(&request.wanted));
+            let selection = || Selection { viewer, only, with_profiles, limit_bytes: share_bytes(nodes.len()) };
+            return Ok(self.gather(nodes, || Question::Entries(selection())).await);
+        }
+        let entries: Vec<EntryOfNode> = self.statements(("queries", nodes), request, Question::Queries).await?;
+        Ok(entries.into_iter().map(|it| it.0).collect())
+    }
+
+    pub async fn history(&self, nodes: &[NodeId], request: Request, version: ClusterVersion) -> Result<Vec<Ended>> {
+        if version < ClusterVersion::V6 {
+            let (Request { viewer, wanted, with_profiles, .. }, limit_bytes) = (request, share_bytes(nodes.len()));
+            let search = || Search { viewer, condition: wanted.condition.clone(), with_profiles, limit_bytes };
+            return Ok(self.gather(nodes, || Question::Ended(search())).await);
+        }
+        self.statements(("history", nodes), request, Question::History).await
+    }
+
     /// Leaves out the nodes that do not answer. An error of the condition is the statement's.
-    pub async fn search(&self, nodes: &[NodeId], search: Search) -> Result<Vec<Ended>> {
-        let questions = nodes.iter().map(|&node| (node, Question::Ended(search.clone()))).collect();
-        let unless_silent = |answer: Result<Vec<Ended>>| match answer {
-            Err(error) if error.state == SqlState::NODE_UNAVAILABLE => Ok(Vec::new()),
-            answer => answer,
+    async fn statements<Item: DeserializeOwned>(
+        &self,
+        view: (&str, &[NodeId]),
+        request: Request,
+        question: fn(Request) -> Question,
+    ) -> Result<Vec<Item>> {
+        let ask = |node, limit_bytes| {
+            let answer = self.ask::<Result<Part<Item>>>(node, question(Request { limit_bytes, ..request.clone() }));
+            async { answer.await.ok().transpose() }
         };
-        self.ask_all(questions).map(unless_silent).try_concat().await
+        request.wanted.gather(view, request.limit_bytes, ask).await
+    }
+
+    pub async fn transactions(&self, nodes: &[NodeId], limit_bytes: usize) -> Result<Vec<open_transactions::Entry>> {
+        let ask = |node, limit_bytes| async move {
+            // One more than fits shows that there are more.
+            let question = Question::Transactions { limit_bytes: limit_bytes + open_transactions::ENTRY_BYTES };
+            Ok(self
+                .ask(node, question)
+                .await
+                .ok()
+                .map(|all| Part::of(all, open_transactions::ENTRY_BYTES, limit_bytes)))
+        };
+        Wanted::all().gather(("transactions", nodes), limit_bytes, ask).await
     }
 
     /// The items of those nodes that answer.

@@ -168,7 +168,7 @@ impl Connection {
         let begins = self.wire.take_unread_begin() || request.is_some_and(|it| self.prepared.leads_to_begin(&it));
         // Not supported, short of resources, or beyond a limit.
         let is_refusal = ["0A", "53", "54"].iter().any(|class| cause.as_str().starts_with(class));
-        if begins && (is_refusal || cause == SqlState::INVALID_ENCODING) {
+        if begins && (is_refusal || [SqlState::INVALID_ENCODING, SqlState::PROTOCOL_VIOLATION].contains(&cause)) {
             self.session.open_block();
             self.session.fail();
         }

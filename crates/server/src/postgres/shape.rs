@@ -1,7 +1,9 @@
-//! pgwire panics on a message that is shorter than its fields claim, so we measure the fields first.
+//! pgwire panics on a message that is shorter than its fields claim, and ignores what follows them: a statement with a
+//! zero byte in it would run as far as that byte. So we measure the fields first.
 
 use bytes::Buf;
 
+/// Whether the message ends exactly where its fields do.
 pub fn is_whole(kind: u8, mut body: &[u8]) -> bool {
     let body = &mut body;
     let mut measure = || match kind {
@@ -19,9 +21,20 @@ pub fn is_whole(kind: u8, mut body: &[u8]) -> bool {
         b'E' => skip_texts(body, 1).and_then(|()| skip(body, 4)),
         b'D' | b'C' => skip(body, 1).and_then(|()| skip_texts(body, 1)),
         b'Q' | b'f' => skip_texts(body, 1),
-        _ => Some(()),
+        b'S' | b'H' | b'X' | b'c' => Some(()),
+        _ => skip(body, body.len()),
     };
-    measure().is_some()
+    measure().is_some() && body.is_empty()
+}
+
+/// The same for what follows the version in a startup message: pairs of a name and a value, and then an empty name.
+pub fn are_parameters_whole(mut body: &[u8]) -> bool {
+    while body.first().is_some_and(|&byte| byte != 0) {
+        if skip_texts(&mut body, 2).is_none() {
+            return false;
+        }
+    }
+    body == [0]
 }
 
 fn skip_texts(body: &mut &[u8], count: usize) -> Option<()> {

@@ -103,7 +103,11 @@ impl Wire {
         if memchr::memchr_iter(0, &frame).count() > 2 * STARTUP_PARAMETERS {
             return Err(self.violation("too many parameters in the startup packet"));
         }
-        self.decode(frame, &context)
+        let is_whole = shape::are_parameters_whole(&frame[8..]);
+        match self.decode(frame, &context)? {
+            Request::Startup(_) if !is_whole => Err(self.violation("invalid startup packet layout")),
+            request => Ok(request),
+        }
     }
 
     /// The body of the client's next step in logging in.
@@ -209,7 +213,13 @@ impl Wire {
             self.shrink_input();
         }
         if !shape::is_whole(self.last_type, &frame[HEADER_BYTES..]) {
-            return Err(self.violation("invalid message format"));
+            if !self.last_had_text() {
+                return Err(self.violation("invalid message format"));
+            }
+            // A driver has passed on a user's text, and the conversation is still in step.
+            self.unread.scan(&frame[HEADER_BYTES..]);
+            return Err(Error::new(SqlState::PROTOCOL_VIOLATION, "invalid message format")
+                .with_hint("A statement cannot hold a zero byte."));
         }
         if self.last_had_text() {
             // pgwire would silently replace bytes that are not UTF-8, and we would store the replacement.

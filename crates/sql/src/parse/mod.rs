@@ -75,6 +75,9 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
         return Err(too_complex(format!("Its text is longer than {MAX_TEXT_BYTES} bytes."))
             .with_hint("Load many rows with COPY."));
     }
+    if text.contains('\0') {
+        return Err(model::Error::new(model::SqlState::INVALID_ENCODING, "a statement cannot hold a zero byte"));
+    }
     without_panics(|| {
         let statements = split::split(text).into_iter();
         statements.map(|text| Ok(Parsed::new(text.whole, statements::read(&text)?))).collect()

@@ -1,152 +1,51 @@
 //! The views of what clients do with the cluster: their queries, transactions and tables, and advice on those.
 
-use model::{
-    Column, ColumnId, Comparison, Distribution, Expr, Float, Function, PUBLIC, QueryId, Table, Type, Value,
-    logical::{Logical, Query},
-};
+use model::{Distribution, Float, PUBLIC, Table, Type, Value, logical::Query};
 use sql::{Statement, SystemTable, quote_name};
 
-use super::facts::{Facts, table, text};
-use crate::{
-    ended::Ended,
-    entry::{Entry, State},
-    history::coordinator_of,
+use super::{
+    facts::{Facts, table, text},
+    wanted::{columns_of, operators, wanted_of},
 };
-
-/// A longer condition is not sent to the nodes.
-const CONDITION_BYTES: usize = 4 << 10;
+use crate::{ended::Ended, entry::Entry, history::coordinator_of, listing::Wanted};
 
 /// What a statement needs of these views, where it is costly to find out.
 pub struct Reads {
     pub profiles: bool,
     pub skew: bool,
     pub shard_states: bool,
-    /// It reads nothing but this row of `shardline.queries` or `shardline.history`.
-    pub only_query: Option<QueryId>,
-    /// It reads only those rows of `shardline.history` for which this holds. Its columns' ids are positions in the view.
-    pub in_history: Expr,
+    pub of_queries: Wanted,
+    pub of_history: Wanted,
 }
 
 impl Facts<'_> {
-    /// The views are bound as lists of values, which are told apart by their types. To mistake another list for one
-    /// costs a question, or leaves out rows that nothing reads.
     pub fn reads(&self, statement: &mut Statement) -> Reads {
-        let Statement::Query { query, .. } = statement else {
-            return Reads {
-                profiles: true,
-                skew: true,
-                shard_states: true,
-                only_query: None,
-                in_history: Expr::all([]),
-            };
+        let Some(query) = sole_query(statement) else {
+            let (of_queries, of_history) = (Wanted::all(), Wanted::all());
+            return Reads { profiles: true, skew: true, shard_states: true, of_queries, of_history };
         };
         let (read, operators) = (sql::columns_read(query), operators(query));
-        let columns_of = |operator: &Logical, view: &SystemTable| match operator {
-            Logical::Values { columns, .. }
-                if columns.iter().map(|it| it.ty).eq(view.columns.iter().map(|it| it.ty)) =>
-            {
-                columns.clone()
-            }
-            _ => Vec::new(),
-        };
         let reads_any = |names: &[&str], view: &SystemTable| {
-            let mut columns = operators.iter().flat_map(|it| columns_of(it, view).into_iter().zip(&view.columns));
-            columns.any(|(column, declared)| names.contains(&declared.name.as_str()) && read.contains(&column))
+            let lists = operators.iter().filter_map(|it| columns_of(it.0, view));
+            let mut columns = lists.flat_map(|columns| columns.iter().zip(&view.columns));
+            columns.any(|(column, declared)| names.contains(&declared.name.as_str()) && read.contains(column))
         };
         let (queries, history) = (self.queries(), self.history());
-        let is_alone = operators.iter().filter(|operator| operator.inputs().is_empty()).count() == 1;
-        let conditions_on = |view: &SystemTable| {
-            let mut conditions = Vec::new();
-            for operator in operators.iter().filter(|_| is_alone) {
-                let Logical::Filter { input, condition } = operator else { continue };
-                let columns = columns_of(input, view);
-                let mut by_position = |expr: &Expr| {
-                    let at = columns.iter().position(|&column| *expr == Expr::from(column))?;
-                    Some(Column { id: ColumnId(at as u32), ty: columns[at].ty }.into())
-                };
-                if !columns.is_empty() {
-                    conditions.extend(condition.replace(&mut by_position).conjuncts());
-                }
-            }
-            conditions
-        };
-        let id_in = |condition: &Expr| match condition {
-            Expr::Call { function: Function::Compare(Comparison::Equal), args, .. } => match &args[..] {
-                [Expr::Column(left), Expr::Literal(Value::Int(id), _)] if left.id.0 == 0 => Some(QueryId(*id as u64)),
-                _ => None,
-            },
-            _ => None,
-        };
-        let (mut in_history, mut bytes) = (conditions_on(&history), 0);
-        in_history.retain(|condition| {
-            bytes += model::encoded_len(condition);
-            bytes <= CONDITION_BYTES && !expression::is_volatile(condition)
-        });
         Reads {
             profiles: reads_any(&["profile"], &queries) || reads_any(&["profile"], &history),
             skew: reads_any(&["shard_skew", "node_skew"], &self.sizes()),
             shard_states: reads_any(&["state", "is_owner"], &self.shards()),
-            only_query: conditions_on(&queries).iter().chain(&in_history).find_map(id_in),
-            in_history: Expr::all(in_history),
+            of_queries: wanted_of(&operators, &queries),
+            of_history: wanted_of(&operators, &history),
         }
     }
 
     pub fn history(&self) -> SystemTable {
-        table(Ended::COLUMNS, self.heard.history.iter().map(Ended::row))
+        table(Ended::COLUMNS, self.heard.history.iter().map(Ended::values))
     }
 
     pub fn queries(&self) -> SystemTable {
-        let columns = [
-            ("id", Type::BigInt),
-            ("node", Type::Text),
-            ("username", Type::Text),
-            ("state", Type::Text),
-            ("waiting_for", Type::Text),
-            ("stage", Type::Integer),
-            ("progress", Type::Double),
-            ("started_at", Type::TimestampTz),
-            ("seconds", Type::Double),
-            ("queued_seconds", Type::Double),
-            ("attempts", Type::Integer),
-            ("nodes", Type::Integer),
-            ("bytes_moved", Type::BigInt),
-            ("bytes_spilled", Type::BigInt),
-            ("error", Type::Text),
-            ("query", Type::Text),
-            ("profile", Type::Text),
-            ("core_seconds", Type::Double),
-        ];
-        let rows = self.heard.queries.iter().map(|entry| {
-            let Entry { status, totals, .. } = entry;
-            let (state, error) = match &entry.state {
-                State::Running if status.waiting.is_some_and(|wait| wait.is_queue()) => ("queued", Value::Null),
-                State::Running => ("running", Value::Null),
-                State::Done => ("done", Value::Null),
-                State::Canceled => ("canceled", Value::Null),
-                State::Failed(error) => ("failed", error.as_ref().map_or(Value::Null, text)),
-            };
-            [
-                int(entry.id.0),
-                self.name(coordinator_of(entry.id)),
-                text(&entry.user),
-                text(state),
-                status.waiting.map_or(Value::Null, |wait| text(wait.reason())),
-                int(status.stage.into()),
-                status.progress.map_or(Value::Null, float),
-                Value::Int(entry.started_micros),
-                float(entry.seconds),
-                float(status.queued_seconds),
-                int(totals.attempts.into()),
-                int(totals.nodes as u64),
-                int(totals.wire_bytes),
-                int(totals.spilled_bytes),
-                error,
-                text(&entry.text),
-                entry.profile_json().map_or(Value::Null, Value::Text),
-                float(totals.cost_seconds),
-            ]
-        });
-        table(columns, rows)
+        table(Entry::COLUMNS, self.heard.queries.iter().map(|entry| entry.values(self.name(coordinator_of(entry.id)))))
     }
 
     pub fn sizes(&self) -> SystemTable {
@@ -247,13 +146,14 @@ impl Facts<'_> {
     }
 }
 
-fn operators(query: &Query) -> Vec<&Logical> {
-    let (mut all, mut visited) = (Vec::from_iter(query.shared.iter().chain([&query.root])), 0);
-    while let Some(operator) = all.get(visited) {
-        all.extend(operator.inputs());
-        visited += 1;
+fn sole_query(statement: &mut Statement) -> Option<&mut Query> {
+    match statement {
+        Statement::Query { query, .. } | Statement::Export { query, .. } => Some(query),
+        Statement::CreateTable { query, .. } => query.as_mut(),
+        Statement::Write(write) if write.steps.is_empty() => Some(&mut write.query),
+        Statement::Explain { statement, .. } => sole_query(statement),
+        _ => None,
     }
-    all
 }
 
 /// As it would follow DISTRIBUTED.

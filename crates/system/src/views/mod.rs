@@ -8,6 +8,7 @@ mod facts;
 mod locations;
 mod resource_groups;
 mod roles;
+mod wanted;
 
 pub use activity::Reads;
 pub use definitions::objects;
@@ -16,6 +17,7 @@ pub use facts::{Facts, Heard};
 pub use locations::locations;
 pub use resource_groups::resource_groups;
 use sql::SystemTable;
+pub use wanted::only_query;
 
 impl Facts<'_> {
     pub fn view_named(&self, name: &str) -> Option<SystemTable> {

@@ -14,6 +14,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(20);
 /// The cluster keeps a statement's text without the comment before it, and cut short. This much tells the kinds apart.
 const OPENING_CHARS: usize = 100;
 
+/// So many fit into one reading of `shardline.queries` on the smallest node.
+const MOST_STATEMENTS: usize = 1200;
+
 pub struct Moved {
     client: Client,
     /// By the opening of each query of the run, whether it is ad hoc.
@@ -69,8 +72,9 @@ impl Moved {
     }
 
     async fn look(&mut self) -> Result<()> {
-        let ended =
-            format!("SELECT id, left(query, {OPENING_CHARS}), bytes_moved FROM shardline.queries WHERE state = 'done'");
+        let ended = format!(
+            "SELECT id, left(query, {OPENING_CHARS}), bytes_moved FROM shardline.queries WHERE state = 'done' ORDER BY started_at DESC LIMIT {MOST_STATEMENTS}"
+        );
         for row in rows(&self.client, &ended).await? {
             let [Some(id), Some(opening), Some(bytes)] = &row[..] else { continue };
             if let Some(&is_ad_hoc) = self.openings.get(opening) {
