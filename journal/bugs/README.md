@@ -592,6 +592,10 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2396](2396-an-exports-null-could-not-be-read.md) An export's NULL could not be read back
 - [2397](2397-a-cut-start-failed-an-upload.md) A cut answer failed the start of an upload
 - [2398](2398-a-restore-forgot-the-order-of-keys-and-tables.md) A restore forgot the order of keys and of tables
+- [2660](2660-a-first-row-of-values-was-the-header.md) A first row of values was taken for the header
+- [2661](2661-advice-garbled-escaped-quotes.md) The advice for quotes with backslashes garbled them
+- [2662](2662-a-month-was-read-as-648.md) A month of pandas was read as 648, and a wide decimal was refused
+- [2663](2663-an-odd-header-or-key-in-s3.md) An odd header or key in S3 failed a read
 - [2399](2399-a-locations-keys-lay-on-the-disks.md) A location's keys lay readable on the disks
 - [2400](2400-zstandard-under-another-name.md) Zstandard under another name took no turn
 - [2401](2401-only-heavy-queries-waited-for-memory.md) Only heavy queries waited for memory

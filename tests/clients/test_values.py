@@ -489,3 +489,19 @@ def test_data_that_resembles_such_a_line_needs_no_option(db, tmp_path, lines):
 def test_a_title_or_a_total_that_looks_like_data_is_noticed(cluster, tmp_path, lines):
     (tmp_path / "a.csv").write_text(lines.replace("|", "\n"))
     assert load(cluster, "t", tmp_path, "--create", "--dry-run").stderr
+
+
+def test_a_period_of_pandas_is_not_taken_for_a_number(cluster, db, tmp_path):
+    marks = {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": '{"freq": "M"}'}
+    schema = pa.schema([pa.field("span", pa.int64(), metadata=marks)])
+    pq.write_table(pa.table({"span": [648]}, schema), tmp_path / "a.parquet")
+    with pytest.raises(psycopg.Error, match="column span: a pandas Period"):
+        db.execute(f"SELECT * FROM read_parquet('{tmp_path}/a.parquet')")
+
+
+def test_a_decimal_of_76_digits_is_a_plain_numeric(cluster, db, tmp_path):
+    values = [Decimal("-" + "9" * 38 + "." + "9" * 38), Decimal("7.25"), None]
+    pq.write_table(pa.table({"x": pa.array(values, pa.decimal256(76, 38))}), tmp_path / "a.parquet")
+    source = f"read_parquet('{tmp_path}/a.parquet')"
+    assert db.execute(f"SELECT x FROM {source} ORDER BY x").fetchall() == [(value,) for value in values]
+    assert db.execute(f"SELECT count(*) FROM {source} WHERE x = 7.25").fetchone() == (1,)

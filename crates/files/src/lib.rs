@@ -19,6 +19,7 @@ mod matching;
 mod names;
 pub mod new_file;
 mod new_table;
+mod odd_keys;
 mod options;
 mod own_mark;
 mod parquet;

@@ -142,6 +142,9 @@ fn infer_csv(file: &File, inference: Inference) -> Result<Guesses> {
     {
         bail!(doubt);
     }
+    if let Some(doubt) = layout.may_be_headless {
+        bail!(doubt);
+    }
     let (width, mut judging) = (layout.names.len(), VecDeque::new());
     let mut all = vec![Survey::default(); width];
     let mut add = |found: Vec<Survey>| all.iter_mut().zip(found).for_each(|(known, later)| known.add(later));

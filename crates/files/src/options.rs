@@ -173,7 +173,7 @@ impl Dialect {
             "delimiter" => self.delimiter = Some(csv::delimiter(value)?),
             "null" if value.len() > MOST_NULL_BYTES => bail!("it may take {MOST_NULL_BYTES} bytes"),
             "null" => self.null = value.into(),
-            "header" => self.no_header = !switch(value)?,
+            "header" => (self.header, self.no_header) = switch(value).map(|is_on| (is_on, !is_on))?,
             _ => return Ok(false),
         }
         Ok(true)
@@ -183,7 +183,7 @@ impl Dialect {
         [
             ("delimiter", self.delimiter.map(|byte| char::from(byte).into())),
             ("null", Some(self.null.clone()).filter(|text| !text.is_empty())),
-            ("header", self.no_header.then(|| "false".into())),
+            ("header", (self.header || self.no_header).then(|| self.header.to_string())),
         ]
     }
 }

@@ -343,7 +343,8 @@ fn open_csv(source: &Arc<Source>, wanted: &[usize], progress: ProgressBar) -> Re
         // These fields must then be empty. Where other columns are ignored, so are they.
         let named = if shape.others == OtherColumns::Ignored { width } else { layout.named };
         while layout.names.len() > named && layout.names.pop_if(|last| !is_ours(last)).is_some() {}
-        let doubted = |error| if let Some(doubt) = &layout.doubt { anyhow!("{error}: {doubt}") } else { error };
+        let doubt = layout.doubt.as_ref().or(layout.may_be_headless.as_ref());
+        let doubted = |error| if let Some(doubt) = doubt { anyhow!("{error}: {doubt}") } else { error };
         (width, matching::by_name(file, &layout.names, shape, conversion).map_err(doubted)?)
     };
     // Or a file with a title, or without a header, would give rows of NULLs.

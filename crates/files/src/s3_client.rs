@@ -5,6 +5,8 @@
 //!   and the library takes any XML without entries for an empty last page.
 //! - It completes an upload in parts only if the name is free. S3 can do that, but the library has no way to ask for it.
 //! - It has the start of such an upload repeated if that is cut off. At worst the first has left an upload without parts.
+//! - It drops headers that are not ASCII, such as a file's name in `Content-Disposition`, and marks `odd_keys` in listings.
+//!   The library would fail the whole request for either.
 //! - On a node it follows no redirect, uses no proxy, and keeps only the code of a refusal, whose text may quote credentials.
 
 use std::{
@@ -20,7 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::Frame;
+use hyper::{body::Frame, header::HeaderName};
 use model::files::StoreSettings;
 use object_store::{
     ClientOptions, HeaderValue,
@@ -33,7 +35,7 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::blocking::own_runtime;
+use crate::{blocking::own_runtime, odd_keys};
 
 /// A request that moves no byte for this long fails, and is repeated.
 const SILENCE: Duration = Duration::from_secs(30);
@@ -138,7 +140,11 @@ impl Client {
             // The request is signed already, but a signature need not cover this header.
             request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
         }
-        let response = self.send(request).await?;
+        let mut response = self.send(request).await?;
+        let is_odd = |(name, value): (&HeaderName, &HeaderValue)| value.to_str().is_err().then(|| name.clone());
+        for name in Vec::from_iter(response.headers().iter().filter_map(is_odd)) {
+            response.headers_mut().remove(name);
+        }
         let is_refusal = !response.status().is_success();
         if if is_refusal { !self.hides_refusals } else { !is_listing } {
             return Ok(response);
@@ -153,7 +159,7 @@ impl Client {
         match flaw(&text) {
             // The library repeats a request that fails so, up to ten times.
             Some(flaw) => Err(HttpError::new(HttpErrorKind::Interrupted, io::Error::other(flaw))),
-            None => Ok(HttpResponse::from_parts(head, body.into())),
+            None => Ok(HttpResponse::from_parts(head, odd_keys::marked(&text).into_owned().into())),
         }
     }
 
@@ -242,7 +248,10 @@ mod tests {
         let serve = async {
             let mut socket = server.accept().await.unwrap().0;
             assert!(socket.read(&mut [0; 1000]).await.unwrap() > 0);
-            socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 40\r\n\r\n").await.unwrap();
+            socket
+                .write_all("HTTP/1.1 200 OK\r\ncontent-length: 40\r\nx-amz-meta-name: café\r\n\r\n".as_bytes())
+                .await
+                .unwrap();
             for _ in 0..sent {
                 sleep(SHORT_SILENCE / 20).await;
                 socket.write_all(b"x").await.unwrap();
@@ -251,7 +260,11 @@ mod tests {
         };
         let client =
             Client { http: builder().no_proxy().build().unwrap(), hides_refusals: true, silence: SHORT_SILENCE };
-        let fetch = async { client.call(request.body(Bytes::new().into()).unwrap()).await?.into_body().bytes().await };
+        let fetch = async {
+            let response = client.call(request.body(Bytes::new().into()).unwrap()).await?;
+            assert!(response.headers().values().all(|value| value.to_str().is_ok()));
+            response.into_body().bytes().await
+        };
         tokio::select! { fetched = fetch => fetched, never = serve => never }
     }
 

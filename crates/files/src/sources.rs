@@ -8,7 +8,7 @@ use regex::Regex;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
-    File, Format, Location, Place, ReadOptions, local, table_formats, table_formats::Ancestors,
+    File, Format, Location, Place, ReadOptions, local, odd_keys, table_formats, table_formats::Ancestors,
     writer::UNFINISHED_MARKER,
 };
 
@@ -40,6 +40,11 @@ pub async fn list(
             bail!(Error::new(SqlState::UNDEFINED_FILE, format!("there are no files at {source}")));
         }
         for file in files {
+            ensure!(
+                !odd_keys::is_marked(&file.below),
+                "cannot read {}: its key has a control character, or a part that is empty, . or ..",
+                odd_keys::plain(&file.location.shown)
+            );
             // A link in the folder may lead into a table.
             if matches!(file.location.place, Place::Local(_)) && location.fence.is_none() {
                 ancestors.check(&file.location).await?;
@@ -99,7 +104,10 @@ async fn data_files(
 ) -> Result<(Vec<File>, Vec<String>)> {
     let mut hidden = Vec::new();
     let mut files = location.all_files(&mut hidden).await?;
-    let matches = |below: &str| pattern.is_none_or(|pattern| pattern.files.is_match(below));
+    let matches = |below: &str| {
+        let is_meant = |it: &Pattern| odd_keys::is_marked(below) && it.files.is_match(&odd_keys::plain(below));
+        pattern.is_none_or(|pattern| pattern.files.is_match(below) || is_meant(pattern))
+    };
     let reaches = |folder: &str| files.iter().any(|file| file.below.starts_with(folder) && matches(&file.below));
     table_formats::check_listed(location, files.iter().map(|file| &*file.below), reaches)?;
     for File { below, location, .. } in &files {

@@ -15,6 +15,7 @@ use crate::lists;
 /// Arrow's name for 16 bytes that are a uuid.
 const UUID: &str = "arrow.uuid";
 const JSON: &str = "arrow.json";
+const PERIOD: &str = "pandas.period";
 const EXTENSION_KEY: &str = "ARROW:extension:name";
 
 /// A field has this key if Arrow has no word for its SQL type.
@@ -97,6 +98,12 @@ fn has_end_of_day(times: &ArrayRef) -> bool {
 /// The narrowest of our types that holds every value of the field's.
 pub fn sql_type(field: &Field) -> Result<Type> {
     use DataType::*;
+    if field.extension_type_name() == Some(PERIOD) {
+        return Err(Error::new(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "a pandas Period is stored as a count of periods since 1970. Convert it with .dt.to_timestamp() or .astype(str)",
+        ));
+    }
     let values = match field.data_type() {
         // NULLs of a fixed width take all of it, even if the dictionary is empty.
         Dictionary(_, values) if !matches!(**values, FixedSizeBinary(17..)) => values,
@@ -116,6 +123,7 @@ pub fn sql_type(field: &Field) -> Result<Type> {
         {
             Type::numeric(digits, scale as u8)
         }
+        Decimal256(digits @ 39..=76, scale) if (0..=digits as i8).contains(&scale) => Type::LongNumeric,
         Utf8 | LargeUtf8 | Utf8View if field.metadata().get(TYPE_KEY) == Some(&Type::LongNumeric.to_string()) => {
             Type::LongNumeric
         }

@@ -6,7 +6,7 @@ use model::SqlState;
 
 use super::{
     EmptyRows, Reading,
-    records::{Block, Row},
+    records::{BACKSLASH_ADVICE, Block, Row},
     totals::Totals,
 };
 use crate::{
@@ -75,6 +75,10 @@ impl CsvConverter {
                     "the row is empty. Say --empty-rows skip if a spreadsheet has left it, or --empty-rows keep if it is data"
                 ),
             }
+        }
+        if row.width() != self.names.len() && self.reading.quoting.is_none() {
+            let may_be_cut = row.fields().any(|field| field.is_quoted && field.text.ends_with(b"\\"));
+            ensure!(!may_be_cut || row.width() == self.width, "the row has {} fields. {BACKSLASH_ADVICE}", row.width());
         }
         if let Some(missing) = self.names.get(row.width()) {
             bail!("missing data for column \"{missing}\"");

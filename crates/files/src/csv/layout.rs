@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    Reading,
+    Reading, headless,
     records::{Blocks, Records, Row},
     title,
 };
@@ -27,6 +27,8 @@ pub struct Layout {
     pub quotes_are_rare: bool,
     /// What to tell the user, if the line that was taken for the header looks like a title.
     pub doubt: Option<String>,
+    /// Likewise, if it looks like a row.
+    pub may_be_headless: Option<String>,
 }
 
 impl Layout {
@@ -77,6 +79,10 @@ impl Layout {
             }
         }
         let quotes_are_rare = !has_header || first.fields().any(|field| !field.is_quoted && !field.is_blank());
+        let may_be_headless = match has_header && !reading.dialect.header {
+            true => headless::doubt(&blocks.peek(delimiter, SAMPLE_LINES)?, reading),
+            false => None,
+        };
         if has_header {
             blocks.take_block(1)?;
         }
@@ -88,6 +94,7 @@ impl Layout {
             names: names::distinct(&written),
             quotes_are_rare,
             doubt,
+            may_be_headless: may_be_headless.map(|it| format!("in {}, {it}", blocks.name)),
         }))
     }
 }

@@ -4,6 +4,7 @@
 //! into fields. Of those, `infer` finds the types for a new table, and `convert` makes columns.
 
 pub mod convert;
+mod headless;
 pub mod infer;
 pub mod json_lines;
 mod layout;
@@ -43,6 +44,9 @@ pub struct Dialect {
     /// The first line is a row, and not the names of the columns
     #[arg(long)]
     pub no_header: bool,
+    /// The first line has the names of the columns, even if they look like values
+    #[arg(long, conflicts_with = "no_header")]
+    pub header: bool,
 }
 
 pub fn delimiter(text: &str) -> Result<u8> {

@@ -7,11 +7,14 @@ use std::{io::BufRead, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BytesMut};
-use memchr::{memchr, memchr_iter, memchr2_iter, memchr3, memrchr2};
+use memchr::{memchr, memchr_iter, memchr2, memchr2_iter, memchr3, memmem, memrchr2};
 use model::{BATCH_BYTES, BATCH_ROWS};
 
 use super::Reading;
 use crate::own_mark::OwnMark;
+
+pub const BACKSLASH_ADVICE: &str = "If a backslash escapes a quote in this file, say --quoting backslash";
+const LITERAL_ADVICE: &str = "If quotes are ordinary characters in this file, say --quoting none";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Quoting {
@@ -19,6 +22,8 @@ pub enum Quoting {
     Csv,
     /// It is a character like any other
     None,
+    /// It encloses the field, in which a backslash stands before each quote and each backslash
+    Backslash,
 }
 
 #[derive(Clone, Copy)]
@@ -165,9 +170,7 @@ impl Block {
     pub fn records(self) -> Records {
         let Self { mut text, mut splitter, .. } = self;
         let (mut fields, mut rows, mut at, mut flaw) = (Vec::with_capacity(text.len() / 8), Vec::new(), 0, None);
-        let explain = |line, why| {
-            format!("line {line}: {why}. If quotes are ordinary characters in this file, say --quoting none")
-        };
+        let explain = |line, (why, advice): Flaw| format!("line {line}: {why}. {advice}");
         let mut doubted = None;
         while at < text.len() && flaw.is_none() {
             let (line, first) = (splitter.line, fields.len());
@@ -180,7 +183,8 @@ impl Block {
             }
         }
         let doubt = "quotes may enclose fields here, or be a part of them. If they enclose, say --quoting csv";
-        let if_quotes_enclose = doubted.map(|(row, line)| (rows.split_off(row), flaw.replace(explain(line, doubt))));
+        let if_quotes_enclose =
+            doubted.map(|(row, line)| (rows.split_off(row), flaw.replace(explain(line, (doubt, LITERAL_ADVICE)))));
         Records { text, fields, rows, flaw, if_quotes_enclose }
     }
 }
@@ -324,6 +328,9 @@ fn count_lines(text: &[u8]) -> u64 {
     (memchr_iter(b'\n', text).count() + lone_returns.count()) as u64
 }
 
+/// Why a row cannot be split, and what to do about it.
+type Flaw = (&'static str, &'static str);
+
 #[derive(Clone, Copy)]
 struct Splitter {
     syntax: Syntax,
@@ -355,7 +362,7 @@ impl Splitter {
             }
             let opens = lines[..at].iter().rfind(|&&byte| !is_padded || byte != b' ').is_none_or(is_boundary);
             if opens {
-                let Some((close, _)) = closing_quote(lines, at) else { return row_end };
+                let Some((close, _)) = closing_quote(lines, at, quoting) else { return row_end };
                 at = close;
             }
             at += 1;
@@ -370,24 +377,44 @@ impl Splitter {
     /// Adds the fields of the row that begins at `at`, and moves that to the next row. Quotes are undoubled in place.
     /// Tells whether they may have been meant as ordinary characters.
     #[inline]
-    fn split_row(&mut self, text: &mut [u8], at: &mut usize, fields: &mut Vec<Span>) -> Result<bool, &'static str> {
+    fn split_row(&mut self, text: &mut [u8], at: &mut usize, fields: &mut Vec<Span>) -> Result<bool, Flaw> {
         let Syntax { delimiter, is_padded, quoting } = self.syntax;
         let (mut start, first_field, first_line) = (*at, fields.len(), self.line);
         loop {
             let spaces = if is_padded { text[start..].iter().take_while(|&&byte| byte == b' ').count() } else { 0 };
             start += spaces;
             let (end, value) = if text[start] == b'"' && quoting != Some(Quoting::None) {
-                let (close, has_doubled) = closing_quote(text, start).ok_or("unterminated CSV quoted field")?;
+                let unterminated = || misquoted("unterminated CSV quoted field", &text[start..], quoting);
+                let (close, has_escapes) = closing_quote(text, start, quoting).ok_or_else(unterminated)?;
                 let end = field_end(text, close + 1, delimiter);
                 if text[close + 1..end].trim_ascii().is_empty() {
                     let inner = &mut text[start + 1..close];
                     self.line += line_ends(inner).count() as u64;
-                    (end, start + 1..start + 1 + if has_doubled { undouble_quotes(inner) } else { inner.len() })
-                } else if is_literal(&text[start..end], delimiter) {
+                    let length = match quoting {
+                        _ if !has_escapes => inner.len(),
+                        Some(Quoting::Backslash) => unescape(inner, delimiter),
+                        _ => undouble_quotes(inner),
+                    };
+                    (end, start + 1..start + 1 + length)
+                } else if quoting == Some(Quoting::Backslash) {
+                    return Err((
+                        "a quote within a field has no backslash",
+                        "If quotes are doubled, say --quoting csv",
+                    ));
+                } else if text[close - 1] != b'\\' && is_literal(&text[start..end], delimiter) {
                     (end, start..end)
                 } else {
-                    return Err("a field begins with a quote, and has another that is not doubled");
+                    let why = "a field begins with a quote, and has another that is not doubled";
+                    return Err(misquoted(why, &text[start..end], quoting));
                 }
+            } else if quoting == Some(Quoting::Backslash) {
+                let end = field_end(text, start, delimiter);
+                let field = &mut text[start..end];
+                // Spark escapes nothing outside quotes, and MySQL does.
+                if field.ends_with(b"\\") || field.windows(2).any(|pair| pair == b"\\\\") {
+                    return Err(("a backslash outside quotes may be an escape or not", "Write every text in quotes"));
+                }
+                (end, start..start + unescape(field, delimiter))
             } else {
                 let end = field_end(text, start, delimiter);
                 (end, start..end)
@@ -443,17 +470,42 @@ fn find_quote(text: &[u8]) -> Option<usize> {
     text.iter().take(8).position(|&byte| byte == b'"').or_else(|| memchr(b'"', text))
 }
 
-/// The first quote after the one at `open` that is not doubled, and whether any before it is.
+/// The first quote after the one at `open` that is not escaped, and whether anything before it is.
 #[inline]
-fn closing_quote(text: &[u8], open: usize) -> Option<(usize, bool)> {
+fn closing_quote(text: &[u8], open: usize, quoting: Option<Quoting>) -> Option<(usize, bool)> {
     let mut from = open + 1;
     loop {
-        let quote = from + find_quote(&text[from..])?;
-        if text.get(quote + 1) != Some(&b'"') {
-            return Some((quote, from > open + 1));
+        let (at, is_escape) = if quoting == Some(Quoting::Backslash) {
+            let at = from + memchr2(b'"', b'\\', text.get(from..)?)?;
+            (at, text[at] == b'\\')
+        } else {
+            let at = from + find_quote(&text[from..])?;
+            (at, text.get(at + 1) == Some(&b'"'))
+        };
+        if !is_escape {
+            return Some((at, from > open + 1));
         }
-        from = quote + 2;
+        from = at + 2;
     }
+}
+
+/// The flaw of a field whose quotes do not pair up.
+#[cold]
+fn misquoted(why: &'static str, field: &[u8], quoting: Option<Quoting>) -> Flaw {
+    let has_escapes = quoting != Some(Quoting::Backslash) && memmem::find(field, b"\\\"").is_some();
+    (why, if has_escapes { BACKSLASH_ADVICE } else { LITERAL_ADVICE })
+}
+
+/// Drops each backslash that escapes a quote, a backslash, the delimiter or a line end. Gives the length of what is left.
+fn unescape(text: &mut [u8], delimiter: u8) -> usize {
+    let (mut length, mut at) = (0, 0);
+    while at < text.len() {
+        let is_special = |next: &u8| [b'"', b'\\', delimiter, b'\r', b'\n'].contains(next);
+        at += usize::from(text[at] == b'\\' && text.get(at + 1).is_some_and(is_special));
+        text[length] = text[at];
+        (length, at) = (length + 1, at + 1);
+    }
+    length
 }
 
 /// Gives the length of what is left.

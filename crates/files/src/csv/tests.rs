@@ -6,10 +6,15 @@ use super::*;
 
 /// The names, and then each row with its line. `~` stands for a quote, and a field that had quotes is shown in brackets.
 fn read(name: &str, text: &str) -> Result<Vec<String>> {
-    let (reading, text) = (Reading::default(), BufReader::new(Cursor::new(text.replace('~', "\""))));
+    read_as(name, text, Reading::default())
+}
+
+fn read_as(name: &str, text: &str, reading: Reading) -> Result<Vec<String>> {
+    let text = BufReader::new(Cursor::new(text.replace('~', "\"")));
     let mut blocks = Blocks::new(name.into(), Box::new(text), &reading);
     let layout = Layout::read(&mut blocks, &reading)?.context("no header")?;
     ensure!(layout.doubt.is_none(), "{:?}", layout.doubt);
+    ensure!(layout.may_be_headless.is_none(), "{:?}", layout.may_be_headless);
     let mut rows = vec![layout.names.join("/")];
     for block in blocks {
         let records = block?.records();
@@ -62,6 +67,49 @@ fn what_can_be_read_in_two_ways_is_refused() {
 }
 
 #[test]
+fn a_first_line_with_values_is_a_header_only_if_something_shows_it() {
+    let rows = [
+        "1001,2024-01-15,12.50\n1002,2024-01-16,7.25",
+        "Ada,36\nAlan,41",
+        "Ada;1,5\nAlan;2\n",
+        "Ada,007\nAlan,x",
+        "Ada,t\nAlan,f",
+        "Ada,\\N\nAlan,41",
+        "Ada,NA,3 Feb 2024\nAlan,41,4 Feb 2024",
+        "Ada,2019,2020\nAlan,2001,2005",
+        "7",
+    ];
+    let told = Reading { dialect: Dialect { header: true, ..Default::default() }, ..Default::default() };
+    for text in rows {
+        assert!(read("a.csv", text).unwrap_err().to_string().contains("--no-header"), "{text}");
+        read_as("a.csv", text, told.clone()).unwrap();
+    }
+    for text in ["id,1,2\n7,3,4", "land,2023,2024\nPeru,5,6", "t,f\n1,2", "a1,b2\nx,y", ",name\n0,Ada"] {
+        read("a.csv", text).unwrap();
+    }
+}
+
+#[test]
+fn backslashes_are_named_and_can_be_read_as_escapes() {
+    let cases = [
+        (r"~said \~no\~ twice~", "[said ~no~ twice]"),
+        (r"~5\~~", "[5~]"),
+        (r"~5\~ x, y~", "[5~ x, y]"),
+        (r"~{\~a\~:1,\~b\~:\~c:\\\~}~", r"[{~a~:1,~b~:~c:\~}]"),
+    ];
+    let escaping = Reading { quoting: Some(Quoting::Backslash), ..Default::default() };
+    for (field, expected) in cases {
+        let text = format!("a,b\n1,{field}\nc:\\d,~e\\\\~\n");
+        assert!(read("a.csv", &text).unwrap_err().to_string().contains("--quoting backslash"), "{field}");
+        let rows = read_as("a.csv", &text, escaping.clone()).unwrap();
+        assert_eq!(rows.join(" "), format!(r"a/b 2:1/{expected} 3:c:\d/[e\]"));
+    }
+    for field in [r"c:\\d", r"x\,y", "~x~~y~"] {
+        read_as("a.csv", &format!("a,b\n1,{field}\n"), escaping.clone()).unwrap_err();
+    }
+}
+
+#[test]
 fn no_row_or_line_is_lost_where_a_block_ends() {
     let long = "x\r\n".repeat(BATCH_BYTES);
     for end in ["\n", "\r\n", "\r"] {
@@ -85,9 +133,14 @@ fn no_row_or_line_is_lost_where_a_block_ends() {
 /// Blocks are cut by other code than splits them, so this tries both on every short text.
 #[test]
 fn a_text_has_the_same_rows_wherever_its_blocks_end() {
-    const LETTERS: &[u8] = b"a\", \r\n";
+    check_every_short_text(b"a\", \r\n", None);
+    check_every_short_text(b"\\\", \n", Some(Quoting::Backslash));
+}
+
+fn check_every_short_text(letters: &[u8], quoting: Option<Quoting>) {
+    let reading = Reading { quoting, ..Default::default() };
     let rows = |text: &[u8], is_padded, most_lines| {
-        let mut blocks = Blocks::new(String::new(), Box::new(Cursor::new(text.to_vec())), &Reading::default());
+        let mut blocks = Blocks::new(String::new(), Box::new(Cursor::new(text.to_vec())), &reading);
         blocks.syntax().is_padded = is_padded;
         let mut rows = Vec::new();
         while let Some(block) = blocks.take_block(most_lines).unwrap() {
@@ -101,8 +154,8 @@ fn a_text_has_the_same_rows_wherever_its_blocks_end() {
         }
         (rows, None)
     };
-    for number in 0..LETTERS.len().pow(7) {
-        let text = Vec::from_iter((0..7).map(|place| LETTERS[number / LETTERS.len().pow(place) % LETTERS.len()]));
+    for number in 0..letters.len().pow(7) {
+        let text = Vec::from_iter((0..7).map(|place| letters[number / letters.len().pow(place) % letters.len()]));
         for is_padded in [false, true] {
             assert_eq!(rows(&text, is_padded, 1), rows(&text, is_padded, BATCH_ROWS), "{}", text.escape_ascii());
         }

@@ -106,7 +106,7 @@ fn is_usual_name(word: &[u8]) -> bool {
 }
 
 /// Not so a code such as `A123`, or a number in a form that stays text.
-fn is_word(text: &[u8]) -> bool {
+pub fn is_word(text: &[u8]) -> bool {
     let letters = String::from_utf8_lossy(text).chars().filter(|it| it.is_alphabetic()).count();
     letters > 0 && letters >= text.iter().filter(|it| it.is_ascii_digit()).count() && is_text(text)
 }
