@@ -344,7 +344,7 @@ fn a_link_that_has_passed_is_not_convicted_again_by_earlier_losses() {
     let mut court = Court::new(12, 2);
     court.link_millis = 200;
     court.lose_packets(|by, of| by == 1 || of == 1);
-    court.pass(44.0);
+    court.pass(43.0);
     court.link_millis = 30;
     assert_eq!(court.lose_packets(|_, of| of == 1), [2, 3]);
     court.pass(2.0);

@@ -179,7 +179,6 @@ impl Binder<'_> {
         expression::marks::check_collations(&args)
             .or_else(|error| if self.is_in_stored_text() { Ok(()) } else { Err(error) })?;
         self.mark_constants(name, &mut args);
-        let args = args.into_iter().map(|arg| self.builder.with_bounds(arg)).collect();
         let is_in_c = |column: &_| self.builder.in_c.contains(column);
         Ok(self.parameters.learn(expression::marks::collated_call(name, args, &is_in_c, &self.environment)?))
     }
@@ -282,12 +281,8 @@ impl Binder<'_> {
         pattern: &ast::Expr,
         escape: &Option<ast::ValueWithSpan>,
     ) -> Result<Expr> {
-        // The parser takes ALL for a function.
-        let all = super::function::plain_call(pattern, "all")
-            .and_then(|args| args.first().copied().filter(|_| args.len() == 1));
-        if any || all.is_some() {
-            refuse(&[(escape.is_some(), "LIKE ANY or ALL with ESCAPE")])?;
-            return self.quantified(value, operator, all.unwrap_or(pattern), !any);
+        if any {
+            return fail(SqlState::SYNTAX_ERROR, "ANY needs an array or a subquery in parentheses");
         }
         let (value, mut pattern) = (self.expr(value)?, self.expr(pattern)?);
         if let Some(escape) = escape {
