@@ -193,10 +193,17 @@ async fn a_directory_that_others_could_read_is_closed_at_the_start() {
     }
 }
 
+const LOCATION_KEY: &str = "a-key-that-opens-nothing";
+
 #[tokio::test]
 async fn a_locations_key_is_not_readable_on_a_nodes_disk() {
     let cluster = Cluster::start(1).await;
-    assert!(hides_a_locations_key(&cluster.connect(1).await, &cluster.node(1).data).await);
+    let (admin, (_store, endpoint)) = (cluster.connect(1).await, unused_endpoint());
+    let settings = format!("endpoint '{endpoint}', access_key_id 'id', secret_access_key '{LOCATION_KEY}'");
+    admin.run(&format!("CREATE LOCATION lake URL 's3://lake' ({settings})")).await;
+    admin.run(&format!("ALTER LOCATION lake ({settings}, session_token '{LOCATION_KEY}')")).await;
+    let data = cluster.node(1).data;
+    assert!(is_on_disk(&data, &endpoint) && !is_on_disk(&data, LOCATION_KEY));
 }
 
 #[tokio::test]
@@ -209,18 +216,20 @@ async fn a_node_without_a_secret_hides_a_locations_key() {
     let _node = shardline().args(start.split(' ')).spawn().unwrap();
     let anybody = format!("postgresql://anybody@{}", node.sql);
     eventually("it serves", async || Client::connect(&anybody).await.is_ok()).await;
-    let is_hidden = hides_a_locations_key(&Client::connect(&anybody).await.unwrap(), &data).await;
-    crate::known_bug::shows("a location's key is not readable on a node's disk", is_hidden);
+    let (admin, (_store, endpoint)) = (Client::connect(&anybody).await.unwrap(), unused_endpoint());
+    let settings = format!("endpoint '{endpoint}', access_key_id 'id', secret_access_key '{LOCATION_KEY}'");
+    assert_eq!(admin.state(&format!("CREATE LOCATION lake URL 's3://lake' ({settings})")).await, "55000");
+    admin.run(&format!("CREATE LOCATION lake URL 's3://lake' (endpoint '{endpoint}')")).await;
+    assert_eq!(admin.state(&format!("ALTER LOCATION lake ({settings})")).await, "55000");
+    assert!(is_on_disk(&data, &endpoint) && !is_on_disk(&data, LOCATION_KEY));
 }
 
-async fn hides_a_locations_key(admin: &Client, data: &std::path::Path) -> bool {
-    let (unused, key) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), "a-key-that-opens-nothing");
-    let endpoint = format!("http://{}", unused.local_addr().unwrap());
-    let settings = format!("endpoint '{endpoint}', region 'none', access_key_id 'id', secret_access_key '{key}'");
-    admin.run(&format!("CREATE LOCATION lake URL 's3://lake' ({settings})")).await;
-    admin.run(&format!("ALTER LOCATION lake ({settings}, session_token '{key}')")).await;
-    let is_on_disk =
-        |text| std::process::Command::new("grep").args(["-rqF", text]).arg(data).status().unwrap().success();
-    assert!(is_on_disk(&endpoint));
-    !is_on_disk(key)
+fn unused_endpoint() -> (std::net::TcpListener, String) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    (listener, endpoint)
+}
+
+fn is_on_disk(data: &Path, text: &str) -> bool {
+    std::process::Command::new("grep").args(["-rqF", text]).arg(data).status().unwrap().success()
 }

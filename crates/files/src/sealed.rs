@@ -24,17 +24,27 @@ pub(crate) fn use_secret(secret: &Secret) {
     KEY.get_or_init(|| LessSafeKey::new(key));
 }
 
-/// For settings that have been checked. They stay as they are while some member's build could not open them.
+/// For settings that have been checked. Credentials that cannot be sealed are refused, so that none reaches a disk in the clear.
 pub fn seal(StoreSettings(settings): &mut StoreSettings, version: ClusterVersion) -> Result<()> {
-    let Some(key) = KEY.get().filter(|_| version >= ClusterVersion::V5) else { return Ok(()) };
     let credentials = BTreeMap::from_iter(CREDENTIALS.iter().filter_map(|&name| settings.remove_entry(name)));
-    if !credentials.is_empty() {
-        let (nonce, mut bytes) =
-            (rand::random::<[u8; NONCE_LEN]>(), serde_json::to_vec(&credentials).map_err(Error::internal)?);
-        key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), endpoint(settings), &mut bytes)
-            .map_err(Error::internal)?;
-        settings.insert(SEALED.into(), BASE64_STANDARD.encode([&nonce[..], &bytes].concat()));
+    if credentials.is_empty() {
+        return Ok(());
     }
+    let refusal = |reason: &str| {
+        Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("a location's keys cannot be stored {reason}"))
+    };
+    let key = KEY.get().ok_or_else(|| {
+        refusal("in a cluster without a secret")
+            .with_hint("They are encrypted under that secret. Start every node with --secret-file.")
+    })?;
+    if version < ClusterVersion::V5 {
+        return Err(refusal("while some node's build could not decrypt them").with_hint("Finish the upgrade first."));
+    }
+    let (nonce, mut bytes) =
+        (rand::random::<[u8; NONCE_LEN]>(), serde_json::to_vec(&credentials).map_err(Error::internal)?);
+    key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), endpoint(settings), &mut bytes)
+        .map_err(Error::internal)?;
+    settings.insert(SEALED.into(), BASE64_STANDARD.encode([&nonce[..], &bytes].concat()));
     Ok(())
 }
 
