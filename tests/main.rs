@@ -30,6 +30,7 @@ mod faults;
 mod few_descriptors;
 mod files;
 mod filling_disks;
+mod founding;
 mod gauge;
 mod harness;
 mod hostile;

@@ -86,8 +86,7 @@ async fn a_node_that_is_set_up_by_a_file_logs_json_and_ends_an_endless_query_aft
     cluster.launcher("down").await;
     let (node, file) = (cluster.node(1), cluster.dir().join("node.toml"));
     let (data, sql, listen) = (&node.data, &node.sql, &node.listen);
-    fs::write(&file, format!("data = {data:?}\nsql = '{sql}'\nlisten = '{listen}'\ninit = true\ngrace = 1000"))
-        .unwrap();
+    fs::write(&file, format!("data = {data:?}\nsql = '{sql}'\nlisten = '{listen}'\ngrace = 1000")).unwrap();
     let mut command = shardline();
     command.args(["node", "--memory=256MiB", "--threads=2", "--config"]).arg(&file).stderr(Stdio::piped());
     let variables = [("SHARDLINE_GRACE", "1"), ("SHARDLINE_LOG_FORMAT", "json"), ("SHARDLINE_SLOW_AFTER", "0")];

@@ -11,10 +11,10 @@ use catalog_copy::{
 use catalog_state::{MemberState, User, member::Profile, state::Command};
 use futures::future::join_all;
 use model::{ClusterVersion, Error, Incarnation, NodeId, Result, SqlState, Version};
-use tokio::time::{sleep, timeout};
-use transport::{Service, Transport};
+use tokio::time::{Instant, sleep, timeout};
+use transport::Transport;
 
-use crate::{config::Start, host::Host};
+use crate::{config::Start, founding, host::Host};
 
 /// The pause between tries doubles, so that hundreds of waiting nodes do not swamp the one that they wait for.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
@@ -37,12 +37,13 @@ pub async fn identify(
             .with_detail("Nothing was changed.")
             .with_hint("Put its file `identity` back. To add a new node, give it an empty directory."));
     }
+    founding::check_start(start, identity.as_ref(), dir, transport, profile.address).await?;
     let mut identity = match identity {
         Some(identity) => identity.upgrade(dir).map(|()| identity)?,
         None => {
             std::fs::create_dir_all(dir)?;
             sync_parent(dir)?;
-            let founding = matches!(start, Start::Init);
+            let founding = matches!(start, Start::Init | Start::InitUnlessKnown(_));
             let badge = founding.then(|| Badge { cluster: rand::random(), node: FOUNDER });
             let voters = badge.iter().map(|badge| (badge.node, profile.address)).collect();
             let identity = Identity { token: rand::random(), badge, founding, voters, ..Identity::default() };
@@ -58,9 +59,7 @@ pub async fn identify(
         return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
             .with_hint("Give it an address to join, or empty it to found a cluster."));
     }
-    transport.serve_calls(Service::Join, |_, _: Knock| async {
-        Err::<Welcome, _>(Error::new(YET_TO_JOIN, "it has yet to join a cluster itself"))
-    });
+    founding::answer_as_no_member(transport);
     let join = Knock::Join { build: ClusterVersion::NEWEST, token: identity.token, profile: profile.clone() };
     let mut pause = FIRST_PAUSE;
     loop {
@@ -86,7 +85,16 @@ pub async fn identify(
 
 /// Makes or replaces a user through the node at `address`. So the first admin is made, and a lost password replaced.
 pub async fn appoint(transport: &Transport, address: SocketAddr, user: User) -> Result<()> {
-    knock(transport, address, &Knock::Appoint(user)).await.map(drop)
+    let (appointment, began) = (Knock::Appoint(user), Instant::now());
+    loop {
+        match knock(transport, address, &appointment).await {
+            // A founder first listens for a cluster that knows it.
+            Err(error) if error.state == YET_TO_JOIN && began.elapsed() < 2 * timeouts::LONE_VOTER_LISTENS_FOR => {
+                sleep(FIRST_PAUSE).await
+            }
+            answer => return answer.map(drop),
+        }
+    }
 }
 
 /// Tells the voters, through the node at `through`, to wait no longer for what the node at `address` had on its disk.
@@ -222,6 +230,11 @@ impl Host {
     }
 
     pub async fn welcome(&self, knock: Knock) -> Result<Welcome> {
+        if self.is_alone && matches!(knock, Knock::Join { .. }) {
+            let message = format!("the node at {} was started alone, and admits no node", self.node.profile.address);
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("Restart it with --join and the addresses of the new nodes, and then start those."));
+        }
         if matches!(knock, Knock::Join { .. } | Knock::Appoint(_)) && self.node.other_seeds().next().is_none() {
             let _ = self.is_founding.subscribe().wait_for(|is_founding| !is_founding).await;
         }

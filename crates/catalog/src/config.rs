@@ -19,18 +19,22 @@ pub struct Config {
     pub tickets: TicketLimits,
 }
 
-/// What to do with an empty directory. A node that has been in a cluster goes back to it either way.
+/// How a node finds its cluster.
 pub enum Start {
-    /// Found a cluster.
+    /// Found a cluster in an empty directory, at once. The caller knows that no cluster has a node at this address.
     Init,
-    /// Join the cluster of any of these nodes, as a new node.
+    /// The same, unless one of these nodes is in a cluster, or a cluster calls this node as one of its own.
+    InitUnlessKnown(Vec<SocketAddr>),
+    /// Enter the cluster of these nodes, as a new node if the directory is empty. One of them must be another node.
     Join(Vec<SocketAddr>),
+    /// Start a cluster of one again. It admits no node.
+    Alone,
 }
 
 impl Start {
     pub(crate) fn seeds(&self) -> &[SocketAddr] {
         match self {
-            Self::Init => &[],
+            Self::Init | Self::InitUnlessKnown(_) | Self::Alone => &[],
             Self::Join(seeds) => seeds,
         }
     }

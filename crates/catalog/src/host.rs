@@ -28,6 +28,8 @@ pub struct Host {
     pub predecessors: Vec<NodeId>,
     /// Until the identity on the disk says that the cluster is founded, the next start could found it again.
     pub is_founding: watch::Sender<bool>,
+    /// It was started as a cluster of one, so that no copy of its disk can be from before others joined.
+    pub is_alone: bool,
 }
 
 impl Host {

@@ -14,6 +14,7 @@ mod catalog;
 mod commits;
 mod config;
 mod counters;
+mod founding;
 mod holdings;
 mod host;
 mod request_limiter;

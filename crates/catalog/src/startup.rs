@@ -21,7 +21,12 @@ use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 use transport::Service;
 
-use crate::{admission, config::Config, host::Host, request_limiter::RequestLimiter};
+use crate::{
+    admission,
+    config::{Config, Start},
+    host::Host,
+    request_limiter::RequestLimiter,
+};
 
 /// A node that should vote waits at most this long until it can, and then serves queries all the same, unless there is only one voter.
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +53,7 @@ impl Host {
             request_limiter: RequestLimiter::new(),
             predecessors: identity.predecessors.clone(),
             is_founding: watch::Sender::new(identity.founding),
+            is_alone: matches!(start, Start::Alone),
         });
         let memo = node.memos.read()?;
         node.transport.fence(node.id, memo.incarnation);

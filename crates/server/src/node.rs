@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use catalog::{Catalog, Start, TicketLimits};
+use catalog::{Catalog, MemberState, Start, TicketLimits};
 use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::{Executor, Workers};
@@ -123,7 +123,11 @@ impl Server {
         let http = http.transpose()?;
         let transport = Transport::bind(address, config.secret.clone())?;
         let history_dir = data_dir.join("history");
+        let is_alone = matches!(config.start, Start::Alone);
         let (engine, governor) = assemble(config, transport).await?;
+        if is_alone {
+            check_is_alone(engine.catalog())?;
+        }
         engine.keep_history_in(&history_dir);
         engine.start_deriving(&session_threads);
         if engine.authenticator().lets_nobody_in() {
@@ -286,6 +290,16 @@ fn ticket_limits(pool_bytes: usize, threads: usize) -> TicketLimits {
 }
 
 /// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.
+/// If `--alone` worked in a larger cluster, it would stay in the options until the day of a restore from an old disk.
+fn check_is_alone(catalog: &Catalog) -> Result<()> {
+    let snapshot = catalog.latest();
+    let other = snapshot.members().iter().find(|it| it.id != catalog.me() && it.state == MemberState::Active);
+    let Some(other) = other else { return Ok(()) };
+    let message = format!("--alone is for a cluster of one, but this node's cluster also has {}", other.name);
+    Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+        .with_hint("Give --join the addresses of the other nodes instead."))
+}
+
 fn lock(dir: &Path) -> Result<File> {
     let file = make_private(dir).and_then(|()| File::create(dir.join("lock")));
     let file = file.map_err(|error| failed(format!("cannot use {}", dir.display()), error))?;

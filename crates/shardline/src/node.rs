@@ -37,7 +37,7 @@ lost_after = 60, which count in this order.
 SIGTERM stops the node so that clients of other nodes notice nothing. SIGINT stops it at once.";
 
 #[derive(Args)]
-#[command(group(ArgGroup::new("start").required(true)), after_help = OTHER_SOURCES)]
+#[command(group(ArgGroup::new("start").required(true).multiple(true)), after_help = OTHER_SOURCES)]
 pub struct Arguments {
     /// A TOML file of options
     #[arg(long, value_name = "FILE")]
@@ -64,10 +64,19 @@ pub struct Arguments {
     flight: Option<SocketAddr>,
     // Makes the first catalog, so there is no gain to measure. Off because a node that founded one unasked could start
     // a second cluster. Give it only to the first node of a new cluster (journal 081, 400).
-    /// Found a new cluster. Give this to one node, once
+    /// Found a new cluster in an empty directory, unless a node of --join is in one. Give this to one node, once
     #[arg(long, group = "start")]
     init: bool,
-    /// The --listen addresses of some nodes of the cluster to join
+    // Saves the 1.5 seconds in which a founder listens for a cluster that knows it. Off because only a caller that has
+    // just chosen the addresses, as the launcher has, can be sure that there is none (journal 2640).
+    #[arg(long, hide = true, requires = "init")]
+    at_once: bool,
+    // There is no gain to measure. Off because a first node that went on alone unasked could serve an old disk. Give it
+    // whenever a cluster of one restarts (journal 2640).
+    /// Start a cluster of one again. It then admits no node
+    #[arg(long, group = "start", conflicts_with_all = ["init", "join"])]
+    alone: bool,
+    /// The --listen addresses of some other nodes of the cluster
     #[arg(long, group = "start", value_name = "ADDR,...", value_delimiter = ',', value_parser = address)]
     join: Vec<SocketAddr>,
     /// The most memory that the process may use [default: three quarters of the machine's, or the container's]
@@ -118,7 +127,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         sql_address: arguments.sql,
         http_address: arguments.http,
         flight_address: arguments.flight,
-        start: if arguments.init { Start::Init } else { Start::Join(arguments.join) },
+        start: match (arguments.init, arguments.alone) {
+            (true, _) if arguments.at_once => Start::Init,
+            (true, _) => Start::InitUnlessKnown(arguments.join),
+            (_, true) => Start::Alone,
+            _ => Start::Join(arguments.join),
+        },
         domain: arguments.domain.unwrap_or_else(machine::host_name),
         memory_bytes,
         backstop: allocator::backstop(memory_bytes),

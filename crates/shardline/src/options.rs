@@ -10,15 +10,13 @@ use toml::Value;
 
 /// The flags that the variables and the file add to `given`, which begins with the name of `command`.
 pub fn flags(mut command: Command, given: &[OsString], variable: impl Fn(&str) -> Option<String>) -> Result<Vec<Flag>> {
-    // Only then do groups know their members.
     command.build();
     // What is wrong with the command line is said when it is parsed for good.
     let Ok(matches) = command.clone().ignore_errors(true).try_get_matches_from(given) else { return Ok(Vec::new()) };
     let options: Vec<_> =
         command.get_arguments().filter(|option| option.get_long().is_some_and(|long| long != "help")).collect();
     let is_given = |option: &&&Arg| matches.value_source(option.get_id().as_str()) == Some(ValueSource::CommandLine);
-    let mut settled: BTreeSet<_> =
-        options.iter().filter(is_given).flat_map(|option| settles(&command, option)).collect();
+    let mut settled: BTreeSet<_> = options.iter().filter(is_given).flat_map(|option| settles(option)).collect();
 
     let variables = options.iter().filter_map(|&option| {
         let name = format!("SHARDLINE_{}", key(option).to_uppercase());
@@ -27,7 +25,7 @@ pub fn flags(mut command: Command, given: &[OsString], variable: impl Fn(&str) -
     });
     let path = matches.get_one::<PathBuf>("config").cloned();
     let path = path.or(variable("SHARDLINE_CONFIG").filter(|path| !path.is_empty()).map(PathBuf::from));
-    let keys = path.map_or(Ok(Vec::new()), |path| read(path, &options))?;
+    let keys = path.clone().map_or(Ok(Vec::new()), |path| read(path, &options))?;
 
     let mut flags = Vec::new();
     for layer in [variables.collect(), keys] {
@@ -44,11 +42,15 @@ pub fn flags(mut command: Command, given: &[OsString], variable: impl Fn(&str) -
                 (false, _) => bail!("{origin} must be true or false"),
             };
             match texts.is_empty() {
-                true => settled.extend([option.get_id().to_string()]),
-                false => settled.extend(settles(&command, option)),
+                true => settled.extend([option.get_id().as_str()]),
+                false => settled.extend(settles(option)),
             }
             flags.extend(texts.into_iter().map(|text| Flag { text, origin: origin.clone() }));
         }
+    }
+    // A file that names no other node describes a cluster of one, so the package's unit needs no option for that.
+    if let Some(path) = path.filter(|_| !settled.contains("alone")) {
+        flags.push(Flag { text: "--alone".into(), origin: format!("the lack of join in {}", path.display()) });
     }
     Ok(flags)
 }
@@ -88,12 +90,13 @@ fn key(option: &Arg) -> String {
     option.get_long().unwrap_or_default().replace('-', "_")
 }
 
-/// The option and its alternatives: `--join` overrules a file's `init = true`.
-fn settles(command: &Command, option: &Arg) -> Vec<String> {
-    let choices = command.get_groups().filter(|&group| !group.clone().is_multiple());
-    let names = |group: &clap::ArgGroup| group.get_args().cloned().collect::<Vec<_>>();
-    let alternatives = choices.map(names).filter(|names| names.contains(option.get_id())).flatten();
-    alternatives.chain([option.get_id().clone()]).map(|id| id.to_string()).collect()
+/// The option and those that it overrules. `--init` keeps a file's `join`, as the nodes to ask before it founds.
+fn settles(option: &Arg) -> Vec<&str> {
+    match option.get_id().as_str() {
+        "init" => vec!["init", "alone"],
+        "join" | "alone" => vec!["init", "join", "alone"],
+        id => vec![id],
+    }
 }
 
 #[cfg(test)]
@@ -126,7 +129,10 @@ mod tests {
     fn an_option_overrules_its_alternatives() {
         assert_eq!(added("node", &[], "init = true").unwrap(), "--init");
         assert_eq!(added("node --join 1", &[], "init = true").unwrap(), "");
-        assert_eq!(added("node", &[("SHARDLINE_INIT", "true")], "join = ['1']").unwrap(), "--init");
+        assert_eq!(added("node", &[("SHARDLINE_INIT", "true")], "join = ['1']").unwrap(), "--init --join=1");
+        assert_eq!(added("node --alone", &[], "join = ['1']").unwrap(), "");
+        assert_eq!(added("node --init", &[], "alone = true").unwrap(), "");
+        assert_eq!(added("node", &[], "threads = 1").unwrap(), "--threads=1 --alone");
         assert_eq!(added("node", &[("SHARDLINE_INIT", "false")], "init = true\njoin = ['1']").unwrap(), "--join=1");
     }
 

@@ -2,10 +2,11 @@
 
 use std::{path::Path, time::Duration};
 
+use server::Start;
+
 use crate::{
     cluster::Cluster,
     forgetting::{SETTLE, all_have, create, denies},
-    known_bug,
     runner::Runner,
 };
 
@@ -26,9 +27,47 @@ fn rolled_back(seed: u64, root: &Path, few: usize, machines: usize) -> Cluster {
     cluster
 }
 
-/// Nothing tells it from a cluster of one. Once it hears the others it must stop, and they must have lost nothing.
+/// Each of these options could have been in use while the cluster grew.
 #[test]
 fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let mut cluster = rolled_back(seed, root, 1, 3);
+        cluster.may_halt = true;
+        cluster.isolate(&[1]);
+        match seed % 3 {
+            0 => cluster.join(1, [1]),
+            1 => cluster.start_as(1, Start::Init),
+            _ => cluster.start_as(1, Start::InitUnlessKnown(Vec::new())),
+        }
+        assert!(cluster.run_until(SETTLE, |cluster| cluster.is_up(1) || !cluster.exits(1).is_empty()));
+        assert!(!cluster.is_up(1), "it serves its old disk");
+        cluster.kill(1);
+        cluster.heal();
+        cluster.start(1);
+        all_have(&mut cluster, "v");
+    });
+}
+
+/// It names no peer, and has lost its disk soon after the others have elected a leader, or long after.
+#[test]
+fn a_first_node_with_an_empty_disk_founds_no_cluster_beside_the_one_that_calls_it() {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let mut cluster = rolled_back(seed, root, 1, 3);
+        cluster.may_halt = true;
+        cluster.wipe(1);
+        cluster.run_for(Duration::from_secs([5, 10, 70][seed as usize % 3]));
+        cluster.start_as(1, Start::InitUnlessKnown(Vec::new()));
+        assert!(cluster.run_until(SETTLE, |cluster| cluster.is_up(1) || !cluster.exits(1).is_empty()));
+        assert!(!cluster.is_up(1), "it has founded a second cluster");
+        cluster.kill(1);
+        cluster.start(1);
+        all_have(&mut cluster, "v");
+    });
+}
+
+/// An operator has said that it is a cluster of one. Once it hears the others it must stop, and they must have lost nothing.
+#[test]
+fn a_first_node_that_is_wrongly_started_alone_stops_when_it_hears_the_others() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
         let mut cluster = Cluster::found(seed, root, 1);
         cluster.may_halt = true;
@@ -42,7 +81,6 @@ fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
         cluster.isolate(&[1]);
         cluster.join(1, []);
         cluster.run_for(SETTLE / 2);
-        known_bug::shows("a first node on an old disk denies no commit", !denies(&mut cluster, 1, "v"));
 
         // It has no address at which to ask their leader about its history.
         (0..[1, 40][seed as usize % 2]).for_each(|number| create(&mut cluster, 1, &format!("alone{number}")));
@@ -112,7 +150,7 @@ fn a_first_node_that_went_on_alone_and_was_joined_stops_no_sound_node() {
         let (first, sound) = (Vec::from_iter(1..=few), Vec::from_iter(few + 1..=machines));
         let new = Vec::from_iter((0..joining).map(|_| cluster.add_machine()));
         cluster.isolate(&sound);
-        first.iter().for_each(|&machine| cluster.join(machine, []));
+        first.iter().for_each(|&machine| cluster.join(machine, new.iter().copied()));
         new.iter().for_each(|&machine| cluster.join(machine, [1]));
         cluster.await_all_up();
         create(&mut cluster, 1, "alone");

@@ -35,6 +35,8 @@ pub struct Incarnations {
     is_fenced: watch::Sender<bool>,
     pub descent: Mutex<Descent>,
     pub claimant: watch::Sender<Option<NodeId>>,
+    /// The node that a member of some cluster has dialed here, while this one had no id.
+    pub sought: watch::Sender<Option<NodeId>>,
 }
 
 /// What a connection knows of the processes at its ends.

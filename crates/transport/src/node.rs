@@ -173,6 +173,12 @@ impl Transport {
         }
     }
 
+    /// Waits until a member of some cluster has dialed this address before `identify`, and gives the id that it expected.
+    pub async fn sought(&self) -> NodeId {
+        let mut sought = self.0.incarnations.sought.subscribe();
+        sought.wait_for(Option::is_some).await.ok().and_then(|sought| *sought).expect("the sender is alive")
+    }
+
     /// [`UNIDENTIFIED`] until `identify`.
     pub fn me(&self) -> NodeId {
         self.0.me()
@@ -335,6 +341,9 @@ impl TransportNode {
         let mut state = self.state.lock();
         let ours = hello.from == UNIDENTIFIED || hello.cluster == state.cluster;
         let meant = hello.to == UNIDENTIFIED || hello.to == state.me;
+        if state.me == UNIDENTIFIED && hello.from != UNIDENTIFIED && !meant {
+            self.incarnations.sought.send_replace(Some(hello.to));
+        }
         if !ours || !meant || !self.is_open(&state) {
             return None;
         }

@@ -46,7 +46,7 @@ impl Cluster {
         cluster
     }
 
-    /// Starts them side by side: the first node with `Init` if it has its directory or all start, the others with `Join`.
+    /// Starts them side by side: the first node with `Init` if all start and its directory is empty.
     pub async fn restart(&mut self, nodes: &[usize]) {
         let opening: Vec<_> =
             nodes.iter().map(|&node| self.begin_opening(node, nodes.len() == self.addresses.len())).collect();
@@ -57,7 +57,9 @@ impl Cluster {
 
     pub fn begin_opening(&mut self, node: usize, all_start: bool) -> tokio::task::JoinHandle<Result<Catalog>> {
         let start = match (all_start, node) {
-            (true, 0) => Start::Init,
+            (true, 0) if !self.dir(0).join("identity").exists() => Start::Init,
+            (true, 0) if self.addresses.len() == 1 => Start::Alone,
+            (true, 0) => Start::Join(self.addresses.clone()),
             (true, _) => Start::Join(vec![self.address(0)]),
             (false, _) => Start::Join(self.addresses.clone()),
         };

@@ -75,7 +75,7 @@ async fn a_lone_node_refuses_a_damaged_last_commit_and_leaves_its_file() {
     cluster.stop(0).await;
     cluster.restore_disk(0, &killed);
     flip(&cluster.dir(0).join("voter.redb"), b"the_last_commit");
-    let error = cluster.open(0, Start::Init).await.err().unwrap();
+    let error = cluster.open(0, Start::Alone).await.err().unwrap();
     assert_eq!(error.state, SqlState::DATA_CORRUPTED, "{error}");
     assert!(cluster.dir(0).join("voter.redb").exists() && !cluster.dir(0).join("voter.damaged").exists());
 }

@@ -284,7 +284,7 @@ async fn a_founder_rolled_back_to_when_it_was_alone_does_not_go_on_alone() {
     cluster.stop(0).await;
     cluster.load(1, &table).await.unwrap();
     cluster.restore_disk(0, &old_disk);
-    let founder = cluster.open(0, Start::Init).await.unwrap();
+    let founder = cluster.open(0, Start::Alone).await.unwrap();
     cluster.adopt(0, founder);
     assert_eq!(cluster.count(0, &table).await.unwrap(), 24);
 

@@ -54,7 +54,7 @@ async fn a_new_cluster_has_the_newest_version_and_a_node_stops_once_that_passes_
     let complaint = format!("the cluster is at version {build}");
     assert!(cluster::patiently(cluster.node(0).fenced()).await.message.contains(&complaint));
     cluster.stop(0).await;
-    assert!(cluster.open(0, Start::Init).await.err().unwrap().message.contains(&complaint));
+    assert!(cluster.open(0, Start::Alone).await.err().unwrap().message.contains(&complaint));
 }
 
 #[tokio::test]

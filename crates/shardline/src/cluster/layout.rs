@@ -28,6 +28,9 @@ const DEFAULT_MEMORY_MIB: (usize, usize) = (128, 8192);
 /// In the form that PostgreSQL's clients read.
 const PASSWORD_FILE: &str = "pgpass";
 
+/// In the directory of a node that has ever started.
+const IDENTITY_FILE: &str = "catalog/identity";
+
 /// What `cluster.json` holds. Scripts rely on each node's `name`, `pid`, `dsn` and `data`.
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
@@ -64,6 +67,10 @@ pub struct Member {
 }
 
 impl Member {
+    pub fn has_identity(&self) -> bool {
+        self.data.join(IDENTITY_FILE).exists()
+    }
+
     /// The number in its name, less one. It is its position until a node is drained.
     pub fn ordinal(&self) -> usize {
         self.name.trim_start_matches('n').parse::<usize>().map_or(0, |number| number.saturating_sub(1))
@@ -176,7 +183,7 @@ impl Directory {
         for entry in fs::read_dir(&self.path)? {
             let node = entry?.path();
             ensure!(
-                !node.join("catalog/identity").exists(),
+                !node.join(IDENTITY_FILE).exists(),
                 "{} has no cluster.json, but {} holds a node's data. Put cluster.json back, or use another directory",
                 self.path.display(),
                 node.display()

@@ -208,7 +208,14 @@ async fn launch(directory: &Directory, layout: &mut Layout, positions: Vec<usize
             layout.founded = true;
             rest = &rest[1..];
         }
-        for name in readiness::serving_or_removed(start(directory, layout, rest)?).await? {
+        let mut rest = rest.to_vec();
+        if layout.nodes.len() > 1 && process::runs_alone(directory, &layout.nodes[0]) {
+            eprintln!("Restarting {}, so that it admits other nodes.", layout.nodes[0].name);
+            directory.write(layout)?;
+            process::stop_gently(directory, &layout.nodes[0], layout.upkeep.grace()).await?;
+            rest.insert(0, 0);
+        }
+        for name in readiness::serving_or_removed(start(directory, layout, &rest)?).await? {
             drain::forget(directory, layout, &name).await?;
         }
         let last_started = layout.nodes.iter().rposition(|node| names.contains(&node.name));

@@ -32,6 +32,8 @@ use super::layout::{Directory, Layout, Member};
 /// A node is told of this many others: one more than the catalog has voters.
 const SEEDS: usize = 6;
 
+const ALONE: &str = "--alone";
+
 /// How long nodes get to end after each signal.
 pub const STOP_WAIT: Duration = Duration::from_secs(20);
 
@@ -94,12 +96,14 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     command.args(["--listen", &node.listen.to_string(), "--sql", &node.sql.to_string()]);
     command.args(["--http", &node.http.to_string(), "--flight", &node.flight.to_string()]);
     command.args(options(directory, layout, node));
-    if layout.founded {
-        let others = layout.nodes.iter().filter(|other| other.name != node.name || layout.nodes.len() == 1);
-        let seeds: Vec<_> = others.take(SEEDS).map(|other| other.listen.to_string()).collect();
-        command.args(["--join", &seeds.join(",")]);
+    let others = layout.nodes.iter().filter(|other| other.name != node.name);
+    let seeds: Vec<_> = others.take(SEEDS).map(|other| other.listen.to_string()).collect();
+    if !layout.founded && !node.has_identity() {
+        command.args(["--init", "--at-once"]);
+    } else if !layout.founded || seeds.is_empty() {
+        command.arg(ALONE);
     } else {
-        command.arg("--init");
+        command.args(["--join", &seeds.join(",")]);
     }
     command.stdin(lock.try_clone()?).stdout(log.try_clone()?).stderr(log);
     // The terminal's signals do not reach another process group. A session for each node would do that too, but Linux
@@ -126,8 +130,17 @@ fn options(directory: &Directory, layout: &Layout, node: &Member) -> Vec<OsStrin
 /// Whether the node's process is known to have the options of `layout`. `cluster.json` cannot tell, since a launcher may
 /// have been interrupted after it wrote that.
 pub fn has_options(directory: &Directory, layout: &Layout, node: &Member) -> bool {
+    was_given(directory, node, &options(directory, layout, node))
+}
+
+/// Whether the node runs as a cluster of one, which admits no other.
+pub fn runs_alone(directory: &Directory, node: &Member) -> bool {
+    runs(directory, node) && was_given(directory, node, &[ALONE.into()])
+}
+
+fn was_given(directory: &Directory, node: &Member, wanted: &[OsString]) -> bool {
     let line = pid_of(directory, node).and_then(|pid| fs::read(format!("/proc/{pid}/cmdline")).ok());
-    let (line, wanted) = (line.unwrap_or_default(), options(directory, layout, node));
+    let line = line.unwrap_or_default();
     let given = Vec::from_iter(line.split(|&byte| byte == 0).map(std::ffi::OsStr::from_bytes));
     given.windows(wanted.len()).any(|part| part == wanted)
 }

@@ -26,6 +26,10 @@ use crate::{
     system,
 };
 
+/// Why a start may fail: another process is this node, its files are damaged, or its options are refused.
+const REASONS_TO_EXIT: [SqlState; 3] =
+    [SqlState::OBJECT_IN_USE, SqlState::DATA_CORRUPTED, SqlState::INVALID_PARAMETER_VALUE];
+
 /// A node to which nothing happens is still run this often, so its timers fire up to this much late.
 const TICK: Duration = Duration::from_millis(10);
 
@@ -176,11 +180,13 @@ impl Cluster {
         self.join(machine, self.machines_but(&[machine]));
     }
 
+    /// Through no machine at all, it starts alone.
     pub fn join(&mut self, machine: usize, through: impl IntoIterator<Item = usize>) {
-        self.start_as(machine, Start::Join(through.into_iter().map(address).collect()));
+        let seeds = Vec::from_iter(through.into_iter().map(address));
+        self.start_as(machine, if seeds.is_empty() { Start::Alone } else { Start::Join(seeds) });
     }
 
-    fn start_as(&mut self, machine: usize, start: Start) {
+    pub fn start_as(&mut self, machine: usize, start: Start) {
         if self.is_running(machine) {
             return;
         }
@@ -216,9 +222,7 @@ impl Cluster {
         process.runtime.spawn(async move {
             match assembled.await {
                 Ok((engine, _)) => drop(ended.set(up.get_or_init(|| engine).catalog().fenced().await)),
-                Err(error) if [SqlState::OBJECT_IN_USE, SqlState::DATA_CORRUPTED].contains(&error.state) => {
-                    drop(ended.set(error))
-                }
+                Err(error) if REASONS_TO_EXIT.contains(&error.state) => drop(ended.set(error)),
                 Err(error) => assert!(is_leaving && error.message.contains("was removed"), "n{machine}: {error}"),
             }
         });
