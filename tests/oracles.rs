@@ -27,6 +27,12 @@ async fn larkspur_agrees_with_duckdb() {
     under_every_strategy("--workload larkspur --scale 0.02").await;
 }
 
+#[tokio::test]
+#[ignore = "needs Python with duckdb"]
+async fn night_agrees_with_duckdb() {
+    under_every_strategy("--workload night --scale 0.02").await;
+}
+
 async fn under_every_strategy(workload: &str) {
     let cluster = Cluster::start(4).await;
     let dsns: Vec<_> = cluster.nodes().into_iter().map(|node| node.dsn).collect();

@@ -15,7 +15,7 @@ use clap::{Args, ValueEnum};
 use local::{Build, Local};
 use tempfile::TempDir;
 use workloads::{
-    Harder, Larkspur, Part, Tpcds, Tpch, Workload,
+    Harder, Larkspur, Night, Part, Tpcds, Tpch, Workload,
     bench::{self, Bench, Event, Launcher, LiveTraffic, Phase, Processes, Traffic, Trouble},
 };
 
@@ -25,10 +25,10 @@ use crate::{cluster, node::budget, size::Size};
 pub struct Arguments {
     #[arg(long, value_enum, default_value = "larkspur")]
     workload: Name,
-    /// Larkspur's gigabytes, or the scale factor of TPC-H and TPC-DS
+    /// The gigabytes of Larkspur or Night, or the scale factor of TPC-H and TPC-DS
     #[arg(long, visible_alias = "gb", default_value_t = 0.1)]
     scale: f64,
-    /// Decides Larkspur's data and literals, and the arrivals of the mix
+    /// Decides the data and literals of Larkspur and Night, and the arrivals of the mix
     #[arg(long, default_value_t = 1)]
     seed: u64,
 
@@ -130,6 +130,8 @@ enum Name {
     Harder,
     /// Larkspur with dashboards' joins and small transactions beside the analysts
     Live,
+    /// A parcel carrier's warehouse with text keys and wide rows, the queries of tools, and a night of rebuilds and merges
+    Night,
     Tpch,
     Tpcds,
 }
@@ -179,6 +181,7 @@ async fn measure(arguments: &Arguments, plan: Plan, dsns: Vec<String>, local: Op
         Name::Larkspur => (Some("larkspur"), Arc::new(larkspur())),
         Name::Harder => (Some("harder"), Arc::new(Harder(larkspur()))),
         Name::Live => (Some("live"), Arc::new(larkspur())),
+        Name::Night => (None, Arc::new(Night::new(arguments.scale, arguments.seed))),
         Name::Tpch => (None, Arc::new(Tpch { scale: arguments.scale })),
         Name::Tpcds => (None, Arc::new(Tpcds::new(arguments.scale)?)),
     };
@@ -219,7 +222,8 @@ async fn measure(arguments: &Arguments, plan: Plan, dsns: Vec<String>, local: Op
             .settings
             .extend(reuse.map(|value| format!("shardline.reuse={value}")).inspect(|it| println!("with {it}")));
         let all_right = match &plan {
-            Plan::Alone => bench::alone(&bench).await?,
+            Plan::Alone if bench.names_a_statement() => bench::statements(&bench).await?,
+            Plan::Alone => bench::alone(&bench).await? & bench::statements(&bench).await?,
             Plan::Beside(phase) => {
                 bench::crowds(&bench, &arguments.beside, *phase, launcher.context("no local cluster")?).await?
             }

@@ -4,8 +4,10 @@
 
 pub mod bench;
 mod client;
+mod dice;
 mod larkspur;
 mod load;
+mod night;
 mod oracle;
 mod tpcds;
 mod tpch;
@@ -14,6 +16,7 @@ mod write;
 pub use client::{Rows, connect, rows};
 pub use larkspur::{Harder, Larkspur};
 pub use load::{Part, check_loaded, claim, create_tables, load};
+pub use night::Night;
 pub use oracle::{Answer, Oracle};
 pub use tpcds::Tpcds;
 pub use tpch::Tpch;
@@ -43,6 +46,11 @@ pub trait Workload: Send + Sync {
     /// Variant 0 is the queries as published. Others have other literals.
     fn queries(&self, variant: u64) -> Vec<Query>;
 
+    /// Those that write tables of their own, in the order in which they run.
+    fn statements(&self) -> Vec<Statement> {
+        Vec::new()
+    }
+
     /// Where its mix comes from, if not from a few variants of `queries`.
     fn draw(&self, _seed: u64) -> Option<Draw> {
         None
@@ -51,6 +59,13 @@ pub trait Workload: Send + Sync {
 
 /// Makes the next query of a mix, given whether that is due in the first half.
 pub type Draw = Box<dyn FnMut(bool) -> Query>;
+
+pub struct Statement {
+    pub name: &'static str,
+    /// The one that it makes or changes.
+    pub table: &'static str,
+    pub sql: &'static str,
+}
 
 #[derive(Clone, Debug)]
 pub struct Query {

@@ -21,6 +21,13 @@ def seconds(sql):
     return json.dumps([time.monotonic() - start, time.process_time() - cpu])
 
 
+def write(sql: str) -> str:
+    start, cpu = time.monotonic(), time.process_time()
+    run(sql)
+    run("CHECKPOINT")
+    return json.dumps([time.monotonic() - start, time.process_time() - cpu])
+
+
 def without_float_errors(sql: str) -> str:
     """DuckDB divides decimals as floats. So it rounds 23 / 40 to 0.57, and ranks equal ratios of TPC-DS's q49 apart."""
     return sql.replace("ORDER BY currency_ratio", "ORDER BY round(currency_ratio, 12)").replace("round(", "rounded(")
@@ -50,7 +57,7 @@ run("CREATE TEMP MACRO rounded(x, digits := 0) AS round(x::decimal(38, 12), digi
 for line in sys.stdin:
     verb, sql = json.loads(line)
     try:
-        reply = '{"Ok":' + {"run": run, "seconds": seconds, "rows": rows, "tpcds": tpcds}[verb](sql) + "}"
+        reply = '{"Ok":' + {"run": run, "seconds": seconds, "rows": rows, "write": write, "tpcds": tpcds}[verb](sql) + "}"
     except (duckdb.Error, ImportError) as error:
         reply = json.dumps({"Err": str(error)})
     print(reply, flush=True)

@@ -68,6 +68,11 @@ impl Oracle {
         self.request("seconds", sql)
     }
 
+    /// Runs a statement and a checkpoint, and gives the wait and the CPU time of both.
+    pub fn write(&mut self, sql: &str) -> Result<[f64; 2]> {
+        self.request("write", sql)
+    }
+
     pub(crate) fn tpcds() -> Result<TpcdsTexts> {
         let texts = Self::open(Path::new(":memory:"), TempDir::new()?)?.request("tpcds", "");
         texts.context("TPC-DS's queries need `pip install duckdb-extension-tpcds`, in the same version as duckdb")

@@ -5,6 +5,7 @@ use std::{
 
 use anyhow::Result;
 use itertools::Itertools;
+use tokio_postgres::Client;
 
 use super::{
     Bench,
@@ -15,7 +16,7 @@ use super::{
 use crate::client::number;
 
 /// Of the statement that ended last.
-const MOVED_BYTES: &str =
+pub(super) const MOVED_BYTES: &str =
     "SELECT bytes_moved FROM shardline.queries WHERE state <> 'running' ORDER BY started_at DESC LIMIT 1";
 
 /// Asks one query at a time, once in each variant, and prints a line for each. Says whether all were right.
@@ -24,11 +25,8 @@ const MOVED_BYTES: &str =
 /// plans and reports. "loopback" is the kernel's count, with headers, our own connection and whatever else the machine
 /// sends. The means are of the queries that were right, and the others are named after them.
 pub async fn alone(bench: &Bench) -> Result<bool> {
-    let (client, additions, variants) = (bench.connect(0).await?, bench.additions().await?, bench.variants as usize);
-    // DuckDB computes each query from its tables. Builds that lack the setting do so too.
-    if !bench.settings.iter().any(|setting| setting.starts_with("shardline.reuse")) {
-        client.batch_execute("SET shardline.reuse = off").await.ok();
-    }
+    let (client, additions) = (connect_without_reuse(bench).await?, bench.additions().await?);
+    let variants = bench.variants as usize;
     let mut queries = bench.queries()?;
     queries.sort_by_cached_key(|query| query.name.clone());
     let (mut replies, mut figures) = (Vec::new(), Vec::new());
@@ -51,27 +49,43 @@ pub async fn alone(bench: &Bench) -> Result<bool> {
     let (oracle_seconds, verdicts) = judged.await?;
     figures.iter_mut().zip(oracle_seconds).for_each(|(figures, seconds)| [figures[1], figures[5]] = seconds);
 
-    println!("{:26}   wait s  DuckDB s    CPU s   moved MB  loopback MB DuckDB CPU s", "");
-    let (mut lines, mut others) = (Vec::new(), Vec::new());
-    for ((queries, runs), verdicts) in
-        queries.chunks(variants).zip(figures.chunks(variants)).zip(verdicts.chunks(variants))
-    {
+    let shapes = queries.chunks(variants).zip(figures.chunks(variants)).zip(verdicts.chunks(variants));
+    let lines = shapes.map(|((queries, runs), verdicts)| {
         let median = |at: usize| percentile(&mut runs.iter().map(|run| run[at]).collect::<Vec<_>>(), 0.5);
         let line = [median(0), median(1), median(2), runs[0][3], runs[0][4], median(5)];
         let verdict = verdicts.iter().find(|&verdict| *verdict != Verdict::Right).unwrap_or(&Verdict::Right);
-        print_line(&queries[0].name, line, &verdict.to_string());
+        (queries[0].name.clone(), line, verdict.clone())
+    });
+    Ok(print_figures(&lines.collect_vec()))
+}
+
+/// DuckDB computes each query from its tables. Builds that lack the setting do so too.
+pub(super) async fn connect_without_reuse(bench: &Bench) -> Result<Client> {
+    let client = bench.connect(0).await?;
+    if !bench.settings.iter().any(|setting| setting.starts_with("shardline.reuse")) {
+        client.batch_execute("SET shardline.reuse = off").await.ok();
+    }
+    Ok(client)
+}
+
+/// Says whether all were right.
+pub(super) fn print_figures(all: &[(String, [f64; 6], Verdict)]) -> bool {
+    println!("{:26}   wait s  DuckDB s    CPU s   moved MB  loopback MB DuckDB CPU s", "");
+    let (mut lines, mut others) = (Vec::new(), Vec::new());
+    for (name, line, verdict) in all {
+        print_line(name, *line, &verdict.to_string());
         match verdict {
-            Verdict::Right => lines.push((&queries[0].name, line)),
-            Verdict::Wrong(_) => others.push(("WRONG", &queries[0].name)),
-            Verdict::Refused(_) => others.push(("refused", &queries[0].name)),
-            Verdict::Failed(_) => others.push(("failed", &queries[0].name)),
+            Verdict::Right => lines.push((name, *line)),
+            Verdict::Wrong(_) => others.push(("WRONG", name)),
+            Verdict::Refused(_) => others.push(("refused", name)),
+            Verdict::Failed(_) => others.push(("failed", name)),
         }
     }
     print_summary(&lines, lines.len() + others.len());
     for (verdict, names) in others.iter().copied().into_group_map().into_iter().sorted() {
         println!("{verdict}, and in no mean: {}", names.iter().join(" "));
     }
-    Ok(others.is_empty())
+    others.is_empty()
 }
 
 fn print_summary(right: &[(&String, [f64; 6])], asked: usize) {

@@ -13,6 +13,7 @@ mod open_loop;
 mod outside;
 mod picture;
 mod report;
+mod statements;
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -23,6 +24,7 @@ pub use events::{Event, Launcher};
 pub use live::{LiveTraffic, live};
 pub use mix::{Phase, Traffic, climb, mix};
 pub use outside::Processes;
+pub use statements::statements;
 use tokio_postgres::Client;
 
 use crate::{Oracle, Query, Workload, client::number, connect};
@@ -45,6 +47,11 @@ pub struct Bench {
 }
 
 impl Bench {
+    /// Whether `only` is the whole name of one of the workload's statements, which leaves out all queries.
+    pub fn names_a_statement(&self) -> bool {
+        self.workload.statements().iter().any(|statement| statement.name == self.only)
+    }
+
     /// Connections are spread over the nodes by their number.
     async fn connect(&self, number: usize) -> Result<Client> {
         let client = connect(&self.dsns[number % self.dsns.len()]).await?;

@@ -9,14 +9,11 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use rand::{Rng, rngs::StdRng};
 
-use super::{
-    Larkspur,
+use super::{Larkspur, literals::fill, queries::heading, tables::RESELLER};
+use crate::{
+    Query, Rows, Write,
     dice::{DAYS, Dice, day},
-    literals::fill,
-    queries::heading,
-    tables::RESELLER,
 };
-use crate::{Query, Rows, Write};
 
 const ORDERS_EACH: u64 = 10;
 const RETURNS_EACH: u64 = 2;

@@ -3,7 +3,6 @@
 //! One reseller places 8% of the orders, 4% have no customer, and products follow a Zipf law.
 
 mod ad_hoc;
-mod dice;
 mod harder;
 mod literals;
 mod live;
@@ -15,6 +14,7 @@ use std::ops::RangeInclusive;
 pub use ad_hoc::AD_HOC;
 pub use harder::{Fresh, Harder};
 pub use live::{ORDER_HEADER, Transaction, dashboards};
+pub use queries::heading;
 
 use crate::{Query, Workload, Write};
 

@@ -1,7 +1,7 @@
 use chrono::{Days, NaiveDate};
 
-use super::{Larkspur, dice::Dice};
-use crate::Query;
+use super::Larkspur;
+use crate::{Query, dice::Dice};
 
 macro_rules! files {
     ($($name:literal),* $(,)?) => {

@@ -4,10 +4,8 @@ use std::fmt::{Result, Write};
 
 use chrono::{Datelike, Days};
 
-use super::{
-    Larkspur,
-    dice::{DAYS, Dice, day, hundredths, nullable},
-};
+use super::Larkspur;
+use crate::dice::{DAYS, Dice, day, hundredths, nullable, row};
 
 pub const RESELLER: u64 = 42;
 const LATE_DAYS: u64 = 60;
@@ -20,15 +18,6 @@ const LABELS: u64 = 120;
 
 /// A table, its ticks, and what writes the rows of tick `i`, counted from one. Most ticks are one row.
 pub type Recipe = (&'static str, u64, fn(&Larkspur, u64, &mut String) -> Result);
-
-/// Writes its arguments as one line.
-macro_rules! row {
-    ($csv:expr, $first:expr $(, $rest:expr)* $(,)?) => {{
-        write!($csv, "{}", $first)?;
-        $(write!($csv, ",{}", $rest)?;)*
-        $csv.write_char('\n')
-    }};
-}
 
 impl Larkspur {
     /// The largest come first, so that a load starts with them.

@@ -92,3 +92,13 @@ pub fn hundredths(count: u64) -> impl Display {
 pub fn nullable(value: Option<impl Display>) -> impl Display {
     from_fn(move |f| -> fmt::Result { value.as_ref().map_or(Ok(()), |value| value.fmt(f)) })
 }
+
+/// Writes its arguments as one line.
+macro_rules! row {
+    ($csv:expr, $first:expr $(, $rest:expr)* $(,)?) => {{
+        write!($csv, "{}", $first)?;
+        $(write!($csv, ",{}", $rest)?;)*
+        $csv.write_char('\n')
+    }};
+}
+pub(crate) use row;
