@@ -46,6 +46,10 @@ use crate::{
 /// long because rows that it passes on cross the network.
 const TRIAL_GROUPS: usize = 1 << 21;
 
+/// It also gives up once such tables hold this part of the query's share. They keep all of it while they deliver their
+/// groups, and just then the exchange above and the final aggregation need room on the same node.
+const FUTILE_SHARE_DIVISOR: usize = 3;
+
 /// Workers' own tables are only a first step, whose groups are all hashed again when they are merged. When one has the
 /// groups of this many batches, and whenever they have doubled, its worker asks whether it pays.
 const OWN_TRIAL_BATCHES: usize = 2;
@@ -214,14 +218,13 @@ impl Task {
                     }
                     continue;
                 }
-                let has_tried_enough = |table: &Table| self.partial && table.is_futile() && table.groups() >= TRIAL_GROUPS;
-                if !has_tried_enough(&table) && table.try_add_dense(&batch)? {
+                if !self.has_tried_enough(&table) && table.try_add_dense(&batch)? {
                     continue;
                 }
                 let step_rows = table.step_rows();
                 for start in (0..batch.num_rows()).step_by(step_rows) {
                     let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
-                    let full = has_tried_enough(&table) || !table.try_make_room(&rows)?;
+                    let full = self.has_tried_enough(&table) || !table.try_make_room(&rows)?;
                     if full && table.groups() > 1 && level.depth < MOST_LEVELS {
                         rows_to_pass = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
                         for states in std::mem::replace(&mut table, new_table()).into_states() {
@@ -283,6 +286,12 @@ impl Task {
                 }
             }
         })
+    }
+
+    fn has_tried_enough(&self, table: &Table) -> bool {
+        let most_bytes = || self.limits.account.share_bytes() / FUTILE_SHARE_DIVISOR / self.sharers;
+        let is_large = || table.held_bytes() > self.limits.floor_bytes && table.held_bytes() > most_bytes();
+        self.partial && table.is_futile() && (table.groups() >= TRIAL_GROUPS || is_large())
     }
 
     /// Hands rows straight to the merge, each as a group of its own, if there is ample memory for them.

@@ -113,7 +113,7 @@ impl<'a> Table<'a> {
         self.keys.group_bytes() + self.accumulators.iter().map(|accumulators| accumulators.group_bytes()).sum::<usize>()
     }
 
-    fn held_bytes(&self) -> usize {
+    pub fn held_bytes(&self) -> usize {
         self.keys.held_bytes()
             + self.dense.held_bytes()
             + self.accumulators.iter().map(|accumulators| accumulators.held_bytes()).sum::<usize>()

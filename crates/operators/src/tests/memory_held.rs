@@ -117,6 +117,19 @@ fn a_join_that_repeats_one_huge_row() {
     assert_bounded(&join(JoinKind::Inner, Side::Right), || vec![rows(2000, 8, |_| 7), rows(1, 100_000, |_| 7)], 2000);
 }
 
+#[tokio::test]
+async fn a_partial_aggregation_that_reduces_nothing_leaves_room_for_the_final_one() {
+    const POOL_BYTES: usize = 32 << 20;
+    let [key, text, _, least] = columns();
+    let calls = vec![AggregateCall { function: Aggregate::Min, args: vec![text], order: vec![], output: least }];
+    let operator = Operator::Aggregate(Aggregation { keys: vec![key], calls, partial: true });
+    let account = Governor::new(POOL_BYTES, std::env::temp_dir()).unwrap().account();
+    let (inputs, context) = (vec![rows(ROWS, 160, scattered)], Context { account: account.clone(), workers: 1 });
+    let outputs = crate::run(&plan(operator, [&[key, text][..]], &[least]), inputs, &context).unwrap();
+    assert_eq!(crate::merge(outputs).try_fold(0, async |rows, batch| Ok(rows + batch.num_rows())).await, Ok(ROWS));
+    assert!(account.peak_bytes() < POOL_BYTES / 2, "{}", account.peak_bytes());
+}
+
 #[test]
 fn an_aggregation_of_many_groups() {
     let [key, text, count, greatest] = columns();
