@@ -33,7 +33,7 @@ const SCRUB_PAUSE: Duration = Duration::from_millis(20);
 const SCRUBBED_FRAMES: usize = 64;
 
 /// A voter that starts replays the entries of at most about this long.
-const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
+pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 
 /// A voter's two files: Raft's log, and the state.
 ///
@@ -156,16 +156,6 @@ impl Disk {
             self.checkpoint().await?;
         }
         has_it().then_some(()).ok_or_else(|| io::Error::other(format!("entry {index} has not been applied")))
-    }
-
-    /// `applied` gives the index of the last entry that the state has.
-    pub async fn keep_checkpointing(&self, applied: impl Fn() -> u64) -> model::Result<()> {
-        loop {
-            sleep(CHECKPOINT_EVERY).await;
-            if let index @ 1.. = applied() {
-                self.checkpoint_through(index).await?;
-            }
-        }
     }
 
     /// Damage in pages that nobody reads would otherwise add up, unseen, on one voter after another.

@@ -180,8 +180,7 @@ impl Membership {
         if let Some(voter) = self.voter.send_replace(None) {
             let _ = voter.raft.shutdown().await;
             let _ = voter.machine.disk.appender.until_idle().await;
-            let applied = voter.machine.applied().borrow().log_index;
-            let _ = voter.machine.disk.checkpoint_through(applied).await;
+            let _ = voter.checkpoint().await;
             // The claims that it serves would keep its file open.
             *voter.office.lock() = Office::default();
         }
@@ -290,7 +289,7 @@ impl Membership {
             never = voter.succeed_dead_leaders(node) => match never {},
             _ = self.absence.until_absent() => Ok(()),
             result = voter.machine.disk.scrub(node.limits.scrub_every) => result,
-            result = voter.machine.disk.keep_checkpointing(|| voter.machine.applied().borrow().log_index) => result,
+            result = voter.keep_checkpointing() => result,
             () = pass_on_versions(node, &voter) => Ok(()),
         }
     }

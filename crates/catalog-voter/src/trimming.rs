@@ -4,9 +4,25 @@ use model::{Error, Result};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
-use crate::{raft::PAUSE, transfers::index, voter::Voter};
+use crate::{disk::CHECKPOINT_EVERY, raft::PAUSE, transfers::index, voter::Voter};
 
 impl Voter {
+    /// Saves all that has been applied, unless the disk has it.
+    pub async fn checkpoint(&self) -> Result<()> {
+        let applied = self.machine.applied().borrow().log_index;
+        if applied > 0 {
+            self.machine.disk.checkpoint_through(applied).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn keep_checkpointing(&self) -> Result<()> {
+        loop {
+            sleep(CHECKPOINT_EVERY).await;
+            self.checkpoint().await?;
+        }
+    }
+
     /// Raft itself would count only entries, and heed no transfer. Returns when it has stopped.
     pub(super) async fn trim_log(&self) -> Result<()> {
         let (mut applied, kept_entries) = (self.machine.applied(), self.limits.kept_log_entries);

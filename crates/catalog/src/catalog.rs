@@ -109,6 +109,13 @@ impl Catalog {
         self.host.give_notice().await;
     }
 
+    /// Brings the voter's state on the disk up to date, so that its next start has little to replay. Nothing is lost without it.
+    pub async fn checkpoint(&self) {
+        if let Some(voter) = self.host.membership.voter() {
+            let _ = voter.checkpoint().await;
+        }
+    }
+
     /// Keeps the notice in force.
     pub async fn repeat_notice(&self) -> Infallible {
         self.host.repeat_notice().await

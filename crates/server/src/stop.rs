@@ -49,7 +49,7 @@ impl Stop {
                     sleep(POLL).await;
                 }
             };
-            let _ = timeout(LAST_WORDS, told).await;
+            let _ = timeout(LAST_WORDS, async { tokio::join!(told, catalog.checkpoint()) }).await;
         };
         catalog.give_notice().await;
         tokio::select! {
