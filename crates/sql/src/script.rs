@@ -186,7 +186,7 @@ pub fn foreign_key_statements(table: &Table, schema: &dyn Schema) -> Vec<String>
         let (name, columns) = (quote(name), column_list(table, &key.columns));
         let actions = [("DELETE", key.on_delete), ("UPDATE", key.on_update)];
         let actions = actions.into_iter().filter_map(|(event, action)| Some(action_text(event, action?))).join(" ");
-        // See `Binder::may_mean_own_table`.
+        // See `DefinitionBinder::may_mean_own_table`.
         let is_meant = table.properties.needs.contains(&Needed::Columns(other.origin, key.referenced.clone()));
         let mark = if is_meant && table.was_namesake_of(&other) { " NOT VALID" } else { "" };
         let end = if key.acts() { format!(" {actions}{mark}") } else { format!("{mark} NOT ENFORCED") };

@@ -1,0 +1,223 @@
+//! What must go or change when something is dropped: a relation, a type, or a part of a table.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use itertools::Itertools;
+use model::{
+    Error, FullName, Result, SqlState, Table, TableId, View, ViewSource,
+    dependencies::{Dependent, Mention, Needed},
+    interrupt,
+    policy::RowSecurity,
+};
+
+use super::DefinitionBinder;
+use crate::{Dependents, bind::resolve::as_table};
+
+/// What a statement, or one action of an ALTER TABLE, takes away.
+#[derive(Default)]
+pub struct Removal {
+    /// As an error names it.
+    pub what: String,
+    pub cascades: bool,
+    /// By origin: each table as it was, and what is left of it.
+    pub tables: BTreeMap<TableId, (Arc<Table>, Option<Table>)>,
+    pub views: Vec<FullName>,
+    /// Those that use a column which goes.
+    pub readers: Vec<FullName>,
+    pub takes_a_type: bool,
+}
+
+impl Removal {
+    pub fn of(what: String, cascades: bool, tables: &[Arc<Table>], views: Vec<FullName>) -> Self {
+        let takes_a_type = tables.iter().any(|table| table.properties.labels.is_some());
+        let tables = tables.iter().map(|table| (table.origin, (table.clone(), None))).collect();
+        Self { what, cascades, tables, views, readers: Vec::new(), takes_a_type }
+    }
+
+    fn takes(&self, needed: &Needed) -> bool {
+        self.tables.get(&needed.origin()).is_some_and(|(old, new)| needed.is_lost(old, new.as_ref()))
+    }
+
+    fn allow(&self, dependent: impl std::fmt::Display) -> Result<()> {
+        if self.cascades { Ok(()) } else { Err(depended_on(&self.what, dependent)) }
+    }
+}
+
+impl DefinitionBinder<'_, '_> {
+    /// Fails if anything else needs what is removed, or with CASCADE adds that to `dependents`. Where it is a part of one of
+    /// the removal's own tables, it is taken from what is left of that.
+    pub fn cascade(&self, removal: &mut Removal, dependents: &mut Dependents) -> Result<()> {
+        let owned = removal.tables.values().flat_map(|(old, new)| {
+            let stays = |origin: &TableId| new.iter().any(|new| new.properties.owned_sequences.contains_key(origin));
+            old.properties.owned_sequences.keys().filter(move |origin| !stays(origin))
+        });
+        let owned = owned.unique().filter(|origin| !removal.tables.contains_key(origin));
+        for sequence in owned.filter_map(|&origin| self.schema.table_by_origin(origin)).collect_vec() {
+            removal.tables.insert(sequence.origin, (sequence.clone(), None));
+            dependents.sequences.push(sequence);
+        }
+        self.cascade_to_views(removal, &mut dependents.views)?;
+        self.check_policies_of_partitions(removal, &dependents.views)?;
+        let mut users = BTreeSet::from_iter(removal.tables.keys().copied());
+        if self.schema.records_needs() {
+            let others =
+                removal.tables.keys().flat_map(|&origin| self.schema.tables_mentioning(Mention::Other(origin)));
+            users.extend(others.map(|user| user.origin));
+        }
+        // An older cluster has no index, and the index lacks the types that older definitions name in their texts.
+        if !self.schema.records_needs() || removal.takes_a_type {
+            users.extend(self.schema.tables().inspect(|_| interrupt::poll()).map(|table| table.origin));
+        }
+        for origin in users {
+            interrupt::poll();
+            if let Some((old, left)) = removal.tables.get(&origin) {
+                if let Some(new) = left.as_ref().map_or(Ok(None), |left| self.without_dependents(left, removal))? {
+                    removal.tables.insert(origin, (old.clone(), Some(new)));
+                }
+            } else if let Some(old) = self.schema.table_by_origin(origin)
+                && !dependents.views.contains(&old.full_name())
+                && let Some(new) = self.without_dependents(dependents.latest(&old), removal)?
+            {
+                dependents.tables.insert(origin, (old, new));
+            }
+        }
+        Ok(())
+    }
+
+    /// A partition that stays keeps the policies that it was attached with, and so needs their types.
+    fn check_policies_of_partitions(&self, removal: &Removal, dropped: &[FullName]) -> Result<()> {
+        let views = removal.takes_a_type.then(|| self.schema.views()).into_iter().flatten();
+        let stays = |view: &Arc<View>| !removal.views.contains(&view.name) && !dropped.contains(&view.name);
+        for view in views.inspect(|_| interrupt::poll()).filter(|it| it.properties.row_security.is_some() && stays(it))
+        {
+            if self.without_dependents(&as_table(&view), removal)?.is_some() {
+                return Err(Error::unsupported("dropping a type together with a partition's own policy")
+                    .with_hint(format!("Drop that policy of {} first.", view.name)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the views, materialized or not, that need what goes, directly or not. Each comes after something that it reads.
+    fn cascade_to_views(&self, removal: &Removal, views: &mut Vec<FullName>) -> Result<()> {
+        let dropped = || removal.tables.values().filter(|(_, new)| new.is_none()).map(|(old, _)| old);
+        let mut origins: BTreeSet<_> = dropped().filter(|it| it.properties.is_of_table()).map(|it| it.origin).collect();
+        let offered = removal.tables.values().map(|(old, _)| Needed::by_views(old));
+        let mut lost: BTreeSet<_> = offered.filter(|needed| removal.takes(needed)).collect();
+        let mut gone: BTreeSet<_> = dropped().map(|table| table.full_name()).collect();
+        gone.extend(removal.views.iter().chain(&*views).cloned());
+        let mut may_be_more = origins.len() + lost.len() + removal.views.len() + removal.readers.len() > 0;
+        while may_be_more {
+            let goes = |it: &ViewSource| it.table.map_or_else(|| gone.contains(&it.name), |it| origins.contains(&it));
+            let depends = |view: &Arc<View>| {
+                view.sources.iter().any(goes)
+                    || removal.readers.contains(&view.name)
+                    || self.view_needs_any(view, &lost)
+            };
+            let others = self.schema.views().inspect(|_| interrupt::poll()).filter(|view| !gone.contains(&view.name));
+            let more = others.filter(depends).map(|view| view.name.clone()).collect_vec();
+            more.iter().try_for_each(|name| removal.allow(name))?;
+            origins.extend(more.iter().filter_map(|name| self.schema.table(name)).map(|rows| rows.origin));
+            gone.extend(more.iter().cloned());
+            lost.clear();
+            may_be_more = !more.is_empty();
+            views.extend(more);
+        }
+        Ok(())
+    }
+
+    /// None if the table needs nothing that goes.
+    fn without_dependents(&self, table: &Table, removal: &Removal) -> Result<Option<Table>> {
+        let (name, mut new) = (table.full_name(), table.clone());
+        let properties = &mut new.properties;
+        let all = if removal.takes_a_type { self.dependencies_of(table) } else { table.dependencies().collect() };
+        for (dependent, _) in all.into_iter().filter(|(_, needed)| removal.takes(needed)) {
+            match dependent {
+                Dependent::Column(_) => {
+                    removal.allow(&name).map_err(|error| error.with_hint("Drop its columns of that type first."))?;
+                    return Err(Error::unsupported("dropping a type together with the columns that have it")
+                        .with_detail(format!("{name} has such a column.")));
+                }
+                Dependent::Default(at) => {
+                    removal.allow(format!("The default of column {} of {name}", table.columns[at].name))?;
+                    properties.defaults.remove(&at);
+                    properties.drawn_from.remove(&at);
+                }
+                Dependent::Check(own) | Dependent::ForeignKey(own) => {
+                    removal.allow(format!("Constraint {own} of {name}"))?;
+                    properties.checks.remove(&own);
+                    properties.foreign_keys.remove(&own);
+                }
+                Dependent::Policy(own) => {
+                    removal.allow(format!("Policy {own} of {name}"))?;
+                    Arc::make_mut(properties.row_security.get_or_insert_default()).policies.remove(&own);
+                    properties.row_security.take_if(|security| **security == RowSecurity::default());
+                }
+            }
+        }
+        properties.needs.retain(|needed| !removal.takes(needed));
+        Ok((new != *table).then_some(new))
+    }
+}
+
+pub fn depended_on(what: &str, dependent: impl std::fmt::Display) -> Error {
+    let message = format!("cannot drop {what} because other objects depend on it");
+    Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+        .with_detail(format!("{dependent} depends on it."))
+        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
+}
+
+#[cfg(test)]
+mod tests {
+    use expression::Environment;
+
+    use super::*;
+    use crate::{MemorySchema, Parameters, Schema, SystemTable};
+
+    /// Definitions that record no needs, in a cluster whose new ones do.
+    struct Upgraded(MemorySchema);
+
+    impl Schema for Upgraded {
+        fn records_needs(&self) -> bool {
+            true
+        }
+
+        fn has_schema(&self, name: &str) -> bool {
+            self.0.has_schema(name)
+        }
+
+        fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+            self.0.tables()
+        }
+
+        fn views(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+            self.0.views()
+        }
+
+        fn system_table(&self, _: &FullName) -> Option<SystemTable> {
+            None
+        }
+    }
+
+    #[test]
+    fn older_definitions_keep_what_their_texts_need() {
+        let environment = Environment::default();
+        let keyed = "CREATE TABLE t (id integer PRIMARY KEY, s text); CREATE VIEW v AS SELECT s FROM t GROUP BY id";
+        for (definitions, drop) in [
+            ("CREATE TABLE t (s text CHECK (s::e = 'a'))", "DROP TYPE e"),
+            ("CREATE VIEW v AS SELECT 'a'::e::text", "DROP TYPE e"),
+            (keyed, "ALTER TABLE t DROP CONSTRAINT t_pkey"),
+        ] {
+            let old = MemorySchema::new(&format!("CREATE TYPE e AS ENUM ('a'); {definitions}"), &environment).unwrap();
+            let bound = crate::bind(&crate::parse(drop).unwrap()[0], &Upgraded(old), &environment, Parameters::NONE);
+            assert_eq!(
+                bound.err().map(|error| error.state),
+                Some(SqlState::DEPENDENT_OBJECTS_STILL_EXIST),
+                "{definitions}"
+            );
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! CREATE VIEW.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use expression::Environment;
+use itertools::Itertools;
+use model::{Properties, Result, SqlState, TableColumn, View, ViewSource};
+
+use super::{DefinitionBinder, fail};
+use crate::{
+    Statement,
+    bind::{
+        query::{Field, declared_type, literal_clock, rename_outputs},
+        resolve::{Named, check_unique},
+    },
+    parse::{ViewDefinition, parse, quote_name},
+};
+
+impl DefinitionBinder<'_, '_> {
+    pub fn create_view(&self, definition: &ViewDefinition) -> Result<Statement> {
+        let qualified = self.with_qualified_constants(definition)?;
+        let definition = qualified.as_ref().unwrap_or(definition);
+        // A view may fail for this user, or have grown too large with those beneath it. It is restored all the same,
+        // and fails its readers as it did. One that replaces none cannot be beneath itself.
+        let may_outline = self.schema.is_being_restored() && !definition.or_replace;
+        self.define_view(definition, false).or_else(|error| match may_outline {
+            true => self.define_view(definition, true).or(Err(error)),
+            false => Err(error),
+        })
+    }
+
+    fn define_view(&self, definition: &ViewDefinition, is_outlining: bool) -> Result<Statement> {
+        let ViewDefinition { columns: listed, query, text, .. } = definition;
+        let (name, or_replace) = (self.resolver().new_name(&definition.name)?, definition.or_replace);
+        self.resolver().check_permanent_schema(&name.schema, "a view in")?;
+        if or_replace && self.schema.view(&name).is_some_and(|old| old.properties.partition_bound.is_some()) {
+            return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a view", name.name));
+        }
+        let mut binder = self.queries.apart();
+        binder.resolver.defined_view = Some((name.clone(), Vec::new()));
+        binder.is_outlining = is_outlining;
+        binder.resolver.listed_sources.clone_from(&definition.sources);
+        let written = definition.written.clone().unwrap_or_else(|| self.queries.clock());
+        let clock = literal_clock(&written)?;
+        // A restore makes the view as of its first day. On another, a constant such as a series up to now() may fail.
+        let (now, time_zone, literal_clock) = (clock.now, clock.time_zone, Some(clock.clone()));
+        binder.environment = Environment { now, statement_start: now, time_zone, literal_clock, ..binder.environment };
+        let mut rows = binder.query(query)?;
+        self.resolver().has_found_partitioned.set(binder.resolver.has_found_partitioned.get());
+        rename_outputs(&mut rows, listed)?;
+        let scales = rows.outputs.iter().map(|(_, output)| binder.scale_of(output)).collect_vec();
+        let fields = binder.fields(rows)?.1;
+        let column = |(field, scale): (&Field, _)| TableColumn {
+            name: field.name.clone(),
+            ty: declared_type(field.column.ty, scale),
+            not_null: false,
+        };
+        let columns = fields.iter().zip(scales).map(column).collect_vec();
+        check_unique(columns.iter().map(|column| &column.name))?;
+        // Earlier builds recorded a computed numeric with its fixed scale, and a rounded time without its precision.
+        let keeps = |(at, old): (usize, &TableColumn)| {
+            columns
+                .get(at)
+                .is_some_and(|new| new.name == old.name && [new.ty, fields[at].column.ty.unrounded()].contains(&old.ty))
+        };
+        if or_replace
+            && matches!(self.resolver().find(&name), Some(Named::View(old)) if !old.columns.iter().enumerate().all(keeps))
+        {
+            return fail(SqlState::INVALID_TABLE_DEFINITION, "cannot drop, rename or retype the columns of a view");
+        }
+        let sql = match listed.iter().map(|name| quote_name(name)).join(", ") {
+            listed if listed.is_empty() => text.into(),
+            listed => format!("SELECT * FROM ({text}\n) AS {} ({listed})", quote_name(&name.name)),
+        };
+        let sources = binder.resolver.defined_view.map(|(_, sources)| sources).unwrap_or_default();
+        let written = (clock.was_read.load(Relaxed) || is_outlining && definition.written.is_some()).then_some(written);
+        // The text is now a little longer and deeper.
+        if !listed.is_empty() {
+            parse(&sql)?;
+        }
+        let comments = self
+            .schema
+            .view(&name)
+            .filter(|_| or_replace)
+            .map(|replaced| replaced.properties.comments.clone())
+            .unwrap_or_default();
+        let mut view =
+            View { name, sql, columns, sources, written, properties: Properties { comments, ..Default::default() } };
+        if self.schema.records_needs() {
+            view.properties.needs = &self.types_of_query(&view.columns, query) | &binder.notes.grouped_keys;
+        }
+        // In a backup, a name in the text may stand for a view that has been renamed.
+        for listed in &definition.sources {
+            let is_listed = |it: &ViewSource| it.name == listed.name && it.is_qualified == listed.is_qualified;
+            if let Some(at) = view.sources.iter().position(is_listed)
+                && let Some((meant, Named::View(_))) = self.resolver().look_up(&listed.meant)
+            {
+                view.redirect(at, meant);
+            }
+        }
+        Ok(Statement::CreateView { view: Arc::new(view), or_replace })
+    }
+}

@@ -1,0 +1,64 @@
+//! Writing views out where they are read.
+
+use std::sync::Arc;
+
+use expression::{LiteralClock, TimeZone};
+use itertools::Itertools;
+use model::{Error, Result, SqlState, View, ViewClock};
+
+use super::{QueryBinder, Rows, fail};
+use crate::parse::{Syntax, parse};
+
+impl QueryBinder<'_> {
+    /// Such a text must bind even if a new one would be refused, since an earlier release has accepted it.
+    pub fn is_in_stored_text(&self) -> bool {
+        !self.resolver.open_views.is_empty() || self.is_in_formula || self.schema.is_being_restored()
+    }
+
+    pub fn clock(&self) -> ViewClock {
+        ViewClock { now: self.environment.now, time_zone: self.environment.time_zone.to_string() }
+    }
+
+    pub fn view(&mut self, view: Arc<View>) -> Result<Rows> {
+        self.check_not_closed(&view)?;
+        self.within_view(view, Self::query)
+    }
+
+    /// A view sees none of the names of the query that uses it.
+    pub fn within_view<T>(
+        &mut self,
+        view: Arc<View>,
+        bind: impl FnOnce(&mut Self, &sqlparser::ast::Query) -> Result<T>,
+    ) -> Result<T> {
+        let name = &view.name;
+        let defined = self.resolver.defined_view.iter().map(|(name, _)| name);
+        if self.resolver.open_views.iter().map(|open| &open.name).chain(defined).contains(name) {
+            return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("view \"{name}\" is defined in terms of itself"));
+        }
+        self.write_out(crate::memory_needed(&view.sql) / crate::limits::BYTES_PER_WRITTEN_OUT_BYTE)?;
+        let parsed = parse(&view.sql)?;
+        let Some(Syntax::Query(query)) = parsed.first().map(|parsed| parsed.syntax()) else {
+            return Err(Error::internal("a view's text is not a query"));
+        };
+        let clock = view.written.as_ref().map(literal_clock).transpose()?;
+        if clock.is_some() {
+            self.environment.note_clock_read();
+        }
+        let readers_clock = std::mem::replace(&mut self.environment.literal_clock, clock);
+        self.resolver.open_views.push(view);
+        let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
+        let rows = bind(self, query);
+        (self.blocks, self.ctes) = outside;
+        self.resolver.open_views.pop();
+        self.environment.literal_clock = readers_clock;
+        rows
+    }
+}
+
+pub fn literal_clock(ViewClock { now, time_zone }: &ViewClock) -> Result<Arc<LiteralClock>> {
+    Ok(clock_at(*now, TimeZone::parse(time_zone)?))
+}
+
+pub fn clock_at(now: i64, time_zone: TimeZone) -> Arc<LiteralClock> {
+    Arc::new(LiteralClock { now, time_zone, was_read: false.into(), quoted: Default::default() })
+}
