@@ -39,6 +39,21 @@ A voter that starts looks at the first bytes of each page, so the order on the d
 - **A log without its state** could rebuild it, while nothing is purged. It does not, since the manual tells operators to remove `voter.redb` to give up a history.
 - **The takeover** copies the old log into the new file and syncs it. Then one commit drops the old log and names the new. Before that commit the old file is whole by itself.
 
+## What it gains
+
+One client made 600 INSERTs of one row into three nodes on one ext4 disk, on a busy machine. The figures are a follower's, and include the checkpoints. Those of the disk are from one run each, and the others from three, made alternately.
+
+| For each commit | 2668466f | Now |
+|---|---|---|
+| calls of `pwrite` | 16.5 | 1.2 |
+| requests to the disk | 12.9 | 1.4 |
+| bytes to the disk | 67 KiB | 5 KiB |
+| CPU | 0.82 to 0.88 ms | 0.65 to 0.72 ms |
+| median wait | 3.9 to 4.4 ms | 3.5 to 3.6 ms |
+| slowest 1% | 15 to 16 ms | 12 to 21 ms |
+
+`write_bytes` in `/proc/PID/io` *rose*, from 68 to 114 KiB, which first looked like a loss. It seems to count whole folios of the kernel's cache. The table has what reached the block layer.
+
 ## Tests
 
 `disk_tests.rs` stops before every sync of a voter's life, and of a takeover. It builds what a loss of power may leave there, sector by sector, and opens that. It also fails each sync in turn, and damages each page of the log.

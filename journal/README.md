@@ -20,6 +20,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [022](022-rolled-back-voter.md) A voter that may have forgotten
 - [023](023-placement.md) Where shards go
 - [305](305-the-catalog-on-disk.md) The catalog on disk, on every node
+- [2600](2600-a-file-for-the-log.md) Raft's log gets a file of its own
+- [2601](2601-checkpoints-that-hold-no-writer.md) Checkpoints that hold no writer
 - [306](306-why-voters-grew.md) Why voters grew during a load on 1,000 nodes
 - [850](850-a-stuck-learner-is-passed-over.md) A dead voter's vote waited for a node that could not take it
 - [900](900-a-drain-of-the-wrong-namesake.md) A drain of the wrong namesake

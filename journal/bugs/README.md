@@ -568,6 +568,10 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2254](2254-a-sweep-failed-on-a-file-that-was-gone.md) A sweep failed on a file that was gone
 - [2255](2255-slow-syncs-starved-proposals.md) Slow syncs starved proposals (mended in part)
 - [2500](2500-syncs-outside-rafts-core.md) Slow syncs silenced the catalog
+- [2602](2602-a-slow-voter-held-its-log-in-memory.md) A slow voter held its log in memory
+- [2603](2603-an-election-took-six-syncs.md) An election took six syncs (mended in part)
+- [2604](2604-a-link-was-convicted-twice-for-the-same-losses.md) A link was convicted twice for the same losses
+- [2605](2605-a-seed-did-not-decide-the-order-of-failures.md) A seed did not decide the order of failures
 - [2501](2501-a-test-raced-the-logs-cut.md) A test raced the cut of the log
 - [2340](2340-a-cascade-followed-an-old-self-reference.md) A cascade followed an old self-reference
 - [2341](2341-any-staged-binary-copy-passed-for-a-restore.md) Any staged binary COPY passed for a restore

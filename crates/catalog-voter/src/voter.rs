@@ -356,6 +356,15 @@ impl Voter {
             .map(drop)
     }
 
+    /// For tests: no entry is applied while `wait` runs.
+    pub fn hold_applying(&self, wait: impl FnOnce()) {
+        let hold = |_: &_| {
+            wait();
+            Ok(())
+        };
+        self.machine.disk.write(hold).unwrap();
+    }
+
     /// For tests: the positions in Raft's log that the disk still has.
     pub fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
         let indexes = self.machine.disk.log_file.indexes();

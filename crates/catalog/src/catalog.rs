@@ -502,6 +502,14 @@ impl Catalog {
         &self.host.membership.transfers.are_held
     }
 
+    /// This node's voter applies nothing until the result is dropped.
+    pub(crate) fn hold_applying(&self) -> std::sync::mpsc::SyncSender<()> {
+        let (voter, (hold, held)) = (self.host.membership.voter().expect("it votes"), std::sync::mpsc::sync_channel(0));
+        memory::spawn_blocking(memory::TheNode, move || voter.hold_applying(|| held.iter().for_each(drop)));
+        hold.send(()).unwrap();
+        hold
+    }
+
     /// The positions in Raft's log that this node's disk still has.
     pub(crate) fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
         self.host.membership.voter().expect("it votes").kept_log()

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use catalog_state::{MemberState, member::Profile, state::Command};
+use catalog_state::{Change, MemberState, member::Profile, state::Command};
 use model::SqlState;
 
 use super::cluster::{Cluster, eventually, patiently};
@@ -314,6 +314,27 @@ async fn proposals_that_are_gathered_for_a_slow_disk_each_get_their_own_outcome(
     let names = ["a", "b", "c", "d", "e", "f"];
     let tables = futures::future::join_all(names.map(|name| cluster.create_table(0, name))).await;
     assert_eq!(Vec::from_iter(tables.iter().map(|table| &table.name[..])), names);
+}
+
+/// Raft holds every committed entry in memory until it is applied.
+#[tokio::test]
+async fn a_voter_takes_no_more_entries_while_it_has_megabytes_to_apply() {
+    let cluster = Cluster::start(3).await;
+    let (table, leader) = (cluster.create_table(0, "orders").await.id, cluster.leader().await);
+    let (catalog, slow) = (cluster.node(leader), cluster.node((leader + 1) % 3));
+    let commit_4_megabytes = async || {
+        for round in 0..80 {
+            let change = Change::SetStatistics { table, statistics: vec![round; 50_000].into() };
+            catalog.commit(&catalog.begin_write().await.unwrap(), vec![change]).await.unwrap();
+        }
+        *catalog.kept_log().end()
+    };
+    let held = slow.hold_applying();
+    let too_far = commit_4_megabytes().await;
+    commit_4_megabytes().await;
+    assert!(*slow.kept_log().end() < too_far);
+    drop(held);
+    eventually(async || slow.own_state_reaches(catalog.latest().version()).await).await;
 }
 
 #[tokio::test]
