@@ -33,6 +33,10 @@ use self::{
     string_agg::Entries,
     table::Table,
 };
+pub use self::{
+    keys::Keys,
+    table::{MOST_GROUPS, MOVING_BYTES_PER_GROUP, SCRATCH_BYTES_PER_ROW},
+};
 use crate::{
     batch::{Projection, even_out, new_batch, position, positions},
     cells::is_integer,

@@ -28,16 +28,16 @@ use crate::{
 pub const INDEX_BYTES_PER_GROUP: usize = 2 * Buckets::ENTRY_BYTES;
 
 /// Groups are numbered by 32 bits.
-const MOST_GROUPS: usize = 1 << 31;
+pub const MOST_GROUPS: usize = 1 << 31;
 
 /// A smaller table grows fourfold, so that its groups are moved less often.
 const QUICK_GROWTH_GROUPS: usize = 1 << 18;
 
 /// While a list is moved to a larger one both exist. No list takes more than this for each group.
-const MOVING_BYTES_PER_GROUP: usize = 24;
+pub const MOVING_BYTES_PER_GROUP: usize = 24;
 
 /// Codes, words and group numbers of the rows that are being added.
-const SCRATCH_BYTES_PER_ROW: usize = 48;
+pub const SCRATCH_BYTES_PER_ROW: usize = 48;
 
 /// One group cannot be spilled in parts. It may always be this large, and may never be larger than PostgreSQL's values.
 const ONE_GROUP_BYTES: Range<usize> = 4 << 20..1 << 30;

@@ -153,6 +153,40 @@ fn a_sort_of_many_rows() {
 }
 
 #[test]
+fn a_numbering_of_many_keys() {
+    let all @ [key, text, _] = columns();
+    for partition in [vec![key], vec![key, text]] {
+        let plan = plan(Operator::Window(window::numbering(partition, all[2])), [&all[..2]], &all);
+        assert_bounded(&plan, || vec![rows(ROWS, 100, scattered)], ROWS);
+    }
+}
+
+/// The smallest pool holds no key, the next some of them, and the largest all.
+#[tokio::test]
+async fn a_numbering_goes_on_from_its_counts_when_it_has_to_sort() {
+    use arrow::{array::AsArray, datatypes::Int64Type};
+    const KEYS: usize = ROWS / 8;
+    let all @ [key, _, number] = columns();
+    let plan = plan(Operator::Window(window::numbering(vec![key], number)), [&all[..2]], &all);
+    for (pool_bytes, workers) in [(0, 1), (2 << 20, 1), (2 << 20, 3), (64 << 20, 3)] {
+        let account = Governor::new(pool_bytes, std::env::temp_dir()).unwrap().account();
+        let input = vec![rows(ROWS, 8, |row| row / 2 % KEYS)];
+        let outputs = crate::run(&plan, input, &Context { account, workers }).unwrap();
+        let (mut numbered, mut texts) = (Vec::new(), Vec::new());
+        for batch in crate::merge(outputs).try_collect::<Vec<_>>().await.unwrap() {
+            let [keys, numbers] = [0, 2].map(|at| batch.column(at).as_primitive::<Int64Type>().values().clone());
+            numbered.extend(keys.iter().copied().zip(numbers.iter().copied()));
+            let own = batch.column(1).as_string::<i32>().iter().map(|text| text.unwrap().parse::<usize>().unwrap());
+            texts.extend(own.zip(keys.iter().map(|&key| key as usize)));
+        }
+        numbered.sort_unstable();
+        texts.sort_unstable();
+        assert!(numbered.into_iter().eq((0..KEYS as i64).flat_map(|key| (1..=8).map(move |number| (key, number)))));
+        assert!(texts.into_iter().eq((0..ROWS).map(|row| (row, row / 2 % KEYS))));
+    }
+}
+
+#[test]
 fn a_window_over_one_huge_partition() {
     let all @ [key, text, count, least] = columns();
     let call = |function, start, output| {

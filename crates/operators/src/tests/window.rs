@@ -34,6 +34,26 @@ proptest! {
         }
         case.expect(Operator::Window(window), &[&input], &expected);
     }
+
+    #[test]
+    fn rows_without_an_order_are_numbered_within_their_partitions(seed: u64) {
+        let mut case = Case::new(seed);
+        let types = [case.types(2), vec![case.pick(&TYPES)]].concat();
+        let input = case.relation(&types, 150);
+        let (window, mut expected) = (numbering(input.columns.clone(), case.column(Type::BigInt)), input.clone());
+        expected.columns.push(window.calls[0].output);
+        let keys = input.project(&window.partition);
+        for (at, row) in expected.rows.iter_mut().enumerate() {
+            row.push(Value::Int(keys[..=at].iter().filter(|key| **key == keys[at]).count() as i64));
+        }
+        case.expect(Operator::Window(window), &[&input], &expected);
+    }
+}
+
+pub fn numbering(partition: Vec<Column>, output: Column) -> Window {
+    let frame = Frame { start: Bound::Unbounded, end: Bound::Groups(0) };
+    let calls = vec![WindowCall { function: WindowFunction::RowNumber, args: Vec::new(), frame, output }];
+    Window { partition, peer_keys: 0, order: Vec::new(), calls }
 }
 
 fn any_window_call(case: &mut Case, input: &mut Relation, order: &[SortKey], has_peers: bool) -> WindowCall {

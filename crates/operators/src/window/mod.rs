@@ -6,6 +6,7 @@
 
 mod call;
 mod frame;
+mod numbering;
 mod shares;
 mod side_by_side;
 mod sliding;
@@ -33,17 +34,36 @@ const BATCHES_OF_ALL_CALLS: usize = 8;
 const LEAST_BLOCK_ROWS: usize = 32;
 
 pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
-    let (columns, own_window) = (plan.inputs[0].columns.clone(), window.clone());
+    let columns = &plan.inputs[0].columns;
+    if numbering::is_enough_for(window) {
+        let projection = projection_to(&plan.columns, columns, window)?;
+        return numbering::run(columns.clone(), window.partition.clone(), projection, input, limits);
+    }
+    by_sorting(columns, &plan.columns, window, input, limits)
+}
+
+fn projection_to(output: &[Column], columns: &[Column], window: &Window) -> Result<Projection> {
     let made: Vec<Column> = columns.iter().copied().chain(window.calls.iter().map(|call| call.output)).collect();
-    let projection = Projection::new(&made, &plan.columns)?;
+    Projection::new(&made, output)
+}
+
+fn by_sorting(
+    columns: &[Column],
+    output: &[Column],
+    window: &Window,
+    input: Vec<Batches>,
+    limits: &Limits,
+) -> Result<Vec<Batches>> {
+    let (own_columns, own_window, projection) =
+        (columns.to_vec(), window.clone(), projection_to(output, columns, window)?);
     let compute = move |input, limits: &Limits| {
-        on_one_tape(columns.clone(), own_window.clone(), projection.clone(), input, limits.clone())
+        on_one_tape(own_columns.clone(), own_window.clone(), projection.clone(), input, limits.clone())
     };
     // The text of one frame may need all the memory that there is.
     let joins_texts = window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg));
     match limits.workers == 1 || window.partition.is_empty() || joins_texts {
         true => Ok(vec![compute(input, limits)?]),
-        false => shares::run(&plan.inputs[0].columns, &window.partition, input, limits, compute),
+        false => shares::run(columns, &window.partition, input, limits, compute),
     }
 }
 
