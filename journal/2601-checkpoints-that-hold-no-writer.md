@@ -15,7 +15,9 @@ The header is held back until the pages are synced. So the file always leads to 
 
 The pages are first written back with `sync_file_range`, at most 16 runs or 2 MiB at a time. One `fdatasync` of 20 seconds would no longer hold up a commit, but the node's probe of its syncs would find the node unwell.
 
-A voter makes a checkpoint every 5 seconds if it has applied anything, before each purge, after it was sent the state, and when it stops.
+A voter makes a checkpoint every 5 seconds if it has applied anything, before each purge, before and after it installs a whole state, and when it stops.
+
+With the side file taken out, the tests of a loss of power and of failed syncs both fail.
 
 **A wrong guess.** We took the growth of a file for all or nothing. The simulator's loss of power leaves any length in between, and redb takes a length that is not a number of pages for damage.
 Until now a sync had followed each growth at once. Two of four seeds failed: a loss of power made voters set sound files aside. The odd end is now ignored, and the test of the files makes such lengths too.

@@ -241,6 +241,8 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, _: &Progress, image: Image) -> io::Result<()> {
+        // Beside a checkpoint, all of the new state would be written twice. After this one none has anything to do.
+        self.disk.checkpoint().await?;
         self.write(|state, rows| {
             rows.0.retain(|_, _| false).map_err(io::Error::other)?;
             for piece in image {
