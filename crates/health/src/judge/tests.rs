@@ -347,7 +347,7 @@ fn a_link_that_has_passed_is_not_convicted_again_by_earlier_losses() {
     court.pass(43.0);
     court.link_millis = 30;
     assert_eq!(court.lose_packets(|_, of| of == 1), [2, 3]);
-    court.pass(2.0);
+    court.pass(0.5);
     assert!(court.lose_packets(|by, of| by == 3 && of == 4).is_empty());
 }
 
