@@ -64,19 +64,6 @@ async fn clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_
 test_both_ways!(clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_turn);
 
 #[tokio::test]
-async fn only_the_statement_that_meets_a_paused_node_runs_twice() {
-    let cluster = Cluster::on_files(4).await;
-    let (_, client) = (Shop::open(&cluster).await, cluster.connect(2).await);
-    cluster.signal(4, SIGSTOP);
-    for _ in 0..3 {
-        assert_eq!(client.row("SELECT count(*) AS paused FROM items").await, "1000");
-    }
-    let attempts = "SELECT sum(attempts) FROM shardline.queries WHERE query LIKE 'SELECT count(*) AS paused%'";
-    assert!(["3", "4"].contains(&&*client.row(attempts).await));
-    cluster.signal(4, SIGCONT);
-}
-
-#[tokio::test]
 async fn a_long_statement_outlives_two_failures_that_are_far_apart() {
     let cluster = Cluster::on_files(5).await;
     let client = cluster.connect(1).await;

@@ -46,16 +46,6 @@ async fn destroying_a_whole_domain_under_load_loses_nothing(writes: Writes) {
 test_both_ways!(destroying_a_whole_domain_under_load_loses_nothing);
 
 #[tokio::test]
-async fn a_lost_domain_costs_a_query_one_attempt_and_not_one_for_each_node() {
-    let cluster = Cluster::on_files_with(12, "--memory 128MiB --threads 1 --domains 3").await;
-    let client = cluster.connect(1).await;
-    client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").await;
-    cluster.kill([3, 6, 9, 12]).await;
-    assert_eq!(client.row("SELECT sum(n) FROM t").await, "500500");
-    assert_eq!(client.row("SELECT attempts <= 2 FROM shardline.queries WHERE query LIKE 'SELECT sum%'").await, "t");
-}
-
-#[tokio::test]
 async fn queries_and_loads_that_are_held_at_each_step_of_a_split_and_a_move_end_right() {
     let cluster = Cluster::on_files_with(3, "--memory 2GiB --threads 8").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);

@@ -16,6 +16,7 @@
 #![cfg(all(test, target_os = "linux", target_env = "gnu"))]
 
 mod addresses;
+mod attempts;
 mod chaos;
 mod clones;
 mod cluster;
