@@ -93,7 +93,8 @@ async fn heavy_work_is_done_by_threads_that_give_way() {
         let worked = [threads(busy).0 - before[0], threads(idle).0 - before[1], threads("control").0 - before[2]];
         assert!(worked[0] > 4 * (worked[1] + worked[2]), "{busy}: {worked:?}");
     }
-    assert_eq!(threads("heavy").1, (threads("short").1 + 10).min(19));
+    // Threads that a busy machine has starved take equal turns for two seconds.
+    eventually("heavy threads give way", async || threads("heavy").1 == (threads("short").1 + 10).min(19)).await;
 }
 
 #[tokio::test]
