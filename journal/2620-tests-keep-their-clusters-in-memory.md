@@ -27,3 +27,9 @@ which only a file system in memory never uses twice.
 
 **What a failure says.** CI's output ended with the last 60 lines around all panics, which were often a node's log. It now ends with each failed test's
 own panic, and with the host's pauses, syncs, steal time and pressure while that test's cluster ran.
+
+**Tests of attempts.** Four tests that count attempts or wait for a verdict moved into the simulation (`attempts.rs`), where they pass on 40 seeds each.
+Those that need a preloaded library, a limit on open files or a thread that computes for ever stay on real processes, since the simulation has none of those.
+
+**Result.** Before those four moved, all 661 tests on real processes passed on four cores, with twice as many test threads and beside compilers, in 1,194 seconds.
+The first whole run of CI, at a load of up to 235 on 32 cores, had two chance failures: [2621](bugs/2621-a-stage-was-passed-on-before-its-nodes-were-known.md) and [2623](bugs/2623-a-test-saw-heavy-threads-in-their-equal-turn.md).

@@ -106,6 +106,8 @@ async fn use_and_grow(cluster: &Cluster) {
     rewrite_rows(&client).await;
     let staying = client.rows("SELECT node FROM shardline.nodes WHERE state NOT LIKE 'drain%'").await.len();
     cluster.launcher(&format!("add --nodes {}", 5 - staying)).await;
+    // A node that was started alone admits no other, so the launcher has restarted it.
+    let client = cluster.connect(1).await;
     balanced(&client, 5).await;
     let draining = "SELECT node FROM shardline.nodes WHERE state = 'draining'";
     eventually("no drain is under way", async || client.rows(draining).await.is_empty()).await;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use catalog::Class;
 use memory::TheNode;
-use model::{Error, Result, SqlState};
+use model::{Error, NodeId, Result, SqlState};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{Instrument, Span};
 use transport::{Channel, Receiver, Sender};
@@ -81,7 +81,11 @@ async fn relay(
         return Err(Error::internal("a stage did not begin with its orders"));
     };
     drop(first);
-    let subtree = Subtree::start(node, &packed, class, &below, false).await?;
+    // Preparing waits for the stage's version of the catalog, and only that has the address of a node that has just joined.
+    let subtree = match knows_all(node, &below) {
+        true => Ok(Subtree::start(node, &packed, class, &below, false).await?),
+        false => Err(packed.clone()),
+    };
     let threads = if class == Class::Short { &node.workers.short } else { &node.control };
     let preparing = memory::spawn_on(threads, TheNode, prepare(node.clone(), packed).in_current_span());
     let mut preparing = AbortOnDropHandle::new(preparing);
@@ -94,6 +98,10 @@ async fn relay(
         }
         prepared = &mut preparing => prepared.map_err(Error::internal)??,
     };
+    let subtree = match subtree {
+        Ok(started) => started,
+        Err(packed) => Subtree::start(node, &packed, class, &below, false).await?,
+    };
     let branch = branch.insert(Branch::start(run, Arc::new(orders), subtree));
     loop {
         tokio::select! {
@@ -103,6 +111,14 @@ async fn relay(
                 obey(node, branch, model::decode(&down)?).await?
             }
         }
+    }
+}
+
+fn knows_all(node: &ExecutorState, others: &[NodeId]) -> bool {
+    others.is_empty() || {
+        // The transport has a version's addresses only once `changes` shows it.
+        let latest = node.catalog.latest();
+        latest.version() <= *node.catalog.changes().borrow() && others.iter().all(|&it| latest.member(it).is_some())
     }
 }
 

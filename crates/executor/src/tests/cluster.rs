@@ -31,10 +31,14 @@ pub struct Cluster {
 impl Cluster {
     pub async fn start(count: usize) -> Self {
         let mut cluster = Self { dir: testing::scratch_dir(), nodes: Vec::new(), attempts: 0 };
-        for at in 0..count {
-            cluster.nodes.push(cluster.start_node(format!("n{at}")).await);
+        for _ in 0..count {
+            cluster.add_node().await;
         }
         cluster
+    }
+
+    pub async fn add_node(&mut self) {
+        self.nodes.push(self.start_node(format!("n{}", self.nodes.len())).await);
     }
 
     async fn start_node(&self, name: String) -> Executor {

@@ -173,13 +173,16 @@ async fn neither_the_result_of_a_stopped_run_nor_the_rest_of_its_input_can_be_re
     }
 }
 
-/// Only voters hear of a new version at once, and the node above the last one is none.
+/// The node above the last one may hear of it later than the coordinator does.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_passes_a_stage_on_to_one_that_it_has_not_heard_of_yet() {
-    let mut cluster = Cluster::start(19).await;
-    let (all, mut attempt) = (cluster.first(19), cluster.attempt(None).await);
-    attempt.run(&Stage { jobs: vec![hold(1, series(A, 1), &all)] }).await.unwrap();
-    assert_eq!(rows_of(held(1), &all, &cluster, &mut attempt).await, [1; 19]);
+    let mut cluster = Cluster::start(18).await;
+    for count in 19..=40 {
+        cluster.add_node().await;
+        let (all, mut attempt) = (cluster.first(count), cluster.attempt(None).await);
+        attempt.run(&Stage { jobs: vec![hold(1, series(A, 1), &all)] }).await.unwrap();
+        assert_eq!(rows_of(held(1), &all, &cluster, &mut attempt).await, vec![1; count]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
