@@ -49,7 +49,9 @@ def failed_tests(log: str, samples: list[Sample]) -> Iterator[list[str]]:
     parts = re.split(r"^---- (\S+) stdout ----$", log, flags=re.M)
     for name, output in zip(parts[1::2], parts[2::2], strict=True):
         panic = re.search(
-            r"^thread .*? panicked at (.*?)(?=^--- the |^note: run with|^failures:|\Z)", output, re.M | re.S
+            r"^thread .*? panicked at (.*?)(?=^--- the |^note: run with|^stack backtrace:|^failures:|\Z)",
+            output,
+            re.M | re.S,
         )
         reason = [f"{name} failed:", *(panic[1] if panic else output).strip().splitlines()[:MOST_LINES]]
         if times := re.search(r"^--- the cluster ran from (\d+) to (\d+)", output, re.M):
@@ -68,7 +70,7 @@ def verdicts(log: str, samples: list[Sample]) -> Iterator[list[str]]:
 
 
 def reasons(log: str, samples: list[Sample]) -> list[list[str]]:
-    return [*failed_tests(log, samples), *verdicts(log, samples)] or [log.splitlines()[-3 * MOST_LINES :]]
+    return list(failed_tests(log, samples)) or list(verdicts(log, samples)) or [log.splitlines()[-3 * MOST_LINES :]]
 
 
 def closing(stages: list[Stage], logs: dict[str, str], samples: list[Sample]) -> Iterator[str]:
