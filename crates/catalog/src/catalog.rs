@@ -109,6 +109,13 @@ impl Catalog {
         self.host.give_notice().await;
     }
 
+    /// Brings the voter's state on the disk up to date, so that its next start has little to replay. Nothing is lost without it.
+    pub async fn checkpoint(&self) {
+        if let Some(voter) = self.host.membership.voter() {
+            let _ = voter.checkpoint().await;
+        }
+    }
+
     /// Keeps the notice in force.
     pub async fn repeat_notice(&self) -> Infallible {
         self.host.repeat_notice().await
@@ -493,6 +500,14 @@ impl Catalog {
     /// Each transfer of the whole state that waits is a receiver.
     pub(crate) fn transfers_are_held(&self) -> &tokio::sync::watch::Sender<bool> {
         &self.host.membership.transfers.are_held
+    }
+
+    /// This node's voter applies nothing until the result is dropped.
+    pub(crate) fn hold_applying(&self) -> std::sync::mpsc::SyncSender<()> {
+        let (voter, (hold, held)) = (self.host.membership.voter().expect("it votes"), std::sync::mpsc::sync_channel(0));
+        memory::spawn_blocking(memory::TheNode, move || voter.hold_applying(|| held.iter().for_each(drop)));
+        hold.send(()).unwrap();
+        hold
     }
 
     /// The positions in Raft's log that this node's disk still has.
