@@ -18,9 +18,9 @@ use crate::{Run, run::uses_files, stages::Planned};
 /// On fewer nodes, a stage and a broadcast cost too little to give up two thirds of the cores for.
 const LEAST_NODES: usize = 24;
 
-/// Taking part in a query costs a node one or two milliseconds. For each node that is spared that, every thread of the
-/// others may handle so many rows, which take about a tenth as long.
-const ROWS_PER_SPARED_NODE: f64 = 25_000.0;
+/// Taking part in a query costs a node three milliseconds or more. For each node that is spared that, every thread of the
+/// others may handle so many rows, which take about a third as long (journal 2724).
+const ROWS_PER_SPARED_NODE: f64 = 100_000.0;
 
 /// However large the cluster is, a group adds no more than about a tenth of a second to the wait.
 const MOST_ROWS_PER_THREAD: f64 = 10e6;

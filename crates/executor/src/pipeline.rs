@@ -206,8 +206,9 @@ impl<'a> Pipelines<'a> {
 
     pub fn join(&mut self, plan: &Plan, join: &Join, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         let probe = usize::from(join.build == Side::Left);
-        let filter =
-            ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe])).preferring_keys(self.is_light);
+        let filter = ProbeFilter::on(join.keys.iter().map(|key| [key.left, key.right][probe]))
+            .preferring_keys(self.is_light)
+            .with_most_keys((!self.is_point).then_some(source::MOST_LOCAL_KEYS));
         let mut below = [0, 1].map(|input| passed(plan, input, filters));
         below[probe].push(filter.clone());
         let inputs = vec![

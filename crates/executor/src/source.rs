@@ -12,7 +12,7 @@ use shards::ScanRequest;
 use crate::participant::Participant;
 
 /// With more keys than this, a join on this node does as well with its runtime filter, and they are not worth sorting.
-const MOST_LOCAL_KEYS: usize = 2048;
+pub const MOST_LOCAL_KEYS: usize = 2048;
 
 /// The rows of exactly these splits that pass the scan's filter, in at most one stream for each worker.
 ///

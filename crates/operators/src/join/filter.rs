@@ -34,6 +34,8 @@ pub struct ProbeFilter {
     /// For each key column that can still be told here: a column that hashes as it does. None at the join itself.
     stand_ins: Option<Vec<(Column, Column)>>,
     prefers_keys: bool,
+    /// If the probe side has no use for more keys than these.
+    most_keys: Option<usize>,
 }
 
 /// Values that a column must hash as. They may be of a wider type than the column.
@@ -57,6 +59,11 @@ impl ProbeFilter {
     /// it gets the keys.
     pub fn preferring_keys(self, prefers_keys: bool) -> Self {
         Self { prefers_keys, ..self }
+    }
+
+    /// For a probe side that would ignore more keys. Those are then not copied for it.
+    pub fn with_most_keys(self, most_keys: Option<usize>) -> Self {
+        Self { most_keys, ..self }
     }
 
     /// That of a join on another node, which has sent its `keys`.
@@ -133,7 +140,7 @@ impl ProbeFilter {
         if shape.probe.role.delivers_unmatched() {
             return;
         }
-        self.keys.get_or_init(|| batches.map(|batches| keys_of(shape, batches)).unwrap_or_default());
+        self.keys.get_or_init(|| batches.map(|batches| keys_of(shape, batches, self.most_keys)).unwrap_or_default());
         if self.has_only_keys() {
             return;
         }
@@ -163,8 +170,8 @@ impl ProbeFilter {
     }
 }
 
-fn keys_of(shape: &Shape, batches: &[RecordBatch]) -> Vec<Keys> {
-    let is_small = batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= MOST_LOOKED_UP_KEYS;
+fn keys_of(shape: &Shape, batches: &[RecordBatch], most_keys: Option<usize>) -> Vec<Keys> {
+    let is_small = batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= most_keys.unwrap_or(MOST_LOOKED_UP_KEYS);
     let mut left_bytes = MOST_LOOKED_UP_BYTES;
     let values = |key: usize| {
         let mut arrays = Vec::new();

@@ -9,6 +9,7 @@ use vectors::{Clamped, Pod};
 use super::{
     codes::{Coder, KeyRanges},
     linking::{self, Layout, Linked},
+    merging::{Order, Sorted},
     ranks::Ranks,
 };
 use crate::{
@@ -55,10 +56,14 @@ enum Firsts {
     Unneeded,
     /// By position. One more element, which is `NONE`, answers for all other codes.
     Array(Vec<u32>),
-    /// The same, by the code's rank in the filter, which has a bit for every code.
+    /// The same, by the code's rank in the filter, which has a bit for every code. Empty if the rank is the row.
     Ranked(Ranks, Vec<u32>),
     /// Each row is an entry.
     Buckets(Buckets),
+    /// Each of so many codes is its own row, as in a dimension that came in order. It has no filter.
+    Identity(u64),
+    /// It has no filter either.
+    Sorted(Sorted),
 }
 
 /// The `Firsts` that are to be made, with their sizes.
@@ -115,15 +120,29 @@ fn bits_will_do(rows: usize, codes: usize, ranges: &KeyRanges) -> bool {
 }
 
 impl Index {
+    pub const AT_ONCE_BYTES_PER_ROW: usize = Buckets::ENTRY_BYTES + MOST_FILTER_BITS_PER_ROW / 8;
+
     /// For keys that `coder` packs into fewer than `codes`. With the chains: for each row the next one with the same
     /// key, or nothing if all keys differ.
     pub async fn packed(coder: &Coder, codes: u64, keys: Keys<'_>, ranges: &KeyRanges) -> Result<(Self, Vec<u32>)> {
         let rows = keys.rows;
+        let has_no_nulls = keys.columns.iter().all(|column| column.null_count() == 0);
+        let order = async || if has_no_nulls { Order::of(keys.codes(coder), rows).await } else { None };
+        let without_filter = |firsts| Self { filter: BloomFilter::new(Spread::in_order(1, 1)), firsts };
+        if codes == rows as u64 && order().await == Some(Order::STRICT) {
+            return Ok((without_filter(Firsts::Identity(codes)), Vec::new()));
+        }
         let (filter_bits, kind) = match codes as usize {
             codes if bits_will_do(rows, codes, ranges) => (codes, Kind::Unneeded),
             codes if codes <= rows * SPARSEST_ARRAY => (codes, Kind::Array(codes + 1)),
             _ if codes <= (rows * SPARSEST_RANKED).min(MOST_RANKED_CODES) as u64 => {
-                return Self::ranked(coder, codes, keys).await;
+                return Self::ranked(coder, codes, keys, order().await == Some(Order::STRICT)).await;
+            }
+            _ if Sorted::suits(rows, codes)
+                && let Some(order) = order().await =>
+            {
+                let (sorted, next) = Sorted::new(keys.codes(coder), rows, order);
+                return Ok((without_filter(Firsts::Sorted(sorted)), next));
             }
             _ => (rows * MOST_FILTER_BITS_PER_ROW, Kind::Buckets(Spread::in_order(codes, rows * MOST_BUCKETS_PER_ROW))),
         };
@@ -138,11 +157,15 @@ impl Index {
         Ok((index, next))
     }
 
-    /// One pass sets the bits, and a second makes an array as if the ranks were the codes.
-    async fn ranked(coder: &Coder, codes: u64, keys: Keys<'_>) -> Result<(Self, Vec<u32>)> {
+    /// One pass sets the bits, and a second makes an array as if the ranks were the codes. If the codes `ascend`, their
+    /// ranks are their rows.
+    async fn ranked(coder: &Coder, codes: u64, keys: Keys<'_>, ascend: bool) -> Result<(Self, Vec<u32>)> {
         let broken = || Error::internal("a join's ranks could not be made");
         let bits = Self::new(Spread::in_order(codes, codes as usize), Kind::Unneeded, keys.codes(coder), keys).await?;
         let filter = bits.ok_or_else(broken)?.0.filter;
+        if ascend {
+            return Ok((Self { firsts: Firsts::Ranked(Ranks::new(&filter.words), Vec::new()), filter }, Vec::new()));
+        }
         let shared = Arc::new((Ranks::new(&filter.words), filter));
         let (own, codes_of) = (shared.clone(), keys.codes(coder));
         let ranks_of = move |rows| {
@@ -164,6 +187,23 @@ impl Index {
         let filled =
             Self::new(filter, Kind::Buckets(Buckets::scattered_over(keys.rows)), keys.codes(coder), keys).await?;
         Ok(filled.expect("only codes in order can crowd"))
+    }
+
+    /// From each of these codes, which are in order, to its first position. It is made without a pause.
+    pub fn at_once(sorted: &[u32]) -> Self {
+        let (rows, codes) = (sorted.len(), sorted.last().map_or(0, |&last| u64::from(last) + 1));
+        let (bits, (_, buckets)) = (rows * MOST_FILTER_BITS_PER_ROW, Buckets::scattered_over(rows));
+        let fill = |filter, buckets| {
+            let firsts = Firsts::Buckets(Buckets::unlinked(rows, buckets));
+            let (mut index, mut passed) = (Self { filter: BloomFilter::new(filter), firsts }, 0);
+            let add = |range: Range<usize>| {
+                index.add(range.start, &vectors::map(&sorted[range], u64::from), rows, &mut passed).is_some()
+            };
+            in_batches(rows).rev().all(add).then_some(index)
+        };
+        fill(Spread::in_order(codes, bits), Spread::in_order(codes, buckets))
+            .or_else(|| fill((Spread::Scattered, bits), (Spread::Scattered, buckets)))
+            .expect("only codes in order can crowd")
     }
 
     /// None if codes in order are too crowded. An array's filter is left to the caller.
@@ -217,7 +257,8 @@ impl Index {
     pub fn held_bytes(&self) -> usize {
         size_of_val(self.filter.words.as_slice())
             + match &self.firsts {
-                Firsts::Unneeded => 0,
+                Firsts::Unneeded | Firsts::Identity(_) => 0,
+                Firsts::Sorted(sorted) => sorted.held_bytes(),
                 Firsts::Array(firsts) => size_of_val(firsts.as_slice()),
                 Firsts::Ranked(ranks, firsts) => ranks.held_bytes() + size_of_val(firsts.as_slice()),
                 Firsts::Buckets(buckets) => buckets.held_bytes(),
@@ -227,29 +268,8 @@ impl Index {
     /// Rows go in from the last, so that a chain leads forward through memory. None if codes in order are too crowded.
     async fn filled(mut self, codes_of: impl Fn(Range<usize>) -> Vec<u64>, rows: usize) -> Option<(Self, Vec<u32>)> {
         let (mut next, mut all_passed) = (Vec::new(), 0);
-        let can_crowd = self.filter.spread != Spread::Scattered;
         for range in in_batches(rows).rev() {
-            let codes = codes_of(range.clone());
-            if !matches!(self.firsts, Firsts::Array(_)) {
-                self.filter.add(&codes);
-            }
-            let most_passed = (rows - range.start) * MOST_MEAN_PASSED;
-            let replaced = match &mut self.firsts {
-                Firsts::Unneeded | Firsts::Ranked(..) => Vec::new(),
-                Firsts::Array(firsts) => {
-                    let mut replaced = vec![NONE; codes.len()];
-                    for ((row, &code), replaced) in range.clone().zip(&codes).zip(&mut replaced).rev() {
-                        if code != NO_CODE {
-                            *replaced = std::mem::replace(&mut firsts[code as usize], row as u32);
-                        }
-                    }
-                    replaced
-                }
-                Firsts::Buckets(buckets) => buckets.link(range.start, &codes, |passed| {
-                    all_passed += passed;
-                    can_crowd && (passed > MOST_PASSED || all_passed > most_passed)
-                })?,
-            };
+            let replaced = self.add(range.start, &codes_of(range.clone()), rows, &mut all_passed)?;
             if replaced.iter().fold(NONE, |all, row| all & row) != NONE {
                 next.resize(rows, NONE);
                 next[range].copy_from_slice(&replaced);
@@ -259,14 +279,41 @@ impl Index {
         Some((self, next))
     }
 
+    /// Adds the rows from `first` on, after all later `rows`. For each it gives the row that had its code, or `NONE`.
+    fn add(&mut self, first: usize, codes: &[u64], rows: usize, all_passed: &mut usize) -> Option<Vec<u32>> {
+        let (can_crowd, most_passed) = (self.filter.spread != Spread::Scattered, (rows - first) * MOST_MEAN_PASSED);
+        if !matches!(self.firsts, Firsts::Array(_)) {
+            self.filter.add(codes);
+        }
+        match &mut self.firsts {
+            Firsts::Unneeded | Firsts::Ranked(..) | Firsts::Identity(_) | Firsts::Sorted(_) => Some(Vec::new()),
+            Firsts::Array(firsts) => {
+                let mut replaced = vec![NONE; codes.len()];
+                for ((row, &code), replaced) in (first..first + codes.len()).zip(codes).zip(&mut replaced).rev() {
+                    if code != NO_CODE {
+                        *replaced = std::mem::replace(&mut firsts[code as usize], row as u32);
+                    }
+                }
+                Some(replaced)
+            }
+            Firsts::Buckets(buckets) => buckets.link(first, codes, |passed| {
+                *all_passed += passed;
+                can_crowd && (passed > MOST_PASSED || *all_passed > most_passed)
+            }),
+        }
+    }
+
     /// Which keys may be there.
     #[inline]
-    pub fn possible_matches<K: Copy>(&self, keys: &[K], code: impl Fn(K) -> u64) -> BooleanBuffer {
-        let (words, bits) = (Clamped::new(&self.filter.words), self.filter.words.len() * 64);
-        let is_set = move |bit: usize| words.at_wide(bit as u64 / 64) >> (bit % 64) & 1 == 1;
-        let passed = with_spread!(self.filter.spread, |place| {
-            vectors::bits_where(keys, keys, move |key, _| is_set(place(code(key), bits)))
-        });
+    pub fn possible_matches<K: Copy>(&self, keys: &[K], code: impl Fn(K) -> u64 + Copy) -> BooleanBuffer {
+        let passed = match &self.firsts {
+            &Firsts::Identity(codes) => vectors::bits_where(keys, keys, move |key, _| code(key) < codes),
+            Firsts::Sorted(sorted) => match sorted.merge(keys, code) {
+                Ok(found) => vectors::bits_where(&found, &found, |at, _| at != NONE),
+                Err(hashed) => hashed.filter.test(keys, code),
+            },
+            _ => self.filter.test(keys, code),
+        };
         BooleanBuffer::new(passed.into(), 0, keys.len())
     }
 
@@ -274,9 +321,10 @@ impl Index {
     /// codes that are absent are left out.
     pub fn find<K: Pod>(&self, keys: &[K], code: impl Fn(K) -> u64 + Copy, uses_filter: bool) -> Pairs {
         let passed = || positions(&self.possible_matches(keys, code));
-        let (probe, keys) = match self.firsts {
+        let (probe, keys) = match &self.firsts {
+            Firsts::Sorted(sorted) => return sorted.find(keys, code, uses_filter),
             Firsts::Unneeded => (passed(), Cow::from(&[])),
-            _ if uses_filter => {
+            firsts if uses_filter && !matches!(firsts, Firsts::Identity(_)) => {
                 let probe = passed();
                 let keys = vectors::gather(keys, &probe);
                 (probe, keys.into())
@@ -284,7 +332,11 @@ impl Index {
             _ => ((0..keys.len() as u32).collect(), keys.into()),
         };
         let build = match &self.firsts {
-            Firsts::Unneeded => vec![0; probe.len()],
+            Firsts::Unneeded | Firsts::Sorted(_) => vec![0; probe.len()],
+            &Firsts::Identity(codes) => {
+                vectors::map(&keys, move |key| if code(key) < codes { code(key) as u32 } else { NONE })
+            }
+            Firsts::Ranked(ranks, firsts) if firsts.is_empty() => ranks.of(&self.filter.words, &keys, code),
             Firsts::Array(firsts) => {
                 let firsts = Clamped::new(firsts);
                 vectors::map(&keys, move |key| firsts.at_wide(code(key)))
@@ -299,6 +351,14 @@ impl Index {
 impl BloomFilter {
     fn new((spread, bits): (Spread, usize)) -> Self {
         Self { spread, words: vec![0; bits / 64 + 1] }
+    }
+
+    /// A bit for each key, set if it may be there.
+    #[inline]
+    fn test<K: Copy>(&self, keys: &[K], code: impl Fn(K) -> u64) -> Vec<u64> {
+        let (words, bits) = (Clamped::new(&self.words), self.words.len() * 64);
+        let is_set = move |bit: usize| words.at_wide(bit as u64 / 64) >> (bit % 64) & 1 == 1;
+        with_spread!(self.spread, |place| vectors::bits_where(keys, keys, move |key, _| is_set(place(code(key), bits))))
     }
 
     fn add(&mut self, codes: &[u64]) {
@@ -407,7 +467,9 @@ mod tests {
 
     /// Also checks that every key is found, and none beside it.
     async fn keeps_order_with(workers: usize, keys: impl Iterator<Item = u64>) -> bool {
-        let keys: Vec<_> = keys.map(|key| key * 2).collect();
+        let mut keys: Vec<_> = keys.map(|key| key * 2).collect();
+        // Keys that ascend would need no hash table.
+        keys.reverse();
         let ranges = KeyRanges::from_zero(*keys.iter().max().unwrap() as i64);
         let array = Arc::new(Int64Array::from_iter_values(keys.iter().map(|&key| key as i64)));
         let (coder, codes) = ranges.packed().unwrap();

@@ -11,6 +11,8 @@ mod columns;
 mod filter;
 mod index;
 mod linking;
+mod merging;
+mod packed;
 mod probe;
 mod ranks;
 mod search;

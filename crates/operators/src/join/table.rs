@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -20,6 +20,7 @@ use super::{
     codes::{Coder, KeyRanges, forget_unequal},
     columns::{as_entries, put_together},
     index::{Index, Keys, Pairs, in_batches},
+    packed::{Packed, are_scattered},
     probe::{alone, most_alone},
     search::Indexes,
     shape::{Shape, Source},
@@ -40,6 +41,8 @@ pub struct Table {
     pub batch: RecordBatch,
     /// For each column that is delivered as a dictionary over the rows of the table.
     entries: Vec<Option<ArrayRef>>,
+    /// For each column that has room to be packed. That is done when rows from all over it are first picked.
+    packed: Vec<Option<OnceLock<Option<Packed>>>>,
     /// Of the columns that are gathered.
     pub widths: Widths,
     coder: Coder,
@@ -83,7 +86,17 @@ impl Table {
         let copies_bytes = if hashed_keys.is_empty() { 0 } else { copied_bytes(&shape.build.keys, &batch) };
         let indexes = shape.paths().filter(|_| !next.is_empty()).map(Indexes::new);
         let rows_bytes = rows_bytes + if indexes.is_some() { search_bytes } else { 0 };
-        budget.resize(rows_bytes + copies_bytes + index.held_bytes() + size_of_val(next.as_slice()) + tracked_rows);
+        let mut bytes = rows_bytes + copies_bytes + index.held_bytes() + size_of_val(next.as_slice()) + tracked_rows;
+        budget.resize(bytes);
+        let room_to_pack = |(at, column): (usize, &ArrayRef)| {
+            let packed_bytes = Some(Packed::most_bytes(column)).filter(|&bytes| bytes > 0)?;
+            let is_picked = shape.gathered().any(|source| source == Source::Build(at));
+            let fits =
+                is_picked && bytes + packed_bytes <= budget.most_bytes() && budget.try_resize(bytes + packed_bytes);
+            bytes += if fits { packed_bytes } else { 0 };
+            fits.then(OnceLock::new)
+        };
+        let packed = batch.columns().iter().enumerate().map(room_to_pack).collect();
 
         let gathered = shape.gathered().filter_map(|source| match source {
             Source::Build(at) => Some(batch.column(at)),
@@ -92,6 +105,7 @@ impl Table {
         let budget = Arc::new(budget);
         Ok(Self {
             entries: batch.columns().iter().map(|column| as_entries(column, &budget)).collect(),
+            packed,
             widths: Widths::new(gathered),
             batch,
             coder,
@@ -111,9 +125,15 @@ impl Table {
 
     /// These rows of the column at `at`, in any form.
     pub fn pick(&self, at: usize, rows: &UInt32Array) -> Result<ArrayRef> {
+        let column = self.batch.column(at);
+        if let Some(packed) = self.packed[at].as_ref().filter(|_| are_scattered(rows.values()))
+            && let Some(packed) = packed.get_or_init(|| Packed::new(column))
+        {
+            return Ok(packed.pick(column, rows));
+        }
         match &self.entries[at] {
             Some(entries) => Ok(form::dictionary(rows.clone(), entries.clone())),
-            None => expression::take(self.batch.column(at), rows),
+            None => expression::take(column, rows),
         }
     }
 

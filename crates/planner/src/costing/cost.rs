@@ -8,8 +8,8 @@ use crate::costing::estimate::{ColumnEstimate, Estimate, drawn};
 /// What two nodes spend on talking at all: packet headers, credit, acknowledgments.
 pub const PAIR_BYTES: f64 = 200.0;
 
-/// The CPU time of a pair: one more frame to encode, write, wake a node for and decode (journal 1363).
-const PAIR_WORK: f64 = 120.0;
+/// The CPU time of a pair: one more frame to encode, write, wake a node for and decode (journal 1363 and 2724).
+const PAIR_WORK: f64 = 1200.0;
 
 /// So many pairs take a node a millisecond. No bytes are spent to save that.
 const FREE_PAIRS_PER_NODE: f64 = 16.0;
