@@ -352,6 +352,10 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [1720](1720-a-flat-profile.md) The CPU of a row: what a flat profile still gave
 - [1721](1721-a-worker-keeps-its-buffers.md) A worker keeps its buffers
 - [1722](1722-a-join-by-ranks.md) A join by ranks
+- [2722](2722-merges-in-colocated-joins.md) Merges in colocated joins
+- [2723](2723-join-tables-for-a-cold-cache.md) Join tables for a cold cache
+- [2724](2724-the-price-of-nodes-and-pairs.md) The price of nodes and pairs
+- [2725](2725-less-pco-on-the-wire.md) Less `pco` on the wire
 - [1723](1723-dense-groups-stay-dense.md) Dense groups stay dense
 - [1724](1724-scales-of-quotients-by-vectors.md) The scales of quotients, a vector at a time
 
