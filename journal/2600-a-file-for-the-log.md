@@ -52,6 +52,11 @@ One client made 600 INSERTs of one row into three nodes on one ext4 disk, on a b
 | median wait | 3.9 to 4.4 ms | 3.5 to 3.6 ms |
 | slowest 1% | 15 to 16 ms | 12 to 21 ms |
 
+Where syncs cost nothing, it gains nothing. With 12 writers in memory-backed storage, a follower took 0.22 to 0.26 ms of CPU for a commit, against 0.24 to 0.32, in three alternating runs.
+An earlier pair, of which only the new build ran under a profiler, gave 0.28 against 0.25.
+
+The loads into 400 nodes were not repeated for this entry.
+
 `write_bytes` in `/proc/PID/io` *rose*, from 68 to 114 KiB, which first looked like a loss. It seems to count whole folios of the kernel's cache. The table has what reached the block layer.
 
 ## Tests
