@@ -339,7 +339,7 @@ def clone_takes_over(cluster, victim, rng):
 def damaged_files(cluster, victim, rng):
     # Always on one machine: nothing tells a client when damage has been repaired, and no system survives it on all replicas.
     victim = cluster.machines[0]
-    files = sorted(victim.data.rglob("*.parquet"))
+    files = sorted([*victim.data.rglob("*.parquet"), *victim.data.rglob("*.pack")])
     for path in rng.sample(files, min(len(files), 20)):
         with suppress(FileNotFoundError), open(path, "r+b") as file:
             size, how = os.fstat(file.fileno()).st_size, rng.choice(["flip", "flip", "truncate", "delete"])

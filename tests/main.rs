@@ -54,6 +54,7 @@ mod moves;
 mod oracles;
 mod overruns;
 mod pairs;
+mod parallel_loads;
 mod partition_wise;
 mod partitions;
 mod planning;

@@ -57,8 +57,21 @@ impl Attempt {
         streams: Vec<Batches>,
         tree: Option<CountingTree>,
     ) -> Result<Sent> {
+        self.send_as(exchange, columns, streams, tree, false).await
+    }
+
+    /// As `send`. Unless it `keeps_order`, the rows of each frame are sorted in whichever way makes it smallest.
+    pub async fn send_as(
+        &self,
+        exchange: &Exchange,
+        columns: &[Column],
+        streams: Vec<Batches>,
+        tree: Option<CountingTree>,
+        keeps_order: bool,
+    ) -> Result<Sent> {
+        let rows = (streams, keeps_order);
         tokio::select! {
-            sent = route::send(&self.traffic, &self.account, &self.assignment, exchange, columns, streams, tree) => sent,
+            sent = route::send(&self.traffic, &self.account, &self.assignment, exchange, columns, rows, tree) => sent,
             error = self.failed() => Err(error),
         }
     }

@@ -55,10 +55,10 @@ pub async fn send(
     assignment: &Arc<Assignment>,
     exchange: &Exchange,
     columns: &[Column],
-    streams: Vec<Batches>,
+    (streams, keeps_order): (Vec<Batches>, bool),
     tree: Option<CountingTree>,
 ) -> Result<Sent> {
-    let router = Arc::new(Router::new(traffic, account, assignment, exchange, columns)?);
+    let router = Arc::new(Router { keeps_order, ..Router::new(traffic, account, assignment, exchange, columns)? });
     let worker_count = streams.len();
     run_all(streams.into_iter().map(|stream| router.clone().drain(stream))).await?;
 
@@ -148,6 +148,7 @@ struct Router {
     sent: Mutex<RowCounts>,
     /// Only the last buffer is left.
     has_ended: AtomicBool,
+    keeps_order: bool,
 }
 
 impl Router {
@@ -190,6 +191,7 @@ impl Router {
             buffer_limit_bytes: (account.share_bytes() / SHARE_DIVISOR).min(groups * FRAME_ROWS_BYTES),
             sent: Mutex::default(),
             has_ended: false.into(),
+            keeps_order: false,
         })
     }
 
@@ -261,7 +263,7 @@ impl Router {
     async fn flush(&self, sorted: &Sorted, groups: impl Iterator<Item = usize>) -> Result<()> {
         // Each sender starts after itself, so that they do not all fall on the same receiver at once.
         let first = self.receivers.partition_point(|&receiver| receiver <= self.me);
-        let mut encoder = codec::Encoder::default();
+        let mut encoder = codec::Encoder::new(self.keeps_order);
         for group in groups.map(|group| (first + group) % self.groups) {
             let rows = sorted.starts[group]..sorted.starts[group + 1];
             if rows.is_empty() || !self.receivers_of(group).any(|receiver| self.outbox.is_wanted_by(receiver)) {

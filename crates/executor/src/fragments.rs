@@ -10,15 +10,17 @@ use futures::{
 };
 use memory::{Caller, Tasks, Watch};
 use model::{
-    Column, Error, Result,
+    Batches, Column, Error, Result,
     plan::{Exchange, Job, Operator, Plan, Sink},
 };
+use shards::Origin;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::{
     answer::{Answer, Arriving},
+    client_rows,
     hold::Holder,
     local_replicas,
     local_run::LocalRun,
@@ -74,7 +76,19 @@ fn start(run: Arc<LocalRun>, orders: &Orders) -> Result<(Tasks<Result<Up>>, Repo
         if let Operator::Exchange(exchange) = &plan.operator
             && run.participant.is_among(&exchange.senders)
         {
-            let work = into_exchange(exchange, &plan.inputs[0], orders.tree, &mut pipelines)?;
+            let mut streams = match exchange.exceptions.holders_read {
+                true => pipelines.for_those_without_replicas(exchange, &plan.inputs[0])?,
+                false => pipelines.fragment_in_any_form(&plan.inputs[0])?,
+            };
+            let job = orders.stage.jobs.iter().find(|job| std::ptr::eq::<Plan>(&job.plan, plan));
+            let dealt = job.and_then(|job| Some((job, client_rows::table_columns(job, &run.participant)?)));
+            let keeps_order = dealt.is_some();
+            if let Some((job, positions)) = dealt {
+                let sample;
+                (streams, sample) = client_rows::sampled(job, positions, streams, &run.participant);
+                tasks.spawn(Caller, sample);
+            }
+            let work = into_exchange(exchange, &plan.inputs[0], streams, keeps_order, orders.tree, &pipelines);
             tasks.spawn(Caller, pipelines.meter(plan)?.cpu.over(work).in_current_span());
         }
     }
@@ -88,7 +102,9 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
         Sink::Hold(hold) => fill(Holder::new(run, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
         Sink::Write => {
             let inline_bytes = participant.terms.inline_bytes / job.nodes.resolve(&participant.assignment).len();
-            fill(Write { participant, inline_bytes, must_inline: plan.has_fetch() }, pipelines.fragment(plan)?).boxed()
+            let origin = client_rows::table_columns(job, &participant).map_or(Origin::Query, |_| Origin::Client);
+            fill(Write { participant, inline_bytes, must_inline: plan.has_fetch(), origin }, pipelines.fragment(plan)?)
+                .boxed()
         }
         Sink::Files(to) => export(participant, to.clone(), plan.columns.clone(), pipelines.fragment(plan)?).boxed(),
         Sink::Analyze => {
@@ -101,20 +117,17 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
 fn into_exchange(
     exchange: &Exchange,
     input: &Plan,
+    streams: Vec<Batches>,
+    keeps_order: bool,
     tree: CountingTree,
-    pipelines: &mut Pipelines,
-) -> Result<impl Future<Output = Result<Up>> + use<>> {
-    let streams = match exchange.exceptions.holders_read {
-        true => pipelines.for_those_without_replicas(exchange, input)?,
-        false => pipelines.fragment_in_any_form(input)?,
-    };
+    pipelines: &Pipelines,
+) -> impl Future<Output = Result<Up>> + use<> {
     let (exchange, columns) = as_sent(exchange, input);
     let participant = pipelines.participant.clone();
-    Ok(
-        async move {
-            Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, streams, Some(tree)).await?))
-        },
-    )
+    async move {
+        let sent = participant.exchanges.send_as(&exchange, &columns, streams, Some(tree), keeps_order).await?;
+        Ok(Up::Sent(exchange.id, sent))
+    }
 }
 
 /// The exchange that is really run, and its columns.

@@ -7,6 +7,7 @@ mod answer;
 mod attempt;
 mod branch;
 mod child;
+mod client_rows;
 mod fetch;
 mod fragments;
 mod hold;

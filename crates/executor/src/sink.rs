@@ -56,6 +56,7 @@ pub struct Write {
     pub inline_bytes: usize,
     /// A point plan has not brought its rows to their owners, which alone can make their files.
     pub must_inline: bool,
+    pub origin: shards::Origin,
 }
 
 impl Sink for Write {
@@ -80,8 +81,10 @@ impl Sink for Write {
         if self.must_inline {
             return Err(crate::fetch::guards::too_much());
         }
-        let written =
-            node.shards.write_side_by_side(snapshot, table, *intent, rows, account, node.workers_per_operator).await?;
+        let written = node
+            .shards
+            .write_side_by_side(snapshot, table, *intent, (rows, self.origin), account, node.workers_per_operator)
+            .await?;
         Ok(Report { written, ..Report::default() })
     }
 }

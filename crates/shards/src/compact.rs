@@ -1,4 +1,4 @@
-//! Merges small segments and drops deleted rows. Rows keep their ids, and their order unless the table is clustered.
+//! Merges small segments and drops deleted rows. Rows keep their ids, and their order unless `order` has a better one.
 //!
 //! Deletion vectors name rows by id, so a DELETE that commits meanwhile applies to the new segments as it did to the old,
 //! and neither has to know of the other. A TRUNCATE, a cut or another compaction makes this one's commit fail.
@@ -21,7 +21,7 @@ use crate::{
     duty::{Absent, copies},
     gate,
     load::Load,
-    order::in_order,
+    order::{by_key, in_order},
     piece::{request_for, stored_columns},
     place::FileId,
     repair::is_lost,
@@ -90,9 +90,9 @@ impl Job {
         self.segments.iter().chain(&self.vectors).map(|segment| segment.bytes).sum()
     }
 
-    fn can_wait(&self) -> bool {
+    fn can_wait(&self, least_bytes: u64) -> bool {
         let bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
-        self.vectors.is_empty() && bytes >= PATIENT_BYTES && self.segments.len() < PRESSING_SEGMENTS
+        self.vectors.is_empty() && bytes >= least_bytes && self.segments.len() < PRESSING_SEGMENTS
     }
 }
 
@@ -175,8 +175,10 @@ impl Shards {
         pace: Pace,
         account: &Account,
     ) -> Result<()> {
-        let (catalog, is_loading) = (&self.0.catalog, Arc::strong_count(&self.0.writing) > 1);
-        jobs.retain(|(_, job)| !(is_loading && job.can_wait()));
+        let (catalog, is_loading) = (&self.0.catalog, self.0.running.has_any());
+        // The other loads are about to add their segments, and the rows would be merged again with those.
+        let least_bytes = if self.0.running.has_parallel_load_into(table.id) { 0 } else { PATIENT_BYTES };
+        jobs.retain(|(_, job)| !(is_loading && job.can_wait(least_bytes)));
         jobs.retain(|(_, job)| job.bytes() < PATIENT_BYTES || self.0.waste.bytes() < WASTED_BYTES);
         if jobs.is_empty() || !account.governor().admits() {
             return Ok(());
@@ -340,7 +342,8 @@ impl Shards {
         account: &Account,
     ) -> Result<Written> {
         let replaced = || job.segments.iter().chain(&job.vectors);
-        let (stored, live) = self.read_rows(self.placed(snapshot, replaced()), table, account).await?;
+        let read = by_key(table, &job.segments).into_iter().chain(&job.vectors);
+        let (stored, live) = self.read_rows(self.placed(snapshot, read), table, account).await?;
         let mut live = in_order(&stored, live, account);
         let mut load = Load::new(self, snapshot, &stored, intent, account).with_full_segments();
         while let Some(batch) = live.try_next().await? {

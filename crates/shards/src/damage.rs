@@ -13,7 +13,7 @@ use std::{
 use catalog::{Segment, Step};
 use memory::{TheNode, file_call};
 use model::{Error, Replica, Result, SqlState};
-use storage::{Disk, Fingerprint};
+use storage::Disk;
 use tokio::time::sleep;
 
 use crate::{
@@ -27,7 +27,7 @@ impl Shards {
     pub(crate) async fn is_sound(&self, file: FileId, segment: &Segment) -> Result<bool> {
         let (disk, expected) = (self.0.disk.clone(), fingerprint(segment));
         let read = move || {
-            let found = Fingerprint::of(&file.path(&disk));
+            let found = file.read_fingerprint(&disk);
             disk.check_in_place()?;
             match found {
                 Err(error) if error.state == SqlState::INSUFFICIENT_RESOURCES => return Err(error),
@@ -56,7 +56,7 @@ impl Shards {
     async fn leave_note(&self, file: FileId) -> Result<()> {
         let note = file.damage_note(&self.0.disk);
         file_call(|| File::create(&note))?;
-        storage::sync_name(note).await
+        self.0.disk.sync_name(note).await
     }
 
     /// Reads the file, and tells the catalog if it is bad, so that nobody counts on it while repair fetches it again.

@@ -11,7 +11,7 @@ use statistics::Collector;
 use storage::{EncodedGroup, slices};
 
 use crate::{
-    Shards, Written,
+    Origin, Shards, Written,
     pacing::Pacer,
     piece::{Part, Piece, divide, row_hashes, starts},
 };
@@ -32,7 +32,8 @@ const SEGMENTS_IN_FLIGHT: usize = 8;
 pub(crate) struct Load<'a> {
     shards: &'a Shards,
     snapshot: &'a Arc<Snapshot>,
-    table: Arc<Table>,
+    pub table: Arc<Table>,
+    pub origin: Origin,
     intent: IntentId,
     /// Where the ranges of hashes start that no segment may straddle: the shards, and the pieces of those being split.
     starts: Vec<u64>,
@@ -62,6 +63,7 @@ impl<'a> Load<'a> {
             shards,
             snapshot,
             table: Arc::new(table.clone()),
+            origin: Origin::Query,
             intent,
             starts: starts(snapshot),
             pieces: BTreeMap::new(),
@@ -79,6 +81,10 @@ impl<'a> Load<'a> {
     /// only one range of hashes, so the writer's own limits bound its memory.
     pub fn with_full_segments(self) -> Self {
         Self { least_bytes: usize::MAX, ..self }
+    }
+
+    pub fn with_origin(self, origin: Origin) -> Self {
+        Self { origin, ..self }
     }
 
     /// Takes new rows, or changes.
@@ -111,7 +117,7 @@ impl<'a> Load<'a> {
 
     fn admit(&mut self, batch: &RecordBatch) -> Result<()> {
         check_rows(&self.table, batch)?;
-        self.statistics.add(batch)
+        count_rows(&mut self.statistics, batch, self.origin)
     }
 
     /// `batch` has the columns that a segment of this kind stores.
@@ -233,6 +239,13 @@ pub(crate) fn split_changes(table: &Table, batch: &RecordBatch) -> Result<(Recor
 /// For `Written::dropped_rows`.
 pub(crate) fn dropped_rows(table: &Table, batch: &RecordBatch) -> u64 {
     batch.columns().get(table.columns.len() + 2).map_or(0, |is_added| is_added.as_boolean().false_count() as u64)
+}
+
+pub(crate) fn count_rows(statistics: &mut Collector, batch: &RecordBatch, origin: Origin) -> Result<()> {
+    match origin {
+        Origin::Query => statistics.add(batch),
+        Origin::Client => statistics.add_to_sketches(batch),
+    }
 }
 
 pub(crate) fn check_rows(table: &Table, batch: &RecordBatch) -> Result<()> {

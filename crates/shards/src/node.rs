@@ -25,6 +25,7 @@ use crate::{
     piece::{NO_HASHES, deletions_within, narrowed, request_for, stored_columns, widen},
     place::{FileId, fingerprint},
     room::Room,
+    running::Running,
     stand_in::{CutShort, Stalls},
     stats::Statistics,
     throttle::{Pace, Throttle},
@@ -70,8 +71,7 @@ pub(crate) struct StorageNode {
     pub waste: Waste,
     pub stalls: Stalls,
     pub cut_short: CutShort,
-    /// Each write that is running holds a clone.
-    pub writing: Arc<()>,
+    pub running: Running,
     pub backlog: Backlog,
     /// Whether this process has told the catalog which files its disk has lost.
     pub has_reported_losses: AtomicBool,
@@ -92,17 +92,18 @@ impl Shards {
         governor: &Arc<Governor>,
         workers: Handle,
     ) -> Result<Self> {
-        let account = governor.account();
+        let (account, disk) = (governor.account(), Disk::open(dir)?);
+        let scanner = Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account).on(&disk);
         let node = Arc::new(StorageNode {
             me: catalog.me(),
             inlining: Inlining::new(&catalog, &account),
             catalog,
             transport,
-            disk: Disk::open(dir)?,
+            disk,
             statistics: Statistics::new(governor.pool_bytes(), &account),
             fetching: Default::default(),
             in_doubt: Default::default(),
-            scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
+            scanner,
             listings: Listings::new((governor.pool_bytes() / LISTINGS_ONE_IN).min(MOST_LISTINGS_BYTES), &account),
             log_pages: crate::log_pages::LogPages::new(&account),
             throttle: Throttle::default(),
@@ -112,7 +113,7 @@ impl Shards {
             waste: Waste::default(),
             stalls: Stalls::default(),
             cut_short: CutShort::default(),
-            writing: Arc::default(),
+            running: Running::default(),
             backlog: Backlog::default(),
             has_reported_losses: AtomicBool::new(false),
             account,

@@ -52,6 +52,16 @@ impl FileId {
         disk.path(&folder, &name)
     }
 
+    /// Reads the whole file.
+    pub fn read_fingerprint(self, disk: &Disk) -> model::Result<Fingerprint> {
+        disk.open_segment(&self.path(disk))?.fingerprint()
+    }
+
+    /// None if the disk has no such file.
+    pub fn stored_bytes(self, disk: &Disk) -> Option<u64> {
+        disk.stored_bytes(&self.path(disk))
+    }
+
     fn folder_and_name(self) -> (String, String) {
         let SegmentId { intent, writer, number } = self.segment;
         let name = format!("{intent}-{writer}-{number:x}.parquet");

@@ -11,7 +11,6 @@ use memory::TheNode;
 use model::{ClusterVersion, Error, NodeId, Replica, Result, Shard, ShardId, SqlState, Version};
 use placement::REPLICAS;
 use serde::{Deserialize, Serialize};
-use storage::Fingerprint;
 use transport::Service;
 
 use crate::{
@@ -94,7 +93,7 @@ impl Shards {
         for batch in batches(catalog.unheld_segments(release.shard)) {
             let disk = self.0.disk.clone();
             let read_all = move || {
-                let read = |segment| (Fingerprint::of(&FileId::in_replica(&segment, replica).path(&disk)), segment);
+                let read = |segment| (FileId::in_replica(&segment, replica).read_fingerprint(&disk), segment);
                 let found = Vec::from_iter(batch.into_iter().map(read));
                 disk.check_in_place().map(|()| found)
             };

@@ -133,8 +133,7 @@ impl Shards {
         let noted = damage::noted(&self.0.disk);
         for (shard, replica) in self.own_replicas(&latest) {
             let is_missing = |segment: &&Segment| {
-                let found = FileId::in_replica(segment, replica).path(&self.0.disk).metadata();
-                !found.is_ok_and(|found| found.len() == segment.bytes)
+                FileId::in_replica(segment, replica).stored_bytes(&self.0.disk) != Some(segment.bytes)
             };
             for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.holders.contains(&replica))) {
                 let (missing, present): (Vec<_>, Vec<_>) = batch.iter().partition(is_missing);
@@ -166,8 +165,8 @@ impl Shards {
     pub(crate) async fn mend_replaced(&self, reads_all: bool, pace: Pace) {
         for (replica, segment) in self.0.catalog.replaced_segments() {
             let file = FileId::in_replica(&segment, replica);
-            let (path, bytes) = (file.path(&self.0.disk), segment.bytes);
-            let is_there = move || path.metadata().is_ok_and(|found| found.len() == bytes);
+            let (disk, bytes) = (self.0.disk.clone(), segment.bytes);
+            let is_there = move || file.stored_bytes(&disk) == Some(bytes);
             if reads_all {
                 self.0.throttle.pass(bytes, pace).await;
             } else if memory::spawn_blocking(TheNode, is_there).await.unwrap_or(false) {

@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
     time::Duration,
 };
 
@@ -15,6 +14,7 @@ use health::Monitor;
 use model::{Error, NodeId, Replica, Result, Shard, SqlState, hash::remix};
 use parking_lot::Mutex;
 use placement::REPLICAS;
+use storage::StoredFile;
 use timeouts::{
     Deadline, LEAST_TIME_AFTER_A_HANG, LEAST_TIME_FOR_STAND_INS, PROMISED_AVOIDANCE, PROMISED_DELAY, STALL_LIMIT,
     STRAGGLER_WAIT, SUSPECTS_READ_EVERY, timeout_in_ticks,
@@ -156,7 +156,7 @@ impl Shards {
     pub(crate) async fn overtake(
         &self,
         segment: &Segment,
-        source: &File,
+        source: &StoredFile,
         holders: &[Replica],
         waiting: &[Replica],
         majority_at: Instant,
@@ -185,7 +185,7 @@ impl Shards {
     pub(crate) async fn make_up_for_majority(
         &self,
         segment: &Segment,
-        source: &File,
+        source: &StoredFile,
         holders: &mut Vec<Replica>,
         waited: Duration,
     ) -> Result<()> {

@@ -32,6 +32,7 @@ mod damage;
 mod drains;
 mod losses;
 mod no_majority;
+mod parallel_loads;
 mod replaced;
 mod side_by_side;
 
@@ -138,7 +139,8 @@ impl Cluster {
     }
 
     fn is_sound(&self, segment: &Segment, replica: Replica) -> bool {
-        storage::Fingerprint::of(&self.path(segment, replica)) == Ok(fingerprint(segment))
+        FileId::in_replica(segment, replica).read_fingerprint(&self.nodes[self.position(replica.node)].0.disk)
+            == Ok(fingerprint(segment))
     }
 
     fn files(&self) -> usize {

@@ -2,9 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    fs::File,
     io::Write,
-    os::unix::fs::FileExt,
     pin::pin,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
@@ -12,10 +10,10 @@ use std::{
 
 use catalog::{MemberState, Segment};
 use health::{Mark, Monitor};
-use model::{Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::range_of};
+use model::{ClusterVersion, Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::range_of};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
-use storage::{Fingerprint, NewFile, open_file};
+use storage::{Fingerprint, NewFile, StoredFile};
 use timeouts::{DEADLINE_TICK, ticks};
 use tokio::time::{sleep, timeout};
 use transport::{Channel, Service};
@@ -93,7 +91,7 @@ impl Shards {
                     }
                 }
                 Request::Fetch(file, fingerprint, pace) => {
-                    wanted = Some((open_file(&file.path(&self.0.disk))?, fingerprint.bytes, pace));
+                    wanted = Some((self.0.disk.open_segment(&file.path(&self.0.disk))?, fingerprint.bytes, pace));
                     Ok(())
                 }
                 Request::TopUp(segment, replica) => {
@@ -142,7 +140,7 @@ impl Shards {
     pub(crate) async fn store(
         &self,
         segment: &Segment,
-        source: &File,
+        source: &StoredFile,
         replica: Replica,
         patience: impl Fn() -> Duration,
         on_progress: impl Fn(),
@@ -155,7 +153,7 @@ impl Shards {
     pub(crate) async fn copy_to(
         &self,
         segment: &Segment,
-        source: &File,
+        source: &StoredFile,
         replica: Replica,
         patience: impl Fn() -> Duration,
         on_progress: impl Fn(),
@@ -180,7 +178,7 @@ impl Shards {
     async fn send_to_store(
         &self,
         segment: &Segment,
-        source: &File,
+        source: &StoredFile,
         replica: Replica,
         on_progress: impl Fn(),
     ) -> Result<()> {
@@ -213,7 +211,11 @@ impl Shards {
         };
         if self.is_sound(file, segment).await.unwrap_or(false) {
             // Whoever gave it its name may have failed to make that durable.
-            return if file.place == Place::Cache { Ok(()) } else { storage::sync_name(file.path(&self.0.disk)).await };
+            return if file.place == Place::Cache {
+                Ok(())
+            } else {
+                self.0.disk.sync_name(file.path(&self.0.disk)).await
+            };
         }
         self.fetch(file, segment, pace, asked).await.inspect(|()| damage::forget(&self.0.disk, file))
     }
@@ -343,13 +345,17 @@ impl Shards {
         if let Some(ailment) = health.read(Monitor::certain_ailment) {
             return Err(Error::unreachable(self.0.me, ailment));
         }
-        new.persist(path).await.inspect(|()| health.update_quietly(Monitor::synced))
+        // An older build would not find it in a pack, and can come back until the cluster version has risen.
+        let packs =
+            self.0.running.has_parallel_load() && self.0.catalog.latest().cluster_version() >= ClusterVersion::V6;
+        let persisted = if packs { new.persist_in_pack(path).await } else { new.persist(path).await };
+        persisted.inspect(|()| health.update_quietly(Monitor::synced))
     }
 
     async fn send_file(
         &self,
         channel: &mut Channel,
-        file: &File,
+        file: &StoredFile,
         bytes: u64,
         pace: Pace,
         on_progress: impl Fn(),

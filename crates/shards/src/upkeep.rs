@@ -169,7 +169,7 @@ impl Shards {
                 let mut listed = self.0.catalog.listed(&latest, &table, latest.home_shard(table.id).id);
                 while let Some(segment) = listed.try_next().await? {
                     let file = FileId::on(self.0.me, &segment, &latest);
-                    if !file.path(&self.0.disk).exists() {
+                    if file.stored_bytes(&self.0.disk).is_none() {
                         self.repair(file, &segment, Pace::Full).await?;
                     }
                 }

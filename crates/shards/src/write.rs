@@ -70,8 +70,11 @@ impl Shards {
         input: Batches,
         account: &Account,
     ) -> Result<Written> {
-        let mut input = in_order(table, input, account);
-        let (mut load, _writing) = (Load::new(self, snapshot, table, intent, account), self.0.writing.clone());
+        self.fill_alone(Load::new(self, snapshot, table, intent, account), in_order(table, input, account)).await
+    }
+
+    pub(crate) async fn fill_alone(&self, mut load: Load<'_>, mut input: Batches) -> Result<Written> {
+        let _listed = self.0.running.list(load.table.id, load.origin);
         while let Some(batch) = input.try_next().await? {
             load.push(&batch).await?;
             tokio::task::yield_now().await;

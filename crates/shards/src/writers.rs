@@ -13,7 +13,7 @@ use model::{Batches, Distribution, Error, Result, SegmentKind, Table};
 use tokio::sync::mpsc;
 
 use crate::{
-    Shards, Written,
+    Origin, Shards, Written,
     encoders::{Dealt, Encoders, Groups},
     gate,
     load::Load,
@@ -36,25 +36,29 @@ impl Shards {
         snapshot: &Arc<Snapshot>,
         table: &Table,
         intent: IntentId,
-        input: Batches,
+        (input, origin): (Batches, Origin),
         account: &Account,
         workers: usize,
     ) -> Result<Written> {
+        let alone = |input| {
+            let load = Load::new(self, snapshot, table, intent, account).with_origin(origin);
+            self.fill_alone(load, in_order(table, input, account))
+        };
         let most_tasks = workers.min(account.share_bytes() / SHARE_BYTES_PER_TASK);
         if most_tasks <= 1 || table.distribution == Distribution::Replicated {
-            return self.write(snapshot, table, intent, input, account).await;
+            return alone(input).await;
         }
         let mut input = input.fuse();
         let first: Vec<_> = (&mut input).take(2).try_collect().await?;
         let is_large_load = first.len() > 1 && first[0].num_columns() == table.columns.len();
         let input = stream::iter(first).map(Ok).chain(input).boxed();
         if !is_large_load {
-            return self.write(snapshot, table, intent, input, account).await;
+            return alone(input).await;
         }
 
         let mut input = in_order(table, input, account);
-        let (starts, _writing) = (starts(snapshot), self.0.writing.clone());
-        let encoders = Arc::new(Encoders::new(table, account, most_tasks));
+        let (starts, _listed) = (starts(snapshot), self.0.running.list(table.id, origin));
+        let encoders = Arc::new(Encoders::new(table, origin, account, most_tasks));
         let (mut tasks, mut queues, mut task_of) = (Tasks::default(), Vec::new(), HashMap::new());
         loop {
             let batch = tokio::select! {
@@ -98,7 +102,7 @@ impl Shards {
         mut received: mpsc::Receiver<Parts>,
         encoders: Arc<Encoders>,
     ) -> Result<Written> {
-        let load = Load::new(&self, &snapshot, &encoders.table, intent, &encoders.account);
+        let load = Load::new(&self, &snapshot, &encoders.table, intent, &encoders.account).with_origin(encoders.origin);
         let mut groups = Groups::new(load, encoders);
         loop {
             tokio::select! {

@@ -33,12 +33,22 @@ impl Collector {
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
         let batch = &model::form::flatten_batch(batch.clone());
+        self.add_to_sketches(batch).map(|()| self.add_to_sample(batch))
+    }
+
+    /// One half of `add`. Collectors that have each done one half for the same rows merge into a whole one.
+    pub fn add_to_sample(&mut self, batch: &RecordBatch) {
+        self.sample.add(&model::form::flatten_batch(batch.clone()));
+    }
+
+    /// The other half.
+    pub fn add_to_sketches(&mut self, batch: &RecordBatch) -> Result<()> {
+        let batch = &model::form::flatten_batch(batch.clone());
         let counters = (ALL_COUNTERS / self.columns.len().max(1)).clamp(1, COUNTERS);
         for (sketch, column) in self.columns.iter_mut().zip(batch.columns()) {
             memory::check()?;
             sketch.add_watching(column, counters);
         }
-        self.sample.add(batch);
         Ok(())
     }
 
@@ -67,7 +77,11 @@ impl Collector {
     }
 
     pub fn rows(&self) -> u64 {
-        self.sample.seen_rows()
+        self.columns.first().map_or(0, Sketch::rows).max(self.sample.seen_rows())
+    }
+
+    pub fn sample_bytes(&self) -> usize {
+        self.sample.memory_bytes()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -147,6 +161,27 @@ mod tests {
         let frequent = collector.columns[0].finish().frequent;
         assert_eq!(frequent[0], (Value::Int(0), 0.5));
         assert!(frequent.len() <= ALL_COUNTERS / types.len());
+    }
+
+    #[test]
+    fn one_sample_of_all_rows_and_sketches_of_their_parts_merge_into_a_whole() {
+        let batch = |ids: Range<i64>| {
+            RecordBatch::try_new(schema_of([Type::BigInt]), vec![Arc::new(Int64Array::from_iter_values(ids))]).unwrap()
+        };
+        let new = || Collector::new([Type::BigInt], 1);
+        let (mut all, mut sender, mut whole) = (new(), new(), new());
+        for ids in [0..300, 300..9000] {
+            let mut writer = new();
+            writer.add_to_sketches(&batch(ids.clone())).unwrap();
+            assert_eq!(writer.rows() as i64, ids.end - ids.start);
+            all.merge(model::decode(&model::encode(&writer)).unwrap());
+            sender.add_to_sample(&batch(ids.clone()));
+            whole.add(&batch(ids)).unwrap();
+        }
+        all.merge(sender);
+        let (stats, expected) = (all.finish(), whole.finish());
+        assert_eq!((stats.rows, stats.sample.unwrap().num_rows()), (9000, 1000));
+        assert_eq!(stats.columns[0].range, expected.columns[0].range);
     }
 
     #[test]

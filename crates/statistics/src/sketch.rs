@@ -46,6 +46,10 @@ impl Sketch {
         Self { rows, nulls: rows, ..self }
     }
 
+    pub(crate) fn rows(&self) -> u64 {
+        self.rows
+    }
+
     pub fn add(&mut self, array: &ArrayRef) {
         self.add_watching(array, COUNTERS);
     }

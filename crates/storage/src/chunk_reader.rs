@@ -1,6 +1,5 @@
 use std::{
     cell::{OnceCell, RefCell},
-    fs::File,
     ops::Range,
     path::PathBuf,
     sync::Arc,
@@ -65,7 +64,7 @@ pub(crate) struct Selection {
 
 /// An open segment file, with the buffers that its pages are read into.
 pub(crate) struct PageSource {
-    pub file: File,
+    pub file: crate::StoredFile,
     pub path: PathBuf,
     pub stored: Vec<u8>,
     pub uncompressed: Vec<u8>,

@@ -1,7 +1,7 @@
 use std::{
     fmt,
     fs::{self, File},
-    io::{self, Read, Write},
+    io::{self, Write},
     ops::Range,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -20,7 +20,11 @@ use serde::{Deserialize, Serialize};
 use tokio::{runtime::Handle, sync::oneshot};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::sync_queue::{Job, SyncQueue};
+use crate::{
+    StoredFile,
+    packs::{PACKS_FOLDER, Packs},
+    sync_queue::{Job, SyncQueue, Waiter},
+};
 
 /// Files are written here and then renamed, so a file under its real name is always whole.
 const PARTIAL_FOLDER: &str = "partial";
@@ -28,14 +32,11 @@ const PARTIAL_FOLDER: &str = "partial";
 /// Holds one byte, which nothing reads.
 const PROBE_FILE: &str = "probe";
 
-/// Enough to hide the cost of a system call.
-const READ_BYTES: usize = 64 << 10;
-
 /// Threads that sync at once, beyond one for each of the runtime's workers. More would only queue in the kernel, where they
 /// hold up every other call on the disk. It leaves one of a node's blocking threads free.
 const SPARE_SYNC_THREADS: usize = 2;
 
-/// A directory of folders of immutable files.
+/// A directory of folders of immutable files. Small ones may lie in `packs` instead, so they are read through it.
 #[derive(Clone)]
 pub struct Disk {
     dir: Arc<Path>,
@@ -47,6 +48,7 @@ pub struct Disk {
     /// The last folder that refused to take a file, until a probe finds that it takes one.
     failed_folder: Arc<Mutex<Option<PathBuf>>>,
     syncs: Arc<Mutex<SyncQueue<NewFile>>>,
+    pub(crate) packs: Arc<Packs>,
     /// How often a folder was made. It is locked meanwhile, so whoever has seen the folder sees it counted.
     folders_made: Arc<Mutex<u64>>,
     /// What that was when the last successful sync of the directory began.
@@ -61,26 +63,6 @@ pub struct Disk {
 pub struct Fingerprint {
     pub bytes: u64,
     pub checksum: u64,
-}
-
-impl Fingerprint {
-    /// Reads the whole file, from the disk: the kernel's cache can stay sound long after the disk's copy has gone bad.
-    pub fn of(path: &Path) -> Result<Self> {
-        let (mut file, mut hasher, mut bytes) = (open_file(path)?, Xxh3Default::new(), 0);
-        #[cfg(target_os = "linux")]
-        nix::fcntl::posix_fadvise(&file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)
-            .map_err(io::Error::from)?;
-        let mut buffer = vec![0; READ_BYTES];
-        loop {
-            match file_call(|| file.read(&mut buffer))? {
-                0 => return Ok(Self { bytes, checksum: hasher.digest() }),
-                read => {
-                    hasher.update(&buffer[..read]);
-                    bytes += read as u64;
-                }
-            }
-        }
-    }
 }
 
 impl Disk {
@@ -101,6 +83,7 @@ impl Disk {
         Ok(Self {
             opened: Arc::new(Mutex::new(File::open(&dir)?.into())),
             parent: File::open(dir.parent().unwrap_or(&dir))?.into(),
+            packs: Packs::open(&dir).into(),
             dir: dir.into(),
             next_partial: Arc::default(),
             failed_folder: Arc::default(),
@@ -128,7 +111,7 @@ impl Disk {
         }
         fs::create_dir_all(&self.dir)?;
         let new = File::open(&self.dir)?;
-        if self.files_unchecked()?.next().is_some() {
+        if self.files_unchecked()?.next().is_some() || self.dir.join(PACKS_FOLDER).exists() {
             return Err(displaced);
         }
         self.parent.sync_all()?;
@@ -139,7 +122,29 @@ impl Disk {
     /// Deletes it from the directory that was opened, wherever that is now.
     pub fn remove(&self, folder: &str, name: &str) -> io::Result<()> {
         let opened = self.opened.lock().clone();
-        Ok(unlinkat(&*opened, &Path::new(folder).join(name), UnlinkatFlags::NoRemoveDir)?)
+        let was_packed = self.packs.remove(&self.path(folder, name));
+        match unlinkat(&*opened, &Path::new(folder).join(name), UnlinkatFlags::NoRemoveDir) {
+            Err(nix::Error::ENOENT) if was_packed => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// Opens a segment that should be there. A missing one is damage.
+    pub fn open_segment(&self, path: &Path) -> Result<StoredFile> {
+        self.packs.open_segment(path)
+    }
+
+    /// The segment's length, if it is there.
+    pub fn stored_bytes(&self, path: &Path) -> Option<u64> {
+        self.packs.stored_bytes(path)
+    }
+
+    /// Makes sure that the name of a file that was once given to `NewFile::persist` survives a loss of power.
+    pub async fn sync_name(&self, path: PathBuf) -> Result<()> {
+        if self.packs.has(&path) {
+            return Ok(());
+        }
+        Ok(memory::spawn_blocking(TheNode, move || sync_folders(&path)).await.map_err(Error::internal)??)
     }
 
     pub fn create(&self) -> Result<NewFile> {
@@ -214,8 +219,35 @@ impl Disk {
                     let synced = self.sync_folder(&folder);
                     self.syncs.lock().folder_synced(waiters, synced);
                 }
+                Job::Pack(files) => self.pack(files),
             }
         }
+    }
+
+    fn pack(&self, files: Vec<(NewFile, PathBuf, Waiter)>) {
+        let (mut packed, mut waiters) = (Vec::<(NewFile, PathBuf)>::new(), Vec::new());
+        for (file, path, waiter) in files.into_iter().filter(|(.., waiter)| !waiter.is_closed()) {
+            if self.packs.takes(&path, file.bytes) && packed.iter().all(|(_, other)| *other != path) {
+                packed.push((file, path));
+                waiters.push(waiter);
+            } else {
+                self.syncs.lock().push_job(Job::File(file, path, waiter));
+            }
+        }
+        let folder = self.dir.join(PACKS_FOLDER);
+        // Each file goes as soon as it is copied, so the disk needs no room for all of them twice.
+        let segments = packed.into_iter().map(|(file, path)| Ok((path, file.reader()?, file.bytes)));
+        let make_durable = |is_new| if is_new { self.sync_folder(&folder) } else { Ok(self.check_in_place()?) };
+        let append = || {
+            self.check_in_place()?;
+            file_call(|| self.make_folder_for(&folder.join(PROBE_FILE)))?;
+            self.packs.append(segments, make_durable)
+        };
+        let outcome = if waiters.is_empty() { Ok(()) } else { append() };
+        if outcome.is_err() {
+            *self.failed_folder.lock() = Some(folder);
+        }
+        self.syncs.lock().pack_synced(waiters, outcome);
     }
 
     fn sync_folder(&self, folder: &Path) -> Result<()> {
@@ -238,14 +270,16 @@ impl Disk {
     /// The folder and name of every whole file. They are read as they are taken, since there may be very many.
     pub fn files(&self) -> Result<impl Iterator<Item = io::Result<(String, String)>>> {
         self.check_in_place()?;
-        Ok(self.files_unchecked()?)
+        Ok(self.files_unchecked()?.chain(self.packs.names().into_iter().map(Ok)))
     }
 
     fn files_unchecked(&self) -> io::Result<impl Iterator<Item = io::Result<(String, String)>>> {
         let name = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
         let open = move |folder: io::Result<fs::DirEntry>| {
             let folder = folder?;
-            let has_whole_files = folder.file_name() != PARTIAL_FOLDER && folder.file_type()?.is_dir();
+            let has_whole_files = folder.file_name() != PARTIAL_FOLDER
+                && folder.file_name() != PACKS_FOLDER
+                && folder.file_type()?.is_dir();
             let files = has_whole_files.then(|| fs::read_dir(folder.path())).transpose()?.into_iter().flatten();
             io::Result::Ok(files.map_ok(move |file| (name(&folder), name(&file))))
         };
@@ -268,18 +302,38 @@ impl NewFile {
     }
 
     /// Opens what has been written so far. The handle stays good when the file gets its name.
-    pub fn reader(&self) -> Result<File> {
-        Ok(File::open(&self.path)?)
+    pub fn reader(&self) -> Result<StoredFile> {
+        Ok(StoredFile::whole(File::open(&self.path)?))
     }
 
     /// Gives the file its name, a `Disk::path`. Once this returns, it survives a loss of power.
     pub async fn persist(self, path: PathBuf) -> Result<()> {
+        self.persist_by(SyncQueue::push, path).await
+    }
+
+    /// As `persist`, but a small file is copied into a pack, and shares its sync with the others that wait.
+    pub async fn persist_in_pack(self, path: PathBuf) -> Result<()> {
+        self.persist_by(SyncQueue::push_to_pack, path).await
+    }
+
+    async fn persist_by(
+        self,
+        push: fn(&mut SyncQueue<Self>, Self, PathBuf, Waiter, usize) -> bool,
+        path: PathBuf,
+    ) -> Result<()> {
         let (disk, (waiter, outcome)) = (self.disk.clone(), oneshot::channel());
+        let (packs, replaces_record) = (disk.packs.clone(), disk.packs.has(&path));
         let most_threads = Handle::current().metrics().num_workers() + SPARE_SYNC_THREADS;
-        if disk.syncs.lock().push(self, path, waiter, most_threads) {
+        if push(&mut disk.syncs.lock(), self, path.clone(), waiter, most_threads) {
             memory::spawn_blocking(TheNode, move || disk.sync_until_idle());
         }
-        outcome.await.map_err(Error::internal)?
+        outcome.await.map_err(Error::internal)??;
+        // The record may be damaged, and would hide the new file. It may also be the only durable copy until now.
+        let remove = move || path.exists() && packs.remove(&path);
+        if replaces_record {
+            memory::spawn_blocking(TheNode, remove).await.map_err(Error::internal)?;
+        }
+        Ok(())
     }
 
     /// Gives the file its name without waiting for the disk. It is for files that can be fetched again.
@@ -319,22 +373,9 @@ impl Drop for NewFile {
     }
 }
 
-/// Opens a file that should be there. A missing file is damage, never an empty segment.
-pub fn open_file(path: &Path) -> Result<File> {
-    file_call(|| File::open(path)).map_err(|error| match error.kind() {
-        io::ErrorKind::NotFound => damaged(path, "the file is missing"),
-        _ => error.into(),
-    })
-}
-
 /// The error that another copy of the file can cure.
 pub fn damaged(path: &Path, why: impl fmt::Display) -> Error {
     Error::new(SqlState::DATA_CORRUPTED, format!("segment {} is damaged: {why}", path.display()))
-}
-
-/// Makes sure that the name of a file that was once given to `NewFile::persist` survives a loss of power.
-pub async fn sync_name(path: PathBuf) -> Result<()> {
-    Ok(memory::spawn_blocking(TheNode, move || sync_folders(&path)).await.map_err(Error::internal)??)
 }
 
 /// The folder may be new, and whoever made it may not have synced the directory above it yet.

@@ -3,14 +3,14 @@
 //! The checksums form a chain: the catalog keeps the `Summary`, which vouches for the `Index`, which vouches for
 //! each page. So no byte is used unchecked, and a whole file in the wrong place is noticed too.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::path::Path;
 
 use bytes::Bytes;
 use model::{Result, Value, format::SEGMENT};
 use serde::{Deserialize, Serialize};
 use statistics::Range;
 
-use crate::damaged;
+use crate::{StoredFile, damaged};
 
 /// Later columns have their bounds only in the `Index`. A transaction keeps the summaries of all its segments in memory, and
 /// a node those of its shards.
@@ -107,6 +107,11 @@ pub fn is_large_when_decoded(summary: &[u8]) -> bool {
     start.is_ok_and(|(version, _, _, is_large)| version == u64::from(SEGMENT.version) && is_large)
 }
 
+/// The bounds of one column's values in a segment, if its summary has them.
+pub fn range_of_column(summary: &[u8], position: usize) -> Option<Range> {
+    Summary::decode(summary, Path::new("")).ok()?.columns.into_iter().nth(position)?.range
+}
+
 /// The summary of a loaded segment, less the bounds that make up most of it. A scan then prunes by the index alone.
 pub fn without_bounds(summary: &Bytes) -> Bytes {
     match model::decode::<(u64, Extent, usize, bool)>(summary) {
@@ -160,7 +165,7 @@ impl Extent {
     }
 
     /// Reads into `buffer`, which is used again and again so that it need not be allocated and cleared.
-    pub fn read<'a>(self, file: &File, path: &Path, buffer: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+    pub fn read<'a>(self, file: &StoredFile, path: &Path, buffer: &'a mut Vec<u8>) -> Result<&'a [u8]> {
         let length = self.bytes as usize;
         if buffer.len() < length {
             buffer.resize(length, 0);

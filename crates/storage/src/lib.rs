@@ -17,23 +17,28 @@ mod index;
 mod key_index;
 mod keys;
 mod packing;
+mod packs;
 mod page;
 mod prune;
 mod request;
 mod row_codec;
 mod scan;
 mod segment_writer;
+mod stored_file;
 mod sync_queue;
 #[cfg(test)]
 mod tests;
 
 pub use deletions::{RowSet, row_ids};
-pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
+pub use disk::{Disk, Fingerprint, NewFile, damaged};
 pub use foreign::Extremes;
 pub use id_filter::{DeletedIds, IdFilter};
 pub use in_memory::{Candidates, HeldRows};
-pub use index::{is_large_when_decoded, without_bounds};
+pub use index::{is_large_when_decoded, range_of_column, without_bounds};
 pub use request::{RuntimeFilter, ScanRequest};
 pub use row_codec::{RowDecoder, RowEncoder};
 pub use scan::{Groups, Listing, PathDigest, Repair, Scanner, SegmentFile};
-pub use segment_writer::{EncodedGroup, FinishedSegment, GROUP_BYTES, GROUP_ROWS, GroupWriter, SegmentWriter, slices};
+pub use segment_writer::{
+    EncodedGroup, FinishedSegment, GROUP_BYTES, GROUP_ROWS, GroupWriter, SegmentWriter, most_group_bytes, slices,
+};
+pub use stored_file::{StoredFile, open_file};

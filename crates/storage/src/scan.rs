@@ -32,7 +32,7 @@ use crate::{
     group_reader::GroupReader,
     index::{Bounds, Extent, Group, Index, Summary},
     key_index::KeyIndex,
-    open_file,
+    packs::Packs,
 };
 
 /// What the cache spends on a segment's live rows beside the bits themselves.
@@ -61,6 +61,7 @@ pub struct Scanner {
     key_indexes: Arc<HotCache<(Fingerprint, usize), Arc<KeyIndex>>>,
     /// Decoded, by their offsets in the file.
     pages: Arc<HotCache<(Fingerprint, u64), ArrayRef>>,
+    packs: Arc<Packs>,
 }
 
 /// Tells a segment and the deletion vectors that bear on it. Two segments may have equal files, but never equal ids.
@@ -154,7 +155,13 @@ impl Scanner {
             live: Arc::new(Cache::new(cache_bytes, account)),
             key_indexes: HotCache::new(pool_bytes / KEY_INDEXES_ONE_IN, account),
             pages: HotCache::new(pool_bytes / PAGES_ONE_IN, account),
+            packs: Arc::default(),
         }
+    }
+
+    /// It also finds the segments that are in this disk's packs.
+    pub fn on(self, disk: &crate::Disk) -> Self {
+        Self { packs: disk.packs.clone(), ..self }
     }
 
     /// The rows of `files` that no deletion vector among them names and that pass the scan's filter, in at least one
@@ -278,7 +285,7 @@ impl Work {
     }
 
     fn open(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {
-        let (file, path) = (open_file(&source.file.path)?, source.file.path.clone());
+        let (file, path) = (self.scanner.packs.open_segment(&source.file.path)?, source.file.path.clone());
         let mut pages = PageSource { file, path, stored: Vec::new(), uncompressed: Vec::new() };
         let (index, _) = self.scanner.indexes.get_or_make(source.file.fingerprint, || {
             let index: Index = model::decode(source.index.read(&pages.file, &pages.path, &mut pages.stored)?)?;

@@ -32,6 +32,16 @@ pub const GROUP_ROWS: usize = BATCH_ROWS;
 /// holds, and what a reader does who wants every column, whatever the shape of the table and however well it compresses.
 pub const GROUP_BYTES: usize = 4 << 20;
 
+/// In a table of few columns, so many bytes come from wide texts. A reader holds only one page of each column, and the writer
+/// holds them compressed. So such a group may grow to this size, as long as its writer holds less than `GROUP_BYTES`.
+const WIDE_GROUP_BYTES: usize = 2 * GROUP_BYTES;
+const FEW_COLUMNS: usize = 32;
+
+/// The decoded size at which a row group of so many columns ends at the latest.
+pub fn most_group_bytes(columns: usize) -> usize {
+    if columns <= FEW_COLUMNS { WIDE_GROUP_BYTES } else { GROUP_BYTES }
+}
+
 /// Rows are taken this much at a time, or one at a time if they are longer. It is the most by which a limit is passed.
 const SLICE_BYTES: usize = 2 * BATCH_BYTES;
 
@@ -139,7 +149,7 @@ impl SegmentWriter {
 
     /// The memory that `flush` would free.
     pub fn buffered_bytes(&self) -> usize {
-        self.group.chunks.iter().map(|chunk| size_of::<ChunkWriter>() + chunk.memory_bytes()).sum()
+        self.group.memory_bytes()
     }
 
     /// The memory that `finish` would free.
@@ -233,7 +243,13 @@ impl GroupWriter {
     }
 
     pub fn is_full(&self) -> bool {
-        self.rows == GROUP_ROWS || self.decoded_bytes >= GROUP_BYTES
+        self.rows == GROUP_ROWS
+            || self.decoded_bytes >= most_group_bytes(self.chunks.len())
+            || self.decoded_bytes >= GROUP_BYTES && self.memory_bytes() >= GROUP_BYTES
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| size_of::<ChunkWriter>() + chunk.memory_bytes()).sum()
     }
 
     pub fn finish(self) -> Result<EncodedGroup> {

@@ -2,7 +2,7 @@
 //!
 //! A file needs a sync of its own, and then one of its folder, for its name. The second joins the end of the queue, and all
 //! files that are named in that folder meanwhile share it. This is a group commit: an idle disk makes nobody wait for a
-//! group, and the busier it is, the larger the groups are.
+//! group, and the busier it is, the larger the groups are. Files that go into a pack share all of their syncs in that way.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -13,6 +13,9 @@ use std::{
 use model::Result;
 use tokio::sync::oneshot;
 
+/// The files of one append to a pack. Its end is a sign of progress, which waiting writers must see every few seconds.
+const MOST_PACKED_AT_ONCE: usize = 32;
+
 /// Is told whether its file is durable.
 pub(crate) type Waiter = oneshot::Sender<Result<()>>;
 
@@ -21,6 +24,9 @@ pub(crate) struct SyncQueue<File> {
     jobs: VecDeque<Job<File>>,
     /// Who waits for each folder's sync that has not begun. One that has begun may miss a later name.
     groups: HashMap<PathBuf, Vec<Waiter>>,
+    /// They wait for the next `Job::Pack`. There is one such job at a time, in the queue or under way.
+    unpacked: VecDeque<(File, PathBuf, Waiter)>,
+    is_packing: bool,
     threads: usize,
     begun: u64,
     finished: u64,
@@ -31,18 +37,40 @@ pub(crate) enum Job<File> {
     File(File, PathBuf, Waiter),
     /// Sync the folder, and call `folder_synced`.
     Folder(PathBuf, Vec<Waiter>),
+    /// Append the files to a pack under these names, sync that, and call `pack_synced`.
+    Pack(Vec<(File, PathBuf, Waiter)>),
 }
 
 impl<File> Default for SyncQueue<File> {
     fn default() -> Self {
-        Self { jobs: VecDeque::new(), groups: HashMap::new(), threads: 0, begun: 0, finished: 0 }
+        let (jobs, groups, unpacked, is_packing, threads, begun, finished) = Default::default();
+        Self { jobs, groups, unpacked, is_packing, threads, begun, finished }
     }
 }
 
 impl<File> SyncQueue<File> {
     /// Says whether the caller must start a thread, which takes jobs until there is none.
     pub fn push(&mut self, file: File, path: PathBuf, waiter: Waiter, most_threads: usize) -> bool {
-        self.jobs.push_back(Job::File(file, path, waiter));
+        self.push_job(Job::File(file, path, waiter));
+        self.take_thread(most_threads)
+    }
+
+    /// As `push`.
+    pub fn push_to_pack(&mut self, file: File, path: PathBuf, waiter: Waiter, most_threads: usize) -> bool {
+        self.unpacked.push_back((file, path, waiter));
+        if std::mem::replace(&mut self.is_packing, true) {
+            return false;
+        }
+        self.push_job(Job::Pack(Vec::new()));
+        self.take_thread(most_threads)
+    }
+
+    /// For a thread that takes jobs.
+    pub fn push_job(&mut self, job: Job<File>) {
+        self.jobs.push_back(job);
+    }
+
+    fn take_thread(&mut self, most_threads: usize) -> bool {
         let needs_thread = self.threads < most_threads;
         self.threads += usize::from(needs_thread);
         needs_thread
@@ -54,6 +82,7 @@ impl<File> SyncQueue<File> {
         self.begun += u64::from(job.is_some());
         match &mut job {
             Some(Job::Folder(folder, waiters)) => *waiters = self.groups.remove(folder).unwrap_or_default(),
+            Some(Job::Pack(files)) => files.extend(self.unpacked.drain(..self.unpacked.len().min(MOST_PACKED_AT_ONCE))),
             Some(Job::File(..)) => {}
             None => self.threads -= 1,
         }
@@ -76,6 +105,14 @@ impl<File> SyncQueue<File> {
     pub fn folder_synced(&mut self, group: Vec<Waiter>, outcome: Result<()>) {
         self.finished += u64::from(outcome.is_ok());
         group.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
+    }
+
+    pub fn pack_synced(&mut self, group: Vec<Waiter>, outcome: Result<()>) {
+        if !group.is_empty() {
+            self.folder_synced(group, outcome);
+        }
+        self.is_packing = !self.unpacked.is_empty();
+        self.jobs.extend(self.is_packing.then(|| Job::Pack(Vec::new())));
     }
 
     /// The jobs that wait for a thread, numbered in the order in which they came.
@@ -107,6 +144,7 @@ mod tests {
             match queue.next_job().unwrap() {
                 Job::File((), path, waiter) => queue.file_synced(path.parent().unwrap(), waiter, Ok(())),
                 Job::Folder(_, group) => return group,
+                Job::Pack(files) => return files.into_iter().map(|(.., waiter)| waiter).collect(),
             }
         }
     }
@@ -134,6 +172,25 @@ mod tests {
         assert!(early.try_recv().is_ok() && late.try_recv().is_err());
         queue.folder_synced(next, Ok(()));
         assert_eq!(late.try_recv(), Ok(Ok(())));
+    }
+
+    #[test]
+    fn files_that_come_during_an_append_share_the_next_and_its_outcome() {
+        let mut queue = SyncQueue::default();
+        let push = |queue: &mut SyncQueue<()>| {
+            let (waiter, outcome) = oneshot::channel();
+            queue.push_to_pack((), "a/1".into(), waiter, 4);
+            outcome
+        };
+        let mut first = push(&mut queue);
+        let under_way = next_group(&mut queue);
+        let later = [(); 3].map(|()| push(&mut queue));
+        assert!(queue.waiting().is_empty());
+        queue.pack_synced(under_way, Ok(()));
+        let next = next_group(&mut queue);
+        queue.pack_synced(next, Err(Error::internal("the disk has failed")));
+        assert_eq!(first.try_recv(), Ok(Ok(())));
+        assert!(later.into_iter().all(|mut it| it.try_recv().unwrap().is_err()) && queue.next_job().is_none());
     }
 
     #[test]

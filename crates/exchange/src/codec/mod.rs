@@ -55,9 +55,14 @@ pub struct Encoder {
     following_frames: usize,
     sorted_by: Option<usize>,
     choices: Vec<Option<Choice>>,
+    keeps_order: bool,
 }
 
 impl Encoder {
+    pub fn new(keeps_order: bool) -> Self {
+        Self { keeps_order, ..Self::default() }
+    }
+
     pub fn encode_in_any_order(&mut self, batch: &RecordBatch) -> Result<Bytes> {
         let (mut columns, rows): (Vec<_>, _) = (batch.columns().iter().map(writable).collect(), batch.num_rows());
         let is_alike = (self.weighed_rows / 2 + 1..WEIGHED_ROWS.min(2 * self.weighed_rows)).contains(&rows);
@@ -65,8 +70,13 @@ impl Encoder {
             self.following_frames -= 1;
             self.sorted_by.and_then(|key| order::by(&columns[key]))
         } else {
-            let (sorted_by, order) = order::best(&columns).unzip();
-            *self = Self { weighed_rows: rows, following_frames: FOLLOWING_FRAMES, sorted_by, choices: Vec::new() };
+            let (sorted_by, order) = (!self.keeps_order).then(|| order::best(&columns)).flatten().unzip();
+            *self = Self {
+                weighed_rows: rows,
+                following_frames: FOLLOWING_FRAMES,
+                sorted_by,
+                ..Self::new(self.keeps_order)
+            };
             order
         };
         if let Some(order) = order {

@@ -164,3 +164,13 @@ fn an_order_that_serves_two_columns_is_not_given_up_for_a_third() {
 fn a_tiny_frame_has_a_tiny_header() {
     assert_eq!(bits_a_row(vec![vec![42]]), 32.0);
 }
+
+#[test]
+fn an_encoder_that_keeps_the_order_does_so_where_another_would_be_smaller() {
+    let keys = arrow::array::Int64Array::from_iter_values((0..1000).map(|row| row * 7919 % 1009));
+    let batch = RecordBatch::try_new(model::schema_of([model::Type::BigInt]), vec![Arc::new(keys)]).unwrap();
+    for keeps_order in [false, true] {
+        let frame = Encoder::new(keeps_order).encode_in_any_order(&batch).unwrap();
+        assert_eq!(decode(&frame, batch.schema_ref()).unwrap() == batch, keeps_order);
+    }
+}

@@ -67,8 +67,9 @@ async fn a_stand_in_whose_copy_moves_is_waited_for_although_the_write_is_late() 
         while let Ok(Some(_)) = channel.recv().await {}
         let _ = channel.send(encode(&Result::<()>::Ok(()))).await;
     });
-    let (large, source) = (Segment { bytes: 4 << 20, ..segment }, tempfile::tempfile().unwrap());
-    source.set_len(large.bytes).unwrap();
+    let (large, source) = (Segment { bytes: 4 << 20, ..segment }, tempfile::NamedTempFile::new().unwrap());
+    source.as_file().set_len(large.bytes).unwrap();
+    let source = storage::open_file(source.path()).unwrap();
     writer.make_up_for_majority(&large, &source, &mut holders, STALL_LIMIT).await.unwrap();
     assert_eq!(holders.len(), 3);
 }
@@ -84,7 +85,7 @@ async fn a_stand_in_on_which_the_limit_ends_is_asked_last_but_not_taken_for_stal
     let first = choose(&latest, latest.shard(segment.shard).unwrap(), &holders, |_| false).unwrap();
     writer.0.catalog.take_steps(vec![Step::StandIn { shard: segment.shard, node: first }]).await.unwrap();
     cluster.answer_only_probes(cluster.position(first), Duration::MAX);
-    let source = fs::File::open(cluster.path(&segment, holders[0])).unwrap();
+    let source = storage::open_file(&cluster.path(&segment, holders[0])).unwrap();
     // It fails, unless a stall of this process makes the stand-in look silent.
     if writer.make_up_for_majority(&segment, &source, &mut holders, STALL_LIMIT).await.is_err() {
         assert!(!writer.0.has_stalled(first));

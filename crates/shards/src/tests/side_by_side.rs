@@ -10,8 +10,16 @@ impl Cluster {
     async fn write_side_by_side(&self, input: Batches, account: &Account) -> Result<(Intent, Written)> {
         let shards = &self.nodes[0];
         let (intent, pin) = (shards.0.catalog.begin_write().await?, shards.0.catalog.pin().await?);
-        let written =
-            shards.write_side_by_side(pin.snapshot(), &self.table, intent.id(), input, account, WORKERS).await?;
+        let written = shards
+            .write_side_by_side(
+                pin.snapshot(),
+                &self.table,
+                intent.id(),
+                (input, crate::Origin::Query),
+                account,
+                WORKERS,
+            )
+            .await?;
         Ok((intent, written))
     }
 

@@ -1,0 +1,69 @@
+//! Many loads into one table at once: their segments share packs, and are merged once, in the order of their keys.
+
+use super::*;
+use crate::{Origin, duty::Absent, running::Listed, throttle::Pace};
+
+const LOADS: i64 = 8;
+const LOAD_ROWS: i64 = 6000;
+
+impl Cluster {
+    /// Each load has a range of ids, but they do not begin in that order. They count as running until the result is dropped.
+    async fn load_in_parallel(&self) -> (Vec<Segment>, Vec<Listed>) {
+        let list =
+            |shards: &Shards| [(); LOADS as usize].map(|()| shards.0.running.list(self.table.id, Origin::Client));
+        let (running, mut segments) = (self.nodes.iter().flat_map(list).collect(), Vec::new());
+        for load in (0..LOADS).map(|at| at * 3 % LOADS) {
+            segments.extend(self.load(0, load * LOAD_ROWS..(load + 1) * LOAD_ROWS).await);
+        }
+        (segments, running)
+    }
+
+    fn packs(&self, node: usize) -> Vec<PathBuf> {
+        let folder = fs::read_dir(self.nodes[node].0.disk.note_path("packs")).unwrap();
+        folder.map(|entry| entry.unwrap().path()).collect()
+    }
+
+    async fn merge_all(&self) {
+        for shards in &self.nodes {
+            shards.0.catalog.pin().await.unwrap();
+            let (absent, account) = (Absent::default(), self.governor.account());
+            shards.compact(self.table.id, &mut Vec::new(), &absent, Pace::Full, &account).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn their_segments_share_a_pack_whose_damage_or_loss_is_repaired() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (segments, _running) = cluster.load_in_parallel().await;
+    let copies = || segments.iter().flat_map(|segment| segment.holders.iter().map(move |&holder| (segment, holder)));
+    assert_eq!((copies().count(), cluster.files()), (3 * segments.len(), 3 * segments.len()));
+    assert!(copies().all(|(it, holder)| cluster.is_sound(it, holder) && !cluster.path(it, holder).exists()));
+    let [damaged, lost] = [0, 1].map(|node| cluster.packs(node));
+    assert_eq!([damaged.len(), lost.len()], [1, 1]);
+
+    let mut bytes = fs::read(&damaged[0]).unwrap();
+    bytes[..20_000].fill(0);
+    fs::write(&damaged[0], bytes).unwrap();
+    fs::remove_file(&lost[0]).unwrap();
+    let unsound = copies().filter(|&(it, holder)| !cluster.is_sound(it, holder)).count();
+    assert!((1..=5).contains(&(unsound - segments.len())), "{unsound} of {}", segments.len());
+    for node in 0..3 {
+        cluster.assert_holds(node, 0..LOADS * LOAD_ROWS).await;
+    }
+    assert!(copies().all(|(it, holder)| cluster.is_sound(it, holder)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn they_are_merged_once_all_have_ended_and_in_the_order_of_their_keys() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (segments, running) = cluster.load_in_parallel().await;
+    cluster.merge_all().await;
+    assert_eq!(cluster.files(), 3 * segments.len());
+    drop(running);
+    cluster.merge_all().await;
+    cluster.assert_holds(0, 0..LOADS * LOAD_ROWS).await;
+    for segment in segments {
+        assert!(cluster.ids(0, Some(vec![segment.shard])).await.unwrap().is_sorted());
+    }
+}

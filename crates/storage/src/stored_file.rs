@@ -1,0 +1,66 @@
+//! An open segment, which is a whole file or a part of a pack.
+
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+
+use memory::file_call;
+use model::Result;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{Fingerprint, damaged};
+
+/// Enough to hide the cost of a system call.
+const READ_BYTES: u64 = 64 << 10;
+
+pub struct StoredFile {
+    file: File,
+    start: u64,
+    /// None if it ends with the file.
+    bytes: Option<u64>,
+}
+
+/// Opens a file that should be there. A missing file is damage, never an empty segment.
+pub fn open_file(path: &Path) -> Result<StoredFile> {
+    file_call(|| File::open(path)).map(StoredFile::whole).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => damaged(path, "the file is missing"),
+        _ => error.into(),
+    })
+}
+
+impl StoredFile {
+    pub(crate) fn whole(file: File) -> Self {
+        Self { file, start: 0, bytes: None }
+    }
+
+    pub(crate) fn part(self, start: u64, bytes: u64) -> Self {
+        Self { start, bytes: Some(bytes), ..self }
+    }
+
+    pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, self.start + offset)
+    }
+
+    /// Reads all of it, from the disk: the kernel's cache can stay sound long after the disk's copy has gone bad.
+    pub fn fingerprint(&self) -> Result<Fingerprint> {
+        // The kernel keeps whatever page, of any size, is not wholly within a range. So all of a pack's are dropped.
+        #[cfg(target_os = "linux")]
+        nix::fcntl::posix_fadvise(&self.file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)
+            .map_err(io::Error::from)?;
+        // Reading ahead would fetch the other segments again for each one that is checked.
+        #[cfg(target_os = "linux")]
+        if self.bytes.is_some() {
+            nix::fcntl::posix_fadvise(&self.file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM)
+                .map_err(io::Error::from)?;
+        }
+        let (mut buffer, mut hasher, mut bytes) = (vec![0; READ_BYTES as usize], Xxh3Default::new(), 0);
+        loop {
+            let wanted = self.bytes.map_or(READ_BYTES, |all| READ_BYTES.min(all - bytes)) as usize;
+            match file_call(|| self.file.read_at(&mut buffer[..wanted], self.start + bytes))? {
+                0 => return Ok(Fingerprint { bytes, checksum: hasher.digest() }),
+                read => {
+                    hasher.update(&buffer[..read]);
+                    bytes += read as u64;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Many clients that each COPY a part of one table.
+
+use std::{fmt::Write, fs};
+
+use futures::future::join_all;
+
+use crate::harness::{Cluster, eventually};
+
+const CLIENTS: usize = 8;
+const ROWS_EACH: usize = 30_000;
+
+/// `a` and `b` are equal, which only a sample can tell.
+fn lines(part: usize) -> String {
+    let line = |mut text: String, id| writeln!(text, "{id},{0},{0}", id % 10).map(|()| text).unwrap();
+    (part * ROWS_EACH..(part + 1) * ROWS_EACH).fold(String::new(), line)
+}
+
+fn packs(cluster: &Cluster, node: usize) -> usize {
+    fs::read_dir(cluster.node(node).data.join("shards/packs")).map_or(0, Iterator::count)
+}
+
+#[tokio::test]
+async fn their_rows_lie_in_packs_that_outlast_a_kill_and_go_with_their_table() {
+    let cluster = Cluster::on_files(3).await;
+    cluster.connect(1).await.run("CREATE TABLE t (id bigint, a integer, b integer) DISTRIBUTED BY (id)").await;
+    let copy = async |part: usize| {
+        let client = cluster.connect(part % 3 + 1).await;
+        client.copy("COPY t FROM STDIN (FORMAT csv)", lines(part)).await.unwrap();
+    };
+    let mut parts = 0;
+    eventually("every node has a pack", async || {
+        join_all((parts..parts + CLIENTS).map(copy)).await;
+        parts += CLIENTS;
+        (1..=3).all(|node| packs(&cluster, node) > 0)
+    })
+    .await;
+    cluster.kill(1..=3).await;
+    cluster.launcher("up").await;
+    let (client, rows) = (cluster.connect(1).await, parts * ROWS_EACH);
+    assert_eq!(client.row("SELECT count(*), sum(id) FROM t").await, format!("{rows}|{}", rows * (rows - 1) / 2));
+    client.run("DROP TABLE t").await;
+    eventually("the packs are gone", async || (1..=3).all(|node| packs(&cluster, node) == 0)).await;
+}
+
+#[tokio::test]
+async fn the_node_that_deals_the_rows_out_draws_their_sample() {
+    let cluster = Cluster::on_files(3).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (id bigint, a integer, b integer) DISTRIBUTED BY (id)").await;
+    client.copy("COPY t FROM STDIN (FORMAT csv)", lines(0)).await.unwrap();
+    eventually("all rows are expected to pass", async || {
+        let plan = client.rows("EXPLAIN SELECT id FROM t WHERE a - b = 0").await;
+        plan.iter().any(|line| line.contains("Scan") && line.contains("30K"))
+    })
+    .await;
+}
