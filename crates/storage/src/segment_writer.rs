@@ -33,7 +33,7 @@ pub const GROUP_ROWS: usize = BATCH_ROWS;
 pub const GROUP_BYTES: usize = 4 << 20;
 
 /// In a table of few columns, so many bytes come from wide texts. A reader holds only one page of each column, and the writer
-/// holds them compressed. So such a group may grow to this size, as long as its writer holds less than `GROUP_BYTES`.
+/// holds them compressed. So such a group may grow to this size, as long as its pages are well below `GROUP_BYTES`.
 const WIDE_GROUP_BYTES: usize = 2 * GROUP_BYTES;
 const FEW_COLUMNS: usize = 32;
 
@@ -149,7 +149,7 @@ impl SegmentWriter {
 
     /// The memory that `flush` would free.
     pub fn buffered_bytes(&self) -> usize {
-        self.group.memory_bytes()
+        self.group.chunks.iter().map(|chunk| size_of::<ChunkWriter>() + chunk.memory_bytes()).sum()
     }
 
     /// The memory that `finish` would free.
@@ -245,11 +245,7 @@ impl GroupWriter {
     pub fn is_full(&self) -> bool {
         self.rows == GROUP_ROWS
             || self.decoded_bytes >= most_group_bytes(self.chunks.len())
-            || self.decoded_bytes >= GROUP_BYTES && self.memory_bytes() >= GROUP_BYTES
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.chunks.iter().map(|chunk| size_of::<ChunkWriter>() + chunk.memory_bytes()).sum()
+            || self.decoded_bytes >= GROUP_BYTES && self.chunks.iter().map(ChunkWriter::pages_bytes).sum::<usize>() >= GROUP_BYTES / 4 * 3
     }
 
     pub fn finish(self) -> Result<EncodedGroup> {
