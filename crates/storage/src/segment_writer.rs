@@ -245,7 +245,8 @@ impl GroupWriter {
     pub fn is_full(&self) -> bool {
         self.rows == GROUP_ROWS
             || self.decoded_bytes >= most_group_bytes(self.chunks.len())
-            || self.decoded_bytes >= GROUP_BYTES && self.chunks.iter().map(ChunkWriter::pages_bytes).sum::<usize>() >= GROUP_BYTES / 4 * 3
+            || self.decoded_bytes >= GROUP_BYTES
+                && self.chunks.iter().map(ChunkWriter::pages_bytes).sum::<usize>() >= GROUP_BYTES / 4 * 3
     }
 
     pub fn finish(self) -> Result<EncodedGroup> {
