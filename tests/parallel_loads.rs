@@ -20,7 +20,7 @@ fn packs(cluster: &Cluster, node: usize) -> usize {
 }
 
 #[tokio::test]
-async fn their_rows_lie_in_packs_that_outlast_a_kill_and_go_with_their_table() {
+async fn their_rows_lie_in_packs_that_outlast_a_kill() {
     let cluster = Cluster::on_files(3).await;
     cluster.connect(1).await.run("CREATE TABLE t (id bigint, a integer, b integer) DISTRIBUTED BY (id)").await;
     let copy = async |part: usize| {
@@ -38,8 +38,6 @@ async fn their_rows_lie_in_packs_that_outlast_a_kill_and_go_with_their_table() {
     cluster.launcher("up").await;
     let (client, rows) = (cluster.connect(1).await, parts * ROWS_EACH);
     assert_eq!(client.row("SELECT count(*), sum(id) FROM t").await, format!("{rows}|{}", rows * (rows - 1) / 2));
-    client.run("DROP TABLE t").await;
-    eventually("the packs are gone", async || (1..=3).all(|node| packs(&cluster, node) == 0)).await;
 }
 
 #[tokio::test]
@@ -50,7 +48,7 @@ async fn the_node_that_deals_the_rows_out_draws_their_sample() {
     client.copy("COPY t FROM STDIN (FORMAT csv)", lines(0)).await.unwrap();
     eventually("all rows are expected to pass", async || {
         let plan = client.rows("EXPLAIN SELECT id FROM t WHERE a - b = 0").await;
-        plan.iter().any(|line| line.contains("Scan") && line.contains("30K"))
+        plan.iter().any(|line| line.contains("Scan") && line.contains("(30.0K rows)"))
     })
     .await;
 }

@@ -9,13 +9,17 @@ const LOAD_ROWS: i64 = 6000;
 impl Cluster {
     /// Each load has a range of ids, but they do not begin in that order. They count as running until the result is dropped.
     async fn load_in_parallel(&self) -> (Vec<Segment>, Vec<Listed>) {
-        let list =
-            |shards: &Shards| [(); LOADS as usize].map(|()| shards.0.running.list(self.table.id, Origin::Client));
-        let (running, mut segments) = (self.nodes.iter().flat_map(list).collect(), Vec::new());
+        let (running, mut segments) = (self.list_loads(), Vec::new());
         for load in (0..LOADS).map(|at| at * 3 % LOADS) {
             segments.extend(self.load(0, load * LOAD_ROWS..(load + 1) * LOAD_ROWS).await);
         }
         (segments, running)
+    }
+
+    fn list_loads(&self) -> Vec<Listed> {
+        let list =
+            |shards: &Shards| [(); LOADS as usize].map(|()| shards.0.running.list(self.table.id, Origin::Client));
+        self.nodes.iter().flat_map(list).collect()
     }
 
     fn packs(&self, node: usize) -> Vec<PathBuf> {
@@ -66,4 +70,19 @@ async fn they_are_merged_once_all_have_ended_and_in_the_order_of_their_keys() {
     for segment in segments {
         assert!(cluster.ids(0, Some(vec![segment.shard])).await.unwrap().is_sorted());
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_sweep_takes_the_packs_of_a_load_that_was_given_up() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let _running = cluster.list_loads();
+    let write = cluster.write(0, rows(0..LOAD_ROWS, 1)).await.unwrap();
+    cluster.sweep().await;
+    assert!((0..3).all(|node| cluster.packs(node).len() == 1));
+    drop(write);
+    eventually(async || {
+        cluster.sweep().await;
+        (0..3).all(|node| cluster.packs(node).is_empty())
+    })
+    .await;
 }
