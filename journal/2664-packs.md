@@ -30,7 +30,7 @@ A pack is a private matter of one disk (`storage/src/packs.rs`). A segment keeps
 
 ## The result
 
-This change, [2665](2665-one-sample-for-a-copy.md) and [2666](2666-the-order-of-a-load.md) together, on the model in memory-backed storage. The machine's load was 100 to 240, so CPU times vary by a third. Pairs 2 and 3 ran back to back, and pair 1 did not.
+This change, [2665](2665-one-sample-for-a-copy.md) and [2666](2666-the-order-of-a-load.md) together, with the larger row groups that were taken out later, on the model in memory-backed storage. The machine's load was 100 to 240, so CPU times vary by a third. Pairs 2 and 3 ran back to back, and pair 1 did not.
 
 | Pair | Core-seconds of the load, before and after | Files at its end | Three queries at once, over their cost 10 to 25 s later |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-# A load keeps its order, and wide texts fill their row groups
+# A load keeps its order
 
 ## The problem
 
@@ -20,6 +20,6 @@ Only the last was built. A client's rows are not sorted on the wire. A merge wai
 
 No order is recorded, since no reader trusts one. A node with several threads still routes neighbouring batches side by side, so its order is only approximate, and a join must check the keys that it reads.
 
-## Row groups
+## Larger row groups for wide texts: built, and taken out
 
-A row group ended at 4 MiB decoded, which is 4,992 orders. That limit stands for two things: the writer holds compressed pages, and a reader one page of each column. With up to 32 columns neither grows with wide texts. So such a group may now reach 8 MiB, while its pages are under 3 MiB. Its gain for queries was not measured by itself.
+A row group ended at 4 MiB decoded, which is 4,992 orders. That limit stands for two things: the writer holds compressed pages, and a reader one page of each column. With up to 32 columns neither grows with wide texts. So we let such a group reach 8 MiB, while its pages were under 3 MiB. That broke the test which holds every row group to a small decoded size, however well it compresses. We had no measurement of a gain for queries to set against that bound, so the limit stays. The code is in the history, before the commit "Keep the limit of a row group".

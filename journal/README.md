@@ -404,4 +404,4 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2502](2502-what-the-fixes-since-7cc14ac4-cost.md) What the fixes since 7cc14ac4 cost
 - [2664](2664-packs.md) Packs: the small segments of parallel loads share files
 - [2665](2665-one-sample-for-a-copy.md) A COPY is sampled once, where its rows arrive
-- [2666](2666-the-order-of-a-load.md) A load keeps its order, and wide texts fill their row groups
+- [2666](2666-the-order-of-a-load.md) A load keeps its order

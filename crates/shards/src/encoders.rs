@@ -21,11 +21,11 @@ use crate::{
     piece::{NO_HASHES, Part, widen},
 };
 
-/// The rows of one group may keep so many times its size in batches alive. A range whose rows are rarer has little to encode.
-const KEPT_ALIVE_GROUPS: usize = 5;
+/// The bytes of gathered rows are only estimated. With this slack, they seldom make a full group and a tiny one.
+const GATHERED_BYTES: usize = GROUP_BYTES / 8 * 7;
 
-/// Rows are gathered before they are compressed. So only a task with this much of the write's share gathers larger groups.
-const SHARE_BYTES_FOR_LARGE_GROUPS: usize = 64 << 20;
+/// The rows of one group may keep this many bytes of batches alive. A range whose rows are rarer has little to encode.
+const KEPT_ALIVE_BYTES: usize = 5 * GROUP_BYTES;
 
 /// A batch whose rows have been dealt out to tasks. It is paid for until the last of them are copied.
 pub(crate) struct Dealt {
@@ -52,7 +52,6 @@ pub(crate) struct Encoders {
     pub table: Table,
     pub origin: Origin,
     pub account: Account,
-    group_bytes: usize,
     /// A group holds one from the start of its encoding until it is in its file.
     turns: Arc<Semaphore>,
     /// Those that no task is adding to. There are no more than turns.
@@ -71,17 +70,8 @@ pub(crate) struct Encoded {
 
 impl Encoders {
     pub fn new(table: &Table, origin: Origin, account: &Account, turns: usize) -> Self {
-        let has_room = account.share_bytes() / turns >= SHARE_BYTES_FOR_LARGE_GROUPS;
-        let group_bytes = if has_room { storage::most_group_bytes(table.columns.len()) } else { GROUP_BYTES };
         let turns = Arc::new(Semaphore::new(turns));
-        Self {
-            table: table.clone(),
-            origin,
-            account: account.clone(),
-            group_bytes,
-            turns,
-            collectors: Mutex::default(),
-        }
+        Self { table: table.clone(), origin, account: account.clone(), turns, collectors: Mutex::default() }
     }
 
     /// The count and the statistics of the rows that were encoded here. Call it once all tasks have succeeded.
@@ -159,12 +149,11 @@ impl<'a> Groups<'a> {
             gathered.bytes += part.rows.len() * dealt.row_bytes;
             gathered.kept_alive_bytes += dealt.memory.bytes();
             gathered.rows.push((dealt.clone(), part));
-            // The bytes are only estimated. With this slack, they seldom make a full group and a tiny one.
-            if gathered.bytes >= self.encoders.group_bytes / 8 * 7 || gathered.count == GROUP_ROWS {
+            if gathered.bytes >= GATHERED_BYTES || gathered.count == GROUP_ROWS {
                 self.hand_over(range).await?;
             }
         }
-        if dealt.was_refused || self.gathered.kept_alive_bytes > KEPT_ALIVE_GROUPS * self.encoders.group_bytes {
+        if dealt.was_refused || self.gathered.kept_alive_bytes > KEPT_ALIVE_BYTES {
             self.go_on_alone().await?;
         }
         Ok(())

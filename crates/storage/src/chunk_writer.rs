@@ -76,11 +76,6 @@ impl ChunkWriter {
         self.pending_memory_bytes + self.dictionary.memory_bytes() + self.pages_bytes
     }
 
-    /// Of the pages that are complete.
-    pub fn pages_bytes(&self) -> usize {
-        self.pages_bytes
-    }
-
     pub fn finish(mut self) -> Result<FinishedChunk> {
         self.seal_page()?;
         let Dictionary { page: mut body, keys, .. } = self.dictionary;

@@ -38,7 +38,5 @@ pub use index::{is_large_when_decoded, range_of_column, without_bounds};
 pub use request::{RuntimeFilter, ScanRequest};
 pub use row_codec::{RowDecoder, RowEncoder};
 pub use scan::{Groups, Listing, PathDigest, Repair, Scanner, SegmentFile};
-pub use segment_writer::{
-    EncodedGroup, FinishedSegment, GROUP_BYTES, GROUP_ROWS, GroupWriter, SegmentWriter, most_group_bytes, slices,
-};
+pub use segment_writer::{EncodedGroup, FinishedSegment, GROUP_BYTES, GROUP_ROWS, GroupWriter, SegmentWriter, slices};
 pub use stored_file::{StoredFile, open_file};

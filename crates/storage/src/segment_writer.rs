@@ -32,16 +32,6 @@ pub const GROUP_ROWS: usize = BATCH_ROWS;
 /// holds, and what a reader does who wants every column, whatever the shape of the table and however well it compresses.
 pub const GROUP_BYTES: usize = 4 << 20;
 
-/// In a table of few columns, so many bytes come from wide texts. A reader holds only one page of each column, and the writer
-/// holds them compressed. So such a group may grow to this size, as long as its pages are well below `GROUP_BYTES`.
-const WIDE_GROUP_BYTES: usize = 2 * GROUP_BYTES;
-const FEW_COLUMNS: usize = 32;
-
-/// The decoded size at which a row group of so many columns ends at the latest.
-pub fn most_group_bytes(columns: usize) -> usize {
-    if columns <= FEW_COLUMNS { WIDE_GROUP_BYTES } else { GROUP_BYTES }
-}
-
 /// Rows are taken this much at a time, or one at a time if they are longer. It is the most by which a limit is passed.
 const SLICE_BYTES: usize = 2 * BATCH_BYTES;
 
@@ -243,10 +233,7 @@ impl GroupWriter {
     }
 
     pub fn is_full(&self) -> bool {
-        self.rows == GROUP_ROWS
-            || self.decoded_bytes >= most_group_bytes(self.chunks.len())
-            || self.decoded_bytes >= GROUP_BYTES
-                && self.chunks.iter().map(ChunkWriter::pages_bytes).sum::<usize>() >= GROUP_BYTES / 4 * 3
+        self.rows == GROUP_ROWS || self.decoded_bytes >= GROUP_BYTES
     }
 
     pub fn finish(self) -> Result<EncodedGroup> {

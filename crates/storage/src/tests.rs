@@ -148,15 +148,12 @@ impl Stored {
         assert!(found == filter_record_batch(&self.rows, &kept).unwrap(), "{filter:?}");
     }
 
-    fn index(&self) -> Index {
-        let summary = Summary::decode(&self.summary, &self.path).unwrap();
-        decode(&self.sound[summary.index.offset as usize..]).unwrap()
-    }
-
     /// Damages every page but those of one row group.
     fn damage_all_groups_but(&self, spared: usize) {
+        let summary = Summary::decode(&self.summary, &self.path).unwrap();
+        let index: Index = decode(&self.sound[summary.index.offset as usize..]).unwrap();
         let mut bytes = self.sound.to_vec();
-        for (_, group) in self.index().groups.iter().enumerate().filter(|&(at, _)| at != spared) {
+        for (_, group) in index.groups.iter().enumerate().filter(|&(at, _)| at != spared) {
             group.chunks.iter().flat_map(|chunk| &chunk.pages).for_each(|page| bytes[page.body.offset as usize] ^= 1);
         }
         fs::write(&self.path, bytes).unwrap();
@@ -465,14 +462,4 @@ fn a_disk_that_fills_at_any_byte_of_a_segment_is_reported_as_full() {
         disk.full_at_bytes = full_at_bytes;
         assert_eq!(write(&disk).map_err(|error| error.state), Err(SqlState::DISK_FULL), "at byte {full_at_bytes}");
     }
-}
-
-#[tokio::test]
-async fn wide_texts_cut_a_row_group_short_only_if_they_do_not_compress() {
-    let first_group_rows = async |word: fn(usize, usize) -> u64| {
-        let value = |_, row| Value::Bytes((0..100).flat_map(|at| word(row, at).to_le_bytes()).collect());
-        Stored::new(&[Type::Bytea], 10_000, value).await.index().groups[0].rows
-    };
-    assert_eq!(first_group_rows(|row, _| row as u64).await, BATCH_ROWS);
-    assert!(first_group_rows(|row, at| model::hash::remix(row as u64, at as u64)).await < BATCH_ROWS);
 }
