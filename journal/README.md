@@ -20,6 +20,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [022](022-rolled-back-voter.md) A voter that may have forgotten
 - [023](023-placement.md) Where shards go
 - [305](305-the-catalog-on-disk.md) The catalog on disk, on every node
+- [2600](2600-a-file-for-the-log.md) Raft's log gets a file of its own
+- [2601](2601-checkpoints-that-hold-no-writer.md) Checkpoints that hold no writer
 - [306](306-why-voters-grew.md) Why voters grew during a load on 1,000 nodes
 - [850](850-a-stuck-learner-is-passed-over.md) A dead voter's vote waited for a node that could not take it
 - [900](900-a-drain-of-the-wrong-namesake.md) A drain of the wrong namesake
@@ -352,6 +354,10 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [1720](1720-a-flat-profile.md) The CPU of a row: what a flat profile still gave
 - [1721](1721-a-worker-keeps-its-buffers.md) A worker keeps its buffers
 - [1722](1722-a-join-by-ranks.md) A join by ranks
+- [2722](2722-merges-in-colocated-joins.md) Merges in colocated joins
+- [2723](2723-join-tables-for-a-cold-cache.md) Join tables for a cold cache
+- [2724](2724-the-price-of-nodes-and-pairs.md) The price of nodes and pairs
+- [2725](2725-less-pco-on-the-wire.md) Less `pco` on the wire
 - [1723](1723-dense-groups-stay-dense.md) Dense groups stay dense
 - [1724](1724-scales-of-quotients-by-vectors.md) The scales of quotients, a vector at a time
 
