@@ -1,6 +1,6 @@
 //! Encodings that are written by hand have no declaration to read. Each is described by what it makes of fixed rows.
 
-use std::{io::Read, sync::Arc};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -114,7 +114,8 @@ pub fn segments() -> String {
         let (mut writer, mut file) = (SegmentWriter::new(disk.clone(), Arc::new(table)), Vec::new());
         writer.push(batch).unwrap();
         let segment = writer.finish().unwrap();
-        segment.file.reader().unwrap().read_to_end(&mut file).unwrap();
+        file.resize(segment.file.fingerprint().bytes as usize, 0);
+        segment.file.reader().unwrap().read_exact_at(&mut file, 0).unwrap();
         let footer_bytes = 8 + u32::from_le_bytes(*file[file.len() - 8..].first_chunk().unwrap()) as usize;
         // The summary starts with the version, which would make each new version look like a further change.
         let version_bytes = model::encode(&model::format::SEGMENT.version).len();
