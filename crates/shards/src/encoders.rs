@@ -16,8 +16,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Written,
-    load::{Load, check_rows},
+    Origin, Written,
+    load::{Load, check_rows, count_rows},
     piece::{NO_HASHES, Part, widen},
 };
 
@@ -50,6 +50,7 @@ impl Dealt {
 /// What the tasks of one write share on a node.
 pub(crate) struct Encoders {
     pub table: Table,
+    pub origin: Origin,
     pub account: Account,
     /// A group holds one from the start of its encoding until it is in its file.
     turns: Arc<Semaphore>,
@@ -68,9 +69,9 @@ pub(crate) struct Encoded {
 }
 
 impl Encoders {
-    pub fn new(table: &Table, account: &Account, turns: usize) -> Self {
+    pub fn new(table: &Table, origin: Origin, account: &Account, turns: usize) -> Self {
         let turns = Arc::new(Semaphore::new(turns));
-        Self { table: table.clone(), account: account.clone(), turns, collectors: Mutex::default() }
+        Self { table: table.clone(), origin, account: account.clone(), turns, collectors: Mutex::default() }
     }
 
     /// The count and the statistics of the rows that were encoded here. Call it once all tasks have succeeded.
@@ -95,7 +96,7 @@ impl Encoders {
             let part = part.copy(&dealt.batch)?;
             let batch = model::form::flatten_batch(part.rows);
             check_rows(&self.table, &batch)?;
-            collector.add(&batch)?;
+            count_rows(&mut collector, &batch, self.origin)?;
             writer.push(&self.table, &batch)?;
             hashes = widen(hashes, part.hashes);
             if writer.is_full() || rows.len() == 0 {

@@ -81,7 +81,7 @@ impl Stored {
         let FinishedSegment { file, summary, .. } = writer.finish().unwrap();
         let (path, fingerprint) = (disk.path("folder", "segment"), file.fingerprint());
         file.persist(path.clone()).await.unwrap();
-        assert_eq!(Fingerprint::of(&path), Ok(fingerprint));
+        assert_eq!(crate::open_file(&path).and_then(|it| it.fingerprint()), Ok(fingerprint));
         let governor = Governor::new(64 << 20, dir.path().join("spill")).unwrap();
         let sound = fs::read(&path).unwrap().into();
         Self {
