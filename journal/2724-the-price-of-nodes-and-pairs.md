@@ -28,3 +28,17 @@ Bytes and packets are the kernel's, and hardly vary. CPU times are from one run 
 **What it costs.** On idle machines of their own, a query that now runs in a group has a third of the cores. By the rule's own measure that adds up to 60 ms on 100 nodes, where it was 15. No run on real machines has tested that.
 
 **Considered.** No limit on rows where all nodes share one machine, since more nodes then bring no more cores. Plans would depend on the machine, and 400 nodes would gain little, as most of their queries are in groups already.
+
+## The whole mix
+
+Two clusters of 100 nodes with the same 8 GB were asked in turn, on four cores of a machine whose load was over 150. These are the three runs, in CPU ms for a query of the weighted mix. All answers were equal.
+
+| | 2668466f | with 2722 to 2725 | MB, before | after |
+|---|---|---|---|---|
+| as 2668466f loads the rows | 499, 441, 481 | 340, 386, 361 | 3.38 to 3.59 | 2.56 |
+| with the two largest tables in key order | 422, 416, 402 | 291, 320, 399 | 3.22 | 2.56 |
+
+So the gain is about a fifth, and the worst pair of runs shows none. In the first row the older build's sample gave query 13 a worse plan, which accounts for about 25 ms.
+Most of the gain comes from replica groups. **Expect much less on 400 nodes, which were not measured.** The price of pairs was not measured by itself.
+
+On one node of four threads and 2 GB, five runs took 35 to 44 ms, against 34 to 40 for 2668466f. That looked like a cost of 7%. But the later build was compiled incrementally, and such a build without these changes took 36 to 42.
