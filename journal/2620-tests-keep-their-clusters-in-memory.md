@@ -33,3 +33,7 @@ Those that need a preloaded library, a limit on open files or a thread that comp
 
 **Result.** Before those four moved, all 661 tests on real processes passed on four cores, with twice as many test threads and beside compilers, in 1,194 seconds.
 The first whole run of CI, at a load of up to 235 on 32 cores, had two chance failures: [2621](bugs/2621-a-stage-was-passed-on-before-its-nodes-were-known.md) and [2623](bugs/2623-a-test-saw-heavy-threads-in-their-equal-turn.md).
+
+**Two waits that the first run showed.** One test gives its node 192 threads. It waited for an empty machine, and so for a test of two minutes, with all others behind it.
+A node now counts for at most four threads. And the test that opens each release's killed cluster ran on alone at the end, one release after another.
+It now opens one for each four cores at a time. It and the test of stopped clusters then took 50 seconds together. The gain for a whole run was not measured.

@@ -30,6 +30,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 pub const USUAL_OPTIONS: &str = "--memory 256MiB --threads 2";
 
+/// Of one node. A test that gives it hundreds leaves them idle, and need not have the machine to itself.
+const MOST_BUSY_THREADS: u64 = 4;
+
 const NO_INLINING: (&str, &str) = ("SHARDLINE_INLINE_LIMIT", "0");
 
 /// A local cluster that is stopped and deleted when dropped. Nodes are numbered from 1, as in their names.
@@ -149,7 +152,7 @@ impl Cluster {
         let number = |text: &str| text.trim_end_matches(char::is_alphabetic).parse::<u64>().unwrap_or(1);
         let (nodes, memory) = (number(option("--nodes")), option("--memory"));
         claims.push(Claim::wait(Demand {
-            threads: nodes * number(option("--threads")),
+            threads: nodes * number(option("--threads")).min(MOST_BUSY_THREADS),
             memory_bytes: (nodes * number(memory)) << if memory.ends_with("GiB") { 30 } else { 20 },
             disks: self.dir().starts_with(env!("CARGO_TARGET_TMPDIR")).into(),
         }));

@@ -117,18 +117,22 @@ async fn use_and_grow(cluster: &Cluster) {
     check_answers(&cluster.connect(cluster.nodes().len()).await, cluster.dir()).await;
 }
 
+/// Each takes half a minute, most of it waiting for moves.
+async fn use_and_grow_each(name: &str) {
+    const CORES_EACH: usize = 4;
+    let at_once = (std::thread::available_parallelism().unwrap().get() / CORES_EACH).max(1);
+    let one = async |archive: PathBuf| use_and_grow(&saved_cluster(&archive)).await;
+    stream::iter(saved_files(name)).for_each_concurrent(at_once, one).await;
+}
+
 #[tokio::test]
 async fn a_cluster_that_was_killed_during_a_move_and_a_drain_has_every_row_and_finishes_both() {
-    for archive in saved_files("killed.tar.xz") {
-        use_and_grow(&saved_cluster(&archive)).await;
-    }
+    use_and_grow_each("killed.tar.xz").await;
 }
 
 #[tokio::test]
 async fn a_node_whose_log_was_trimmed_has_every_row_and_sends_its_state_to_new_voters() {
-    for archive in saved_files("stopped.tar.xz") {
-        use_and_grow(&saved_cluster(&archive)).await;
-    }
+    use_and_grow_each("stopped.tar.xz").await;
 }
 
 #[tokio::test]
