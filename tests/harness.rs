@@ -76,6 +76,13 @@ impl Cluster {
         Self::unstarted_on_files().up(nodes, options).await
     }
 
+    /// A cluster in which tables of up to so many rows are narrow, however few its nodes are.
+    pub async fn with_narrow_tables(nodes: usize, rows: &'static str, inline_limit: &str) -> Self {
+        let mut cluster = Self::unstarted();
+        cluster.variables.push(("SHARDLINE_NARROW_ROWS", rows));
+        cluster.up(nodes, &format!("{USUAL_OPTIONS} --inline-limit {inline_limit}")).await
+    }
+
     pub fn unstarted_on_files() -> Self {
         let mut cluster = Self::unstarted();
         cluster.variables.push(NO_INLINING);

@@ -51,6 +51,7 @@ mod materialized;
 mod memory;
 mod monitoring;
 mod moves;
+mod narrow;
 mod oracles;
 mod overruns;
 mod pairs;

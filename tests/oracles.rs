@@ -16,6 +16,13 @@ async fn fuzzed_queries_agree_with_postgres_when_every_operator_spills() {
 }
 
 #[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn fuzzed_queries_agree_with_postgres_on_narrow_tables() {
+    let narrow = [("SHARDLINE_NARROW_ROWS", "300"), ("SHARDLINE_INLINE_LIMIT", "0")];
+    succeeds_with("fuzz --seed 21 --queries 1500 --nodes 4 --out ../../target/fuzz", &narrow).await;
+}
+
+#[tokio::test]
 #[ignore = "needs Python with duckdb"]
 async fn tpch_agrees_with_duckdb() {
     under_every_strategy("--workload tpch --scale 0.05").await;
@@ -38,7 +45,11 @@ async fn under_every_strategy(workload: &str) {
 }
 
 async fn succeeds(arguments: &str) {
-    let output = shardline().args(arguments.split(' ')).output().await.unwrap();
+    succeeds_with(arguments, &[]).await
+}
+
+async fn succeeds_with(arguments: &str, variables: &[(&str, &str)]) {
+    let output = shardline().args(arguments.split(' ')).envs(variables.iter().copied()).output().await.unwrap();
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success(), "shardline {arguments}\n{stdout}{stderr}");
 }

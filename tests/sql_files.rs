@@ -40,6 +40,22 @@ async fn on_five_nodes() {
     on_cluster(5).await;
 }
 
+/// Every write makes a narrow segment, until the table has more than a few rows and spreads.
+#[tokio::test]
+async fn on_narrow_tables() {
+    if env::var_os("SLT_POSTGRES").is_some() {
+        return;
+    }
+    let mut failures = Vec::new();
+    for file in &files() {
+        let cluster = Cluster::with_narrow_tables(4, "30", "0").await;
+        let dsn = cluster.node(4).dsn;
+        let outcome = Runner::new(|| Database::connect(&dsn, "shardline")).run_file_async(file).await;
+        failures.extend(outcome.err().map(|error| error.display(false).to_string()));
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
 async fn on_cluster(nodes: usize) {
     if env::var_os("SLT_POSTGRES").is_some() {
         return;

@@ -19,7 +19,7 @@ struct Bounds {
 impl Overlaps {
     pub fn new<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Self {
         let leaf = |(least_position, it): (usize, &Segment)| {
-            (it.shard, Bounds { tables: (it.table, it.table), hashes: it.hashes, ids: it.ids, least_position })
+            (it.shard, Bounds { tables: (it.table, it.table), hashes: it.key_hashes(), ids: it.ids, least_position })
         };
         let mut leaves: Vec<_> = segments.into_iter().enumerate().map(leaf).collect();
         leaves.sort_by_key(|(shard, leaf)| (leaf.tables.0, *shard, leaf.ids.first));
@@ -59,7 +59,8 @@ impl Bounds {
     }
 
     fn meet(&self, other: &Segment) -> bool {
-        let share_hashes = self.hashes.0 <= other.hashes.1 && other.hashes.0 <= self.hashes.1;
+        let (low, high) = other.key_hashes();
+        let share_hashes = self.hashes.0 <= high && low <= self.hashes.1;
         (self.tables.0..=self.tables.1).contains(&other.table) && share_hashes && self.ids.overlaps(other.ids)
     }
 }

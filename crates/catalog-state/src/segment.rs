@@ -11,13 +11,16 @@ use crate::Deleted;
 pub struct Segment {
     pub id: SegmentId,
     pub table: TableId,
-    /// For a replicated table, its home shard.
+    /// For a replicated table or a narrow segment, the table's home shard.
     pub shard: ShardId,
-    /// The lowest and highest key hash of its rows. For a replicated table, both are the hash that picks its home.
+    /// The lowest and highest key hash of its rows. For a replicated table or a narrow segment, both are the hash that picks
+    /// the table's home.
     #[serde(with = "fixed_width")]
     pub hashes: (u64, u64),
     /// Set if this is a *part*, and then the lowest key hash in its file. A file that is lost cannot be cut, so a split lists
     /// it in each new shard, with narrower `hashes`. Only its rows within those count. All else describes the whole file.
+    ///
+    /// `NARROW` is no such hash, and marks a narrow segment instead.
     pub part_of: Option<u64>,
     pub kind: SegmentKind,
     /// Of the rows that it holds, or that it deletes.
@@ -31,7 +34,29 @@ pub struct Segment {
     pub summary: Bytes,
 }
 
+/// No part's file begins with this hash, since such a file straddles a cut.
+const NARROW: Option<u64> = Some(u64::MAX);
+
 impl Segment {
+    /// Whether it is of a hashed table, and yet holds or names rows of any key. The table's home shard keeps it.
+    pub fn is_narrow(&self) -> bool {
+        self.part_of == NARROW
+    }
+
+    /// Both of its `hashes` must be its table's home hash.
+    pub fn into_narrow(self) -> Self {
+        Self { part_of: NARROW, ..self }
+    }
+
+    pub fn is_part(&self) -> bool {
+        self.part_of.is_some() && !self.is_narrow()
+    }
+
+    /// The range of the key hashes of the rows that count. `hashes` says where it is kept, which differs if it is narrow.
+    pub fn key_hashes(&self) -> (u64, u64) {
+        if self.is_narrow() { (0, u64::MAX) } else { self.hashes }
+    }
+
     /// Whether it may have rows on both sides of one of these hashes, each of which starts a range.
     pub fn straddles(&self, cuts: &[u64]) -> bool {
         cuts.iter().any(|&cut| self.hashes.0 < cut && cut <= self.hashes.1)
@@ -48,7 +73,7 @@ impl Segment {
 
     /// Nobody knows how a file's rows and bytes are shared among its parts, so the first accounts for all of them.
     pub fn accounts_for_file(&self) -> bool {
-        self.part_of.is_none_or(|lowest| lowest == self.hashes.0)
+        !self.is_part() || self.part_of == Some(self.hashes.0)
     }
 
     /// What it adds to its table's rows.
@@ -59,12 +84,13 @@ impl Segment {
 
     /// Whether it could hold or name this row of its table.
     pub fn may_have(&self, row: &Deleted) -> bool {
-        row.hash.is_within(self.hashes) && (self.ids.first..=self.ids.last).contains(&row.id)
+        row.hash.is_within(self.key_hashes()) && (self.ids.first..=self.ids.last).contains(&row.id)
     }
 
     /// Whether the two could hold or name a common row.
     pub fn overlaps(&self, other: &Self) -> bool {
-        let share_hashes = self.hashes.0 <= other.hashes.1 && other.hashes.0 <= self.hashes.1;
+        let (ours, theirs) = (self.key_hashes(), other.key_hashes());
+        let share_hashes = ours.0 <= theirs.1 && theirs.0 <= ours.1;
         self.table == other.table && self.ids.overlaps(other.ids) && share_hashes
     }
 }
@@ -130,7 +156,7 @@ impl Listing {
 /// The unit in which nodes follow segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ManifestId {
-    /// The segments of all replicated tables, which every node follows.
+    /// The segments of all replicated tables, and the narrow ones of hashed tables, which every node follows.
     Replicated,
     /// A shard's segments of all hashed tables, which the nodes with a replica of it follow.
     Shard(ShardId),
@@ -150,6 +176,11 @@ impl ManifestId {
         }
     }
 
+    pub fn of_segment(table: &Table, segment: &Segment) -> Self {
+        if segment.is_narrow() { Self::Replicated } else { Self::of(table, segment.shard) }
+    }
+
+    /// For the segments that are not narrow.
     pub fn of(table: &Table, shard: ShardId) -> Self {
         match table.distribution {
             Distribution::Hashed(_) => Self::Shard(shard),

@@ -6,7 +6,7 @@
 
 use model::{ClusterVersion, Error, Result, Right, SqlState};
 
-use crate::{Change, Premise, Step, UserChange, state::Command};
+use crate::{Change, Premise, Segment, Step, UserChange, state::Command};
 
 const V1: ClusterVersion = ClusterVersion::V1;
 const V2: ClusterVersion = ClusterVersion::V2;
@@ -59,6 +59,11 @@ impl Change {
             Self::User(change) => change.since(),
             Self::SetAcl { .. } => V3,
             Self::Require { premise, .. } => premise.since(),
+            Self::AddSegments(segments) | Self::DeleteRows { vectors: segments, .. }
+                if segments.iter().any(Segment::is_narrow) =>
+            {
+                ClusterVersion::V6
+            }
             Self::CreateSchema(_)
             | Self::DropSchema(_)
             | Self::DropTable(_)

@@ -222,18 +222,35 @@ impl Catalog {
 
     /// The table's segments in the shard, in the order of their ids. They are read a page at a time, as they are taken. For a
     /// replicated table it is all of them, whatever `shard` is. Only a shard that has no replica on this node costs calls.
-    /// `table` must be one of the snapshot's.
+    /// `table` must be one of the snapshot's. Its narrow segments are left out.
     pub fn listed(
         &self,
         snapshot: &Arc<Snapshot>,
         table: &Table,
         shard: ShardId,
     ) -> BoxStream<'static, Result<Segment>> {
-        let (version, manifest, table) = (snapshot.version(), ManifestId::of(table, shard), table.id);
+        let (version, manifest) = (snapshot.version(), ManifestId::of(table, shard));
         if manifest != ManifestId::Replicated && snapshot.shard(shard).is_none() {
             return stream::iter([Err(Error::internal(format!("version {version} has no shard {shard}")))]).boxed();
         }
-        let (node, snapshot) = (self.node.clone(), snapshot.clone());
+        self.listed_in(snapshot, table.id, manifest)
+    }
+
+    /// As `listed`, for the table's narrow segments. It costs no call.
+    pub fn listed_narrow(&self, snapshot: &Arc<Snapshot>, table: &Table) -> BoxStream<'static, Result<Segment>> {
+        match table.distribution {
+            model::Distribution::Hashed(_) => self.listed_in(snapshot, table.id, ManifestId::Replicated),
+            model::Distribution::Replicated => stream::empty().boxed(),
+        }
+    }
+
+    fn listed_in(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: TableId,
+        manifest: ManifestId,
+    ) -> BoxStream<'static, Result<Segment>> {
+        let (node, version, snapshot) = (self.node.clone(), snapshot.version(), snapshot.clone());
         // The state is None after the last page.
         let next_page = move |state: Option<Option<SegmentId>>| {
             let (node, snapshot) = (node.clone(), snapshot.clone());

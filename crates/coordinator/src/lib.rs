@@ -16,6 +16,7 @@ mod keys;
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
 mod materialized;
+mod narrow;
 mod node;
 mod outcome;
 mod part;

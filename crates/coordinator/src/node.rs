@@ -38,6 +38,7 @@ impl Coordinator {
             assignment: Arc::new(model::Assignment::new(snapshot.shard_map(), &[])?),
             coordinator: self.catalog.me(),
             replicated_from: None,
+            narrow: Vec::new(),
             may_inline: false,
             stats: tables.iter().map(|&table| (table, self.shards.table_stats(snapshot, table))).collect(),
             derived: Vec::new(),

@@ -44,6 +44,7 @@ pub struct Run {
     pub(crate) derived: crate::reuse::Offered,
     /// How many attempts it has dropped to go around a slow node.
     pub(crate) stragglers_avoided: usize,
+    pub(crate) narrow: crate::narrow::Narrow,
 }
 
 impl Run {
@@ -74,6 +75,7 @@ impl Run {
             doubts_overflow: false,
             derived: Default::default(),
             stragglers_avoided: 0,
+            narrow: Default::default(),
         }
     }
 
@@ -111,10 +113,12 @@ impl Run {
             return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no node can take rows: all are lost or being drained")
                 .with_hint("Start a node that is lost, or add one."));
         }
-        if let Some(written) = self.write_here(&query, &table, &mut input).await? {
-            return Ok(written);
-        }
-        Box::pin(self.write_by_plan(query, table, input)).await
+        self.allow_narrow_write(&table).await?;
+        let written = match self.write_here(&query, &table, &mut input).await? {
+            Some(written) => written,
+            None => Box::pin(self.write_by_plan(query, table.clone(), input)).await?,
+        };
+        self.end_narrow_write(table, written).await
     }
 
     async fn write_by_plan(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
@@ -224,6 +228,7 @@ impl Run {
         let mut tables = tables_read(query);
         self.offer_derived(&tables);
         tables.extend(self.derived.tables.iter().map(|derived| derived.table.id));
+        self.find_narrow_tables(&tables).await;
         self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables).await
     }
 }

@@ -29,7 +29,7 @@ impl Run {
         table: &Table,
         input: &mut Option<Batches>,
     ) -> Result<Option<Written>> {
-        let allowed_bytes = self.inline_bytes();
+        let allowed_bytes = self.keepable_bytes();
         let Some(intent) = self.view.intent.filter(|_| self.may_compute_here()) else { return Ok(None) };
         let mut sent = Vec::new();
         if let Some(rows) = input.take() {
@@ -56,7 +56,12 @@ impl Run {
     }
 
     fn may_compute_here(&self) -> bool {
-        !self.explain && self.inline_bytes() > 0
+        !self.explain && self.keepable_bytes() > 0
+    }
+
+    /// How much a write may bring to this node, for the commit's record or for a narrow segment.
+    pub(crate) fn keepable_bytes(&self) -> usize {
+        self.inline_bytes().max(self.narrow.write_bytes)
     }
 
     /// How much of its rows and deletions the statement may keep instead of writing files.

@@ -165,7 +165,7 @@ impl Run {
             later_replicas: self.view.snapshot.later_replicas().to_vec(),
             class,
             write: target.cloned().zip(self.view.intent),
-            inline_bytes: target.map_or(0, |_| self.inline_bytes()),
+            inline_bytes: target.map_or(0, |_| self.keepable_bytes()),
             explain: self.explain,
             memory_kib: self.scope.memory_kib,
             tenant: (class == Class::Heavy).then(|| self.ticket.tenant()),
@@ -185,6 +185,7 @@ impl Run {
         let context = Context {
             replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && spares_disk),
             may_inline: self.inline_bytes() > 0,
+            narrow: self.tables_to_read_whole(),
             assignment,
             coordinator: me,
             stats: tables_read(&query)

@@ -27,7 +27,7 @@ pub fn open(
     filters: &[ProbeFilter],
 ) -> impl Future<Output = Result<Vec<Batches>>> + use<> {
     let progress = participant.progress.add_scan(match scan.source {
-        Source::Table(table) | Source::Changes(table, _) => participant.snapshot.rows(table),
+        Source::Table(table) | Source::Changes(table, _) | Source::Whole(table) => participant.snapshot.rows(table),
         Source::Files(ref files) => files.estimated_rows,
     });
     let (participant, scan, delivered, filters) =
@@ -38,6 +38,12 @@ pub fn open(
         let (streams, groups) = match scan.source {
             Source::Table(table) => {
                 let shards = splits.into_iter().map(ShardId::from).collect();
+                node.shards
+                    .scan(snapshot, table, request(scan.filter)?, shards, node.workers_per_operator, account)
+                    .await?
+            }
+            Source::Whole(table) => {
+                let shards = snapshot.shard_map().shards.iter().map(|shard| shard.id).collect();
                 node.shards
                     .scan(snapshot, table, request(scan.filter)?, shards, node.workers_per_operator, account)
                     .await?

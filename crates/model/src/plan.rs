@@ -217,6 +217,8 @@ pub enum Source {
     Files(Arc<FileSet>),
     /// Some rows of a table at another version. They have the splits that their keys have at the attempt's version.
     Changes(TableId, Changes),
+    /// A narrow table, which is read as a replicated one is: each node that scans it delivers all of its rows.
+    Whole(TableId),
 }
 
 /// Committed rows that a table has at one of two versions.
@@ -245,7 +247,7 @@ impl Source {
     /// Every split, with the node that answers for it.
     pub fn splits(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = (SplitId, NodeId)> {
         match self {
-            Self::Table(_) | Self::Changes(..) => {
+            Self::Table(_) | Self::Changes(..) | Self::Whole(_) => {
                 Either::Left(assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner)))
             }
             Self::Files(files) => {

@@ -52,6 +52,8 @@ pub struct Context {
     pub may_inline: bool,
     /// A table that is missing here is planned on defaults.
     pub stats: HashMap<TableId, Arc<TableStats>>,
+    /// The hashed tables that any node can read whole, at little cost.
+    pub narrow: Vec<TableId>,
     /// The derived tables that may be read. `stats` must know their sizes.
     pub derived: Vec<Available>,
     pub settings: Settings,
@@ -66,7 +68,9 @@ impl Context {
     fn rows_in(&self, source: &Source) -> Option<f64> {
         match source {
             Source::Changes(_, changes) if let Some(rows) = changes.most_rows => Some(rows as f64),
-            Source::Table(table) | Source::Changes(table, _) => self.stats.get(table).map(|stats| stats.rows as f64),
+            Source::Table(table) | Source::Changes(table, _) | Source::Whole(table) => {
+                self.stats.get(table).map(|stats| stats.rows as f64)
+            }
             Source::Files(files) => Some(files.estimated_rows as f64),
         }
     }

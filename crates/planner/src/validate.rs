@@ -238,12 +238,14 @@ impl Validator {
     fn scan(&self, scan: &Scan) -> Option<Rows> {
         let table = match &scan.source {
             Source::Table(table) | Source::Changes(table, _) => table,
+            Source::Whole(_) => return (scan.splits.is_none() && !is_volatile(&scan.filter)).then(Rows::default),
             Source::Files(files) => {
                 return scan.splits.is_none().then(|| Rows::on(files.readers(&self.assignment), &[]));
             }
         };
-        let Distribution::Hashed(positions) = &self.tables.get(table)?.distribution else {
-            return (!is_volatile(&scan.filter)).then(Rows::default);
+        let positions = match &self.tables.get(table)?.distribution {
+            Distribution::Hashed(positions) => positions,
+            Distribution::Replicated => return (!is_volatile(&scan.filter)).then(Rows::default),
         };
         let column = |position: &usize| scan.columns.iter().find(|it| it.0 == *position).map(|it| it.1);
         let key = positions.iter().map(column).collect::<Option<Vec<_>>>().unwrap_or_default();

@@ -91,6 +91,9 @@ pub struct Arguments {
     /// What the node is called in plans and system tables [default: its --listen address]
     #[arg(long)]
     name: Option<String>,
+    /// A table of up to this many rows has a few files, and not one in every shard [default: by the cluster's size]
+    #[arg(long, value_name = "ROWS")]
+    narrow_rows: Option<u64>,
     #[command(flatten)]
     upkeep: Upkeep,
     #[command(flatten)]
@@ -140,7 +143,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         workers: runtimes.workers(),
         probed: runtimes.probed(),
         threads,
-        policy: arguments.upkeep.policy(),
+        policy: server::Policy { narrow_rows: arguments.narrow_rows, ..arguments.upkeep.policy() },
         tls: arguments.security.tls(&for_clients)?,
         secret: arguments.security.secret(arguments.listen, &for_clients)?,
     };

@@ -73,6 +73,7 @@ impl Upkeep {
             bytes_per_second: self.move_rate.map_or(64 << 20, |size| size.0 as u64),
             scrub_every: Duration::from_secs(self.scrub_every.map_or(86_400, u64::from)),
             inline_bytes: self.inline_limit.map_or(256 << 10, |size| size.0),
+            narrow_rows: None,
         }
     }
 }

@@ -123,7 +123,7 @@ impl Reader {
                     yield ranges_of(logged.deleted.iter().filter(|row| self.is_ours(row.hash)).map(|row| row.id));
                     for vector in vectors {
                         for &(low, high) in &self.hashes {
-                            if vector.hashes.1 < low || high < vector.hashes.0 {
+                            if vector.key_hashes().1 < low || high < vector.key_hashes().0 {
                                 continue;
                             }
                             let file = self.node.placed(&self.snapshot, [vector]);

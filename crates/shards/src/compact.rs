@@ -21,6 +21,7 @@ use crate::{
     duty::{Absent, copies},
     gate,
     load::Load,
+    narrow,
     order::in_order,
     piece::{request_for, stored_columns},
     place::FileId,
@@ -79,6 +80,8 @@ struct Job {
     segments: Vec<Segment>,
     /// They include all that bear on `segments`.
     vectors: Vec<Segment>,
+    /// They are narrow, and so is what replaces them. Otherwise that goes to the shards of its keys.
+    stays_narrow: bool,
 }
 
 impl Job {
@@ -224,12 +227,26 @@ impl Shards {
         account: &Account,
     ) -> Result<Option<Job>> {
         let must_stay = |segment: &Segment| is_lost(snapshot, segment) || is_frozen(segment);
-        if table.distribution == Distribution::Replicated && snapshot.home_shard(table.id).id != shard {
+        let is_home = snapshot.home_shard(table.id).id == shard;
+        if table.distribution == Distribution::Replicated && !is_home {
             return Ok(None);
+        }
+        let mut narrow = if is_home { self.narrow_segments(snapshot, table).await? } else { Vec::new() };
+        let is_all_narrow = !narrow.is_empty() && narrow.len() as u64 == snapshot.size(table.id).segments;
+        let stays_narrow = is_all_narrow && self.is_small(snapshot, table);
+        narrow.retain(|segment| !must_stay(segment));
+        if !narrow.is_empty() && !stays_narrow {
+            // Any of them may go first, since a scan applies all vectors to all rows.
+            narrow.truncate(JOB_SEGMENTS);
+            let (vectors, segments) = narrow.into_iter().partition(|it| it.kind == SegmentKind::Deletions);
+            return Ok(Some(Job { shard, segments, vectors, stays_narrow }));
         }
         let listed = |wants_vectors: bool| {
             let is_wanted = move |segment: &Segment| ready((segment.kind == SegmentKind::Deletions) == wants_vectors);
-            self.0.catalog.listed(snapshot, table, shard).try_filter(is_wanted)
+            match stays_narrow {
+                true => self.0.catalog.listed_narrow(snapshot, table).try_filter(is_wanted),
+                false => self.0.catalog.listed(snapshot, table, shard).try_filter(is_wanted),
+            }
         };
         // Rows are rewritten with all vectors that bear on them. If there are very many, they are first merged by themselves.
         let (mut vectors, mut lost_vectors, mut unread) = (Vec::new(), Vec::new(), listed(true));
@@ -242,13 +259,13 @@ impl Shards {
             if vectors.len().is_multiple_of(JOB_SEGMENTS)
                 && let small @ [_, ..] = small_vectors(&mut vectors)
             {
-                return Ok(Some(Job { shard, segments: Vec::new(), vectors: small.to_vec() }));
+                return Ok(Some(Job { shard, segments: Vec::new(), vectors: small.to_vec(), stays_narrow }));
             }
         }
         // Those that are frozen or cannot be read stay as they are, and the rest are merged around them.
         let is_unreadable =
             |segment: &Segment| must_stay(segment) || lost_vectors.iter().any(|vector| vector.overlaps(segment));
-        let mut has_parts = lost_vectors.iter().any(|vector| vector.part_of.is_some());
+        let mut has_parts = lost_vectors.iter().any(Segment::is_part);
         let (mut segments, mut unread) = (Vec::new(), listed(false).fuse());
         while segments.is_empty() {
             let mut window: Vec<_> = unread.by_ref().take(JOB_SEGMENTS).try_collect().await?;
@@ -256,7 +273,7 @@ impl Shards {
                 break;
             }
             window.sort_by_key(|segment| segment.ids.first);
-            has_parts |= window.iter().any(|segment| segment.part_of.is_some());
+            has_parts |= window.iter().any(Segment::is_part);
             for readable in window.split(is_unreadable) {
                 if segments.is_empty() {
                     segments = self.worth_rewriting(snapshot, table, readable, &vectors, account).await?.to_vec();
@@ -265,11 +282,11 @@ impl Shards {
         }
         let small: Vec<_> = small_vectors(&mut vectors).iter().map(|vector| vector.id).collect();
         let bears = |vector: &Segment| segments.iter().any(|segment| vector.overlaps(segment));
-        vectors.retain(|vector| small.contains(&vector.id) || vector.part_of.is_some() || bears(vector));
+        vectors.retain(|vector| small.contains(&vector.id) || vector.is_part() || bears(vector));
         match !segments.is_empty() || !vectors.is_empty() {
             // The shard must not pass for tidy, since a file that comes back does not change the table's version.
             false if has_parts => Err(Error::new(SqlState::DATA_CORRUPTED, format!("shard {shard} has lost a file"))),
-            has_work => Ok(has_work.then_some(Job { shard, segments, vectors })),
+            has_work => Ok(has_work.then_some(Job { shard, segments, vectors, stays_narrow })),
         }
     }
 
@@ -282,7 +299,7 @@ impl Shards {
         vectors: &[Segment],
         account: &Account,
     ) -> Result<&'a [Segment]> {
-        if let Some(part) = window.iter().find(|segment| segment.part_of.is_some()) {
+        if let Some(part) = window.iter().find(|segment| segment.is_part()) {
             return Ok(std::slice::from_ref(part));
         }
         let small = mergeable(window, table.columns.len());
@@ -342,7 +359,11 @@ impl Shards {
         let replaced = || job.segments.iter().chain(&job.vectors);
         let (stored, live) = self.read_rows(self.placed(snapshot, replaced()), table, account).await?;
         let mut live = in_order(&stored, live, account);
-        let mut load = Load::new(self, snapshot, &stored, intent, account).with_full_segments();
+        let stored = if job.stays_narrow { narrow::at_home(&stored) } else { stored };
+        let mut load = Load::new(self, snapshot, &stored, intent, account);
+        if job.stays_narrow || !replaced().any(Segment::is_narrow) {
+            load = load.with_full_segments();
+        }
         while let Some(batch) = live.try_next().await? {
             load.put(SegmentKind::Compacted, &batch).await?;
         }
@@ -374,11 +395,11 @@ impl Shards {
         let written = load.finish().await?;
         let rows: i64 = written.segments.iter().map(Segment::net_rows).sum();
         // How many rows a part has is not known before it has been read.
-        if replaced().all(|it| it.part_of.is_none()) && rows != replaced().map(Segment::net_rows).sum::<i64>() {
+        if replaced().all(|it| !it.is_part()) && rows != replaced().map(Segment::net_rows).sum::<i64>() {
             tracing::error!(table = table.name, shard = %job.shard, "a compaction would change the number of rows");
             return Err(Error::internal("a compaction does not add up"));
         }
-        Ok(written)
+        Ok(if job.stays_narrow { narrow::marked(written) } else { written })
     }
 
     /// The ids of the rows in these segments that the vectors among them name.

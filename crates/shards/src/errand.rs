@@ -27,6 +27,8 @@ pub(crate) enum Errand {
     NamedAmong { ids: Vec<RowId>, vectors: Vec<Segment> },
     /// Files for what a transaction has kept.
     Spill { table: Arc<Table>, intent: IntentId, kept: Vec<Arc<Inlined>> },
+    /// Narrow segments for what a statement has kept, whose rows have no ids yet.
+    WriteNarrow { table: Arc<Table>, intent: IntentId, kept: Vec<Arc<Inlined>> },
 }
 
 /// One for each `Errand`.
@@ -48,7 +50,10 @@ impl Shards {
         snapshot: &Arc<Snapshot>,
         account: &Account,
     ) -> Result<Done> {
-        let own_error = match self.disk_stalls() && !matches!(errand, Errand::Spill { .. }) && self.has_errands() {
+        let own_error = match self.disk_stalls()
+            && !matches!(errand, Errand::Spill { .. } | Errand::WriteNarrow { .. })
+            && self.has_errands()
+        {
             true => None,
             false => match self.perform(&errand, snapshot, account).await {
                 Err(error) if error.is_local_to_files() && self.has_errands() => Some(error),
@@ -95,7 +100,7 @@ impl Shards {
     fn helpers(&self, errand: &Errand) -> Vec<NodeId> {
         let vectors = match errand {
             Errand::ShareARow { vectors, .. } | Errand::NamedAmong { vectors, .. } => &vectors[..],
-            Errand::Spill { .. } => &[],
+            Errand::Spill { .. } | Errand::WriteNarrow { .. } => &[],
         };
         let lacked = |node| vectors.iter().filter(|it| it.holders.iter().all(|holder| holder.node != node)).count();
         let latest = self.0.catalog.latest();
@@ -126,6 +131,9 @@ impl Shards {
             Errand::NamedAmong { ids, vectors } => {
                 Done::Named(self.named_among(ids, vectors, snapshot, account).await?)
             }
+            Errand::WriteNarrow { table, intent, kept } => Done::Spilled(Box::new(
+                Box::pin(self.write_narrow_here(snapshot, table, *intent, kept, account)).await?,
+            )),
             Errand::Spill { table, intent, kept } => {
                 Done::Spilled(Box::new(Box::pin(self.write_out(snapshot, table, *intent, kept, account)).await?))
             }

@@ -5,7 +5,7 @@
 //! from another holder (`transfer`), and is never taken for empty.
 //!
 //! A DELETE writes deletion vectors in the same way, and `compact` later drops their rows and merges small segments.
-//! A write that is too small for files is `inlined` in its commit's record instead.
+//! A write that is too small for files is `inlined` in its commit's record instead. A small table's segments are `narrow`.
 //!
 //! The `rebalancer`, on the catalog's leader, says where replicas should be. On each node, `repair` fetches
 //! what its replicas lack, `cut` divides the segments of shards that are to be split, and `scrub` finds what the disk
@@ -32,6 +32,7 @@ mod known_bug;
 mod listings;
 mod load;
 mod log_pages;
+mod narrow;
 mod node;
 mod order;
 mod pacing;

@@ -47,7 +47,8 @@ struct Name {
     /// The address of the shard map, which the listing keeps from being used again.
     map: usize,
     period: u64,
-    shard: ShardId,
+    /// None for the narrow segments.
+    shard: Option<ShardId>,
 }
 
 struct Listing {
@@ -65,7 +66,8 @@ impl Listings {
 }
 
 impl Shards {
-    /// The files of these shards, and the memory that they take. None unless they are few and committed.
+    /// The files of these shards, and the memory that they take. None unless they are few and committed, and
+    /// either all narrow or none.
     pub(crate) async fn hot_files(
         &self,
         snapshot: &Arc<Snapshot>,
@@ -82,18 +84,21 @@ impl Shards {
             segments_version: snapshot.segments_version(table.id),
             map: Arc::as_ptr(map).addr(),
             period: started.elapsed().as_secs() / FRESH_FOR.as_secs(),
-            shard: ShardId::default(),
+            shard: None,
         };
         if period.fetch_max(of_table.period, Relaxed) < of_table.period {
             cache.forget(|name| name.period < of_table.period);
         }
         let (mut listings, mut bytes) = (Vec::with_capacity(shards.len()), 0);
-        for name in shards.iter().map(|&shard| Name { shard, ..of_table }) {
+        for name in [of_table].into_iter().chain(shards.iter().map(|&shard| Name { shard: Some(shard), ..of_table })) {
             let listing = match cache.get(name) {
                 Some(listing) => listing,
                 None => {
-                    let listed = self.0.catalog.listed(snapshot, table, name.shard).take(WINDOW_SEGMENTS + 1);
-                    let mut listed: Vec<_> = listed.try_collect().await?;
+                    let listed = match name.shard {
+                        Some(shard) => self.0.catalog.listed(snapshot, table, shard),
+                        None => self.0.catalog.listed_narrow(snapshot, table),
+                    };
+                    let mut listed: Vec<_> = listed.take(WINDOW_SEGMENTS + 1).try_collect().await?;
                     if listed.len() > WINDOW_SEGMENTS {
                         return Ok(None);
                     }
@@ -103,12 +108,19 @@ impl Shards {
                     let bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len());
                     let bytes = bytes.sum::<usize>() + files.summary_bytes();
                     let listing = Arc::new(Listing { files, bytes, placed, _map: Arc::downgrade(map) });
-                    cache.put(name, listing.clone(), bytes);
+                    cache.put(name, listing.clone(), bytes.max(size_of::<(Name, Listing)>()));
                     listing
                 }
             };
+            let narrow_segments = if name.shard.is_none() { listing.placed.len() as u64 } else { 0 };
             bytes += listing.bytes;
             listings.push(listing);
+            if narrow_segments > 0 {
+                match narrow_segments == snapshot.size(table.id).segments && !shards.is_empty() {
+                    true => break,
+                    false => return Ok(None),
+                }
+            }
             if bytes > *most_bytes {
                 return Ok(None);
             }

@@ -19,7 +19,7 @@ use transport::{Service, Transport};
 
 use crate::{
     compact::Waste,
-    inlined::Inlining,
+    inlined::{Inlining, hashes_of},
     listings::Listings,
     pacing::Backlog,
     piece::{NO_HASHES, deletions_within, narrowed, request_for, stored_columns, widen},
@@ -57,6 +57,7 @@ pub(crate) struct StorageNode {
     pub disk: Disk,
     pub statistics: Statistics,
     pub inlining: Inlining,
+    pub narrow_rows: crate::narrow::NarrowRows,
     /// A fetch holds the lock that its segment falls on, so that the scans that miss one file fetch it once.
     pub fetching: [tokio::sync::Mutex<()>; FETCHES],
     /// The files that a scan could neither read nor fetch, until the catalog has heard of those that are bad.
@@ -96,6 +97,7 @@ impl Shards {
         let node = Arc::new(StorageNode {
             me: catalog.me(),
             inlining: Inlining::new(&catalog, &account),
+            narrow_rows: Default::default(),
             catalog,
             transport,
             disk: Disk::open(dir)?,
@@ -144,10 +146,15 @@ impl Shards {
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
         let unknown = || Error::internal(format!("version {} has no table {table}", snapshot.version()));
         let table = snapshot.table_by_id(table).ok_or_else(unknown)?;
-        if table.distribution == Distribution::Replicated {
-            shards = vec![snapshot.home_shard(table.id).id];
+        let mut request = request.testing_each_id(table.columns.len()).looking_up(table.key());
+        match table.distribution {
+            Distribution::Replicated => shards = vec![snapshot.home_shard(table.id).id],
+            Distribution::Hashed(_) if shards.len() == snapshot.shard_map().shards.len() => {}
+            Distribution::Hashed(_) => {
+                let ranges = shards.iter().map(|&shard| hashes_of(snapshot, &table, shard));
+                request = request.within(ranges.collect::<Result<_>>()?);
+            }
         }
-        let request = request.testing_each_id(table.columns.len()).looking_up(table.key());
         if let Some(hashes) = request.distribution_hashes() {
             let mut homes: Vec<_> = hashes.iter().map(|&hash| snapshot.shard_at(hash).id).collect();
             homes.dedup();
@@ -218,7 +225,7 @@ impl Shards {
         account: &Account,
     ) -> Result<Batches> {
         // The file of a part also names rows of other shards.
-        let hashes = listed.iter().map(|(_, vector)| vector.hashes).fold(NO_HASHES, widen);
+        let hashes = listed.iter().map(|(_, vector)| vector.key_hashes()).fold(NO_HASHES, widen);
         let ((files, repair), columns) = (self.files(listed, 0), stored_columns(table, SegmentKind::Deletions));
         let files = files.into_iter().map(SegmentFile::as_stored).collect();
         let request = request_for(&columns)?;
@@ -239,8 +246,9 @@ impl Shards {
     }
 
     /// As `files`, for a scan that must deliver just the rows that belong to each segment, even if it is a part.
+    /// Of a narrow segment, it delivers those within the ranges of its request.
     pub(crate) fn files_of_rows(&self, listed: Vec<(FileId, Segment)>, table: &Table) -> (Vec<SegmentFile>, Repair) {
-        let is_part = |(_, segment): &(_, Segment)| segment.part_of.is_some() && segment.kind != SegmentKind::Deletions;
+        let is_part = |(_, it): &(_, Segment)| (it.is_part() || it.is_narrow()) && it.kind != SegmentKind::Deletions;
         let parts: Vec<_> = (0..listed.len()).filter(|&at| is_part(&listed[at])).collect();
         let (mut files, repair) = self.files(listed, table.columns.len());
         if let Distribution::Hashed(key) = &table.distribution {
@@ -255,7 +263,7 @@ impl Shards {
     pub(crate) fn files(&self, listed: Vec<(FileId, Segment)>, table_columns: usize) -> (Vec<SegmentFile>, Repair) {
         let describe = |(file, segment): &(FileId, Segment)| {
             let (path, summary) = (file.path(&self.0.disk), segment.summary.clone());
-            let Segment { rows, kind, ids, hashes, .. } = *segment;
+            let (&Segment { rows, kind, ids, .. }, hashes) = (segment, segment.key_hashes());
             let (fingerprint, part_key) = (fingerprint(segment), Vec::new());
             SegmentFile { path, fingerprint, rows, kind, ids, hashes, part_key, summary, table_columns }
         };

@@ -150,10 +150,10 @@ pub(crate) fn row_hashes(table: &Table, batch: &RecordBatch) -> Vec<u64> {
 /// `batch` is for segments of this kind. `starts` begins with zero.
 pub(crate) fn divide(table: &Table, kind: SegmentKind, batch: &RecordBatch, starts: &[u64]) -> Vec<Part<Vec<u32>>> {
     let hashes = match kind {
-        SegmentKind::Deletions => {
+        SegmentKind::Deletions if table.distribution != Distribution::Replicated => {
             batch.column(2).as_primitive::<Int64Type>().values().iter().map(|&hash| hash as u64).collect()
         }
-        SegmentKind::Loaded | SegmentKind::Compacted => row_hashes(table, batch),
+        SegmentKind::Loaded | SegmentKind::Compacted | SegmentKind::Deletions => row_hashes(table, batch),
     };
     let mut ranges = vec![(Vec::new(), NO_HASHES); starts.len()];
     for (row, hash) in (0u32..).zip(hashes) {

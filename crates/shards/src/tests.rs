@@ -287,7 +287,13 @@ async fn a_move_drops_no_replica_on_the_word_of_a_node_that_has_yet_to_look_for_
     fs::remove_file(cluster.path(&segment, lost)).unwrap();
 
     let (never, runtime) = (Duration::from_secs(3600), tokio::runtime::Handle::current());
-    let policy = crate::Policy { lost_after: never, bytes_per_second: 1 << 30, scrub_every: never, inline_bytes: 0 };
+    let policy = crate::Policy {
+        lost_after: never,
+        bytes_per_second: 1 << 30,
+        scrub_every: never,
+        inline_bytes: 0,
+        narrow_rows: None,
+    };
     for at in [0, 1, 3] {
         cluster.nodes[at].start_keeping(policy, &runtime).await;
     }

@@ -9,7 +9,7 @@ use std::{
 
 use futures::TryStreamExt;
 use memory::TheNode;
-use model::{Error, Result, TableId, Version};
+use model::{Distribution, Error, Result, TableId, Version};
 use storage::PathDigest;
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
@@ -27,6 +27,9 @@ const UNUSED_PAGES_STAY: Duration = Duration::from_secs(120);
 /// How long the filling of caches rests after it has failed. Meanwhile scans fetch what they need.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
+/// The filling of caches must pass over all narrow tables, and should not do so after every commit if they are thousands.
+const REST_PER_NARROW_TABLE: Duration = Duration::from_millis(1);
+
 /// Looking for missing files once would not do: a write may commit after a node has come back without its files.
 const NAMES_EVERY: Duration = Duration::from_secs(20);
 
@@ -42,6 +45,8 @@ pub struct Policy {
     pub scrub_every: Duration,
     /// A commit of up to this much writes no file.
     pub inline_bytes: usize,
+    /// A table of up to this many rows is narrow. Without it, the limit follows from the cluster's size.
+    pub narrow_rows: Option<u64>,
 }
 
 pub(crate) fn start(node: &Arc<StorageNode>) {
@@ -74,8 +79,11 @@ async fn fill_caches(node: Weak<StorageNode>, mut changes: watch::Receiver<Versi
     loop {
         changes.mark_unchanged();
         let Some(shards) = node.upgrade().map(Shards) else { return };
-        let outcome = shards.fill_cache(&mut filled).await;
+        let (outcome, narrow_tables) = shards.fill_cache(&mut filled).await;
         drop(shards);
+        if narrow_tables > 0 {
+            sleep(REST_PER_NARROW_TABLE * narrow_tables).await;
+        }
         if let Err(error) = outcome {
             tracing::debug!(%error, "a replicated table is not cached yet");
             sleep(RETRY_AFTER).await;
@@ -95,6 +103,7 @@ impl Shards {
         self.0.has_reported_losses.store(true, Ordering::SeqCst);
         self.report_lag().await;
         self.0.inlining.limit_bytes.store(policy.inline_bytes, Ordering::Relaxed);
+        self.0.narrow_rows.get_or_init(|| policy.narrow_rows);
         // Commits wait for a flush that falls behind, so it does not give way to queries as other upkeep does.
         memory::spawn_on(&self.0.workers, TheNode, self.clone().flush_tables());
         memory::spawn(TheNode, self.clone().watch_replicas(policy));
@@ -155,16 +164,22 @@ impl Shards {
         memory::spawn_blocking(TheNode, delete).await.map_err(Error::internal)?
     }
 
-    /// `filled` has the version of each table's segments that is known to be here.
-    async fn fill_cache(&self, filled: &mut HashMap<TableId, Version>) -> Result<()> {
+    /// `filled` has the version of each table's segments that is known to be here. Also counts the narrow tables, which are
+    /// fetched only where they are read.
+    async fn fill_cache(&self, filled: &mut HashMap<TableId, Version>) -> (Result<()>, u32) {
         let latest = self.0.catalog.latest();
         filled.retain(|&table, version| latest.segments_version(table) == *version);
-        let mut outcome = Ok(());
+        let (mut outcome, mut narrow_tables) = (Ok(()), 0);
         for table in self.0.catalog.replicated_tables() {
             if filled.contains_key(&table) || latest.rows(table) == 0 {
                 continue;
             }
             let Some(table) = latest.table_by_id(table) else { continue };
+            if table.distribution != Distribution::Replicated {
+                narrow_tables += 1;
+                tokio::task::consume_budget().await;
+                continue;
+            }
             let fill = async {
                 let mut listed = self.0.catalog.listed(&latest, &table, latest.home_shard(table.id).id);
                 while let Some(segment) = listed.try_next().await? {
@@ -180,6 +195,6 @@ impl Shards {
                 Err(error) => outcome = Err(error),
             }
         }
-        outcome
+        (outcome, narrow_tables)
     }
 }

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use arrow::buffer::BooleanBuffer;
 use async_stream::try_stream;
 use catalog::{Segment, Snapshot};
-use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::ready,
+    stream::{self, BoxStream},
+};
 use memory::{Account, Reservation};
 use model::{Batches, Error, Result, RowIds, SegmentKind, ShardId, Table};
 use storage::{Groups, Listing, ScanRequest};
@@ -92,8 +96,24 @@ impl Shards {
     ) -> BoxStream<'static, Result<Window>> {
         Box::pin(try_stream! {
             let mut shared = Window::default();
+            let narrow = if shards.is_empty() { Vec::new() } else { self.narrow_segments(&snapshot, &table).await? };
+            if !narrow.is_empty() && narrow.len() as u64 == snapshot.size(table.id).segments {
+                yield Window { listed: narrow, is_last: true, ..shared };
+                return;
+            }
+            // Until the table has spread, a vector of either sort may name rows of the other.
+            let (narrow_vectors, narrow_rows): (Vec<_>, Vec<_>) =
+                narrow.into_iter().partition(|segment| segment.kind == SegmentKind::Deletions);
+            let narrow_vectors = || stream::iter(narrow_vectors.clone()).map(Ok);
+            if !narrow_rows.is_empty() {
+                let listings = Vec::from_iter(shards.iter().map(|&it| self.0.catalog.listed(&snapshot, &table, it)));
+                let vectors = stream::iter(listings).flatten().try_filter(|it| ready(it.kind == SegmentKind::Deletions));
+                let vectors = vectors.chain(narrow_vectors()).boxed();
+                let live = self.live_in(&narrow_rows, vectors, &snapshot, &table, &account).await?;
+                yield Window { listed: narrow_rows, live: Some(live), ..Window::default() };
+            }
             for (shards_before, shard) in shards.into_iter().enumerate() {
-                let listed = || self.0.catalog.listed(&snapshot, &table, shard);
+                let listed = || self.0.catalog.listed(&snapshot, &table, shard).chain(narrow_vectors());
                 let mut first: Vec<_> = listed().take(WINDOW_SEGMENTS + 1).try_collect().await?;
                 if !shared.listed.is_empty() && shared.listed.len() + first.len() > WINDOW_SEGMENTS {
                     yield std::mem::replace(&mut shared, Window { shards_before, ..Window::default() });

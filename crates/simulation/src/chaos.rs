@@ -71,6 +71,16 @@ fn random_faults_with_inlined_commits() {
     });
 }
 
+/// Under the lower limits of rows the tables spread in the midst of the faults, and under the highest they never do.
+#[test]
+fn random_faults_with_narrow_tables() {
+    Runner::new(0..24).expect_no_failure(|seed, root| {
+        let (inline_bytes, rows) =
+            ([0, 600, 0, 256 << 10, 100][seed as usize % 5], [100, 400, 1500, 30_000][seed as usize % 4]);
+        run_on(Cluster::found_narrow(seed, root, machines_for(seed), inline_bytes, rows), Chaos::strike_after_a_burst)
+    });
+}
+
 #[test]
 fn a_seed_gives_the_same_run_every_time() {
     let runner = Runner::new(0..4);

@@ -39,6 +39,8 @@ pub struct ScanRequest {
     /// The position of the table's distribution key, if that is one column.
     distribution_key: Option<usize>,
     pub(crate) takes_any_form: bool,
+    /// As `within` was given them.
+    pub(crate) key_ranges: Option<Vec<(u64, u64)>>,
 }
 
 /// Given the keys of some rows, which may have any form, it marks those that may be of use. A scan is free to deliver others too.
@@ -142,6 +144,7 @@ impl ScanRequest {
             delivered: indexes(delivered)?,
             schema: schema_of(delivered.iter().map(|column| column.ty)),
             takes_any_form: false,
+            key_ranges: None,
         })
     }
 
@@ -189,6 +192,12 @@ impl ScanRequest {
         self.keys.sort_by_key(|keys| keys.hashes.len());
         let distribution_key = if let &[only] = distribution_key { Some(only) } else { None };
         Self { may_look_up: true, distribution_key, ..self }
+    }
+
+    /// Of the files that have a `part_key`, it takes only the rows with key hashes in these ranges, which must not overlap.
+    pub fn within(self, mut key_ranges: Vec<(u64, u64)>) -> Self {
+        key_ranges.sort_unstable();
+        Self { key_ranges: Some(key_ranges), ..self }
     }
 
     /// The key hashes that the rows it wants are distributed by, in order, if it knows them.

@@ -3,6 +3,7 @@ mod find;
 mod forget;
 mod listing;
 mod pick;
+mod within;
 
 use std::{
     path::PathBuf,
@@ -13,16 +14,13 @@ use std::{
 };
 
 use arrow::{
-    array::{ArrayRef, BooleanBufferBuilder, RecordBatch},
+    array::{ArrayRef, RecordBatch},
     buffer::BooleanBuffer,
 };
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::BoxFuture};
+use futures::{StreamExt, future::BoxFuture};
 use memory::{Account, Cache, HotCache};
-use model::{
-    BATCH_BYTES, BATCH_ROWS, Batches, Column, ColumnId, Expr, Result, RowIds, SegmentKind, SqlState, Type,
-    hash::key_hashes,
-};
+use model::{BATCH_BYTES, BATCH_ROWS, Batches, Expr, Result, RowIds, SegmentKind, SqlState, Type};
 
 use self::{find::Found, listing::ListedFile, pick::Picked};
 pub use self::{forget::PathDigest, listing::Listing};
@@ -57,6 +55,8 @@ pub struct Scanner {
     indexes: Arc<Cache<Fingerprint, (Arc<Index>, PathDigest)>>,
     /// Which rows of a segment are live.
     live: Arc<Cache<Files, Arc<BooleanBuffer>>>,
+    /// The key hash of each row in a file of any keys, by the positions of the key.
+    key_hashes: Arc<Cache<within::Keyed, Arc<[u64]>>>,
     /// By the column's position.
     key_indexes: Arc<HotCache<(Fingerprint, usize), Arc<KeyIndex>>>,
     /// Decoded, by their offsets in the file.
@@ -76,7 +76,8 @@ pub struct SegmentFile {
     pub ids: RowIds,
     /// The lowest and highest key hash of its rows.
     pub hashes: (u64, u64),
-    /// If the file has rows outside `hashes` too, which do not count: the position and type of each column of the key.
+    /// If the file may have rows that do not count, outside `hashes` or the request's ranges: the position and type of each
+    /// column of the key.
     pub part_key: Vec<(usize, Type)>,
     pub summary: Bytes,
     /// How many columns the table has now. The rows' ids come after them, and those that the file lacks are NULL.
@@ -152,6 +153,7 @@ impl Scanner {
         Self {
             indexes: Arc::new(Cache::new(cache_bytes, account)),
             live: Arc::new(Cache::new(cache_bytes, account)),
+            key_hashes: Arc::new(Cache::new(cache_bytes, account)),
             key_indexes: HotCache::new(pool_bytes / KEY_INDEXES_ONE_IN, account),
             pages: HotCache::new(pool_bytes / PAGES_ONE_IN, account),
         }
@@ -291,30 +293,8 @@ impl Work {
     /// A bit for each row of the source that says whether to read it. None means all of them.
     async fn wanted(&self, source: &Source, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
         let by_vectors = self.wanted_by_vectors(source, account).await?;
-        if source.file.part_key.is_empty() {
-            return Ok(by_vectors);
-        }
-        let within = self.within_hashes(source, account).await?;
+        let Some(within) = self.within_hashes(source, account).await? else { return Ok(by_vectors) };
         Ok(Some(Arc::new(by_vectors.map(|bits| &*bits & &within).unwrap_or(within))))
-    }
-
-    /// A bit for each row in the file of a part, set if the row belongs to the part.
-    async fn within_hashes(&self, source: &Source, account: &Account) -> Result<BooleanBuffer> {
-        let mut file = SegmentFile::clone(&source.file);
-        let ((low, high), mut within) = (file.hashes, BooleanBufferBuilder::new(file.rows as usize));
-        let column = |((position, ty), id)| (position, Column { id: ColumnId(id), ty });
-        let columns: Vec<_> = std::mem::take(&mut file.part_key).into_iter().zip(0..).map(column).collect();
-        let key: Vec<_> = columns.iter().map(|&(_, column)| column).collect();
-        let (request, repair, position) =
-            (ScanRequest::new(&columns, &Expr::TRUE, &key, Vec::new())?, self.repair.clone(), source.position);
-        let mut keys =
-            self.scanner.scan(vec![file], request, 1, account, Arc::new(move |_| repair(position)))?.0.remove(0);
-        while let Some(batch) = keys.try_next().await? {
-            key_hashes(batch.columns(), batch.num_rows())
-                .iter()
-                .for_each(|hash| within.append((low..=high).contains(hash)));
-        }
-        Ok(within.finish())
     }
 
     async fn wanted_by_vectors(&self, source: &Source, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {

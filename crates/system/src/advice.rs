@@ -197,6 +197,7 @@ impl Adviser<'_> {
             assignment: self.assignment.clone(),
             coordinator: node.catalog.me(),
             replicated_from: None,
+            narrow: Vec::new(),
             may_inline: false,
             stats: tables.iter().map(|&table| (table, node.shards.table_stats(snapshot, table))).collect(),
             settings: planner::Settings::default(),

@@ -53,7 +53,7 @@ pub fn rows_in(catalog: &Catalog, shards: &[ShardId]) -> BTreeMap<TableId, Rows>
     let mut tables = BTreeMap::<TableId, Rows>::new();
     for &shard in shards {
         let mut own = BTreeMap::<TableId, i64>::new();
-        for segment in catalog.kept_segments(shard) {
+        for segment in catalog.kept_segments(shard).filter(|segment| !segment.is_narrow()) {
             *own.entry(segment.table).or_default() += segment.net_rows();
         }
         for (table, count) in own {

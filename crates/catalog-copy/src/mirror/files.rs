@@ -117,7 +117,7 @@ impl Mirror {
         self.records.replicas_on(self.me).chain(self.former_replicas.keys().copied())
     }
 
-    /// The replicated tables that have segments.
+    /// The replicated tables that have segments, and the hashed ones that have narrow segments.
     pub fn replicated_tables(&self) -> impl Iterator<Item = TableId> + use<> {
         let (store, manifest, mut least) = (self.store.clone(), ManifestId::Replicated.number(), 0);
         std::iter::from_fn(move || {

@@ -102,7 +102,7 @@ impl Snapshot {
                     let added = &mut self.uncommitted.entry(table.id).or_default().added;
                     for segment in segments {
                         size.count(segment, 1);
-                        added.entry(ManifestId::of(&table, segment.shard)).or_default().push(segment.clone());
+                        added.entry(ManifestId::of_segment(&table, segment)).or_default().push(segment.clone());
                     }
                     self.overlay.put(ObjectKey::Size(table.id), Object::Size(size));
                 }

@@ -297,6 +297,7 @@ impl<'base> Commit<'base> {
     fn clear(&mut self, rows: &Rows, table: &Table) -> Result<(), Fault> {
         let mut manifests: Vec<_> =
             self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
+        manifests.push(ManifestId::Replicated);
         manifests.dedup();
         let (id, emptied) = (table.id, Size { written: self.version(), truncated: self.version(), ..Size::default() });
         self.draft.edits.push(Edit::Clear(manifests, id));
@@ -345,6 +346,7 @@ impl<'base> Commit<'base> {
     fn add_segment(&mut self, rows: &Rows, mut segment: Segment) -> Result<(), Fault> {
         self.follow_split(&mut segment);
         let manifest = self.manifest(rows, segment.table, segment.shard)?;
+        let manifest = if segment.is_narrow() { ManifestId::Replicated } else { manifest };
         self.check_segment(manifest, &mut segment)?;
         self.count(rows, &segment, 1)?;
         if segment.kind != SegmentKind::Deletions {
@@ -468,11 +470,13 @@ impl<'base> Commit<'base> {
 
     fn remove_segment(&mut self, rows: &Rows, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
         let manifest = self.manifest(rows, table, shard)?;
+        let is_narrow = manifests::find(rows, ManifestId::Replicated, table, id)?.is_some();
+        let manifest = if is_narrow { ManifestId::Replicated } else { manifest };
         let untouched = !self.cleared.contains(&table) && self.named.insert((manifest, table, id));
         let listing =
             manifests::find(rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
         let listing = listing.ok_or_else(concurrent_update)?;
-        self.replaces_part |= listing.segment.part_of.is_some();
+        self.replaces_part |= listing.segment.is_part();
         self.count(rows, &listing.segment, -1)?;
         self.draft.edits.push(Edit::Remove(manifest, listing));
         Ok(())

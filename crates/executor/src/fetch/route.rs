@@ -58,8 +58,15 @@ pub(super) fn uncommitted(participant: &Participant, plan: &Plan, splits: &[Spli
     let Participant { assignment, terms, .. } = participant;
     let bearing = |change: &Change| {
         let Change::Inline { inlined, checked } = change else { return Some(change.clone()) };
-        let (table, mut is_read) = (Source::Table(inlined.table), false);
-        plan.walk(&mut |plan| is_read |= matches!(&plan.operator, Operator::Scan(scan) if scan.source == table));
+        let reads = |source: Source| {
+            let mut is_read = false;
+            plan.walk(&mut |plan| is_read |= matches!(&plan.operator, Operator::Scan(scan) if scan.source == source));
+            is_read
+        };
+        if reads(Source::Whole(inlined.table)) {
+            return Some(change.clone());
+        }
+        let is_read = reads(Source::Table(inlined.table));
         let is_met = |hash: u64| {
             let (shard, _) = assignment.shards()[assignment.position_of(hash)];
             is_read && (hash == Snapshot::home_hash(inlined.table) || splits.contains(&shard.into()))

@@ -287,6 +287,7 @@ impl<'a> Explainer<'a> {
                     Source::Changes(_, Changes { rows: ChangedRows::Own(_), .. }) => "the own rows of ",
                     Source::Changes(_, Changes { rows: ChangedRows::Deleted, .. }) => "the deleted rows of ",
                     Source::Changes(_, Changes { rows: ChangedRows::Earlier, .. }) => "the earlier version of ",
+                    Source::Whole(_) => "all of narrow ",
                     Source::Table(_) | Source::Files(_) => "",
                 };
                 format!("Scan {rows}{name}{}{}", filter.unwrap_or_default(), shards.unwrap_or_default())

@@ -71,7 +71,11 @@ impl Search<'_> {
         };
         let only = |candidate: Candidate| [Arc::new(candidate).project(columns, vec![])].into_iter().collect();
         match &node.kind {
-            Kind::Scan(scan) => only(self.scan(scan, &learned.conditions, columns)),
+            Kind::Scan(scan) => {
+                let ways = [false].into_iter().chain(self.may_read_whole(scan, &learned.conditions).then_some(true));
+                let read = |is_whole| Arc::new(self.scan(scan, &learned.conditions, columns, is_whole));
+                ways.map(|is_whole| read(is_whole).project(columns, vec![])).collect()
+            }
             Kind::Shared(index, sources) => only(self.read_shared(*index, sources, columns)),
             Kind::Values(rows) => only(values(rows.clone(), columns, "values")),
             Kind::Series(series) => {
@@ -140,12 +144,21 @@ impl Search<'_> {
         self.context.memory_bytes as f64
     }
 
-    fn scan(&self, scan: &Scan, learned: &[Expr], delivered: &[Column]) -> Candidate {
+    /// A narrow table can be read by its shards like any other, or as if it were replicated.
+    fn may_read_whole(&self, scan: &Scan, learned: &[Expr]) -> bool {
+        matches!(&scan.source, Source::Table(table) if self.context.narrow.contains(&table.id))
+            && self.uses(Technique::LocalReplicas)
+            && self.context.settings.join_strategy == crate::JoinStrategy::Auto
+            && !scan.filter.iter().chain(learned).any(is_volatile)
+    }
+
+    fn scan(&self, scan: &Scan, learned: &[Expr], delivered: &[Column], is_whole: bool) -> Candidate {
         let filter = [&scan.filter[..], learned].concat();
         if filter.contains(&Expr::FALSE) {
             return values(vec![], delivered, &scan.alias);
         }
         let (source, (splits, partitioning)) = match &scan.source {
+            Source::Table(table) if is_whole => (plan::Source::Whole(table.id), (None, Partitioning::REPLICATED)),
             Source::Table(table) => (plan::Source::Table(table.id), self.shards_of(table, &scan.columns, &filter)),
             Source::Changes(table, changes) => {
                 (plan::Source::Changes(table.id, *changes), self.shards_of(table, &scan.columns, &filter))
@@ -184,7 +197,10 @@ impl Search<'_> {
         columns: &[(usize, Column)],
         filter: &[Expr],
     ) -> (Option<Vec<SplitId>>, Partitioning) {
-        let Distribution::Hashed(positions) = &table.distribution else { return (None, Partitioning::REPLICATED) };
+        let positions = match &table.distribution {
+            Distribution::Hashed(positions) => positions,
+            Distribution::Replicated => return (None, Partitioning::REPLICATED),
+        };
         let column = |position: &usize| columns.iter().find(|it| it.0 == *position).map(|it| it.1);
         let key = positions.iter().map(column).collect::<Option<Vec<_>>>().unwrap_or_default();
         let shards = prune::shards(&self.context.assignment, &key, filter).filter(|shards| !shards.is_empty());

@@ -169,7 +169,9 @@ pub fn is_legal(plan: &Candidate) -> bool {
         Step::Checkpoint(_) => true,
         // The client's rows may be gone by the time that the plan is given up.
         Step::Source(operator, _) if **operator == Operator::Input => true,
-        Step::Source(operator, _) if let Operator::Scan(scan) = &**operator => !matches!(scan.source, Source::Table(_)),
+        Step::Source(operator, _) if let Operator::Scan(scan) = &**operator => {
+            !matches!(scan.source, Source::Table(_) | Source::Whole(_))
+        }
         _ => false,
     };
     plan.any(&Candidate::is_fetch) && !plan.any(&is_foreign)
@@ -214,7 +216,7 @@ impl Search<'_> {
     /// About how many rows have the values that the scan's most selective `=` or IN lists.
     fn listed_rows(&self, scan: &Scan) -> f64 {
         let rows = |condition: &Expr| {
-            let Source::Table(table) = &scan.source else { return None };
+            let (Source::Table(table) | Source::Whole(table)) = &scan.source else { return None };
             let list = restriction(condition).filter(|it| it.comparison == Comparison::Equal)?;
             let (stats, column) = (self.context.stats.get(table)?, list.subject.hashes_as()?);
             let distinct = stats.columns.get(scan.columns.iter().find(|it| it.1 == column)?.0)?.distinct;

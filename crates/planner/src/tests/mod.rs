@@ -22,6 +22,7 @@ fn context(nodes: u32, stats: HashMap<TableId, Arc<TableStats>>, memory_bytes: u
         assignment,
         coordinator: NodeId(1),
         replicated_from: None,
+        narrow: vec![],
         may_inline: false,
         stats,
         derived: vec![],

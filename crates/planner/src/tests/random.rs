@@ -63,6 +63,17 @@ fn so_do_queries_that_keep_their_join_order() {
     (0..1500).for_each(|seed| check(seed, true, &mut BTreeMap::new()));
 }
 
+#[test]
+fn so_do_queries_of_narrow_tables() {
+    for seed in 0..2000 {
+        let (mut rng, mut context, simulator) = cluster(seed);
+        let is_hashed = |id: &TableId| simulator.tables[id].0.distribution != Distribution::Replicated;
+        context.narrow = (0..TABLES).map(TableId).filter(|id| is_hashed(id) && rng.random_bool(0.6)).collect();
+        let query = Generator::new(&mut rng, &simulator).query();
+        compare((seed, rng), context, simulator, query, &mut BTreeMap::new());
+    }
+}
+
 fn check(seed: u64, keeps_join_order: bool, seen: &mut BTreeMap<String, usize>) {
     let (mut rng, mut context, simulator) = cluster(seed);
     context.settings.keeps_join_order = keeps_join_order;

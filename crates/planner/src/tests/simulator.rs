@@ -84,14 +84,15 @@ impl Simulator {
         let rows = match &plan.operator {
             Operator::Scan(scan) => {
                 let (table, rows) = &match scan.source {
-                    Source::Table(table) => self.tables[&table].clone(),
+                    Source::Table(table) | Source::Whole(table) => self.tables[&table].clone(),
                     Source::Changes(table, changes) => {
                         (self.tables[&table].0.clone(), self.changes(table, changes.rows))
                     }
                     Source::Files(_) => unimplemented!(),
                 };
                 let is_read = |(shard, owner)| {
-                    owner == node && scan.splits.as_ref().is_none_or(|it| it.contains(&SplitId::from(shard)))
+                    matches!(scan.source, Source::Whole(_))
+                        || owner == node && scan.splits.as_ref().is_none_or(|it| it.contains(&SplitId::from(shard)))
                 };
                 let rows = rows.iter().filter(|row| self.home(table, row).is_none_or(is_read)).cloned().collect_vec();
                 pick(&rows, &scan.columns).filter(&scan.filter)

@@ -14,9 +14,10 @@ use arrow::{
     array::{ArrayRef, BooleanArray, Int64Array, RecordBatch},
     compute::filter_record_batch,
 };
-use catalog::{Change, Inlined, IntentId, Snapshot, Tally, Unflushed, Wanted};
+use catalog::{Change, Inlined, IntentId, KeyHash, Snapshot, Tally, Unflushed, Wanted};
+use futures::{StreamExt, TryStreamExt, stream};
 use memory::Account;
-use model::{BATCH_ROWS, Error, Result, SegmentKind, Table, TableId, Type, schema_of};
+use model::{BATCH_ROWS, Error, Result, RowId, SegmentKind, Table, TableId, Type, schema_of};
 use statistics::Collector;
 use storage::row_ids;
 use tokio::time::{Instant, sleep};
@@ -28,6 +29,8 @@ use crate::{
     errand::{Done, Errand, other_answer},
     gate,
     load::Load,
+    narrow,
+    order::in_order,
 };
 
 /// A flush leaves up to two files in every shard, so it waits until a table has this much or this share of the pool. More
@@ -153,9 +156,47 @@ impl Shards {
         intent: IntentId,
         kept: Vec<Arc<Inlined>>,
     ) -> Result<Written> {
+        self.have_written(Errand::Spill { table, intent, kept }, snapshot).await
+    }
+
+    /// Turns what one statement has kept into narrow segments, before its rows are numbered.
+    pub async fn write_narrow(
+        &self,
+        snapshot: Arc<Snapshot>,
+        table: Arc<Table>,
+        intent: IntentId,
+        mut written: Written,
+    ) -> Result<Written> {
+        let kept = std::mem::take(&mut written.kept).pieces().to_vec();
+        let files = self.have_written(Errand::WriteNarrow { table, intent, kept }, snapshot).await?;
+        written.merge(Written { rows: 0, ..files });
+        Ok(written)
+    }
+
+    pub(crate) async fn write_narrow_here(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        intent: IntentId,
+        kept: &[Arc<Inlined>],
+        account: &Account,
+    ) -> Result<Written> {
+        let decoded = decode(table, kept.iter().map(Arc::as_ref).collect());
+        let batches = Vec::from_iter(decoded.map(|rows| without_ids(&batch_of(table, rows?.arrays)?)));
+        let mut reservation = account.reservation();
+        reservation.resize(batches.iter().flatten().map(memory::batch_bytes).sum());
+        let mut rows = in_order(table, stream::iter(batches).boxed(), account);
+        let mut load = Load::new(self, snapshot, &narrow::at_home(table), intent, account);
+        while let Some(batch) = rows.try_next().await? {
+            load.push(&batch).await?;
+        }
+        put_deletions(&mut load, deletions_in(kept)).await?;
+        load.finish().await.map(narrow::marked)
+    }
+
+    async fn have_written(&self, errand: Errand, snapshot: Arc<Snapshot>) -> Result<Written> {
         let (this, account) = (self.clone(), self.0.account.governor().account());
-        let write =
-            async move { this.here_or_elsewhere(Errand::Spill { table, intent, kept }, &snapshot, &account).await };
+        let write = async move { this.here_or_elsewhere(errand, &snapshot, &account).await };
         match self.unless_disk_hangs(timeouts::UNWELL_GIVES_UP_AFTER, Box::pin(write)).await? {
             Done::Spilled(written) => Ok(*written),
             _ => Err(other_answer()),
@@ -171,8 +212,10 @@ impl Shards {
         commits: &[Arc<Inlined>],
         account: &Account,
     ) -> Result<Written> {
-        let mut deleted = BTreeMap::from_iter(commits.iter().flat_map(|it| &it.deleted).map(|row| (row.id, row.hash)));
-        let mut load = Load::new(self, snapshot, table, intent, account);
+        let tally = commits.iter().fold(Tally::default(), |sum, inlined| sum + inlined.tally());
+        let is_narrow = (1..=self.narrow_write_bytes(snapshot, table).await? as u64).contains(&tally.bytes);
+        let (mut deleted, at_home) = (deletions_in(commits), is_narrow.then(|| narrow::at_home(table)));
+        let mut load = Load::new(self, snapshot, at_home.as_ref().unwrap_or(table), intent, account);
         let mut statistics = Collector::new(table.columns.iter().map(|column| column.ty), rand::random());
         let alike: Vec<_> = commits.chunk_by(|one, next| one.is_in_statistics == next.is_in_statistics).collect();
         for commits in alike {
@@ -187,15 +230,9 @@ impl Shards {
                 tokio::task::yield_now().await;
             }
         }
-        let deleted = Vec::from_iter(deleted.into_iter().map(|(id, hash)| [id.write, id.number, hash.get()]));
-        for rows in deleted.chunks(BATCH_ROWS) {
-            let column =
-                |at: usize| Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row[at] as i64))) as ArrayRef;
-            let vector = RecordBatch::try_new(schema_of([Type::BigInt; 3]), [0, 1, 2].map(column).into())?;
-            load.put(SegmentKind::Deletions, &vector).await?;
-        }
+        put_deletions(&mut load, deleted).await?;
         let written = load.finish().await?;
-        let tally = commits.iter().fold(Tally::default(), |sum, inlined| sum + inlined.tally());
+        let written = if is_narrow { narrow::marked(written) } else { written };
         if written.segments.iter().map(|it| it.net_rows()).sum::<i64>() != tally.rows as i64 - tally.deleted as i64 {
             tracing::error!(table = table.name, "a flush would change the number of rows");
             return Err(Error::internal("a flush does not add up"));
@@ -220,6 +257,21 @@ impl Shards {
             .ok()
             .map(|()| statistics)
     }
+}
+
+fn deletions_in(commits: &[Arc<Inlined>]) -> BTreeMap<RowId, KeyHash> {
+    commits.iter().flat_map(|it| &it.deleted).map(|row| (row.id, row.hash)).collect()
+}
+
+async fn put_deletions(load: &mut Load<'_>, deleted: BTreeMap<RowId, KeyHash>) -> Result<()> {
+    let deleted = Vec::from_iter(deleted.into_iter().map(|(id, hash)| [id.write, id.number, hash.get()]));
+    for rows in deleted.chunks(BATCH_ROWS) {
+        let column =
+            |at: usize| Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row[at] as i64))) as ArrayRef;
+        let vector = RecordBatch::try_new(schema_of([Type::BigInt; 3]), [0, 1, 2].map(column).into())?;
+        load.put(SegmentKind::Deletions, &vector).await?;
+    }
+    Ok(())
 }
 
 fn without_ids(rows: &RecordBatch) -> Result<RecordBatch> {

@@ -8,7 +8,7 @@ use arrow::{
 };
 use async_stream::try_stream;
 use catalog::{Snapshot, Unflushed, Wanted};
-use futures::{TryStreamExt, future::ready, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use memory::Account;
 use model::{Batches, Distribution, Error, Result, RowIds, SegmentKind, ShardId, Table, Version};
 use storage::{Candidates, HeldRows, IdFilter, ScanRequest, row_ids};
@@ -165,7 +165,7 @@ impl Shards {
         let Some(bounds) = RowIds::of(ids()) else { return Ok(rows) };
         let (mut sorted, mut named) = (Vec::from_iter(ids()), Vec::new());
         sorted.sort();
-        let listed = self.0.catalog.listed(snapshot, table, shard);
+        let listed = self.0.catalog.listed(snapshot, table, shard).chain(self.0.catalog.listed_narrow(snapshot, table));
         let bearing = listed.try_filter(move |it| ready(it.kind == SegmentKind::Deletions && it.ids.overlaps(bounds)));
         let mut bearing = bearing.try_chunks(VECTORS_AT_ONCE);
         while let Some(vectors) = bearing.try_next().await.map_err(|failed| failed.1)? {

@@ -92,7 +92,13 @@ async fn sweeps_without_a_rest_delete_no_listed_file_while_shards_are_split_move
     let (never, runtime) = (Duration::from_secs(3600), tokio::runtime::Handle::current());
     for node in &cluster.nodes {
         node.start_keeping(
-            Policy { lost_after: never, bytes_per_second: 1 << 30, scrub_every: never, inline_bytes: 0 },
+            Policy {
+                lost_after: never,
+                bytes_per_second: 1 << 30,
+                scrub_every: never,
+                inline_bytes: 0,
+                narrow_rows: None,
+            },
             &runtime,
         )
         .await;

@@ -26,7 +26,13 @@ async fn a_file_that_only_an_open_snapshot_reads_is_fetched_again_if_it_is_missi
 
     let (never, runtime) = (Duration::from_secs(3600), tokio::runtime::Handle::current());
     for (replica, scrub_every) in [(missing, never), (damaged, Duration::from_secs(1))] {
-        let policy = crate::Policy { lost_after: never, bytes_per_second: 1 << 30, scrub_every, inline_bytes: 0 };
+        let policy = crate::Policy {
+            lost_after: never,
+            bytes_per_second: 1 << 30,
+            scrub_every,
+            inline_bytes: 0,
+            narrow_rows: None,
+        };
         cluster.nodes[cluster.position(replica.node)].start_keeping(policy, &runtime).await;
         eventually(async || cluster.is_sound(&segment, replica)).await;
     }

@@ -42,6 +42,7 @@ const POLICY: Policy = Policy {
     bytes_per_second: 1 << 20,
     scrub_every: Duration::from_secs(60),
     inline_bytes: 0,
+    narrow_rows: None,
 };
 
 /// A supervisor starts a process again this long after it has ended by itself.
@@ -67,7 +68,7 @@ pub struct Cluster {
     machines: Vec<Machine>,
     root: PathBuf,
     dirs: usize,
-    inline_bytes: usize,
+    policy: Policy,
     domains: usize,
     pub has_clones: bool,
 }
@@ -110,6 +111,15 @@ impl Cluster {
 
     /// The machines are dealt out to so many failure domains.
     pub fn found_with(seed: u64, root: &Path, machines: usize, inline_bytes: usize, domains: usize) -> Self {
+        Self::found_under(seed, root, machines, Policy { inline_bytes, ..POLICY }, domains)
+    }
+
+    /// Tables of up to so many rows are narrow.
+    pub fn found_narrow(seed: u64, root: &Path, machines: usize, inline_bytes: usize, rows: u64) -> Self {
+        Self::found_under(seed, root, machines, Policy { inline_bytes, narrow_rows: Some(rows), ..POLICY }, usize::MAX)
+    }
+
+    fn found_under(seed: u64, root: &Path, machines: usize, policy: Policy, domains: usize) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let network = Arc::new(Mutex::new(Network::new(StdRng::from_rng(&mut random))));
         let longest_disk_wait = Duration::from_millis(2);
@@ -123,7 +133,7 @@ impl Cluster {
             machines: Vec::new(),
             root: root.into(),
             dirs: 0,
-            inline_bytes,
+            policy,
             domains,
             has_clones: false,
         };
@@ -211,7 +221,7 @@ impl Cluster {
             workers: process.runtime.block_on(async { server::Workers::current() }),
             probed: server::ProbedThreads { pools: Vec::new(), idle: process.runtime.handle().clone() },
             threads: 1,
-            policy: Policy { inline_bytes: self.inline_bytes, ..POLICY },
+            policy: self.policy,
             tls: None,
             secret: None,
         };

@@ -82,7 +82,7 @@ impl Work {
     pub(super) async fn find(&self, source: &Source, account: &Account) -> Result<Option<Found>> {
         let (request, file) = (&*self.request, &*source.file);
         let is_small = file.rows <= SMALL_SEGMENT_ROWS;
-        if !request.may_look_up || !file.part_key.is_empty() || request.keys.is_empty() {
+        if !request.may_look_up || file.is_part() || request.keys.is_empty() {
             return Ok(None);
         }
         // A segment that no scan has opened lately has nothing in the other caches either.
