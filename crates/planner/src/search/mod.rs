@@ -186,7 +186,14 @@ impl Search<'_> {
             return Arc::unwrap_or_clone(self.broadcast(&read, self.owners.len() as f64));
         }
         // A replicated table is small, and every plan reads it alike.
-        let cost = if plan.partitioning.is_replicated() { 0.0 } else { cost::scan(values, plan.nodes()) };
+        let cost = match plan.nodes() {
+            _ if plan.partitioning.is_replicated() => 0.0,
+            // Each node passes over all of the rows, and might not have to take part otherwise.
+            nodes if self.may_read_whole(scan, learned) => {
+                cost::scan(values * nodes, nodes) + cost::STAGE_BYTES * nodes
+            }
+            nodes => cost::scan(values, nodes),
+        };
         self.point_priced(Candidate { cost, ..plan })
     }
 
