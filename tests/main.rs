@@ -69,6 +69,7 @@ mod restored_behaviour;
 mod restores;
 mod rewrite_shapes;
 mod rewrites;
+mod rewrites_beside_writers;
 mod rights;
 mod routing;
 mod scarcity;

@@ -152,6 +152,14 @@ pub enum Change {
         counter: CounterId,
         to: model::Counter,
     },
+    /// Makes all other writers of the table wait until this intent ends, but each only for so long. Like `TakeTurn`, it
+    /// always fails with `NOT_ITS_TURN`.
+    HoldWriters {
+        table: TableId,
+        millis: u32,
+    },
+    /// The writer has been held for this many milliseconds.
+    Waited(u32),
 }
 
 impl Change {

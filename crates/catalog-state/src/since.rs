@@ -88,6 +88,7 @@ impl Change {
             Self::Derived(_) => V3,
             Self::Partitions { .. } | Self::TakeTurn { .. } => ClusterVersion::V4,
             Self::SetCounter { .. } => ClusterVersion::V5,
+            Self::HoldWriters { .. } | Self::Waited(_) => ClusterVersion::V6,
         }
     }
 }

@@ -26,6 +26,7 @@ mod replay;
 mod replica_groups;
 mod retry;
 mod reuse;
+mod rewrite;
 mod run;
 mod scope;
 mod sequences;

@@ -30,7 +30,9 @@ pub fn of(
         match change {
             // Rows that came meanwhile would go, move to another name or escape a constraint, although the transaction
             // never saw them.
-            Change::ReplaceTable { old, .. } if is_old(*old) => drop(premises.insert(Premise::NotWritten(*old))),
+            Change::ReplaceTable { old, read, .. } if is_old(*old) && *read == snapshot.version() => {
+                premises.insert(Premise::NotWritten(*old));
+            }
             Change::Truncate(id) | Change::DropTable(id) if !stands_alone && is_old(*id) => {
                 premises.insert(Premise::NotWritten(*id));
             }

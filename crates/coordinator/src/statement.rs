@@ -31,7 +31,7 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
     };
     transaction.note_read(&run.tables);
     transaction.is_interactive |= run.totals.attempts > 0 && !only_truncates;
-    outcome
+    transaction.check_one_snapshot().and(outcome)
 }
 
 /// Those of the statement's answer, if it has one.

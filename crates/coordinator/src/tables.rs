@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use catalog::Change;
-use model::{ClusterVersion, Error, Result, Table, logical::Query, temporary::is_temporary};
+use model::{ClusterVersion, Error, Result, Table, UniqueKey, logical::Query, temporary::is_temporary};
 use sql::{Alteration, OldRows, OnCommit};
 
-use crate::{Outcome, Run, Transaction, dependents, keys, materialized, writes};
+use crate::{
+    Outcome, Run, Transaction, dependents, keys, materialized,
+    rewrite::{self, Copied},
+};
 
 pub async fn create(
     run: &mut Run,
@@ -58,14 +61,19 @@ pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alt
         }
         OldRows::Rewrite(steps, query) => {
             let new = Arc::new(Table { id: run.scope.node.catalog.reserve_table_id().await?, ..new });
-            let (written, _) = writes::write(run, transaction, &new, steps, query).await?;
-            let replace = Change::ReplaceTable { old: old.id, new: new.clone(), read: run.view.snapshot.version() };
+            let copy = rewrite::Copy { old: &old, new: &new, steps, query };
+            let Copied { written, read, unchanged } = Box::pin(copy.run(run, transaction)).await?;
+            let replace = Change::ReplaceTable { old: old.id, new: new.clone(), read };
             materialized::rewriting(&run.view.snapshot, &old, replace)
                 .into_iter()
                 .for_each(|it| transaction.change(it));
             transaction.add_rows(&run.scope.node, new.clone(), written)?;
             // A change of type can make unequal values equal.
-            return Box::pin(keys::validate(run, transaction, &new, |_| true)).await;
+            let is_kept = |key: &UniqueKey| {
+                key.columns.iter().all(|at| unchanged.contains(at))
+                    && old.properties.enforced_keys().any(|it| it.1 == key)
+            };
+            return Box::pin(keys::validate(run, transaction, &new, |key| !is_kept(key))).await;
         }
     }
     let new = Arc::new(new);

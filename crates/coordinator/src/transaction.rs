@@ -71,6 +71,8 @@ pub struct Transaction {
     read: BTreeSet<TableId>,
     /// Those of them that it has written to afterwards.
     written_after_read: BTreeSet<TableId>,
+    /// Those that it has rewritten with rows that came after its snapshot.
+    pub(crate) ahead: BTreeSet<TableId>,
     /// As its statements have recorded them when they were bound, each with the origin of the parent.
     partition_uses: Vec<(TableId, PartitionUse)>,
     /// If it repeats one that kept losing races: the table of those, and how long a try takes.
@@ -181,6 +183,23 @@ impl Transaction {
 
     pub fn note_read(&mut self, tables: &[TableId]) {
         self.read.extend(tables);
+    }
+
+    /// Fails if it has read a table whose rows are of a later version than all others.
+    pub fn check_one_snapshot(&self) -> Result<()> {
+        match self.read.is_disjoint(&self.ahead) {
+            true => Ok(()),
+            false => Err(catalog::concurrent_update()
+                .with_detail("Others wrote to a table while this transaction rewrote it, so it cannot also read it.")),
+        }
+    }
+
+    pub(crate) fn intent(&self) -> Option<&Intent> {
+        self.intent.as_ref()
+    }
+
+    pub(crate) fn has_written_to(&self, table: TableId) -> bool {
+        self.writes.iter().any(|(own, _)| own.id == table)
     }
 
     pub fn note_partition_uses(&mut self, uses: Vec<(TableId, PartitionUse)>) {

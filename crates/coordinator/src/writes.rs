@@ -150,7 +150,7 @@ fn input_of(plan: &Logical) -> Option<&[Column]> {
     if let Logical::Input { columns } = plan { Some(columns) } else { plan.inputs().into_iter().find_map(input_of) }
 }
 
-fn each_leaf(query: &mut Query, change: &impl Fn(&mut Logical)) {
+pub(crate) fn each_leaf(query: &mut Query, change: &impl Fn(&mut Logical)) {
     let mut unvisited = Vec::from_iter(query.shared.iter_mut().chain([&mut query.root]));
     while let Some(plan) = unvisited.pop() {
         if plan.inputs().is_empty() { change(plan) } else { unvisited.extend(plan.inputs_mut()) }

@@ -88,7 +88,11 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
         Sink::Hold(hold) => fill(Holder::new(run, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
         Sink::Write => {
             let inline_bytes = participant.terms.inline_bytes / job.nodes.resolve(&participant.assignment).len();
-            fill(Write { participant, inline_bytes, must_inline: plan.has_fetch() }, pipelines.fragment(plan)?).boxed()
+            fill(
+                Write { participant, inline_bytes, must_inline: plan.has_fetch(), columns: plan.columns.len() },
+                pipelines.fragment(plan)?,
+            )
+            .boxed()
         }
         Sink::Files(to) => export(participant, to.clone(), plan.columns.clone(), pipelines.fragment(plan)?).boxed(),
         Sink::Analyze => {

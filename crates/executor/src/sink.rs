@@ -56,6 +56,8 @@ pub struct Write {
     pub inline_bytes: usize,
     /// A point plan has not brought its rows to their owners, which alone can make their files.
     pub must_inline: bool,
+    /// How many the rows have, which tells what they are: see `plan::Sink::Write`.
+    pub columns: usize,
 }
 
 impl Sink for Write {
@@ -70,6 +72,12 @@ impl Sink for Write {
         let (table, intent) = terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
         // A load over hundreds of nodes brings each a few rows at a time, and a write pays by the batch.
         let rows = operators::even_out(rows, &operators::Context { account: account.clone(), workers: 1 });
+        if self.columns == table.columns.len() + 2 && self.must_inline {
+            return Err(crate::fetch::guards::too_much());
+        } else if self.columns == table.columns.len() + 2 {
+            let written = node.shards.write_with_ids(snapshot, table, *intent, rows, account).await?;
+            return Ok(Report { written, ..Report::default() });
+        }
         let rows = match shards::gather(rows, self.inline_bytes).await? {
             Ok(few) => match shards::keep(table, *intent, &few, self.inline_bytes)? {
                 Some(written) => return Ok(Report { written, ..Report::default() }),

@@ -158,6 +158,7 @@ impl Request {
                 let location = self.locate(&run.view, std::slice::from_ref(&path), Access::Write)?;
                 let rows = run.export(query, columns, location, path, options).await;
                 transaction.work.note_read(&run.tables);
+                transaction.work.check_one_snapshot()?;
                 transaction.work.is_interactive = true;
                 Ok(Outcome::Done { tag: "COPY", rows: Some(rows?) })
             }

@@ -46,6 +46,9 @@ const CHECKS_BEFORE_TURN: usize = 3;
 /// What a commit keeps of `ABORT_COMMIT_WITH` if its error is overdue.
 const LEAST_TIME_TO_ABORT: Duration = Duration::from_secs(2);
 
+/// A commit that waits for the end of a rewrite tries again after half of its wait so far, but within these bounds.
+const HELD_PAUSES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(100));
+
 /// Segments that are being topped up at once.
 const TOP_UPS: usize = 8;
 
@@ -142,7 +145,7 @@ impl Shards {
         }
 
         let (mut checked, mut confirmed, mut checks, mut tries) = (read, latest.version(), 0, 0);
-        let mut fruitless = 0;
+        let (mut fruitless, mut held_since) = (0, None::<Instant>);
         drop(latest);
         let deadline = Deadline::current();
         let is_out_of_time = || deadline.left() <= ABORT_COMMIT_WITH;
@@ -151,6 +154,7 @@ impl Shards {
             let is_new_deletion = |segment: &Segment| segment.kind == SegmentKind::Deletions && !is_upkeep;
             let (vectors, rows): (Vec<_>, Vec<_>) = segments.iter().cloned().partition(is_new_deletion);
             let mut changes = other.clone();
+            changes.extend(held_since.map(|since| Change::Waited(since.elapsed().as_millis() as u32)));
             changes.extend(keys.iter().flat_map(|keys| keys.claims()));
             changes.extend(inlined.iter().cloned().map(|inlined| Change::Inline { inlined, checked }));
             if !segments.is_empty() {
@@ -166,6 +170,11 @@ impl Shards {
                 async move { this.check_deletions(&vectors, &inlined, checked).await }
             };
             let prepared = match outcome {
+                Err(error) if catalog::is_held(&error) => {
+                    let pause = (held_since.get_or_insert(began).elapsed() / 2).clamp(HELD_PAUSES.0, HELD_PAUSES.1);
+                    let Err(reason) = unless(stop(), sleep_until(began + pause).map(Ok)).await else { continue };
+                    Err(reason)
+                }
                 Err(error) if error.state == SqlState::UNCHECKED_DELETIONS => {
                     checks += 1;
                     match checks > DELETION_CHECKS || is_out_of_time() {

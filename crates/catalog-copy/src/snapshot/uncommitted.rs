@@ -64,6 +64,7 @@ impl Snapshot {
             | Change::ExpectToDrop(_)
             | Change::ConfirmedAt(_)
             | Change::KeepThreeHolders => {}
+            Change::HoldWriters { .. } | Change::Waited(_) => {}
             Change::Require { .. } | Change::ClaimKeys(_) | Change::Partitions { .. } | Change::TakeTurn { .. } => {}
             Change::AlterTable(table) => {
                 let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;

@@ -43,6 +43,9 @@ pub(super) struct Commit<'a> {
     pub watched: BTreeSet<TableId>,
     /// Those that it asks for in case it is refused for now, each with its length in milliseconds.
     pub turns: Vec<(TableId, u32)>,
+    /// As `Change::HoldWriters` and `Change::Waited` say.
+    pub hold: Option<(TableId, u32)>,
+    pub waited_millis: u32,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
@@ -82,6 +85,8 @@ impl<'base> Commit<'base> {
             claims: Vec::new(),
             watched: BTreeSet::new(),
             turns: Vec::new(),
+            hold: None,
+            waited_millis: 0,
             named,
             cleared,
             dropped_views,
@@ -236,6 +241,11 @@ impl<'base> Commit<'base> {
                 self.turns.push((table, millis));
                 return Err(Error::new(SqlState::NOT_ITS_TURN, "the write has yet to begin").into());
             }
+            Change::HoldWriters { table, millis } => {
+                self.hold = Some((table, millis));
+                return Err(Error::new(SqlState::NOT_ITS_TURN, "the rewrite has yet to end").into());
+            }
+            Change::Waited(millis) => self.waited_millis = millis,
             Change::Partitions { table, events, heeds_writes } => {
                 let at = (self.table(rows, table)?.id, self.version());
                 self.watched.extend(heeds_writes.then_some(table));

@@ -60,6 +60,7 @@ impl State {
             if self.cluster_version() >= model::ClusterVersion::V4 {
                 super::dependencies::check(rows, &check.draft.objects, check.stage.is_some())?;
             }
+            super::holds::check(rows, intent, &check, |it| self.ledger.intents.open.contains(&it))?;
             keys::check(rows, intent, &check, self.cluster_version(), |it| self.ledger.intents.open.contains(&it))?;
             rights::check_roles(rows, &self.records, &check.draft, check.stage.is_some())?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)
@@ -80,6 +81,7 @@ impl State {
                 if self.cluster_version() >= model::ClusterVersion::V4 {
                     keys::take_free_turns(rows, intent, &check.turns, |it| self.ledger.intents.open.contains(&it))?;
                 }
+                check.hold.map(|hold| super::holds::take(rows, intent, hold)).transpose()?;
                 return Err(refusal.into());
             }
             // The intent ends, or a delayed duplicate of this commit could succeed after its writer reported the failure.

@@ -12,6 +12,7 @@ mod draft;
 pub mod ended;
 mod fault;
 pub mod feed;
+pub mod holds;
 pub mod inlined;
 pub mod intents;
 pub mod inventory;

@@ -69,6 +69,8 @@ pub enum Space {
     Log = 43,
     /// Table. Only voters have it.
     KeyTurn = 48,
+    /// Table. Only voters have it.
+    Hold = 49,
 }
 
 impl Space {

@@ -110,7 +110,11 @@ fn turn_for(work: Duration) -> Duration {
 
 /// Asks the table's other writers to wait for a write that is about to begin, and will take about as long as `work`.
 pub async fn take_turn(node: &Coordinator, intent: &Intent, (table, work): (TableId, Duration)) -> Result<()> {
-    let change = Change::TakeTurn { table, millis: turn_for(work).as_millis() as u32 };
+    ask_others_to_wait(node, intent, Change::TakeTurn { table, millis: turn_for(work).as_millis() as u32 }).await
+}
+
+/// `change` must be one that leaves the intent open.
+pub async fn ask_others_to_wait(node: &Coordinator, intent: &Intent, change: Change) -> Result<()> {
     match node.catalog.commit(intent, vec![change]).await {
         // Nothing can have been written.
         Err(error) if error.state == SqlState::COMPLETION_UNKNOWN => {

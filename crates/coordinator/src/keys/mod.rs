@@ -11,7 +11,7 @@ mod queries;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-pub use claims::{Claims, checker, take_turn};
+pub use claims::{Claims, ask_others_to_wait, checker, take_turn};
 use futures::TryStreamExt;
 use model::{Batches, Error, Result, SqlState, Table, UniqueKey, logical::Query};
 pub use partitions::Reliance;
