@@ -26,7 +26,7 @@ const SHORT_ROUND: Duration = Duration::from_millis(500);
 const MOST_ROUNDS: usize = 8;
 
 /// If the coordinator dies, or its client does not commit, a writer waits for this long.
-const LONGEST_HOLD: Duration = Duration::from_secs(3);
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
 
 /// The statement that turns the rows of `old` into those of `new`.
 pub struct Copy<'a> {
@@ -54,33 +54,42 @@ impl Copy<'_> {
             && !snapshot.has_changed_segments(id)
             && !transaction.has_written_to(id)
             && !model::temporary::is_temporary(&self.old.schema);
-        let (written, read) = if !may_follow {
+        let is_small = snapshot.rows(id) <= SMALL_ROWS && snapshot.bytes(id) <= SMALL_BYTES;
+        let with_ids = if is_small { None } else { self.with_ids() };
+        let (written, read) = if !may_follow || !is_small && with_ids.is_none() {
             (self.plainly(run, transaction, began).await?, began)
-        } else if snapshot.rows(id) <= SMALL_ROWS && snapshot.bytes(id) <= SMALL_BYTES {
+        } else if let Some(written) = self.while_quiet(run, transaction, is_small).await? {
+            (written, began)
+        } else if let Some(with_ids) = with_ids {
+            self.follow(run, transaction, &with_ids).await?
+        } else {
             self.hold_writers(run, transaction).await?;
             let read = self.written_since(run, began).await?.unwrap_or(began);
             (self.plainly(run, transaction, read).await?, read)
-        } else {
-            self.copy_large(run, transaction).await?
         };
         transaction.ahead.extend((read > began).then_some(self.new.id));
         Ok(Copied { written, read, unchanged })
     }
 
-    async fn copy_large(&self, run: &mut Run, transaction: &mut Transaction) -> Result<(Written, Version)> {
-        let began = run.view.snapshot.version();
-        let Some(with_ids) = self.with_ids() else { return Ok((self.plainly(run, transaction, began).await?, began)) };
-        // Rows without ids are written on more cores and take less room, so a table that seems quiet is tried that way.
-        if run.view.snapshot.unflushed(self.old.id).is_none() {
-            let written = self.plainly(run, transaction, began).await?;
-            if self.written_since(run, began).await?.is_none() {
-                self.hold_writers(run, transaction).await?;
-                if self.written_since(run, began).await?.is_none() {
-                    return Ok((written, began));
-                }
-            }
+    /// A plain copy, unless somebody writes to the table. Its rows have no ids to store, and are written on more cores.
+    ///
+    /// A client may take long to commit, so its transaction holds up writers only once they have shown themselves.
+    async fn while_quiet(
+        &self,
+        run: &mut Run,
+        transaction: &mut Transaction,
+        is_small: bool,
+    ) -> Result<Option<Written>> {
+        let (began, commits_next) = (run.view.snapshot.version(), !transaction.is_interactive);
+        let is_worth_a_try = if is_small { !commits_next } else { run.view.snapshot.unflushed(self.old.id).is_none() };
+        if !is_worth_a_try || self.written_since(run, began).await?.is_some() {
+            return Ok(None);
         }
-        self.follow(run, transaction, &with_ids).await
+        let written = self.plainly(run, transaction, began).await?;
+        if commits_next && self.written_since(run, began).await?.is_none() {
+            self.hold_writers(run, transaction).await?;
+        }
+        Ok(self.written_since(run, began).await?.is_none().then_some(written))
     }
 
     async fn plainly(&self, run: &mut Run, transaction: &mut Transaction, read: Version) -> Result<Written> {
