@@ -110,7 +110,7 @@ async fn a_transaction_whose_rewrite_took_later_rows_commits_them_but_cannot_rea
         altering.run("COMMIT").await;
         assert_eq!(other.row("SELECT count(*), sum(v) FROM t").await, format!("{}|{}", rows / 2 + 1, rows * 5 + 20));
 
-        assert_eq!(refusal(rewrite_after("TRUNCATE t", "ADD w int DEFAULT 1").await).code().code(), "40001");
-        altering.run("ROLLBACK").await;
+        rewrite_after("TRUNCATE t", "ADD w int DEFAULT 1").await.unwrap();
+        assert_eq!(altering.state("COMMIT").await, "40001");
     }
 }

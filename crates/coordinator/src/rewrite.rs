@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use catalog::{Change, concurrent_update};
+use catalog::Change;
 use model::{
     ClusterVersion, Column, Expr, Function, Result, Table, Type, Version,
     logical::{Logical, Query, Source},
@@ -137,16 +137,14 @@ impl Copy<'_> {
         Box::pin(node.unless_unfit(crate::keys::ask_others_to_wait(node, intent, hold))).await
     }
 
-    /// The latest version, if rows have been added or deleted since `read`.
+    /// The latest version, if rows have been added or deleted since `read`. None also if the table has been altered,
+    /// truncated or dropped, which the commit will report.
     async fn written_since(&self, run: &Run, read: Version) -> Result<Option<Version>> {
         let node = &run.scope.node;
         let pin = Box::pin(node.unless_unfit(node.catalog.pin())).await?;
         let (latest, size) = (pin.snapshot(), pin.snapshot().size(self.old.id));
-        if latest.table_by_id(self.old.id).as_ref() != Some(self.old) || size.truncated > read {
-            let detail = format!("Table \"{}\" was altered, truncated or dropped.", self.old.name);
-            return Err(concurrent_update().with_detail(detail));
-        }
-        Ok((size.written > read).then(|| latest.version()))
+        let can_follow = latest.table_by_id(self.old.id).as_ref() == Some(self.old) && size.truncated <= read;
+        Ok((can_follow && size.written > read).then(|| latest.version()))
     }
 
     fn redirect(&self, query: &mut Query, changes: Changes) {
