@@ -173,6 +173,18 @@ async fn neither_the_result_of_a_stopped_run_nor_the_rest_of_its_input_can_be_re
     }
 }
 
+/// The node above the last one may hear of it later than the coordinator does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_passes_a_stage_on_to_one_that_it_has_not_heard_of_yet() {
+    let mut cluster = Cluster::start(18).await;
+    for count in 19..=40 {
+        cluster.add_node().await;
+        let (all, mut attempt) = (cluster.first(count), cluster.attempt(None).await);
+        attempt.run(&Stage { jobs: vec![hold(1, series(A, 1), &all)] }).await.unwrap();
+        assert_eq!(rows_of(held(1), &all, &cluster, &mut attempt).await, vec![1; count]);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_run_can_be_stopped_at_any_moment_in_a_tree_of_two_levels() {
     let mut cluster = Cluster::start(19).await;
