@@ -82,6 +82,14 @@ fn random_faults_with_narrow_tables() {
 }
 
 #[test]
+fn random_faults_while_a_table_is_rewritten() {
+    Runner::new(0..12).expect_no_failure(|seed, root| {
+        let cluster = Cluster::found_inlining(seed, root, machines_for(seed), [256 << 10, 0][seed as usize % 2]);
+        run_on(cluster, Chaos::strike_during_a_rewrite)
+    });
+}
+
+#[test]
 fn a_seed_gives_the_same_run_every_time() {
     let runner = Runner::new(0..4);
     let (first, second) = (runner.run(run), runner.run(run));
@@ -179,6 +187,19 @@ impl Chaos {
         if self.cluster.machines().len() < MAX_MACHINES && self.cluster.random.random_bool(0.1) {
             let new = self.cluster.add_machine();
             self.cluster.start(new);
+        }
+        self.strike();
+    }
+
+    fn strike_during_a_rewrite(&mut self) {
+        let machine = *self.cluster.machines().choose(&mut self.cluster.random).unwrap();
+        let to = ["BY (k)", "BY (w)", "REPLICATED"].choose(&mut self.cluster.random).unwrap();
+        if self.cluster.is_up(machine) {
+            self.send(true);
+            self.cluster.submit(machine, &format!("ALTER TABLE a SET DISTRIBUTED {to}"));
+        }
+        for _ in 0..self.cluster.random.random_range(0..4) {
+            self.load_for(Duration::from_millis(10));
         }
         self.strike();
     }
