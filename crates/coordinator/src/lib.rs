@@ -16,6 +16,7 @@ mod keys;
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
 mod materialized;
+mod narrow;
 mod node;
 mod outcome;
 mod part;
@@ -25,6 +26,7 @@ mod replay;
 mod replica_groups;
 mod retry;
 mod reuse;
+mod rewrite;
 mod run;
 mod scope;
 mod sequences;

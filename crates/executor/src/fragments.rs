@@ -103,8 +103,11 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
         Sink::Write => {
             let inline_bytes = participant.terms.inline_bytes / job.nodes.resolve(&participant.assignment).len();
             let origin = client_rows::table_columns(job, &participant).map_or(Origin::Query, |_| Origin::Client);
-            fill(Write { participant, inline_bytes, must_inline: plan.has_fetch(), origin }, pipelines.fragment(plan)?)
-                .boxed()
+            fill(
+                Write { participant, inline_bytes, must_inline: plan.has_fetch(), origin, columns: plan.columns.len() },
+                pipelines.fragment(plan)?,
+            )
+            .boxed()
         }
         Sink::Files(to) => export(participant, to.clone(), plan.columns.clone(), pipelines.fragment(plan)?).boxed(),
         Sink::Analyze => {

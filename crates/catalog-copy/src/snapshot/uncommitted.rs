@@ -64,6 +64,7 @@ impl Snapshot {
             | Change::ExpectToDrop(_)
             | Change::ConfirmedAt(_)
             | Change::KeepThreeHolders => {}
+            Change::HoldWriters { .. } | Change::Waited(_) => {}
             Change::Require { .. } | Change::ClaimKeys(_) | Change::Partitions { .. } | Change::TakeTurn { .. } => {}
             Change::AlterTable(table) => {
                 let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;
@@ -102,7 +103,7 @@ impl Snapshot {
                     let added = &mut self.uncommitted.entry(table.id).or_default().added;
                     for segment in segments {
                         size.count(segment, 1);
-                        added.entry(ManifestId::of(&table, segment.shard)).or_default().push(segment.clone());
+                        added.entry(ManifestId::of_segment(&table, segment)).or_default().push(segment.clone());
                     }
                     self.overlay.put(ObjectKey::Size(table.id), Object::Size(size));
                 }

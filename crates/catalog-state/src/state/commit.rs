@@ -43,6 +43,9 @@ pub(super) struct Commit<'a> {
     pub watched: BTreeSet<TableId>,
     /// Those that it asks for in case it is refused for now, each with its length in milliseconds.
     pub turns: Vec<(TableId, u32)>,
+    /// As `Change::HoldWriters` and `Change::Waited` say.
+    pub hold: Option<(TableId, u32)>,
+    pub waited_millis: u32,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
@@ -82,6 +85,8 @@ impl<'base> Commit<'base> {
             claims: Vec::new(),
             watched: BTreeSet::new(),
             turns: Vec::new(),
+            hold: None,
+            waited_millis: 0,
             named,
             cleared,
             dropped_views,
@@ -236,6 +241,11 @@ impl<'base> Commit<'base> {
                 self.turns.push((table, millis));
                 return Err(Error::new(SqlState::NOT_ITS_TURN, "the write has yet to begin").into());
             }
+            Change::HoldWriters { table, millis } => {
+                self.hold = Some((table, millis));
+                return Err(Error::new(SqlState::NOT_ITS_TURN, "the rewrite has yet to end").into());
+            }
+            Change::Waited(millis) => self.waited_millis = millis,
             Change::Partitions { table, events, heeds_writes } => {
                 let at = (self.table(rows, table)?.id, self.version());
                 self.watched.extend(heeds_writes.then_some(table));
@@ -297,6 +307,7 @@ impl<'base> Commit<'base> {
     fn clear(&mut self, rows: &Rows, table: &Table) -> Result<(), Fault> {
         let mut manifests: Vec<_> =
             self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
+        manifests.push(ManifestId::Replicated);
         manifests.dedup();
         let (id, emptied) = (table.id, Size { written: self.version(), truncated: self.version(), ..Size::default() });
         self.draft.edits.push(Edit::Clear(manifests, id));
@@ -345,6 +356,7 @@ impl<'base> Commit<'base> {
     fn add_segment(&mut self, rows: &Rows, mut segment: Segment) -> Result<(), Fault> {
         self.follow_split(&mut segment);
         let manifest = self.manifest(rows, segment.table, segment.shard)?;
+        let manifest = if segment.is_narrow() { ManifestId::Replicated } else { manifest };
         self.check_segment(manifest, &mut segment)?;
         self.count(rows, &segment, 1)?;
         if segment.kind != SegmentKind::Deletions {
@@ -468,11 +480,13 @@ impl<'base> Commit<'base> {
 
     fn remove_segment(&mut self, rows: &Rows, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
         let manifest = self.manifest(rows, table, shard)?;
+        let is_narrow = manifests::find(rows, ManifestId::Replicated, table, id)?.is_some();
+        let manifest = if is_narrow { ManifestId::Replicated } else { manifest };
         let untouched = !self.cleared.contains(&table) && self.named.insert((manifest, table, id));
         let listing =
             manifests::find(rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
         let listing = listing.ok_or_else(concurrent_update)?;
-        self.replaces_part |= listing.segment.part_of.is_some();
+        self.replaces_part |= listing.segment.is_part();
         self.count(rows, &listing.segment, -1)?;
         self.draft.edits.push(Edit::Remove(manifest, listing));
         Ok(())
