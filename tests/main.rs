@@ -59,6 +59,7 @@ mod partitions;
 mod planning;
 mod prepared_statements;
 mod protocol;
+mod ranges;
 mod raw_client;
 mod regret;
 mod released;

@@ -14,7 +14,7 @@ async fn no_rewrite_changes_an_answer() {
     let run = std::env::var("SHAPES").unwrap_or("1 800 5".into());
     let run = Vec::from_iter(run.split(' ').map(|number| number.parse::<u64>().unwrap()));
     let [seed, queries, nodes] = run[..] else { panic!("SHAPES has three numbers") };
-    compare(seed, queries, nodes, &["a shared star", "a rollup", "early_aggregation", "point_lookups"]).await;
+    compare(seed, queries, nodes, &["a shared star", "a rollup", "early_aggregation", "point_lookups", "ranges"]).await;
 }
 
 #[tokio::test]

@@ -187,6 +187,7 @@ impl Run {
             may_inline: self.inline_bytes() > 0,
             assignment,
             coordinator: me,
+            cluster_version: self.view.snapshot.cluster_version(),
             stats: tables_read(&query)
                 .into_iter()
                 .chain(self.derived.tables.iter().map(|it| it.table.id))

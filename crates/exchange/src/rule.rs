@@ -35,7 +35,9 @@ impl Rule {
         let (rule, keys) = match &exchange.route {
             Route::Gather | Route::Broadcast => (Self::Everyone, &[][..]),
             Route::Spread(keys) => (Self::Spread(receivers.len()), &keys[..]),
-            Route::ToNode(stamp) => (Self::ToNode(receivers.to_vec()), std::slice::from_ref(stamp)),
+            Route::ToNode(stamp) | Route::ToRange(stamp) => {
+                (Self::ToNode(receivers.to_vec()), std::slice::from_ref(stamp))
+            }
             Route::ToShards(keys) => {
                 let receiver =
                     |(_, owner): &(_, NodeId)| receivers.binary_search(owner).map_or(DROPPED, |at| at as u32);

@@ -48,7 +48,7 @@ struct Decoder {
     whole_frames: Account,
 }
 
-/// An answer's rows as they arrive. Frames come only if their order does not matter.
+/// An answer's rows as they arrive. Frames keep their order among themselves, but are read after all other rows.
 pub struct Arriving {
     pub payloads: BoxStream<'static, Result<Payload>>,
     pub layout: Layout,

@@ -14,6 +14,7 @@ mod local_replicas;
 mod local_run;
 mod message;
 mod meter;
+mod packing;
 mod padding;
 mod participant;
 mod partition_wise;

@@ -22,7 +22,7 @@ use crate::{
     local_run::LocalRun,
     message::Orders,
     meter::Meter,
-    padding,
+    packing, padding,
     participant::Participant,
     partition_wise,
     report::Coverage,
@@ -98,14 +98,18 @@ impl<'a> Pipelines<'a> {
             passed.push(source);
         }
         let position = |column| source.columns.iter().position(|other| other == column);
-        if let Operator::Exchange(exchange) = &source.operator
-            && let Some(positions) = plan.columns.iter().map(position).collect::<Option<Vec<_>>>()
+        if let Some(positions) = plan.columns.iter().map(position).collect::<Option<Vec<_>>>()
             // Only a Map knows to take few rows at a time when it repeats a column.
             && HashSet::<_>::from_iter(&positions).len() == positions.len()
-            && !exchange.exceptions.holders_read
+            && let Some(mut payloads) = match &source.operator {
+                Operator::Exchange(exchange) if !exchange.exceptions.holders_read => {
+                    Some(self.participant.exchanges.receive_payloads(exchange, &source.columns))
+                }
+                Operator::Unpack => Some(packing::frames(operators::merge(self.streams(&source.inputs[0], &[])?))),
+                _ => None,
+            }
         {
             self.coverage.fragments += 1;
-            let mut payloads = self.participant.exchanges.receive_payloads(exchange, &source.columns);
             for plan in passed.into_iter().rev() {
                 payloads = self.meter(plan)?.watch(payloads, Payload::rows).boxed();
             }
@@ -163,6 +167,12 @@ impl<'a> Pipelines<'a> {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
                 let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
                 operators::run(&map, vec![self.streams(&plan.inputs[0], filters)?], &self.context)?
+            }
+            Operator::Pack => {
+                vec![packing::pack(operators::merge(self.streams(&plan.inputs[0], &[])?), self.participant.me())]
+            }
+            Operator::Unpack => {
+                vec![packing::unpack(operators::merge(self.streams(&plan.inputs[0], &[])?), &plan.columns)]
             }
             Operator::Join(join) if let Some(copied) = padding::copied_side(plan, join) => {
                 let inputs = plan.inputs.iter().map(|input| self.streams(input, &[])).collect::<Result<_>>()?;

@@ -40,7 +40,7 @@ mod zone;
 
 pub use access_paths::{AccessPath, Link, access_paths};
 pub use builtins::{
-    Constraint, checked, function_signatures, key_bucket, key_range, plain_functions, quote_ident, signatures,
+    Constraint, checked, function_signatures, key_bucket, key_range, plain_functions, quote_ident, random, signatures,
 };
 pub use comoments::CoMoments;
 pub use decimal::Decimal;

@@ -158,13 +158,34 @@ pub enum Operator {
     /// Keeps the order of its input.
     Unnest(Unnest),
     TopOfEach(TopOfEach),
+    /// Exactly one row of each partition, and none that another comes strictly before. The partition has a column, the
+    /// count is one, and the order may be empty. This and the next three came with `ClusterVersion::V6`.
+    FirstOfEach(TopOfEach),
+    /// Its inputs are the rows, and the bounds, which have the columns of the order.
+    Ranges(Ranges),
+    /// Delivers a row for each batch of its input: a bigint that rises with the node's id and then with each batch, and the
+    /// batch as a frame, in a bytea.
+    Pack,
+    /// The rows in the frames that are its input's only column, in order.
+    Unpack,
+}
+
+/// Adds a bigint column with the node of each row's range, for `Route::ToRange`. A row that comes after `n` of the bounds
+/// gets the node at position `n`, or the last. So rows that tie get the same node, and a later row never gets an earlier one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ranges {
+    /// Not empty.
+    pub order: Vec<SortKey>,
+    /// In order, and at least one.
+    pub nodes: Vec<NodeId>,
+    pub output: Column,
 }
 
 /// May drop any row that `count` others of its partition come strictly before. So it needs no partitioning.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TopOfEach {
     pub partition: Vec<Column>,
-    /// Not empty.
+    /// Not empty, except in `FirstOfEach`.
     pub order: Vec<SortKey>,
     pub count: u64,
 }
@@ -178,6 +199,7 @@ impl Operator {
             Self::Map(exprs) => exprs.iter().find(|it| it.0 == key).map_or(Some(key), |it| it.1.hashes_as()),
             Self::Aggregate(it) => it.keys.contains(&key).then_some(key),
             Self::Window(it) => it.partition.contains(&key).then_some(key),
+            Self::FirstOfEach(it) => it.partition.contains(&key).then_some(key),
             Self::Join(it) => it.passes_keys_to(input).then_some(key),
             _ => None,
         }
@@ -307,6 +329,8 @@ pub enum Route {
     Spread(Vec<Column>),
     /// To the node whose id is in this column. A row whose node is no receiver is dropped.
     ToNode(Column),
+    /// To the node in this column, which the `Ranges` below has made. It came with `ClusterVersion::V6`.
+    ToRange(Column),
 }
 
 /// The rows that do not go where their key hashes to. A row that *stays* goes to its sender, or, if that is no

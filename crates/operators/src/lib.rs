@@ -102,7 +102,11 @@ fn run_within(
         (Operator::Join(join), [left, right]) => join::run(plan, join, [as_is(left), as_is(right)], limits, filter),
         (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, as_is(input), limits),
         (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, as_is(input), limits)?]),
-        (Operator::TopOfEach(top), [input]) => sort::firsts::run(plan, top, take(input), limits),
+        (Operator::TopOfEach(top), [input]) => sort::firsts::roughly(plan, top, as_is(input), limits),
+        (Operator::FirstOfEach(top), [input]) => sort::firsts::exactly(plan, top, as_is(input), limits),
+        (Operator::Ranges(ranges), [rows, bounds]) => {
+            sort::ranges::run(plan, ranges, [as_is(rows), take(bounds)], limits)
+        }
         (Operator::Window(window), [input]) => window::run(plan, window, take(input), limits),
         (other, inputs) => Err(Error::internal(format!("cannot run {other:?} on {} inputs", inputs.len()))),
     }

@@ -90,6 +90,7 @@ impl Validator {
 
     pub fn check(&mut self, stage: &Stage) -> Result<()> {
         let results: Vec<_> = stage.jobs.iter().map(|job| self.job(job)).try_collect()?;
+        crate::validate_ranges::check(stage)?;
         for (job, rows) in stage.jobs.iter().zip(results) {
             // No later stage can read a sample, since it is not noted here.
             if let Sink::Hold(hold) = &job.sink
@@ -226,6 +227,11 @@ impl Validator {
             Operator::Aggregate(it) => it.partial || rows.keeps_together(&it.keys),
             // Each node may keep other rows of those that it could drop.
             Operator::TopOfEach(_) => !replicated,
+            Operator::FirstOfEach(top) => rows.keeps_together(&top.partition),
+            // Every node must cut by the same bounds.
+            Operator::Ranges(_) => !replicated && inputs[1].homes.is_none(),
+            Operator::Pack => !replicated,
+            Operator::Unpack => false,
             Operator::Window(window) => rows.keeps_together(&window.partition),
             Operator::Sort { count, .. } | Operator::Limit { offset: 0, count } => {
                 !replicated && wanted.is_some_and(|wanted| count.is_none_or(|count| count >= wanted))
@@ -308,6 +314,11 @@ impl Validator {
             (&Route::ToNode(stamp), _) => {
                 Rows { stamp: Some(stamp), ..Rows::on(self.assignment.owners().iter().copied(), &[]) }
             }
+            (&Route::ToRange(range), Operator::Ranges(it)) if it.output == range => {
+                require(!it.nodes.is_empty() && it.nodes.is_sorted_by(|a, b| a < b), "ranges are not in order")?;
+                Rows { stamp: Some(range), ..Rows::on(it.nodes.iter().copied(), &[]) }
+            }
+            (Route::ToRange(_), _) => return Err(invalid("a shuffle by ranges has no ranges".into())),
             (Route::ToShards(key), Operator::Values(rows)) if exchange.exceptions == Exceptions::default() => {
                 Rows::on(prune::owners_of_rows(&self.assignment, &input.columns, rows, key), key)
             }
@@ -431,10 +442,18 @@ fn check_columns(plan: &Plan) -> Result<()> {
             return require(plan.inputs.iter().all(|input| types(input) == types(plan)), "a union's inputs differ");
         }
         Operator::Held { .. } | Operator::Values(_) | Operator::Series(_) | Operator::Input => return Ok(()),
+        Operator::Pack | Operator::Unpack => return Ok(()),
+        Operator::Ranges(it) => {
+            let has_keys = |input: &Plan| it.order.iter().all(|key| input.columns.contains(&key.column));
+            require(plan.inputs.len() == 2 && plan.inputs.iter().all(has_keys), "ranges lack their bounds or a key")?;
+            (vec![], [&plan.inputs[0].columns[..], &[it.output]].concat())
+        }
         Operator::Exchange(Exchange { route: Route::ToShards(key) | Route::Spread(key), .. }) => {
             (key.clone(), and(vec![]))
         }
-        &Operator::Exchange(Exchange { route: Route::ToNode(stamp), .. }) => (vec![stamp], and(vec![])),
+        &Operator::Exchange(Exchange { route: Route::ToNode(stamp) | Route::ToRange(stamp), .. }) => {
+            (vec![stamp], and(vec![]))
+        }
         &Operator::Stamp(stamp) => (vec![], and(vec![stamp])),
         Operator::Exchange(_) | Operator::Fetch(_) | Operator::Limit { .. } => (vec![], and(vec![])),
         Operator::Filter(condition) => (condition.columns(), and(vec![])),
@@ -454,7 +473,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
             it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.args)).copied().collect(),
             it.keys.iter().copied().chain(it.calls.iter().map(|call| call.output)).collect(),
         ),
-        Operator::TopOfEach(top) => {
+        Operator::TopOfEach(top) | Operator::FirstOfEach(top) => {
             (top.order.iter().map(|key| key.column).chain(top.partition.clone()).collect(), and(vec![]))
         }
         Operator::Unnest(unnest) => (unnest.reads(), and(unnest.outputs())),

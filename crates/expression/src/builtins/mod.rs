@@ -40,7 +40,7 @@ pub use self::{
     constraints::{Constraint, checked},
     format::quote_ident,
     pattern::IN_C_LOCALE,
-    polymorphic::{key_bucket, key_range},
+    polymorphic::{key_bucket, key_range, random},
     regex::Regexes,
 };
 use crate::run::Call;

@@ -62,6 +62,12 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("key_range", &[], |call| ranges(call, |hash| hash)).seeing_nulls(),
 ];
 
+/// A call of `random()`.
+pub fn random() -> Expr {
+    let builtin = super::overloads("random").next().expect("it is one of the functions");
+    Expr::call(model::Function::Builtin(builtin.id()), [], Type::Double)
+}
+
 /// Which of `count` buckets the key falls into, as a bigint. Equal keys share a bucket, whatever their shard.
 pub fn key_bucket(key: impl IntoIterator<Item = Expr>, count: i64) -> Expr {
     let count = Expr::Literal(Value::Int(count), Type::BigInt);

@@ -28,6 +28,7 @@ use model::{
 };
 use parking_lot::Mutex;
 
+pub use self::keys::Keys;
 use self::{
     key_ranges::{Bounds, KeyRanges, widen},
     string_agg::Entries,

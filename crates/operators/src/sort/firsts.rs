@@ -1,9 +1,6 @@
-//! Dropping the rows that cannot be among the first few of their partition, before a window moves and sorts them.
-//!
-//! Each worker remembers the best keys that it has seen of each partition, and holds the rows that are no worse. It
-//! may deliver too many, so it never spills: when memory is refused, it delivers what it holds and starts anew.
+//! The first rows of each partition: roughly, before a window moves and sorts them, or exactly, in a window's place.
 
-use std::{collections::BinaryHeap, sync::Arc};
+use std::sync::Arc;
 
 use arrow::{
     array::{BooleanArray, RecordBatch},
@@ -11,64 +8,55 @@ use arrow::{
     compute::filter_record_batch,
 };
 use async_stream::try_stream;
-use futures::StreamExt;
-use hashbrown::HashMap;
+use futures::{StreamExt, TryStreamExt, stream};
+use memory::Spool;
 use model::{
-    Batches, Result, SortKey,
+    Batches, Column, Result, SortKey,
     plan::{Plan, TopOfEach},
 };
 
-use super::Order;
-use crate::{
-    batch::{Projection, compact, even_out},
-    limits::Limits,
-    workers::yield_if_due,
+use super::{
+    Order,
+    leaders::{Leaders, Rule},
 };
-
-/// What a key takes beside its bytes: its allocation, and its place in a heap or in the table.
-const KEY_OVERHEAD_BYTES: usize = 96;
+use crate::{
+    batch::{Projection, even_out},
+    limits::Limits,
+    window::shares,
+    workers::{merge, yield_if_due},
+};
 
 /// If more than half of this many rows are among the first of their partitions, looking at more is a waste.
 const TRIAL_ROWS: usize = 1 << 16;
 
-pub fn run(plan: &Plan, top: &TopOfEach, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
+/// Each worker keeps the leaders among its own rows. It may deliver too many, so it never spills: when memory is refused,
+/// it delivers what it holds and starts anew.
+pub fn roughly(plan: &Plan, top: &TopOfEach, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
     let (columns, sharers) = (&plan.inputs[0].columns, input.len());
-    let partition =
-        Vec::from_iter(top.partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false }));
-    let keys = Arc::new(Keys {
-        partition: (!partition.is_empty()).then(|| Order::new(&partition, columns)).transpose()?,
-        order: Order::new(&top.order, columns)?,
-        count: top.count.try_into().unwrap_or(usize::MAX),
-    });
-    let projection = Projection::new(columns, &plan.columns)?;
-    let worker = |mut input: Batches| {
-        let (keys, mut budget) = (keys.clone(), limits.budget(sharers));
+    let (rule, projection) = (Rule::new(top, columns)?, Projection::new(columns, &plan.columns)?);
+    let worker = |input: Batches| {
+        let (rule, mut budget, mut input) = (rule.clone(), limits.budget(sharers), even_out(input, limits).fuse());
         let kept = Box::pin(try_stream! {
-            let (mut held, mut seen_rows, mut delivered_rows) = (Held::default(), 0, 0);
-            let mut has_ended = false;
-            while !has_ended && (seen_rows < TRIAL_ROWS || delivered_rows + held.best_keys <= seen_rows / 2) {
-                let batch = input.next().await.transpose()?;
-                has_ended = batch.is_none();
-                if let Some(batch) = batch {
-                    seen_rows += batch.num_rows();
-                    held.push(&keys, &batch)?;
-                }
-                if !budget.try_resize(held.keys_bytes + held.rows_bytes) {
-                    for batch in std::mem::take(&mut held).finish(&keys)? {
+            let (mut leaders, mut seen_rows, mut delivered_rows) = (Leaders::new(&rule), 0, 0);
+            while seen_rows < TRIAL_ROWS || delivered_rows + leaders.best_rows() <= seen_rows / 2 {
+                let Some(batch) = input.try_next().await? else { break };
+                if !leaders.try_make_room(&batch, &mut budget) {
+                    for batch in std::mem::replace(&mut leaders, Leaders::new(&rule)).finish(true) {
+                        let batch = batch?;
                         delivered_rows += batch.num_rows();
                         yield batch;
                     }
                 }
-                yield_if_due().await;
+                seen_rows += batch.num_rows();
+                leaders.push(batch)?;
+                budget.resize(leaders.held_bytes());
             }
-            for batch in held.finish(&keys)? {
-                yield batch;
+            for batch in leaders.finish(true) {
+                yield batch?;
             }
             drop(budget);
-            if !has_ended {
-                while let Some(batch) = input.next().await {
-                    yield batch?;
-                }
+            while let Some(batch) = input.next().await {
+                yield batch?;
             }
         });
         even_out(projection.clone().stream(kept), limits)
@@ -76,76 +64,70 @@ pub fn run(plan: &Plan, top: &TopOfEach, input: Vec<Batches>, limits: &Limits) -
     Ok(input.into_iter().map(worker).collect())
 }
 
-struct Keys {
-    partition: Option<Order>,
-    order: Order,
-    count: usize,
+/// One row of each partition.
+pub fn exactly(plan: &Plan, top: &TopOfEach, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
+    let columns: Arc<[Column]> = plan.inputs[0].columns.clone().into();
+    let (rule, projection) = (Rule::new(top, &columns)?, Projection::new(&columns, &plan.columns)?);
+    let (own_columns, own_top, sharers) = (columns.clone(), Arc::new(top.clone()), limits.workers);
+    let compute = move |input: Vec<Batches>, limits: &Limits| {
+        let firsts = by_hashing(merge(input), rule.clone(), own_top.clone(), own_columns.clone(), limits, sharers);
+        Ok(even_out(projection.clone().stream(firsts), limits))
+    };
+    match limits.workers == 1 {
+        true => Ok(vec![compute(input, limits)?]),
+        false => shares::run(&columns, &top.partition, input, limits, compute),
+    }
 }
 
-#[derive(Default)]
-struct Held {
-    /// For each partition, with the worst of them on top.
-    best: HashMap<Vec<u8>, BinaryHeap<Vec<u8>>>,
-    best_keys: usize,
-    keys_bytes: usize,
-    batches: Vec<RecordBatch>,
-    rows_bytes: usize,
-    /// What the rows took when they were last all checked.
-    checked_bytes: usize,
+/// If memory is refused, the leaders so far are sorted together with the rest of the input, which can spill.
+fn by_hashing(
+    input: Batches,
+    rule: Arc<Rule>,
+    top: Arc<TopOfEach>,
+    columns: Arc<[Column]>,
+    limits: &Limits,
+    sharers: usize,
+) -> Batches {
+    let (mut input, limits) = (even_out(input, limits), limits.clone());
+    Box::pin(try_stream! {
+        let (mut leaders, mut budget, mut refused) = (Leaders::new(&rule), limits.budget(sharers), None);
+        while let Some(batch) = input.try_next().await? {
+            if !leaders.try_make_room(&batch, &mut budget) {
+                refused = Some(batch);
+                break;
+            }
+            leaders.push(batch)?;
+        }
+        budget.resize(leaders.held_bytes());
+        let mut firsts = stream::iter(leaders.finish(false)).boxed();
+        if let Some(refused) = refused {
+            let mut so_far = Spool::new(&limits.account);
+            so_far.spill()?;
+            while let Some(batch) = firsts.try_next().await? {
+                so_far.push(model::form::flatten_batch(batch))?;
+                yield_if_due().await;
+            }
+            budget.resize(0);
+            let all = so_far.finish().read().chain(stream::iter([Ok(refused)])).chain(input).boxed();
+            firsts = by_sorting(all, &top, &columns, &limits)?;
+        }
+        while let Some(batch) = firsts.try_next().await? {
+            yield batch;
+        }
+    })
 }
 
-impl Held {
-    fn push(&mut self, keys: &Keys, batch: &RecordBatch) -> Result<()> {
-        self.keep(keys, batch, true)?;
-        // Better rows have come since the earlier ones were kept.
-        if self.rows_bytes > 2 * self.checked_bytes.max(model::BATCH_BYTES) {
-            self.check_again(keys)?;
-        }
-        Ok(())
-    }
-
-    fn finish(mut self, keys: &Keys) -> Result<Vec<RecordBatch>> {
-        self.check_again(keys).map(|()| self.batches)
-    }
-
-    fn check_again(&mut self, keys: &Keys) -> Result<()> {
-        self.rows_bytes = 0;
-        std::mem::take(&mut self.batches).into_iter().try_for_each(|batch| self.keep(keys, &batch, false))?;
-        self.checked_bytes = self.rows_bytes;
-        Ok(())
-    }
-
-    /// A row is dropped only if `count` others of its partition come strictly before it. So all ties are kept.
-    fn keep(&mut self, keys: &Keys, batch: &RecordBatch, is_new: bool) -> Result<()> {
-        let (partitions, places) =
-            (keys.partition.as_ref().map(|it| it.keys(batch)).transpose()?, keys.order.keys(batch)?);
-        let is_kept = |row| {
-            let partition = partitions.as_ref().map_or(&[][..], |it| it.row(row).data());
-            let (best, key) = (self.best.entry_ref(partition).or_default(), places.row(row).data());
-            if best.len() < keys.count {
-                if is_new {
-                    let partition_bytes = if best.is_empty() { partition.len() + 2 * KEY_OVERHEAD_BYTES } else { 0 };
-                    self.keys_bytes += partition_bytes + key.len() + KEY_OVERHEAD_BYTES;
-                    self.best_keys += 1;
-                    best.push(key.to_vec());
-                }
-                return true;
-            }
-            let Some(mut worst) = best.peek_mut() else { return false };
-            let ordering = key.cmp(&worst[..]);
-            if is_new && ordering.is_lt() {
-                self.keys_bytes -= worst.capacity();
-                key.clone_into(&mut worst);
-                self.keys_bytes += worst.capacity();
-            }
-            ordering.is_le()
-        };
-        let kept = BooleanArray::new(BooleanBuffer::collect_bool(batch.num_rows(), is_kept), None);
-        if kept.true_count() > 0 {
-            let batch = compact(filter_record_batch(batch, &kept)?)?;
-            self.rows_bytes += memory::held_bytes(&batch);
-            self.batches.push(batch);
-        }
-        Ok(())
-    }
+fn by_sorting(input: Batches, top: &TopOfEach, columns: &[Column], limits: &Limits) -> Result<Batches> {
+    let by_partition = top.partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
+    let by_partition = Vec::from_iter(by_partition);
+    let (partitions, mut last) = (Order::new(&by_partition, columns)?, Vec::new());
+    let mut first_rows = move |batch: RecordBatch| {
+        let keys = partitions.keys(&batch)?;
+        let before = |row: usize| row.checked_sub(1).map_or(&last[..], |before| keys.row(before).data());
+        let are_first = BooleanBuffer::collect_bool(batch.num_rows(), |row| keys.row(row).data() != before(row));
+        last = before(batch.num_rows()).to_vec();
+        Ok(filter_record_batch(&batch, &BooleanArray::new(are_first, None))?)
+    };
+    let sorted = super::sorted(columns, &[&by_partition[..], &top.order].concat(), None, vec![input], limits)?;
+    Ok(sorted.map(move |batch| first_rows(batch?)).boxed())
 }

@@ -5,9 +5,11 @@
 
 mod buffer;
 pub mod firsts;
+mod leaders;
 mod merge;
 mod order;
 mod packed;
+pub mod ranges;
 
 use std::sync::{
     Arc,

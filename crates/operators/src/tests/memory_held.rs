@@ -131,6 +131,15 @@ async fn a_partial_aggregation_that_reduces_nothing_leaves_room_for_the_final_on
 }
 
 #[test]
+fn the_first_rows_of_many_partitions() {
+    let [key, text] = columns();
+    let order = vec![model::SortKey { column: text, descending: true, nulls_first: false }];
+    let top = model::plan::TopOfEach { partition: vec![key], order, count: 1 };
+    let plan = plan(Operator::FirstOfEach(top), [&[key, text][..]], &[key, text]);
+    assert_bounded(&plan, || vec![rows(ROWS, 100, |n| scattered(n % (ROWS / 2)))], ROWS / 2);
+}
+
+#[test]
 fn an_aggregation_of_many_groups() {
     let [key, text, count, greatest] = columns();
     let call = |function, output| AggregateCall { function, args: vec![text], order: vec![], output };

@@ -131,4 +131,43 @@ proptest! {
             assert!(rows.is_sorted_by(|a, b| a < b) && needed.iter().all(|row| rows.contains(row)));
         });
     }
+
+    #[test]
+    fn the_first_of_each_partition_is_exactly_one_row_that_no_other_precedes(seed: u64) {
+        let mut case = Case::new(seed);
+        let types = [case.pick(&TYPES), case.pick(&TYPES), case.pick(&TYPES), case.pick(&TYPES)];
+        let mut input = case.relation(&types, 200);
+        let number = input.number_rows(&mut case);
+        let (partition, ordering_columns) = (input.columns[..case.pick(&[1, 2])].to_vec(), case.pick(&[0, 1, 2]));
+        let (same, order) = (case.order(&partition), case.order(&input.columns[2..2 + ordering_columns]));
+        let top = model::plan::TopOfEach { partition, order: order.clone(), count: 1 };
+        case.run(&plan(Operator::FirstOfEach(top), [&input.columns[..]], &[number]), &[&input], &[1, 3], |numbers| {
+            let numbers = numbers.unwrap();
+            let row_of = |number: &Row| input.rows.iter().find(|row| row[4..] == number[..]).unwrap();
+            let firsts = Vec::from_iter(numbers.iter().map(row_of));
+            for row in &input.rows {
+                let own = Vec::from_iter(firsts.iter().filter(|first| input.compare(&same, first, row).is_eq()));
+                assert!(own.len() == 1 && input.compare(&order, own[0], row).is_le());
+            }
+        });
+    }
+
+    #[test]
+    fn a_rows_range_is_the_number_of_bounds_before_it(seed: u64) {
+        let mut case = Case::new(seed);
+        let types = [case.pick(&TYPES), case.pick(&TYPES)];
+        let mut input = case.relation(&types, 200);
+        let mut bounds = case.relation(&types, 6);
+        bounds.columns = input.columns.clone();
+        let (order, number) = (case.order(&input.columns), input.number_rows(&mut case));
+        let (nodes, output) = (Vec::from_iter((10..15).map(model::NodeId)), case.column(Type::BigInt));
+        let home = |row: &Row| {
+            let before = bounds.rows.iter().filter(|bound| input.compare(&order, bound, row).is_lt()).count();
+            vec![row[2].clone(), Value::Int(10 + before.min(4) as i64)]
+        };
+        let expected = sorted(input.rows.iter().map(home).collect());
+        let operator = Operator::Ranges(model::plan::Ranges { order: order.clone(), nodes, output });
+        let plan = plan(operator, [&input.columns[..], &bounds.columns[..]], &[number, output]);
+        case.run(&plan, &[&input, &bounds], &[1, 3], |rows| assert_eq!(sorted(rows.unwrap()), expected));
+    }
 }

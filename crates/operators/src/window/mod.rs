@@ -6,7 +6,7 @@
 
 mod call;
 mod frame;
-mod shares;
+pub mod shares;
 mod side_by_side;
 mod sliding;
 mod tape;

@@ -96,9 +96,9 @@ impl Firsts {
         of_side(right, left).or_else(|| of_side(left, right))
     }
 
-    pub fn top_of_each(&self) -> Option<TopOfEach> {
+    pub fn top_of_each(&self) -> TopOfEach {
         let Self { partition, order, count, .. } = self.clone();
-        (!order.is_empty()).then_some(TopOfEach { partition, order, count })
+        TopOfEach { partition, order, count }
     }
 
     /// The same in terms of the columns that `exprs` are computed from.

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use model::{
     AggregateCall, Column, Expr, SortKey, TableId, TableStats, Value,
     logical::{Bound, JoinKind, Logical, Names, Series, Source, Unnest, Window},
-    plan::{Changes, TopOfEach},
+    plan::Changes,
 };
 
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
         late,
         nearest::Firsts,
         normalize::push,
+        windows::Windowing,
     },
     stages::turns::count_sides,
 };
@@ -45,8 +46,7 @@ pub enum Kind {
     Map(Box<LogicalNode>, Vec<(Column, Expr)>),
     Joins(Graph),
     Aggregate(Box<LogicalNode>, Arc<Grouping>),
-    /// With the rows of its input that are enough for those above it.
-    Window(Box<LogicalNode>, Window, Option<TopOfEach>),
+    Window(Box<LogicalNode>, Box<Windowing>),
     Unnest(Box<LogicalNode>, Unnest),
     Limit(Limit),
     Turns(Turns),
@@ -263,9 +263,9 @@ impl Lowering<'_> {
             return self.lower(input, &columns);
         }
         let firsts = Firsts::of_ranks(&window, conditions);
-        let top = firsts.as_ref().and_then(Firsts::top_of_each);
-        let input = self.lower_firsts(input, &[columns.clone(), window_reads(&window)].concat(), firsts);
-        LogicalNode { kind: Kind::Window(Box::new(input), window, top), columns }
+        let windowing = self.windowing(&input, window, firsts.as_ref(), &columns);
+        let input = self.lower_firsts(input, &[columns.clone(), window_reads(&windowing.window)].concat(), firsts);
+        LogicalNode { kind: Kind::Window(Box::new(input), Box::new(windowing)), columns }
     }
 
     /// Gives `limit` its inputs.

@@ -259,6 +259,7 @@ impl<'a> Explainer<'a> {
                     Route::ToShards(key) => format!("Shuffle to the shards of {}", self.columns(key)),
                     Route::Spread(key) => format!("Shuffle by {}", self.columns(key)),
                     Route::ToNode(_) => "Send to the node that asked".into(),
+                    Route::ToRange(_) => "Shuffle by ranges".into(),
                 };
                 let hot = match &exceptions.hot {
                     Hot::None => String::new(),
@@ -324,6 +325,12 @@ impl<'a> Explainer<'a> {
                 let partition = clause("of each", self.columns(&it.partition));
                 format!("Partial top {} by {}{partition}", it.count, self.order(&it.order))
             }
+            Operator::FirstOfEach(it) => {
+                format!("First row{} of each {}", clause("by", self.order(&it.order)), self.columns(&it.partition))
+            }
+            Operator::Ranges(it) => format!("Cut into {} ranges of {}", it.nodes.len(), self.order(&it.order)),
+            Operator::Pack => "Pack into frames".into(),
+            Operator::Unpack => "Unpack".into(),
             Operator::Window(it) => {
                 let calls = it.calls.iter().map(|call| self.names.of(call.output)).join(", ");
                 let partition = clause("partitioned by", self.columns(&it.partition));
@@ -433,7 +440,9 @@ pub fn tables(plan: &Candidate) -> String {
         match &plan.step {
             Step::Source(_, name) => names.extend(name.split(" + ")),
             Step::Join(join, ..) if join.kind == JoinKind::Semi => collect(&plan.inputs[0], names),
-            Step::Exchange(Route::ToNode(_), ..) => collect(&plan.inputs[0].inputs[1], names),
+            Step::Exchange(Route::ToNode(_), ..) if let [_, asked] = &plan.inputs[0].inputs[..] => {
+                collect(asked, names)
+            }
             _ => plan.inputs.iter().for_each(|input| collect(input, names)),
         }
     }

@@ -76,6 +76,10 @@ pub enum Origin {
         id: usize,
         at: usize,
     },
+    /// The input of a sort or a window that is cut into ranges.
+    Ranged(usize),
+    /// The bounds of its ranges.
+    Bounds(usize),
     Relations {
         graph: usize,
         set: Set,

@@ -13,6 +13,7 @@ pub mod prune;
 pub mod readers;
 pub mod strategy;
 pub mod union;
+pub mod windows;
 
 use std::{cell::Cell, sync::Arc};
 
@@ -20,7 +21,7 @@ use expression::is_volatile;
 use itertools::Itertools;
 use model::{
     Column, Distribution, Expr, NodeId, SortKey, SplitId, Table, Value,
-    logical::{Source, Window},
+    logical::Source,
     plan::{self, Operator},
 };
 
@@ -33,7 +34,7 @@ use crate::{
     costing::{cost, estimate::Estimate, selectivity},
     prepare::tree::{Kind, LogicalNode, Scan},
     stages::{held::Knowledge, learned::Learned},
-    technique::{once::Twin, point::Point},
+    technique::{once::Twin, point::Point, ranges::RangeColumns},
 };
 
 /// The rows of a COPY are not known until they have come. They are priced as a load worth spreading.
@@ -61,6 +62,7 @@ pub struct Search<'a> {
 pub struct Spare {
     pub buckets: [Column; 2],
     pub stamps: [Column; 2],
+    pub ranges: RangeColumns,
 }
 
 impl Search<'_> {
@@ -88,13 +90,13 @@ impl Search<'_> {
                     Partitioning::single(self.context.coordinator),
                 ))
             }
-            Kind::Filter(input, condition) => each(input, learned, &|input| {
-                let estimate = selectivity::filter(&input.estimate, &condition.clone().conjuncts());
-                let rows = (estimate.rows * self.knowledge.corrections.of_filter(condition)).min(input.rows());
-                let estimate = if rows > estimate.rows { estimate.resized(rows) } else { estimate };
-                let input = if is_volatile(condition) { &self.pinned(input) } else { input };
-                Arc::new(input.then(Operator::Filter(condition.clone()), estimate.project(columns, &[])))
-            }),
+            Kind::Filter(input, condition)
+                if let Kind::Window(below, windowing) = &input.kind
+                    && Self::keeps_first_rows(windowing, condition) =>
+            {
+                self.first_rows((below, windowing), condition, columns)
+            }
+            Kind::Filter(input, condition) => each(input, learned, &|input| self.filtered(input, condition, columns)),
             Kind::Map(input, exprs) => each(input, &learned.below(exprs), &|input| {
                 let volatile = exprs.iter().any(|(_, expr)| is_volatile(expr));
                 let input = if volatile { &self.pinned(input) } else { input };
@@ -118,10 +120,7 @@ impl Search<'_> {
                 let inputs = self.plan(input, &Learned { keys: vec![], ..learned.below(&grouping.exprs) });
                 inputs.iter().flat_map(|input| self.aggregate(input, grouping, columns, &learned)).collect()
             }
-            Kind::Window(input, window, top) => {
-                let inputs = self.plan(input, nothing);
-                inputs.iter().flat_map(|input| self.window(&trimmed(input, top.as_ref()), window, columns)).collect()
-            }
+            Kind::Window(input, windowing) => self.windows(input, windowing, columns),
             Kind::Limit(limit) => self.limit_or_trial(limit, columns),
             Kind::Turns(turns) => self.limit_in_turns(turns, columns),
             Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {
@@ -130,6 +129,14 @@ impl Search<'_> {
             }
             Kind::Union(inputs) => self.unions(inputs, columns, learned),
         }
+    }
+
+    fn filtered(&self, input: &Arc<Candidate>, condition: &Expr, columns: &[Column]) -> Arc<Candidate> {
+        let estimate = selectivity::filter(&input.estimate, &condition.clone().conjuncts());
+        let rows = (estimate.rows * self.knowledge.corrections.of_filter(condition)).min(input.rows());
+        let estimate = if rows > estimate.rows { estimate.resized(rows) } else { estimate };
+        let input = if is_volatile(condition) { &self.pinned(input) } else { input };
+        Arc::new(input.then(Operator::Filter(condition.clone()), estimate.project(columns, &[])))
     }
 
     pub fn uses(&self, technique: Technique) -> bool {
@@ -235,31 +242,19 @@ impl Search<'_> {
         }
     }
 
-    fn window(&self, input: &Arc<Candidate>, window: &Window, columns: &[Column]) -> Vec<Arc<Candidate>> {
-        let inputs = match input.partitioning.nodes().len() {
-            _ if input.partitioning.groups_by(&window.partition) => vec![input.clone()],
-            // Ties may fall differently on each node, so a replicated input is read on one.
-            0 | 1 => vec![self.collect(input)],
-            _ => self.regroup(input, &window.partition),
-        };
-        let finish = |input: &Arc<Candidate>| {
-            let result = input.then(Operator::Window(window.clone()), input.estimate.project(columns, &[]));
-            let (rows, nodes) = (input.rows() / input.nodes(), input.nodes());
-            let keeping = cost::table(rows, input.estimate.row_bytes(), nodes, self.memory_bytes());
-            Arc::new(Candidate { cost: result.cost + keeping, ..result })
-        };
-        inputs.iter().map(finish).collect()
-    }
-
     /// The query's rows on the coordinator, in order.
     pub fn answer(&self, input: &Arc<Candidate>, output: &[Column], order: &[SortKey]) -> Arc<Candidate> {
-        let input = self.gather(input, self.context.coordinator);
+        let delivered = output.iter().copied().unique().collect_vec();
+        let input = match if order.is_empty() { Err(None) } else { self.sorted_by_ranges(input, &delivered, order) } {
+            Ok(sorted) => return sorted.project(output, vec![]),
+            Err(held) => self.gather(held.as_ref().unwrap_or(input), self.context.coordinator),
+        };
         let is_sorted = |it: &Operator| matches!(it, Operator::Sort { order: done, .. } if done.starts_with(order));
         if order.is_empty() || matches!(&input.step, Step::Local(operator) if is_sorted(operator)) {
             return input.project(output, vec![]);
         }
         // Only a Map may repeat a column, since it alone bounds what the repeats come to.
-        let sorted = input.estimate.project(&output.iter().copied().unique().collect_vec(), &[]);
+        let sorted = input.estimate.project(&delivered, &[]);
         Arc::new(input.then(Operator::Sort { order: order.to_vec(), count: None }, sorted)).project(output, vec![])
     }
 
@@ -288,19 +283,6 @@ impl Search<'_> {
         }
         moved.project(output, vec![])
     }
-}
-
-/// `input` without most of the rows that are beyond `top`, if they are expected to be many.
-fn trimmed(input: &Arc<Candidate>, top: Option<&plan::TopOfEach>) -> Arc<Candidate> {
-    let Some(top) = top.filter(|_| !input.partitioning.is_replicated()) else { return input.clone() };
-    let nodes = if input.partitioning.groups_by(&top.partition) { 1.0 } else { input.nodes() };
-    let rows = input.estimate.partial_groups(&top.partition, nodes) * top.count as f64;
-    // Where partitions are only guessed, the operator finds out, and gives up if it drops little.
-    if rows > input.rows() / 2.0 && !top.partition.iter().any(|&key| input.estimate.of(key).guessed) {
-        return input.clone();
-    }
-    let estimate = Estimate { rows: rows.min(input.rows()), ..input.estimate.clone() };
-    Arc::new(input.then(Operator::TopOfEach(top.clone()), estimate))
 }
 
 pub fn values(rows: Vec<Vec<Value>>, columns: &[Column], name: &str) -> Candidate {

@@ -170,6 +170,13 @@ impl Search<'_> {
         exchange(input, Route::ToNode(stamp), Partitioning::REPLICATED, traffic)
     }
 
+    /// Each row on the one of these `nodes` that its `range` names.
+    pub fn to_ranges(&self, input: &Arc<Candidate>, range: Column, nodes: &[NodeId]) -> Arc<Candidate> {
+        let traffic = spread(&input.estimate, input.nodes(), nodes.len() as f64, 0.0);
+        let partitioning = Partitioning::hashed(Place::Owners(nodes.into()), &[]);
+        exchange(input, Route::ToRange(range), partitioning, traffic).using(Technique::Ranges)
+    }
+
     /// The places worth shuffling these inputs to: the shard map, which later joins may share, and as few nodes as
     /// the rows deserve.
     pub fn destinations(&self, inputs: &[(&Candidate, &[Column])]) -> Vec<Place> {
@@ -239,7 +246,7 @@ impl Search<'_> {
     }
 
     /// The same nodes whenever this query asks for as many, and other nodes for other queries.
-    fn some_nodes(&self, count: usize) -> Place {
+    pub fn some_nodes(&self, count: usize) -> Place {
         if count == 1 {
             return Place::Exactly([self.context.coordinator].into());
         }

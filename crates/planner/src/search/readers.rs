@@ -31,7 +31,7 @@ impl ReaderKeys {
         match &node.kind {
             Kind::Joins(graph) => meeting.extend(graph.classes.iter().flatten().map(|member| member.1)),
             Kind::Aggregate(_, grouping) => meeting.extend(&grouping.keys),
-            Kind::Window(_, window, _) => meeting.extend(&window.partition),
+            Kind::Window(_, it) => meeting.extend(&it.window.partition),
             Kind::Shared(index, sources) => {
                 let read = node.columns.iter().zip(sources).filter(|(own, _)| meeting.contains(own));
                 self.0.push((*index, read.map(|it| *it.1).collect()));

@@ -222,7 +222,7 @@ impl Knowledge {
 
     fn hold(&mut self, checkpoint: Checkpoint, input: &Candidate, context: &Context) -> Hold {
         // Giving up must waste no bytes on the wire, and must not happen twice.
-        let may_give_up = !matches!(checkpoint.origin, Origin::Shared(_))
+        let may_give_up = !matches!(checkpoint.origin, Origin::Shared(_) | Origin::Ranged(_) | Origin::Bounds(_))
             && !self.has_given_up(checkpoint.origin)
             && !input.any(&Candidate::is_exchange);
         let expected_bytes = input.rows() * input.estimate.row_bytes() / input.nodes();

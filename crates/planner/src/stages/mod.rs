@@ -49,6 +49,7 @@ use crate::{
     technique::{
         once::{self, Twin},
         point::{self, Point},
+        ranges::RangeColumns,
     },
     validate::Validator,
 };
@@ -172,13 +173,14 @@ impl Planner {
         }
         let twins = if context.settings.is_free() { once::twins(scans) } else { vec![] };
         let [buckets, stamps] = ["key bucket", "node"].map(|name| [(); 2].map(|()| names.column(name, Type::BigInt)));
+        let ranges = RangeColumns::new(&mut names);
         Ok(Self {
             shared,
             root,
             output,
             order,
             names,
-            spare: Spare { buckets, stamps },
+            spare: Spare { buckets, stamps, ranges },
             twins,
             techniques,
             insists_on_point,

@@ -25,7 +25,12 @@ impl Planner {
     pub fn shuffled_bytes_per_node(&self) -> f64 {
         let mut bytes = 0.0;
         let mut add = |it: &Candidate| {
-            if let Step::Exchange(Route::Spread(_) | Route::ToShards(_) | Route::ToNode(_), _, more) = it.step {
+            if let Step::Exchange(
+                Route::Spread(_) | Route::ToShards(_) | Route::ToNode(_) | Route::ToRange(_),
+                _,
+                more,
+            ) = it.step
+            {
                 bytes += more;
             }
         };
@@ -45,6 +50,7 @@ impl Planner {
                 }
                 Step::Local(operator) => match **operator {
                     Operator::Sort { count: None, .. } | Operator::Window(_) | Operator::Aggregate(_) => (it, 0.0),
+                    Operator::FirstOfEach(_) => (it, 0.0),
                     _ => return,
                 },
                 Step::Checkpoint(_) => (it, 0.0),

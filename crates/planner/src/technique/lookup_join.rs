@@ -100,7 +100,7 @@ impl Pair<'_> {
     }
 }
 
-fn stamped(plan: &Arc<Candidate>, stamp: Column) -> Arc<Candidate> {
+pub fn stamped(plan: &Arc<Candidate>, stamp: Column) -> Arc<Candidate> {
     // All rows of a frame have the same stamp, so it takes no bits.
     let one = ColumnEstimate { range_bits: Some(0.0), guessed: false, ..ColumnEstimate::guess(stamp, 1.0) };
     let columns = plan.estimate.columns.iter().copied().chain([one]).collect();

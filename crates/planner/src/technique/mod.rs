@@ -4,6 +4,7 @@ pub mod local_replicas;
 pub mod lookup_join;
 pub mod once;
 pub mod point;
+pub mod ranges;
 pub mod reduce;
 pub mod shrink;
 pub mod skew;
@@ -31,11 +32,12 @@ pub enum Technique {
     Sampling,
     LocalReplicas,
     Thresholds,
+    Ranges,
     PointLookups,
     ReplicaGroups,
 }
 
-const NAMES: [(Technique, &str); 18] = [
+const NAMES: [(Technique, &str); 19] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -52,6 +54,7 @@ const NAMES: [(Technique, &str); 18] = [
     (Technique::Sampling, "sampling"),
     (Technique::LocalReplicas, "local_copies"),
     (Technique::Thresholds, "thresholds"),
+    (Technique::Ranges, "ranges"),
     (Technique::PointLookups, "point_lookups"),
     (Technique::ReplicaGroups, "replica_groups"),
 ];

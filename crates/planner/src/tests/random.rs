@@ -351,11 +351,15 @@ impl<'a> Generator<'a> {
             3 => {
                 let frame = Frame { start: Bound::Unbounded, end: Bound::Unbounded };
                 let function = WindowFunction::Aggregate(Aggregate::Count);
-                let calls = vec![WindowCall { function, args: vec![], frame, output: self.column(Type::BigInt) }];
-                Logical::Window {
-                    input,
-                    window: Window { partition: self.keys(&columns), order: vec![], peer_keys: 0, calls },
+                let mut calls = vec![WindowCall { function, args: vec![], frame, output: self.column(Type::BigInt) }];
+                // Rows that tie in all columns may take each other's numbers.
+                let order = if columns.len() % 2 == 0 { ascending(&columns) } else { vec![] };
+                if !order.is_empty() {
+                    let (function, output) = (WindowFunction::RowNumber, self.column(Type::BigInt));
+                    calls.push(WindowCall { function, args: vec![], frame, output });
                 }
+                let window = Window { partition: self.keys(&columns), peer_keys: order.len(), order, calls };
+                Logical::Window { input, window }
             }
             4 => {
                 let inputs = [*input, self.relation(depth)].map(|input| {

@@ -13,7 +13,7 @@ use model::{
     Aggregate, AggregateCall, Assignment, Column, ColumnId, Comparison, Distribution, ExchangeId, Expr, HeldId, NodeId,
     ShardId, SortKey, SplitId, Table, TableId, Type, Value,
     hash::{key_hashes, range_of},
-    logical::{JoinKind, Logical, Window, WindowFunction},
+    logical::{Bound, JoinKind, Logical, Window, WindowFunction},
     plan::{ChangedRows, Exchange, Hot, Operator, Plan, Route, Source},
     schema_of,
 };
@@ -150,6 +150,31 @@ impl Simulator {
             }
             Operator::Aggregate(it) => input(0).aggregate(&it.keys, &it.calls, it.partial),
             Operator::TopOfEach(_) => input(0),
+            Operator::FirstOfEach(_) => unimplemented!(),
+            Operator::Ranges(it) => {
+                let keys = it.order.iter().map(|key| key.column).collect_vec();
+                let (rows, bounds) = (input(0), input(1).project(&keys));
+                let home = |key: &Row| {
+                    let before = bounds.rows.iter().filter(|bound| bounds.compare(&it.order, bound, key).is_lt());
+                    Value::Int(it.nodes[before.count().min(it.nodes.len() - 1)].0.into())
+                };
+                let homes = rows.project(&keys).rows.iter().map(home).collect();
+                rows.with(it.output, homes)
+            }
+            // Each frame has one row.
+            Operator::Pack => {
+                let pack = |(number, row): (i64, Row)| {
+                    vec![Value::Int(i64::from(node.0) << 31 | number), Value::Bytes(model::encode(&row).into())]
+                };
+                literal((0..).zip(input(0).rows).map(pack).collect())
+            }
+            Operator::Unpack => {
+                let unpack = |row: &Row| match &row[0] {
+                    Value::Bytes(frame) => model::decode(frame).unwrap(),
+                    other => panic!("{other:?} is no frame"),
+                };
+                literal(input(0).rows.iter().map(unpack).collect())
+            }
             Operator::Window(window) => input(0).window(window),
             Operator::Sort { order, count } => input(0).sort(order).limit(0, *count),
             Operator::Limit { offset, count } => input(0).limit(*offset, *count),
@@ -164,7 +189,7 @@ impl Simulator {
         let receivers = exchange.receivers.resolve(&self.assignment);
         let key = match &exchange.route {
             Route::Gather | Route::Broadcast => return rows.clone(),
-            Route::ToNode(stamp) => {
+            Route::ToNode(stamp) | Route::ToRange(stamp) => {
                 return rows.keep(rows.project(&[*stamp]).rows.iter().map(|row| row[0] == Value::Int(node.0.into())));
             }
             Route::ToShards(key) | Route::Spread(key) => key,
@@ -323,26 +348,37 @@ impl Rows {
         Self { columns, rows: groups.into_iter().map(row).collect() }
     }
 
-    /// Only aggregates over whole partitions.
+    /// Only row numbers, and aggregates over frames of rows that start with their partition.
     fn window(&self, window: &Window) -> Self {
-        let (groups, keys) = (self.groups(&window.partition), self.project(&window.partition).rows);
-        window.calls.iter().fold(self.clone(), |rows, call| {
-            let WindowFunction::Aggregate(function) = call.function else { unimplemented!() };
-            rows.with(call.output, keys.iter().map(|key| self.fold(function, &call.args, &groups[key])).collect())
+        let sorted = self.clone().sort(&window.order);
+        let (groups, keys) = (sorted.groups(&window.partition), sorted.project(&window.partition).rows);
+        let place = |at: usize| keys[..at].iter().filter(|key| **key == keys[at]).count() as i64;
+        window.calls.iter().fold(sorted.clone(), |rows, call| {
+            let result = |at: usize| match (call.function, call.frame.end, &groups[&keys[at]]) {
+                (WindowFunction::RowNumber, ..) => Value::Int(place(at) + 1),
+                (WindowFunction::Aggregate(function), Bound::Unbounded, all) => sorted.fold(function, &call.args, all),
+                (WindowFunction::Aggregate(function), Bound::Rows(last), all) => {
+                    sorted.fold(function, &call.args, &all[..(place(at) + last + 1) as usize])
+                }
+                _ => unimplemented!(),
+            };
+            rows.with(call.output, (0..keys.len()).map(result).collect())
         })
     }
 
     pub fn sort(mut self, order: &[SortKey]) -> Self {
-        let positions = order.iter().map(|key| self.position(key.column)).collect_vec();
-        let compare = |key: &SortKey, a: &Value, b: &Value| {
+        let mut rows = std::mem::take(&mut self.rows);
+        rows.sort_by(|a, b| self.compare(order, a, b));
+        Self { rows, ..self }
+    }
+
+    fn compare(&self, order: &[SortKey], a: &Row, b: &Row) -> Ordering {
+        let compare = |key: &SortKey| {
+            let [a, b] = [a, b].map(|row| &row[self.position(key.column)]);
             let is_reversed = if *a == Value::Null || *b == Value::Null { !key.nulls_first } else { key.descending };
             if is_reversed { b.cmp(a) } else { a.cmp(b) }
         };
-        self.rows.sort_by(|a, b| {
-            let keys = order.iter().zip(&positions);
-            keys.fold(Ordering::Equal, |earlier, (key, &at)| earlier.then(compare(key, &a[at], &b[at])))
-        });
-        self
+        order.iter().map(compare).find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
     }
 
     fn limit(self, offset: u64, count: Option<u64>) -> Self {

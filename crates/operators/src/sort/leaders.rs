@@ -1,0 +1,228 @@
+//! The rows that are among the first few of their partitions so far, found by hashing and not by sorting.
+//!
+//! Only the keys are looked at. The other columns stay in their batches and their forms, and are copied once at most.
+
+use std::{collections::BinaryHeap, ops::Range, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, BooleanArray, RecordBatch},
+    buffer::BooleanBuffer,
+    compute::filter_record_batch,
+};
+use model::{Column, Result, Type, plan::TopOfEach};
+
+use super::Order;
+use crate::{
+    aggregate::Keys,
+    batch::{compact, positions},
+    limits::Budget,
+};
+
+/// What a key in a heap takes beside its bytes: its allocation, and its place there.
+const KEY_OVERHEAD_BYTES: usize = 96;
+
+/// Words, codes and groups of the rows that are being added.
+const SCRATCH_BYTES_PER_ROW: usize = 64;
+
+/// What is wanted, in terms of positions in the input.
+pub struct Rule {
+    partition: Vec<(usize, Type)>,
+    order: Option<Order>,
+    count: usize,
+}
+
+impl Rule {
+    pub fn new(top: &TopOfEach, columns: &[Column]) -> Result<Arc<Self>> {
+        let types = top.partition.iter().map(|column| column.ty);
+        Ok(Arc::new(Self {
+            partition: positions(columns, &top.partition)?.into_iter().zip(types).collect(),
+            order: (!top.order.is_empty()).then(|| Order::new(&top.order, columns)).transpose()?,
+            count: top.count.try_into().unwrap_or(usize::MAX),
+        }))
+    }
+
+    /// Which rows pass a test of their position and their key in the order.
+    fn test(&self, batch: &RecordBatch, mut passes: impl FnMut(usize, &[u8]) -> bool) -> Result<BooleanBuffer> {
+        let keys = self.order.as_ref().map(|order| order.keys(batch)).transpose()?;
+        let key = |row| keys.as_ref().map_or(&[][..], |keys| keys.row(row).data());
+        Ok(BooleanBuffer::collect_bool(batch.num_rows(), |row| passes(row, key(row))))
+    }
+}
+
+pub struct Leaders {
+    rule: Arc<Rule>,
+    partitions: Keys,
+    capacity: usize,
+    best: Best,
+    /// Each with the partitions of its rows.
+    batches: Vec<(RecordBatch, Vec<u32>)>,
+    rows: usize,
+    rows_bytes: usize,
+    /// The rows that were left when all were last checked.
+    checked_rows: usize,
+}
+
+impl Leaders {
+    pub fn new(rule: &Arc<Rule>) -> Self {
+        let best = match rule.count {
+            1 => Best::One { bytes: Vec::new(), places: Vec::new() },
+            count => Best::Several { count, heaps: Vec::new(), keys: 0, keys_bytes: 0 },
+        };
+        let (rule, partitions) = (rule.clone(), Keys::new(&rule.partition));
+        Self { rule, partitions, capacity: 0, best, batches: Vec::new(), rows: 0, rows_bytes: 0, checked_rows: 0 }
+    }
+
+    /// How many rows it would deliver, not counting ties.
+    pub fn best_rows(&self) -> usize {
+        match &self.best {
+            Best::One { places, .. } => places.len(),
+            Best::Several { keys, .. } => *keys,
+        }
+    }
+
+    /// Reserves what `push` can take at its peak, if that is granted.
+    pub fn try_make_room(&self, batch: &RecordBatch, budget: &mut Budget) -> bool {
+        let (rows, capacity) = (batch.num_rows(), self.capacity_for(batch));
+        let new_lists_bytes = if capacity > self.capacity { capacity * self.partitions.group_bytes() } else { 0 };
+        // A key in the order is about as large as its columns, and the list of the best may double.
+        let more_bytes = 2 * memory::batch_bytes(batch) + rows * SCRATCH_BYTES_PER_ROW + 2 * self.best.held_bytes();
+        let strings_bytes = self.partitions.next_allocations_bytes(&self.partition_columns(batch));
+        budget.try_resize(self.held_bytes() + new_lists_bytes + strings_bytes + more_bytes)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.partitions.held_bytes() + self.best.held_bytes() + self.rows_bytes
+    }
+
+    fn capacity_for(&self, batch: &RecordBatch) -> usize {
+        let needed = self.partitions.groups() + batch.num_rows();
+        if needed > self.capacity { needed.max(2 * self.capacity) } else { self.capacity }
+    }
+
+    fn partition_columns(&self, batch: &RecordBatch) -> Vec<ArrayRef> {
+        self.rule.partition.iter().map(|&(at, _)| batch.column(at).clone()).collect()
+    }
+
+    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        let (keys, capacity) = (self.partition_columns(&batch), self.capacity_for(&batch));
+        let groups = model::interrupt::watched(memory::check, || {
+            if capacity > std::mem::replace(&mut self.capacity, capacity) {
+                self.partitions.grow(capacity);
+            }
+            Ok(self.partitions.groups_of(&keys, batch.num_rows(), false))
+        })?;
+        self.best.resize(self.partitions.groups());
+        let kept = self.rule.test(&batch, |row, key| self.best.offer(groups[row] as usize, key))?;
+        self.keep(batch, groups, kept)?;
+        // Better rows have come since the earlier ones were kept.
+        if self.rows > 2 * self.checked_rows.max(self.best_rows()) && self.rows_bytes > 2 * model::BATCH_BYTES {
+            (self.rows, self.rows_bytes) = (0, 0);
+            for (batch, groups) in std::mem::take(&mut self.batches) {
+                let kept = self.rule.test(&batch, |row, key| self.best.admits(groups[row] as usize, key))?;
+                self.keep(batch, groups, kept)?;
+            }
+            self.checked_rows = self.rows;
+        }
+        Ok(())
+    }
+
+    /// A copy pays only if it leaves out most rows. Any others that must go are dropped at the end.
+    fn keep(&mut self, mut batch: RecordBatch, mut groups: Vec<u32>, kept: BooleanBuffer) -> Result<()> {
+        if kept.count_set_bits() <= batch.num_rows() / 4 * 3 {
+            groups = kept.set_indices().map(|row| groups[row]).collect();
+            batch = filter_record_batch(&batch, &BooleanArray::new(kept, None))?;
+        }
+        if batch.num_rows() > 0 {
+            let batch = compact(batch)?;
+            self.rows += batch.num_rows();
+            self.rows_bytes += memory::held_bytes(&batch) + groups.capacity() * size_of::<u32>();
+            self.batches.push((batch, groups));
+        }
+        Ok(())
+    }
+
+    /// A row is dropped only if `count` others of its partition come strictly before it. Without ties, only one row of
+    /// each partition is left.
+    pub fn finish(self, with_ties: bool) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+        let Self { rule, best, batches, partitions, .. } = self;
+        let mut is_served = vec![false; partitions.groups()];
+        let first_rows = move |(batch, groups): (RecordBatch, Vec<u32>)| {
+            let kept = rule.test(&batch, |row, key| {
+                let group = groups[row] as usize;
+                best.admits(group, key) && (with_ties || !std::mem::replace(&mut is_served[group], true))
+            })?;
+            Ok(filter_record_batch(&batch, &BooleanArray::new(kept, None))?)
+        };
+        batches.into_iter().map(first_rows)
+    }
+}
+
+/// The best keys of each partition.
+enum Best {
+    /// A key that gives way to a longer one stays in `bytes`.
+    One { bytes: Vec<u8>, places: Vec<Option<Range<usize>>> },
+    /// Each heap has its worst key on top.
+    Several { count: usize, heaps: Vec<BinaryHeap<Vec<u8>>>, keys: usize, keys_bytes: usize },
+}
+
+impl Best {
+    fn held_bytes(&self) -> usize {
+        match self {
+            Self::One { bytes, places } => bytes.capacity() + places.capacity() * size_of::<Option<Range<usize>>>(),
+            Self::Several { heaps, keys_bytes, .. } => heaps.capacity() * KEY_OVERHEAD_BYTES + keys_bytes,
+        }
+    }
+
+    fn resize(&mut self, groups: usize) {
+        match self {
+            Self::One { places, .. } => places.resize(groups, None),
+            Self::Several { heaps, .. } => heaps.resize_with(groups, BinaryHeap::new),
+        }
+    }
+
+    /// Whether a key that was offered is still among the best, or ties with one of them.
+    #[inline]
+    fn admits(&self, group: usize, key: &[u8]) -> bool {
+        match self {
+            Self::One { bytes, places } => places[group].clone().is_none_or(|best| key <= &bytes[best]),
+            Self::Several { heaps, .. } => heaps[group].peek().is_none_or(|worst| key <= &worst[..]),
+        }
+    }
+
+    /// Says the same of a new key.
+    #[inline]
+    fn offer(&mut self, group: usize, key: &[u8]) -> bool {
+        match self {
+            Self::One { bytes, places } => {
+                let start = match places[group].clone() {
+                    Some(best) if key > &bytes[best.clone()] => return false,
+                    Some(best) if key.len() <= best.len() => {
+                        bytes[best.start..][..key.len()].copy_from_slice(key);
+                        best.start
+                    }
+                    _ => {
+                        bytes.extend_from_slice(key);
+                        bytes.len() - key.len()
+                    }
+                };
+                places[group] = Some(start..start + key.len());
+                true
+            }
+            Self::Several { count, heaps, keys, keys_bytes } => {
+                if heaps[group].len() < *count {
+                    (*keys, *keys_bytes) = (*keys + 1, *keys_bytes + key.len() + KEY_OVERHEAD_BYTES);
+                    heaps[group].push(key.to_vec());
+                    return true;
+                }
+                let Some(mut worst) = heaps[group].peek_mut() else { return false };
+                let ordering = key.cmp(&worst[..]);
+                if ordering.is_lt() {
+                    *keys_bytes -= worst.capacity();
+                    key.clone_into(&mut worst);
+                    *keys_bytes += worst.capacity();
+                }
+                ordering.is_le()
+            }
+        }
+    }
+}
