@@ -76,6 +76,6 @@ async fn the_latest_rows_of_keys_stay_where_they_are() {
     client.run("UPDATE t SET hot = 8 WHERE id % 5 = 0; DELETE FROM t WHERE id % 7 = 0").await;
     client.run("BEGIN; INSERT INTO t (id, note) VALUES (40000, 'uncommitted'), (40001, 'too')").await;
     let sql = "SELECT count(*), sum(id), max(note), min(note || word), max(word), sum(amount), max(padded)
-               FROM (SELECT DISTINCT ON (id * 7 % 25001) * FROM t ORDER BY id * 7 % 25001, id DESC) q";
+               FROM (SELECT DISTINCT ON (id - id / 9) * FROM t ORDER BY id - id / 9, id DESC) q";
     assert!(plan_with(&client, "late_columns", sql).await.contains("First row by"));
 }

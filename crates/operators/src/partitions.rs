@@ -9,7 +9,7 @@ use model::{Batches, Result, hash};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    batch::{even_out, take_rows},
+    batch::{compact, even_out, take_rows},
     limits::{Budget, Limits, is_ample},
 };
 
@@ -167,7 +167,9 @@ impl Partitions {
             if rows.iter().all(Vec::is_empty) {
                 continue;
             }
-            let (copy, mut budget) = (take_rows(batch, rows.concat())?, self.limits.budget(1));
+            let is_whole = rows.iter().any(|rows| rows.len() == batch.num_rows());
+            let copy = if is_whole { compact(batch.clone())? } else { take_rows(batch, rows.concat())? };
+            let mut budget = self.limits.budget(1);
             budget.resize(memory::held_bytes(&copy));
             let row_bytes = budget.bytes().div_ceil(copy.num_rows());
             let (copy, mut start, mut state) = (Arc::new(Kept { batch: copy, _budget: budget }), 0, self.state.lock());

@@ -41,7 +41,7 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
     };
     // The text of one frame may need all the memory that there is.
     let joins_texts = window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg));
-    match limits.workers == 1 || window.partition.is_empty() || joins_texts {
+    match window.partition.is_empty() || joins_texts {
         true => Ok(vec![compute(input, limits)?]),
         false => shares::run(&plan.inputs[0].columns, &window.partition, input, limits, compute),
     }

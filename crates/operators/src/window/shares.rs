@@ -1,4 +1,6 @@
 //! A window's partitions are dealt by their hash into *shares*, which the workers sort and compute side by side.
+//!
+//! That pays for a single worker too: a share is sorted within the processor's cache, and has no runs to merge.
 
 use std::sync::{
     Arc,

@@ -125,9 +125,8 @@ impl Search<'_> {
         columns: &[Column],
     ) -> Option<Arc<Candidate>> {
         let [narrow, wide] = [narrow, wide].map(|node| self.plan(node, &Learned::default()).best().clone());
-        let must_move = narrow.nodes() > 1.0 && !narrow.partitioning.groups_by(&windowing.window.partition);
-        (must_move && narrow.partitioning.place == wide.partitioning.place && narrow.rows() >= LEAST_KEYS_FIRST_ROWS)
-            .then_some(())?;
+        let is_alike = !wide.partitioning.is_replicated() && narrow.partitioning.place == wide.partitioning.place;
+        (is_alike && narrow.rows() >= LEAST_KEYS_FIRST_ROWS).then_some(())?;
         let [ours, theirs] = self.spare.stamps;
         let ranks = columns.iter().copied().filter(|&column| !wide.estimate.has(column));
         let found = narrow_ids.iter().copied().chain([theirs]).chain(ranks).collect_vec();

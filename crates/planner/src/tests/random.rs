@@ -353,7 +353,7 @@ impl<'a> Generator<'a> {
                 let function = WindowFunction::Aggregate(Aggregate::Count);
                 let mut calls = vec![WindowCall { function, args: vec![], frame, output: self.column(Type::BigInt) }];
                 // Rows that tie in all columns may take each other's numbers.
-                let order = if columns.len() % 2 == 0 { ascending(&columns) } else { vec![] };
+                let order = if columns.len().is_multiple_of(2) { ascending(&columns) } else { vec![] };
                 if !order.is_empty() {
                     let (function, output) = (WindowFunction::RowNumber, self.column(Type::BigInt));
                     calls.push(WindowCall { function, args: vec![], frame, output });

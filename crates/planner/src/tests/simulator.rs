@@ -150,7 +150,10 @@ impl Simulator {
             }
             Operator::Aggregate(it) => input(0).aggregate(&it.keys, &it.calls, it.partial),
             Operator::TopOfEach(_) => input(0),
-            Operator::FirstOfEach(_) => unimplemented!(),
+            Operator::FirstOfEach(top) => {
+                let (sorted, mut seen) = (input(0).sort(&top.order), BTreeSet::new());
+                sorted.keep(sorted.project(&top.partition).rows.into_iter().map(|key| seen.insert(key)))
+            }
             Operator::Ranges(it) => {
                 let keys = it.order.iter().map(|key| key.column).collect_vec();
                 let (rows, bounds) = (input(0), input(1).project(&keys));

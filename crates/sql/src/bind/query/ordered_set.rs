@@ -58,6 +58,11 @@ impl QueryBinder<'_> {
                 &Vec::from_iter(args.into_iter().chain(order.into_iter().map(|it| it.expr))),
             );
         };
+        // Exact numbers keep their order as doubles, so only the two that are found are cast. All percentiles of one column
+        // then rank the same values.
+        let own = order[0].expr.ty();
+        let is_exact = matches!(own, Type::SmallInt | Type::Integer | Type::BigInt | Type::Numeric(_));
+        let (result, ty) = (ty, if is_exact { own } else { ty });
         let value = self.cast(order[0].expr.clone(), ty, Coercion::Implicit)?;
         let value = tree::when(filter.unwrap_or(Expr::TRUE), value);
         let value = vec![if expression::is_volatile(&value) { self.once(value) } else { value }];
@@ -72,6 +77,8 @@ impl QueryBinder<'_> {
             Some(fraction) if name == "percentile_disc" => Ok(first_of(Candidates::Reaching(fraction))),
             Some(fraction) => {
                 let ends = [Candidates::FromFloor, Candidates::FromCeiling].map(|end| first_of(end(fraction.clone())));
+                let [floor, ceiling] = ends.map(|end| self.cast(end, result, Coercion::Implicit));
+                let ends = [floor?, ceiling?];
                 let rows = self.part(level, Request::new(Aggregate::Count, &value), "count", Type::BigInt);
                 expression::interpolate(ends, continuous_position(&fraction, rows))
             }
