@@ -28,11 +28,14 @@ use model::{
 };
 use parking_lot::Mutex;
 
-pub use self::keys::Keys;
 use self::{
     key_ranges::{Bounds, KeyRanges, widen},
     string_agg::Entries,
     table::Table,
+};
+pub use self::{
+    keys::Keys,
+    table::{MOST_GROUPS, MOVING_BYTES_PER_GROUP, SCRATCH_BYTES_PER_ROW},
 };
 use crate::{
     batch::{Projection, even_out, new_batch, position, positions},

@@ -13,16 +13,13 @@ use model::{Column, Result, Type, plan::TopOfEach};
 
 use super::Order;
 use crate::{
-    aggregate::Keys,
+    aggregate::{Keys, MOST_GROUPS, SCRATCH_BYTES_PER_ROW},
     batch::{compact, positions},
     limits::Budget,
 };
 
 /// What a key in a heap takes beside its bytes: its allocation, and its place there.
 const KEY_OVERHEAD_BYTES: usize = 96;
-
-/// Words, codes and groups of the rows that are being added.
-const SCRATCH_BYTES_PER_ROW: usize = 64;
 
 /// What is wanted, in terms of positions in the input.
 pub struct Rule {
@@ -87,7 +84,7 @@ impl Leaders {
         // A key in the order is about as large as its columns, and the list of the best may double.
         let more_bytes = 2 * memory::batch_bytes(batch) + rows * SCRATCH_BYTES_PER_ROW + 2 * self.best.held_bytes();
         let strings_bytes = self.partitions.next_allocations_bytes(&self.partition_columns(batch));
-        budget.try_resize(self.held_bytes() + new_lists_bytes + strings_bytes + more_bytes)
+        capacity <= MOST_GROUPS && budget.try_resize(self.held_bytes() + new_lists_bytes + strings_bytes + more_bytes)
     }
 
     pub fn held_bytes(&self) -> usize {
