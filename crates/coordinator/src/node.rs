@@ -37,6 +37,7 @@ impl Coordinator {
         Ok(planner::Context {
             assignment: Arc::new(model::Assignment::new(snapshot.shard_map(), &[])?),
             coordinator: self.catalog.me(),
+            cluster_version: snapshot.cluster_version(),
             replicated_from: None,
             narrow: Vec::new(),
             may_inline: false,

@@ -188,6 +188,7 @@ impl Run {
             narrow: self.tables_to_read_whole(),
             assignment,
             coordinator: me,
+            cluster_version: self.view.snapshot.cluster_version(),
             stats: tables_read(&query)
                 .into_iter()
                 .chain(self.derived.tables.iter().map(|it| it.table.id))

@@ -15,6 +15,7 @@ mod local_replicas;
 mod local_run;
 mod message;
 mod meter;
+mod packing;
 mod padding;
 mod participant;
 mod partition_wise;

@@ -196,6 +196,7 @@ impl Adviser<'_> {
             derived: vec![],
             assignment: self.assignment.clone(),
             coordinator: node.catalog.me(),
+            cluster_version: snapshot.cluster_version(),
             replicated_from: None,
             narrow: Vec::new(),
             may_inline: false,

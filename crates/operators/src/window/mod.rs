@@ -7,7 +7,7 @@
 mod call;
 mod frame;
 mod numbering;
-mod shares;
+pub mod shares;
 mod side_by_side;
 mod sliding;
 mod tape;
@@ -61,7 +61,7 @@ fn by_sorting(
     };
     // The text of one frame may need all the memory that there is.
     let joins_texts = window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg));
-    match limits.workers == 1 || window.partition.is_empty() || joins_texts {
+    match window.partition.is_empty() || joins_texts {
         true => Ok(vec![compute(input, limits)?]),
         false => shares::run(columns, &window.partition, input, limits, compute),
     }
