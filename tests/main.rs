@@ -26,6 +26,7 @@ mod dependencies;
 mod derived;
 mod dumps_of_ours;
 mod durability;
+mod early_filters;
 mod faults;
 mod few_descriptors;
 mod files;

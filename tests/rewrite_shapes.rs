@@ -14,7 +14,13 @@ async fn no_rewrite_changes_an_answer() {
     let run = std::env::var("SHAPES").unwrap_or("1 800 5".into());
     let run = Vec::from_iter(run.split(' ').map(|number| number.parse::<u64>().unwrap()));
     let [seed, queries, nodes] = run[..] else { panic!("SHAPES has three numbers") };
-    compare(seed, queries, nodes, &["a shared star", "a rollup", "early_aggregation", "point_lookups"]).await;
+    compare(
+        seed,
+        queries,
+        nodes,
+        &["a shared star", "a rollup", "early_aggregation", "point_lookups", "a filter that keeps rows that fail"],
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -37,7 +43,8 @@ async fn compare(seed: u64, queries: u64, nodes: u64, reached: &[&str]) {
             write(&postgres, ours, statement).await;
         }
         ours.run(&settings).await;
-        let (mut expected, mut found) = tokio::join!(postgres.rows(&query), ours.rows(&query));
+        let fenced = query.replace("/* fence */", "OFFSET 0");
+        let (mut expected, mut found) = tokio::join!(postgres.rows(&fenced), ours.rows(&query));
         expected.sort();
         found.sort();
         assert_eq!(found, expected, "query {number}: {settings}; {query}");
@@ -82,6 +89,7 @@ fn used_by<'p>(query: &str, plan: &'p str) -> impl Iterator<Item = &'p str> {
         ("a comparison below joins", plan.contains("NOT count(*) IN (0, 1) OR")),
         ("a join for each alternative", query.contains("d.k = e.k OR") && scans("e") > 1),
         ("a searched join", plan.contains(", searches ")),
+        ("a filter that keeps rows that fail", plan.contains("holds_or_fails(")),
         ("an as-of lookup", plan.contains(", nearest ")),
     ];
     let techniques = plan.lines().filter_map(|line| line.strip_prefix("Techniques: ")).flat_map(|all| all.split(", "));

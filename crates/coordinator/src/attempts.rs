@@ -89,7 +89,14 @@ impl Run {
                 }
                 // If the row counts, it overflows again after the joins.
                 Err(Setback::Failed(_)) if std::mem::take(&mut self.doubts_overflow) && work.can_start_again() => {
-                    self.scope.settings.without = self.scope.settings.without.with(Technique::EarlyAggregation);
+                    let without = self.scope.settings.without.with(Technique::EarlyAggregation);
+                    self.scope.settings.without = without.with(Technique::EarlyFilters);
+                    clocks.attempt.restart();
+                }
+                // If the row counts, it fails again where the query has the condition.
+                Err(Setback::Failed(error)) if error.state == SqlState::FAILED_EARLY => {
+                    self.has_tried_a_group = had_tried_a_group;
+                    self.scope.settings.without = self.scope.settings.without.with(Technique::EarlyFilters);
                     clocks.attempt.restart();
                 }
                 // All nodes together have three times the room of a replica group.

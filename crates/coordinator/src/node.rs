@@ -37,6 +37,7 @@ impl Coordinator {
         Ok(planner::Context {
             assignment: Arc::new(model::Assignment::new(snapshot.shard_map(), &[])?),
             coordinator: self.catalog.me(),
+            cluster_version: snapshot.cluster_version(),
             replicated_from: None,
             may_inline: false,
             stats: tables.iter().map(|&table| (table, self.shards.table_stats(snapshot, table))).collect(),

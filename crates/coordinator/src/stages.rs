@@ -101,7 +101,7 @@ impl Run {
             }
             self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
             let ended = attempt.run_judged(&stage, &mut Watching(&mut planner, &self.scope)).await;
-            self.doubts_overflow = ended.as_ref().is_err_and(is_overflow) && planner.sums_up_early();
+            self.doubts_overflow = ended.as_ref().is_err_and(is_overflow) && planner.may_overflow_early();
             let mut finished = match ended? {
                 Ended::Finished(finished) => *finished,
                 Ended::Stopped((), profile) => {
@@ -187,6 +187,7 @@ impl Run {
             may_inline: self.inline_bytes() > 0,
             assignment,
             coordinator: me,
+            cluster_version: self.view.snapshot.cluster_version(),
             stats: tables_read(&query)
                 .into_iter()
                 .chain(self.derived.tables.iter().map(|it| it.table.id))

@@ -4,7 +4,7 @@
 //! *access path*. Every pair that passes the condition lies on some path. The converse need not hold, since the join
 //! tests the whole condition on each pair that it finds.
 
-use model::{Column, Comparison, Expr, Float, Function, Type, Value};
+use model::{Column, Comparison, Expr, Float, Function, OnError, Type, Value};
 
 use crate::{Environment, builtins, call, can_swell, is_volatile};
 
@@ -111,7 +111,9 @@ impl Sides<'_> {
         }
         let Expr::Call { function, args, .. } = condition else { return always() };
         match (function, &args[..]) {
-            (Function::And | Function::Later, _) => args.iter().map(|arg| self.arms(arg)).fold(always(), both),
+            (Function::And | Function::Later | Function::Tried(OnError::Restart | OnError::Raise), _) => {
+                args.iter().map(|arg| self.arms(arg)).fold(always(), both)
+            }
             (Function::Or, _) => self.either(args),
             (Function::Coalesce, [test, otherwise]) if *otherwise == Expr::FALSE => self.arms(test),
             // NOT IN and ALL ask whether a comparison is not false. It is NULL only if one of its sides is.
@@ -171,6 +173,7 @@ fn solve(subject: &Expr, comparison: Comparison, limit: &Expr) -> Vec<Expr> {
     let (Expr::Call { function, args, ty }, Expr::Literal(..)) = (subject, limit) else { return Vec::new() };
     let name = match function {
         Function::Cast if args[0].ty().widens_to(*ty) => return solve(&args[0], comparison, limit),
+        Function::Tried(OnError::Restart | OnError::Raise) => return solve(&args[0], comparison, limit),
         Function::Subtract => "-",
         Function::Builtin(id) => builtins::get(*id).name(),
         _ => return Vec::new(),
@@ -185,6 +188,9 @@ fn solve(subject: &Expr, comparison: Comparison, limit: &Expr) -> Vec<Expr> {
             vec![shifted(a, "<=", b, limit), shifted(a, ">=", b, limit)]
         }
         ("-", [a, b]) => vec![shifted(a, sign, b, limit)],
+        ("abs", [Expr::Call { function: Function::Tried(_), args, .. }]) => {
+            return solve(&Expr::call(*function, args.clone(), *ty), comparison, limit);
+        }
         ("abs", [difference @ Expr::Call { function, args, ty }]) if sign == "<=" && args.len() == 2 => {
             let opposite = Expr::call(*function, [args[1].clone(), args[0].clone()], *ty);
             return [difference, &opposite].map(|it| solve(it, Comparison::LessOrEqual, limit)).concat();

@@ -78,6 +78,8 @@ fn show(expr: &Expr, names: &Names) -> (String, Binding) {
         Function::Modulo => infix("%", Binding::Product),
         Function::Negate => prefix("-"),
         Function::Later => (format!("later({})", list(args)), Binding::Atom),
+        Function::Tried(model::OnError::Keep) => (format!("holds_or_fails({})", list(args)), Binding::Atom),
+        Function::Tried(_) => show(&args[0], names),
         Function::OnlyRow => (format!("only_row({})", list(&args[..1])), Binding::Atom),
         Function::Builtin(id) => {
             let builtin = builtins::get(id);

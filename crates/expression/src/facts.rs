@@ -1,6 +1,6 @@
 //! What the planner must know before it moves, copies or drops an expression.
 
-use model::{Expr, Function, Type};
+use model::{Expr, Function, OnError, Type};
 
 use crate::{
     builtins, decimal,
@@ -18,7 +18,8 @@ pub fn is_volatile(expr: &Expr) -> bool {
 /// Whether some row could make it raise an error.
 pub fn can_fail(expr: &Expr) -> bool {
     matches!(expr, Expr::Call { function, args, ty } 
-        if *function != Function::Later && (call_can_fail(*function, args, *ty) || args.iter().any(can_fail)))
+        if !matches!(function, Function::Later | Function::Tried(OnError::Keep))
+            && (call_can_fail(*function, args, *ty) || args.iter().any(can_fail)))
 }
 
 /// Whether it can make a text of any length from a short one, so that one batch might take it minutes.
@@ -34,6 +35,7 @@ pub fn is_strict(function: Function) -> bool {
         Not | Cast | Add | Subtract | Multiply | Divide | Modulo | Negate => true,
         Compare(comparison) => comparison != model::Comparison::NotDistinct,
         And | Or | IsNull | In | Case | Coalesce | OnlyRow | Later => false,
+        Tried(on_error) => on_error != OnError::Keep,
         Builtin(id) => builtins::get(id).strict,
     }
 }
@@ -51,7 +53,7 @@ pub(crate) fn call_is_volatile(function: Function) -> bool {
 pub(crate) fn call_can_fail(function: Function, args: &[Expr], ty: Type) -> bool {
     use Function::*;
     match function {
-        And | Or | Not | Compare(_) | IsNull | In | Case | Coalesce | Later => false,
+        And | Or | Not | Compare(_) | IsNull | In | Case | Coalesce | Later | Tried(_) => false,
         OnlyRow => true,
         Builtin(id) => (builtins::get(id).can_fail)(args),
         Cast => cast_can_fail(args[0].ty(), ty),

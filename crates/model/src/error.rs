@@ -202,6 +202,8 @@ states! {
     INVALID_BINARY = b"22P03",
     BAD_COPY_FORMAT = b"22P04",
     UNTRANSLATABLE_CHARACTER = b"22P05",
+    /// A condition has failed for a row that may be no part of the query. The coordinator plans again, so no client sees this.
+    FAILED_EARLY = b"22S01",
     NOT_NULL_VIOLATION = b"23502",
     UNIQUE_VIOLATION = b"23505",
     CHECK_VIOLATION = b"23514",

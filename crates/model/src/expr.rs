@@ -56,6 +56,18 @@ pub enum Function {
     /// True, and its argument is not computed. That is a condition which will be applied later, because it can fail. A
     /// join may search by it, and so leave out pairs that it would drop.
     Later,
+    /// Its argument, which can fail, in a plan that tries it before its turn. Since cluster version 6.
+    Tried(OnError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OnError {
+    /// The error becomes `SqlState::FAILED_EARLY`, and says nothing of its row.
+    Restart,
+    /// The argument is a condition, and counts as true for a row that fails.
+    Keep,
+    /// The error is raised, since this is where the query has it. A condition with this mark has been tried further down.
+    Raise,
 }
 
 /// A hash of a function's name and the types of its parameters. So it means the same in every build that has the

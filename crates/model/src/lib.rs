@@ -49,7 +49,7 @@ pub use cluster_version::ClusterVersion;
 pub use counter::Counter;
 pub use element::Element;
 pub use error::{Error, Result, SqlState};
-pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, SortKey};
+pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, OnError, SortKey};
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId, ShardId, SplitId, TableId, Version};
 pub use lineage::Lineage;
 pub use physical::Physical;

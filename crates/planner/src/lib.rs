@@ -28,7 +28,7 @@ mod validate;
 
 use std::{collections::HashMap, sync::Arc};
 
-use model::{Assignment, NodeId, Table, TableId, TableStats, derived::Available, plan::Source};
+use model::{Assignment, ClusterVersion, NodeId, Table, TableId, TableStats, derived::Available, plan::Source};
 pub use report::{forecast::Forecast, outline::Outline};
 pub use stages::Planner;
 pub use technique::{Technique, Techniques};
@@ -46,6 +46,8 @@ pub enum Goal {
 pub struct Context {
     pub assignment: Arc<Assignment>,
     pub coordinator: NodeId,
+    /// A plan has only what every node of this version can run.
+    pub cluster_version: ClusterVersion,
     /// The node that reads and writes replicated tables for all others, because the coordinator's disk cannot take them.
     pub replicated_from: Option<NodeId>,
     /// Whether the coordinator may keep a write's rows for its commit's record, if they are few.

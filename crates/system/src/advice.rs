@@ -196,6 +196,7 @@ impl Adviser<'_> {
             derived: vec![],
             assignment: self.assignment.clone(),
             coordinator: node.catalog.me(),
+            cluster_version: snapshot.cluster_version(),
             replicated_from: None,
             may_inline: false,
             stats: tables.iter().map(|&table| (table, node.shards.table_stats(snapshot, table))).collect(),

@@ -242,7 +242,11 @@ macro_rules! fallible {
                     continue;
                 }
                 $(let $arg = $arg.get(_row);)*
-                out.push($body)?;
+                #[allow(clippy::redundant_closure_call, reason = "the body may return early")]
+                if let Err(error) = (|| out.push($body))() {
+                    $crate::run::unless_lenient(error)?;
+                    out.push_null();
+                }
             }
             Ok(out.finish())
         })

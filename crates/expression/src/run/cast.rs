@@ -62,8 +62,11 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
 pub fn from_text(array: &ArrayRef, to: Type, zone: TimeZone) -> Result<ArrayRef> {
     let (mut builder, text_bytes) = (ColumnBuilder::new(to, zone), crate::values_bytes(array));
     for text in array.as_string::<i32>() {
-        match text {
-            Some(text) => builder.append_text(text.as_bytes())?,
+        match text.map(|text| builder.append_text(text.as_bytes())) {
+            Some(Ok(())) => {}
+            // An array's reader may have stopped half way through its value.
+            Some(Err(error)) if matches!(to, Type::Array(_)) => return Err(error),
+            Some(Err(error)) => super::unless_lenient(error).map(|()| builder.append_null())?,
             None => builder.append_null(),
         }
         within_limit(builder.swollen_bytes().saturating_sub(text_bytes))?;

@@ -105,6 +105,6 @@ impl Rows<'_> {
         if let Some(earlier) = &self.picks {
             picks = vectors::gather(earlier.values(), &picks);
         }
-        Self { columns: self.columns, count: picks.len(), picks: Some(picks.into()), held_bytes: self.held_bytes }
+        Self { count: picks.len(), picks: Some(picks.into()), ..*self }
     }
 }

@@ -77,7 +77,8 @@ pub fn on_entries(node: &CompiledNode, rows: &Rows) -> Option<ArrayRef> {
         codes = UInt32Array::from(all);
     }
     let (count, held_bytes) = (entries.len(), &Cell::new(rows.held_bytes.get()));
-    let results = node.evaluate(&Rows { columns: &vec![entries; at + 1], picks: None, count, held_bytes }).ok()?;
+    let results =
+        node.evaluate(&Rows { columns: &vec![entries; at + 1], picks: None, count, held_bytes, failed: None }).ok()?;
     match results.len() {
         1 => Some(results),
         _ if node.ty.physical().varies_in_length() => {

@@ -100,8 +100,10 @@ fn finish<T: ArrowPrimitiveType>(
     fault_at: impl Fn(usize) -> Option<Fault>,
 ) -> Result<ArrayRef> {
     let array = PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(ty.arrow());
-    if failed && let Some(fault) = (0..array.len()).filter(|&row| array.is_valid(row)).find_map(fault_at) {
-        return Err(fault.error(ty));
+    if failed && let Some(fault) = (0..array.len()).filter(|&row| array.is_valid(row)).find_map(&fault_at) {
+        super::unless_lenient(fault.error(ty))?;
+        let sound = NullBuffer::from_iter((0..array.len()).map(|row| array.is_valid(row) && fault_at(row).is_none()));
+        return Ok(Arc::new(PrimitiveArray::<T>::new(array.values().clone(), Some(sound)).with_data_type(ty.arrow())));
     }
     Ok(Arc::new(array))
 }

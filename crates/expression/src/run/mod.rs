@@ -14,8 +14,12 @@ mod pieces;
 mod quotients;
 mod scaled;
 mod seconds;
+mod tried;
 
-use std::{cell::Cell, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, new_empty_array, new_null_array},
@@ -28,11 +32,12 @@ pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 pub use long::{UNFIT_DECIMAL, as_numeric};
 use model::{
-    Column, Comparison, Error, Expr, Function, Result, SqlState, Type, Value,
+    Column, Comparison, Error, Expr, Function, OnError, Result, SqlState, Type, Value,
     form::{Form, flatten},
 };
 pub use scaled::of as as_scaled;
 pub use seconds::round_seconds;
+pub use tried::unless_lenient;
 
 use crate::{builtins, facts, is_beyond_limit, values_bytes, within_limit};
 
@@ -63,6 +68,8 @@ struct Rows<'a> {
     count: usize,
     /// The results that wait for the call above them.
     held_bytes: &'a Cell<usize>,
+    /// Within `OnError::Keep`: the positions in `columns` of the rows that have failed.
+    failed: Option<&'a RefCell<Vec<u32>>>,
 }
 
 impl Compiled {
@@ -107,6 +114,7 @@ pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
         picks: None,
         count: 1,
         held_bytes: &Cell::new(0),
+        failed: None,
     })?;
     Ok(Value::from_array(&array, 0))
 }
@@ -136,7 +144,8 @@ impl CompiledNode {
             // A guard then protects what can fail, in whichever order the planner left the two.
             nodes.sort_by_key(|node| node.can_fail);
         }
-        let can_fail = facts::call_can_fail(function, args, ty) || nodes.iter().any(|node| node.can_fail);
+        let can_fail = facts::call_can_fail(function, args, ty)
+            || function != Function::Tried(OnError::Keep) && nodes.iter().any(|node| node.can_fail);
         let mut read = nodes.iter().filter(|node| !matches!(node.step, Step::Literal(_))).map(|node| node.only_column);
         let is_harmless = !can_fail && !facts::call_is_volatile(function) && !facts::call_can_swell(function);
         let only_column = read.next().flatten().filter(|&first| is_harmless && read.all(|other| other == Some(first)));
@@ -181,21 +190,26 @@ impl CompiledNode {
             (Step::Call(Function::Or, ..), _) => conditional::connective(&self.args, true, rows),
             (Step::Call(Function::Case, ..), _) => conditional::case(&self.args, rows),
             (Step::Call(Function::Coalesce, ..), _) => conditional::coalesce(&self.args, rows),
+            (Step::Call(Function::Tried(on_error), ..), _) => tried::evaluate(&self.args[0], *on_error, rows),
             (Step::Call(function, types, regexes), _) => {
                 let has_shortcut = forms::has_shortcut(*function, types);
                 let evaluate = if has_shortcut { Self::in_any_form } else { Self::evaluate };
                 let args = self.args.iter().map(|arg| evaluate(arg, rows)).collect::<Result<Vec<_>>>()?;
                 let constant = args.iter().all(|arg| arg.len() == 1) && !facts::call_is_volatile(*function);
-                let rows = if constant { 1 } else { rows.count };
-                let call = Call { args: &args, types, ty: self.ty, rows, regexes };
+                let call =
+                    Call { args: &args, types, ty: self.ty, rows: if constant { 1 } else { rows.count }, regexes };
+                let flat = |call: &Call| match facts::is_strict(*function) {
+                    true => tried::noting_failures(rows, call.args, || apply(*function, call)),
+                    false => apply(*function, call),
+                };
                 if facts::is_strict(*function) && args.iter().any(|arg| arg.logical_null_count() == arg.len()) {
                     Ok(new_null_array(&call.ty.arrow(), 1))
                 } else if !has_shortcut {
-                    apply(*function, &call)
+                    flat(&call)
                 } else if let Some(array) = forms::apply(*function, &call) {
                     Ok(array)
                 } else {
-                    apply(*function, &Call { args: &args.iter().map(flatten).collect::<Vec<_>>(), ..call })
+                    flat(&Call { args: &args.iter().map(flatten).collect::<Vec<_>>(), ..call })
                 }
             }
         }
@@ -220,7 +234,7 @@ fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
         }
         Function::OnlyRow | Function::Later => Ok(args[0].clone()),
         Function::Builtin(id) => (builtins::get(id).kernel)(call),
-        Function::And | Function::Or | Function::In | Function::Case | Function::Coalesce => {
+        Function::And | Function::Or | Function::In | Function::Case | Function::Coalesce | Function::Tried(_) => {
             Err(Error::internal(format!("{function:?} chooses which arguments to evaluate")))
         }
     }
@@ -228,7 +242,7 @@ fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
 
 impl<'a> Rows<'a> {
     fn of(batch: &'a RecordBatch, held_bytes: &'a Cell<usize>) -> Self {
-        Self { columns: batch.columns(), picks: None, count: batch.num_rows(), held_bytes }
+        Self { columns: batch.columns(), picks: None, count: batch.num_rows(), held_bytes, failed: None }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use expression::Compiled;
 use itertools::Itertools;
-use model::{Column, ColumnStats, Comparison, Expr, Function, TableStats, Value, schema_of};
+use model::{Column, ColumnStats, Comparison, Expr, Function, OnError, TableStats, Value, schema_of};
 
 use crate::{
     costing::{
@@ -246,7 +246,8 @@ impl Rules<'_> {
             Expr::Call { function: Function::Or, args, .. } => {
                 1.0 - args.iter().map(|arg| 1.0 - self.all(std::slice::from_ref(arg))).product::<f64>()
             }
-            Expr::Call { function: Function::Later, .. } => 1.0,
+            Expr::Call { function: Function::Later | Function::Tried(OnError::Raise), .. } => 1.0,
+            Expr::Call { function: Function::Tried(_), args, .. } => self.all(args),
             Expr::Call { function: Function::Not, args, .. } => 1.0 - self.all(args),
             Expr::Call { function: Function::Compare(Comparison::NotEqual), .. } => 0.9,
             Expr::Call { function: Function::IsNull, args, .. } => {

@@ -1,7 +1,7 @@
 //! What can be told of a condition from its text alone.
 
 use expression::{can_fail, fold, is_strict, is_volatile};
-use model::{Column, Comparison, Expr, Function, Type, Value};
+use model::{Column, Comparison, Expr, Function, OnError, Type, Value};
 
 /// An expression that would grow by more stays where it is, and reads the computed columns.
 const MAX_SUBSTITUTED_PARTS: usize = 1000;
@@ -12,7 +12,8 @@ const MAX_SUBSTITUTED_DEPTH: usize = Expr::MAX_DEPTH / 2;
 /// Whether it may be tried on rows that the query would have dropped before reaching it.
 ///
 /// `WHERE b.y <> 0` must keep guarding `a.x / a.y` across a join on `y`, so divisions and casts may not. Arithmetic
-/// that can only overflow may, as in PostgreSQL: otherwise `WHERE price * 2 > 10` would never reach its scan.
+/// that can only overflow may, as in PostgreSQL: otherwise `WHERE price * 2 > 10` would never reach its scan. So may
+/// what `failing` has marked for it.
 pub fn is_movable(expr: &Expr) -> bool {
     !is_volatile(expr) && !can_fail(&without_overflow(expr))
 }
@@ -21,6 +22,8 @@ pub fn is_movable(expr: &Expr) -> bool {
 fn without_overflow(expr: &Expr) -> Expr {
     let Expr::Call { function, args, ty } = expr else { return expr.clone() };
     let function = match function {
+        Function::Tried(OnError::Restart | OnError::Keep) => return Expr::Literal(Value::Null, *ty),
+        Function::Tried(OnError::Raise) => Function::OnlyRow,
         Function::Add | Function::Subtract | Function::Multiply | Function::Negate => Function::Coalesce,
         Function::Cast if args[0].ty().widens_to(*ty) => Function::Coalesce,
         Function::Divide if ty.is_numeric() && is_nonzero_literal(&args[1]) => Function::Coalesce,

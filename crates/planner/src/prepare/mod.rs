@@ -4,6 +4,7 @@ pub mod alternatives;
 mod branches;
 pub mod conditions;
 pub mod early_limit;
+pub mod failing;
 pub mod graph;
 pub mod late;
 pub mod nearest;

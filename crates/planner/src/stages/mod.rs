@@ -34,7 +34,7 @@ use crate::{
     derived::choose::{self, Reuse},
     prepare::{
         conditions::any,
-        normalize::normalize,
+        failing::{EarlyFilters, pin_arithmetic},
         tree::{LogicalNode, Lowering},
     },
     report::{
@@ -70,6 +70,7 @@ pub struct Planner {
     techniques: Techniques,
     /// Whether a point plan is taken whatever its estimates.
     insists_on_point: bool,
+    moves_overflow: bool,
     goal: Goal,
     pub(crate) context: Context,
     knowledge: Knowledge,
@@ -107,7 +108,10 @@ impl Round {
 }
 
 impl Planner {
-    pub fn new(query: Query, goal: Goal, context: Context) -> Result<Self> {
+    pub fn new(mut query: Query, goal: Goal, context: Context) -> Result<Self> {
+        if !context.settings.uses(Technique::EarlyFilters) && context.cluster_version >= model::ClusterVersion::V6 {
+            query.shared.iter_mut().chain([&mut query.root]).for_each(pin_arithmetic);
+        }
         if !query.recursions.is_empty() {
             return Parts::first_planner(query, goal, Context { derived: vec![], ..context });
         }
@@ -124,6 +128,7 @@ impl Planner {
             stats.rows = (stats.rows as f64 * scale) as u64;
             stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
         }
+        let mut early = EarlyFilters::new(&query, &context);
         let Query { mut shared, root, output, order, mut names, .. } = query;
         let validator = Validator::new(&context, &goal, shared.iter().chain([&root]).flat_map(tables));
         let mut lowering = Lowering {
@@ -137,7 +142,7 @@ impl Planner {
             may_try: context.settings.is_free() && context.settings.uses(Technique::Thresholds),
         };
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
-        let mut root = normalize(root);
+        let mut root = early.normalize(root);
         lowering.drop_repeats(&mut root, &wanted, true);
         lowering.share_stars(&mut root, &mut shared, &context);
         lowering.split_alternatives(&mut root, context.memory_bytes as f64);
@@ -150,7 +155,7 @@ impl Planner {
                 techniques = techniques.with(Technique::SharedFilters);
                 logical = Logical::Filter { input: Box::new(logical), condition };
             }
-            let mut logical = normalize(logical);
+            let mut logical = early.normalize(logical);
             lowering.drop_repeats(&mut logical, &readers.columns, lowering.counted_shared.contains(&index));
             lowering.split_alternatives(&mut logical, context.memory_bytes as f64);
             Some(lowering.lower(logical, &readers.columns))
@@ -182,6 +187,7 @@ impl Planner {
             twins,
             techniques,
             insists_on_point,
+            moves_overflow: early.moves_overflow && context.settings.uses(Technique::EarlyFilters),
             goal,
             context,
             knowledge,
@@ -284,9 +290,9 @@ impl Planner {
         self.techniques = self.techniques.with(technique);
     }
 
-    /// Whether its plans so far compute a part of an aggregation on rows that a join may yet drop.
-    pub fn sums_up_early(&self) -> bool {
-        self.rounds.iter().any(|round| round.plan.any(&|it| it.summarized.is_some()))
+    /// Whether its plans so far compute a condition's arithmetic, or a part of an aggregation, on rows that a join may yet drop.
+    pub fn may_overflow_early(&self) -> bool {
+        self.moves_overflow || self.rounds.iter().any(|round| round.plan.any(&|it| it.summarized.is_some()))
     }
 
     /// Held results that no stage from now on will read.

@@ -33,9 +33,10 @@ pub enum Technique {
     Thresholds,
     PointLookups,
     ReplicaGroups,
+    EarlyFilters,
 }
 
-const NAMES: [(Technique, &str); 18] = [
+const NAMES: [(Technique, &str); 19] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -54,6 +55,7 @@ const NAMES: [(Technique, &str); 18] = [
     (Technique::Thresholds, "thresholds"),
     (Technique::PointLookups, "point_lookups"),
     (Technique::ReplicaGroups, "replica_groups"),
+    (Technique::EarlyFilters, "early_filters"),
 ];
 
 /// A set of techniques. As text, it is their names with commas between them, or `none`, or `all`.

@@ -309,16 +309,33 @@ fn one_row_is_written_by_one_owner() {
 }
 
 #[test]
-fn a_condition_that_can_fail_stays_above_its_guard() {
+fn a_condition_that_can_fail_raises_its_own_error_only_above_the_join() {
+    use model::{Expr, Function, OnError};
     let text = "SELECT 1 FROM brands b JOIN stores s ON s.store_id = b.brand_id WHERE 100 / s.region_id > 1 AND s.region_id < 9";
-    let (warehouse, stage) = Warehouse::real().static_stage(text);
-    stage.jobs[0].plan.walk(&mut |plan| match &plan.operator {
-        Operator::Scan(scan) if scan.source == Source::Table(warehouse.table("stores")) => {
-            assert!(!expression::can_fail(&scan.filter) && scan.filter != model::Expr::TRUE);
-        }
-        Operator::Filter(_) => assert!(matches!(plan.inputs[0].operator, Operator::Join(_))),
-        _ => {}
-    });
+    for (without, expected) in
+        [("none", [vec![OnError::Restart], vec![]]), ("early_filters", [vec![OnError::Keep], vec![OnError::Raise]])]
+    {
+        let mut warehouse = Warehouse::real();
+        warehouse.context.settings.without = without.parse().unwrap();
+        let (_, stage) = warehouse.static_stage(text);
+        let mut marks = [vec![], vec![]];
+        stage.jobs[0].plan.walk(&mut |plan| {
+            let (condition, marks) = match &plan.operator {
+                Operator::Scan(scan) => (&scan.filter, &mut marks[0]),
+                Operator::Filter(condition) if matches!(plan.inputs[0].operator, Operator::Join(_)) => {
+                    (condition, &mut marks[1])
+                }
+                _ => return,
+            };
+            let unmarked = condition.replace(&mut |part| {
+                let Expr::Call { function: Function::Tried(on_error), ty, .. } = part else { return None };
+                marks.push(*on_error);
+                Some(Expr::Literal(model::Value::Null, *ty))
+            });
+            assert!(!expression::can_fail(&unmarked));
+        });
+        assert_eq!(marks, expected);
+    }
 }
 
 /// Each side that reduces another is read twice, so a plan that is walked as a tree can double with every join.

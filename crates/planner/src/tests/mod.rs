@@ -21,6 +21,7 @@ fn context(nodes: u32, stats: HashMap<TableId, Arc<TableStats>>, memory_bytes: u
     Context {
         assignment,
         coordinator: NodeId(1),
+        cluster_version: model::ClusterVersion::V6,
         replicated_from: None,
         may_inline: false,
         stats,
