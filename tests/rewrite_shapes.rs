@@ -90,6 +90,10 @@ fn used_by<'p>(query: &str, plan: &'p str) -> impl Iterator<Item = &'p str> {
         ("a join for each alternative", query.contains("d.k = e.k OR") && scans("e") > 1),
         ("a searched join", plan.contains(", searches ")),
         ("a filter that keeps rows that fail", plan.contains("holds_or_fails(")),
+        ("extremes for EXISTS", query.contains("EXISTS") && !query.contains("max(") && plan.contains("max(")),
+        ("an anti join for IS NULL", !query.contains("EXISTS") && !query.contains("NOT") && plan.contains("Anti join")),
+        ("an anti join of keys", query.contains("max(w), sum(q) FROM f WHERE") && scans("f") > 2),
+        ("an aggregation that is shared", query.matches(" AS s FROM f").count() > 1 && scans("f") == 1),
         ("an as-of lookup", plan.contains(", nearest ")),
     ];
     let techniques = plan.lines().filter_map(|line| line.strip_prefix("Techniques: ")).flat_map(|all| all.split(", "));

@@ -629,6 +629,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2680](2680-a-statement-was-cut-at-a-zero-byte.md) A statement was cut at a zero byte, and ran
 - [2681](2681-a-view-was-counted-from-a-part-of-its-rows.md) A system view was counted from a part of its rows
 - [2682](2682-explain-told-of-a-views-hidden-rows.md) EXPLAIN told of the rows that a view hides
+- [2684](2684-a-key-was-cast-before-its-tables-filter.md) A join's key was cast before its table's own filter
 - [2445](2445-a-long-copy-stayed-on-its-full-disk.md) A long COPY stayed on its own full disk (mended in part)
 - [2446](2446-a-deposed-leader-still-erased-verdicts.md) A deposed leader still erased verdicts
 - [2447](2447-a-short-stall-failed-a-commit.md) A stall of six seconds failed a commit

@@ -58,8 +58,8 @@ pub use long::Long;
 pub use moments::{LongPowerSums, Moments, PowerSums};
 pub use places::Places;
 pub use run::{
-    Compiled, UNFIT_DECIMAL, as_numeric, as_scaled, canonical, compare_in_any_form, evaluate_constant, from_text, take,
-    to_text,
+    Compiled, CompiledList, UNFIT_DECIMAL, as_numeric, as_scaled, canonical, compare_in_any_form, evaluate_constant,
+    from_text, take, to_text,
 };
 pub use typing::{
     Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, catalog_call, coalesce, common_type,

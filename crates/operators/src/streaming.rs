@@ -7,7 +7,7 @@ use arrow::{
     compute::cast,
 };
 use async_stream::try_stream;
-use expression::{Compiled, is_beyond_limit, value_limit_bytes, values_bytes, within_limit};
+use expression::{Compiled, CompiledList, is_beyond_limit, value_limit_bytes, values_bytes, within_limit};
 use futures::{StreamExt, stream};
 use model::{Batches, Column, Error, Expr, Result, SqlState, Value, logical::Series, plan::Plan};
 
@@ -52,7 +52,7 @@ pub fn filter(plan: &Plan, condition: &Expr, input: Vec<Batches>, limits: &Limit
 
 pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
     let mut columns = plan.inputs[0].columns.clone();
-    let compiled = exprs.iter().map(|(_, expr)| Compiled::new(expr, &columns)).collect::<Result<Vec<_>>>()?;
+    let compiled = CompiledList::new(&Vec::from_iter(exprs.iter().map(|it| &it.1)), &columns)?;
     columns.extend(exprs.iter().map(|&(column, _)| column));
     let projection = Projection::new(&columns, &plan.columns)?;
     // Even NULLs take this much, as when few columns are written to a wide table.
@@ -60,12 +60,11 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
     let row_bytes = width_bytes(&columns).max(width_bytes(&plan.columns)) - width_bytes(&plan.inputs[0].columns);
     Ok(in_steps(input, limits, row_bytes, move |batch| {
         let (mut arrays, mut made_bytes) = (batch.columns().to_vec(), 0);
-        for expr in &compiled {
-            let array = expr.evaluate_in_any_form(batch)?;
+        compiled.evaluate(batch, |array| {
             made_bytes += if arrays.iter().any(|had| Arc::ptr_eq(had, &array)) { 0 } else { values_bytes(&array) };
-            within_limit(made_bytes)?;
             arrays.push(array);
-        }
+            within_limit(made_bytes)
+        })?;
         // A column that is delivered again costs nothing here, but as much as a new one wherever the batch is copied.
         let (mapped, mut seen) = (projection.pick(&arrays, batch.num_rows())?, HashSet::new());
         let repeats = mapped.columns().iter().filter(|array| !seen.insert(Arc::as_ptr(array).addr()));

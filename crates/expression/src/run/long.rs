@@ -117,13 +117,16 @@ fn build(
     write: impl Fn(usize, &mut Vec<u8>) -> Result<()>,
 ) -> Result<ArrayRef> {
     let (mut bytes, mut ends) = (Vec::new(), Vec::with_capacity(rows + 1));
+    let mut is_sound = NullBufferBuilder::new(rows);
     ends.push(0);
     for row in 0..rows {
-        if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-            write(row, &mut bytes)?;
-            within_limit(bytes.len())?;
-        }
+        let is_valid = nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+        let written = if is_valid { write(row, &mut bytes) } else { Ok(()) };
+        is_sound.append(written.is_ok());
+        written.or_else(super::unless_lenient)?;
+        within_limit(bytes.len())?;
         ends.push(bytes.len() as i64);
     }
+    let nulls = NullBuffer::union(nulls.as_ref(), is_sound.finish().as_ref());
     Ok(Arc::new(LargeBinaryArray::new(OffsetBuffer::new(ends.into()), bytes.into(), nulls)))
 }

@@ -4,6 +4,7 @@
 
 mod arithmetic;
 mod cast;
+mod common;
 mod compare;
 mod conditional;
 mod forms;
@@ -27,6 +28,7 @@ use arrow::{
     datatypes::Int64Type,
 };
 pub use cast::{cast, from_text, to_text, with_padding};
+pub use common::CompiledList;
 use compare::ValueSet;
 pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};

@@ -84,7 +84,7 @@ impl Lowering<'_> {
     }
 
     /// The rows that the largest scan below `node` is expected to deliver.
-    fn most_scanned(&self, node: &Logical) -> f64 {
+    pub fn most_scanned(&self, node: &Logical) -> f64 {
         match self.estimate_scan(node) {
             Some(estimate) => estimate.rows,
             None => node.inputs().into_iter().map(|input| self.most_scanned(input)).fold(0.0, f64::max),

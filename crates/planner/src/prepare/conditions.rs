@@ -209,7 +209,26 @@ pub fn becomes_null(expr: &Expr, columns: &[Column]) -> bool {
 
 /// The conjuncts of a condition, folded, with `(a AND b) OR (a AND c)` written as `a AND (b OR c)`.
 pub fn split(condition: Expr) -> Vec<Expr> {
-    fold(condition).conjuncts().into_iter().flat_map(factor).map(null_safe).collect()
+    with_inner_negations(fold(condition)).conjuncts().into_iter().flat_map(factor).map(null_safe).collect()
+}
+
+/// `NOT (a OR b)` as `NOT a AND NOT b`, and `NOT (a AND b)` likewise, so that keys and ranges show.
+///
+/// De Morgan's laws hold with NULLs too. But a conjunct is not computed after a NULL, so what is volatile stays as it is.
+fn with_inner_negations(condition: Expr) -> Expr {
+    condition.replace(&mut |part| match part {
+        Expr::Call { function: Function::And | Function::Or, .. } => None,
+        Expr::Call { function: Function::Not, args, .. }
+            if let Expr::Call { function: inner @ (Function::And | Function::Or), args, .. } = &args[0]
+                && !is_volatile(part) =>
+        {
+            let negated =
+                |arg: &Expr| with_inner_negations(fold(Expr::call(Function::Not, [arg.clone()], Type::Boolean)));
+            let opposite = if *inner == Function::And { Function::Or } else { Function::And };
+            Some(Expr::call(opposite, args.iter().map(negated).collect::<Vec<_>>(), Type::Boolean))
+        }
+        _ => Some(part.clone()),
+    })
 }
 
 /// `a = b OR (a IS NULL AND b IS NULL)` is true exactly where `a IS NOT DISTINCT FROM b` is, which can be a join's key.

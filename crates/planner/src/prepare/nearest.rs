@@ -153,13 +153,20 @@ impl Firsts {
         (!self.partition.iter().chain(read).any(|column| searched.contains(column))).then_some(())?;
         // Keys of the other side are the same in all of these pairs.
         let mut keys = self.order.iter().filter(|key| searched.contains(&key.column));
-        let (order, with_ties) = (*keys.next()?, self.with_ties || keys.next().is_some());
+        let paths = access_paths(on, &|column| searched.contains(&column));
+        // Where any match will do, so will the first in the order that the join searches by.
+        let any_order = || match &paths.first().filter(|_| self.order.is_empty() && !self.with_ties)?.bounds[..] {
+            [bound @ expression::Link { build: Expr::Column(column), .. }] => {
+                Some(SortKey { column: *column, descending: !bound.is_lower_bound(), nulls_first: false })
+            }
+            _ => None,
+        };
+        let (order, with_ties) = (keys.next().copied().or_else(any_order)?, self.with_ties || keys.next().is_some());
         // The join loses its freedom to be reordered, which pays only where it would find very many matches.
         let is_open = |path: &expression::AccessPath| {
             let reads_order = |bound: &expression::Link| bound.build.columns() == [order.column];
             path.bounds.len() == 1 || path.bounds.iter().any(reads_order)
         };
-        let paths = access_paths(on, &|column| searched.contains(&column));
         paths.iter().any(is_open).then_some(Nearest { order, count: self.count, with_ties })
     }
 }

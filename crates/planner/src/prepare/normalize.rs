@@ -6,7 +6,7 @@ use model::{
     logical::{JoinKind, Logical},
 };
 
-use super::branches::guard_columns;
+use super::{branches::guard_columns, stored::Stored};
 use crate::prepare::conditions::{
     checks_rows, implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls,
     restriction, split, substitute, without_row_checks,
@@ -159,7 +159,7 @@ impl Join {
     /// Adds conditions for matching, and conditions on the result.
     fn add(mut self, mut on: Vec<Expr>, mut above: Vec<Expr>) -> Logical {
         let before = self.kind;
-        let mark = self.simplify(&mut above);
+        let constants = self.simplify(&mut above);
         if self.kind != before {
             on.splice(0..0, self.on.drain(..));
         }
@@ -201,17 +201,23 @@ impl Join {
         }
 
         let join = Logical::Join { kind, left: Box::new(left), right: Box::new(right), on: Expr::all(kept) };
-        filter(if let Some(mark) = mark { map(join, vec![mark]) } else { join }, above)
+        filter(if constants.is_empty() { join } else { map(join, constants) }, above)
     }
 
-    /// Takes the weakest kind that gives the same rows once `above` is applied. A mark may become a constant.
-    fn simplify(&mut self, above: &mut Vec<Expr>) -> Option<(Column, Expr)> {
+    /// Takes the weakest kind that gives the same rows once `above` is applied. Gives the columns that become constants.
+    fn simplify(&mut self, above: &mut Vec<Expr>) -> Vec<(Column, Expr)> {
         let drops_padding = |side: &Logical| {
             let columns = side.columns();
             above.iter().any(|condition| rejects_nulls(condition, &columns))
         };
         match self.kind {
             JoinKind::Left if drops_padding(&self.right) => self.kind = JoinKind::Inner,
+            // Only a padded row has a NULL in a column that no match has one in.
+            JoinKind::Left if let Some(at) = above.iter().position(|it| self.asks_for_padding(it)) => {
+                above.remove(at);
+                self.kind = JoinKind::Anti;
+                return self.right.columns().into_iter().map(|it| (it, Expr::Literal(Value::Null, it.ty))).collect();
+            }
             JoinKind::Full => match (drops_padding(&self.left), drops_padding(&self.right)) {
                 (true, true) => self.kind = JoinKind::Inner,
                 (true, false) => self.kind = JoinKind::Left,
@@ -228,13 +234,21 @@ impl Join {
                 {
                     if !take(above, |condition| *condition == test).is_empty() {
                         self.kind = kind;
-                        return Some((mark, value));
+                        return vec![(mark, value)];
                     }
                 }
             }
             _ => {}
         }
-        None
+        vec![]
+    }
+
+    fn asks_for_padding(&self, condition: &Expr) -> bool {
+        let Expr::Call { function: Function::IsNull, args, .. } = condition else { return false };
+        let (&[Expr::Column(column)], false) = (&args[..], self.on.iter().any(is_volatile)) else { return false };
+        self.right.columns().contains(&column)
+            && (self.on.iter().any(|it| rejects_nulls(it, &[column]))
+                || Stored::of(&self.right, column).is_some_and(|it| !it.may_be_null))
     }
 }
 

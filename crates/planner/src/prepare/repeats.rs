@@ -31,6 +31,9 @@ impl Lowering<'_> {
     /// Each column has one producer, so what one input adds to `read` says nothing of another's columns.
     fn visit(&mut self, node: &mut Logical, read: &mut HashSet<Column>, counted: bool) {
         model::interrupt::poll();
+        self.choose_any_partner(node, read);
+        self.compare_with_extremes(node);
+        self.send_keys_first(node, read);
         // Each copy of a row draws its own value of a volatile expression.
         match node {
             Logical::Shared { index, .. } => self.counted_shared.extend(counted.then_some(*index)),
@@ -78,9 +81,9 @@ impl Lowering<'_> {
                 self.visit(input, read, true);
             }
             Logical::Union { inputs, .. } => {
+                // An input may be a copy of another part of the query, with the same columns.
                 for (input, own) in inputs {
-                    read.extend(own.iter());
-                    self.visit(input, read, counted);
+                    self.visit(input, &mut own.iter().copied().collect(), counted);
                 }
             }
             Logical::Scan { .. } | Logical::Values { .. } | Logical::Series(_) | Logical::Input { .. } => {}
@@ -105,6 +108,6 @@ impl Lowering<'_> {
 }
 
 /// A FROM list may be written in an order that the search must be free to undo.
-fn has_cross_product(node: &Logical) -> bool {
+pub fn has_cross_product(node: &Logical) -> bool {
     matches!(node, Logical::Join { on, .. } if *on == Expr::TRUE || node.inputs().into_iter().any(has_cross_product))
 }

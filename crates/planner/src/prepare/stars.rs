@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Holding a result costs a stage, which takes about as long as scanning this many rows on each node.
-const LEAST_SCANNED_ROWS: f64 = 100_000.0;
+pub const LEAST_SCANNED_ROWS: f64 = 100_000.0;
 
 /// The result must be this small a part of its table, or holding and reading it would cost what a scan does.
 const MOST_KEPT_SHARE: f64 = 0.05;

@@ -167,6 +167,7 @@ pub struct Lowering<'a> {
     pub names: &'a mut Names,
     pub stats: &'a HashMap<TableId, Arc<TableStats>>,
     pub settings: Settings,
+    pub owners: f64,
     /// For each shared result that has a reader.
     pub shared: HashMap<usize, Readers>,
     /// The shared results that have a reader to which repeated rows matter.

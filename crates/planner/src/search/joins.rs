@@ -33,11 +33,12 @@ pub struct Group {
 }
 
 impl Search<'_> {
-    pub fn joins(&self, graph: &Graph) -> Choices {
+    pub fn joins(&self, graph: &Graph, from_above: &Learned) -> Choices {
         if self.point.is_some() {
-            return self.point_joins(graph, &self.units(graph));
+            return self.point_joins(graph, &self.units(graph, from_above));
         }
-        let mut groups: HashMap<Set, Group> = self.units(graph).into_iter().map(|group| (group.set, group)).collect();
+        let mut groups: HashMap<Set, Group> =
+            self.units(graph, from_above).into_iter().map(|group| (group.set, group)).collect();
         let mut sets = groups.keys().copied().sorted().collect_vec();
         let units = sets.iter().map(|set| (*set, groups[set].rows)).collect();
         let given =
@@ -120,11 +121,12 @@ impl Search<'_> {
     }
 
     /// What the search starts from: the largest held results, and the relations that are in none.
-    fn units(&self, graph: &Graph) -> Vec<Group> {
+    fn units(&self, graph: &Graph, from_above: &Learned) -> Vec<Group> {
         let held = self.knowledge.units(graph.id);
         let rest = held.iter().fold(graph.all(), |rest, (set, _)| rest & !set);
         let fresh = members(rest).map(|at| {
-            let (node, learned) = (&graph.relations[at].node, Learned::new(graph, at, &held));
+            let (node, mut learned) = (&graph.relations[at].node, Learned::new(graph, at, &held));
+            learned.conditions.extend(from_above.of_relation(graph, at));
             let mut choices = self.plan(node, &Learned { keys: vec![], ..learned.clone() });
             let estimate = choices.best().estimate.clone();
             let rows = self.knowledge.corrected(Origin::Relations { graph: graph.id, set: 1 << at }, &estimate);

@@ -111,7 +111,7 @@ impl Search<'_> {
                 let estimate = Estimate { rows, most_rows, ..input.estimate.clone() };
                 Arc::new(input.then(Operator::Unnest(unnest.clone()), estimate.project(columns, &[])))
             }),
-            Kind::Joins(graph) => self.joins(graph),
+            Kind::Joins(graph) => self.joins(graph, learned),
             Kind::Aggregate(input, grouping) => {
                 let learned = if self.uses(Technique::PassedKeys) { learned } else { nothing };
                 let learned = learned.of_groups(&grouping.keys);

@@ -19,7 +19,7 @@ use crate::{
         estimate::{Estimate, Matching},
     },
     prepare::{
-        conditions::{equality, is_movable, is_worth_substituting, substitute},
+        conditions::{equality, is_movable, is_worth_substituting, reads_only, substitute},
         graph::{Graph, Set},
         tree::LogicalNode,
     },
@@ -65,6 +65,26 @@ impl Learned {
             _ => None,
         };
         Self { conditions, keys: self.with_keys(renamed) }
+    }
+
+    /// The conditions on the result of `graph` that may drop rows of one of its relations.
+    ///
+    /// Not of a side that is padded: its dropped row would come back as NULLs, for which `coalesce(k, 0) = 0` holds.
+    pub fn of_relation(&self, graph: &Graph, relation: usize) -> Vec<Expr> {
+        let is_full = graph.relations.iter().flat_map(|it| &it.attachment).any(|it| it.kind == JoinKind::Full);
+        let own = &graph.relations[relation];
+        if self.conditions.is_empty() || is_full || own.attachment.is_some() {
+            return vec![];
+        }
+        let mut equal = Vec::new();
+        for class in &graph.classes {
+            let Some(&(_, ours)) = class.iter().find(|member| member.0 == 1 << relation) else { continue };
+            let is_same =
+                |it: &Column| it.ty == ours.ty && !it.ty.has_equal_spellings() && !own.node.columns.contains(it);
+            equal.extend(class.iter().map(|member| member.1).filter(is_same).map(|theirs| (theirs, ours.into())));
+        }
+        let conditions = self.conditions.iter().map(|it| substitute(it, &equal));
+        conditions.filter(|it| reads_only(it, &own.node.columns)).collect()
     }
 
     /// What drops whole groups of an aggregation by `columns`.

@@ -135,6 +135,7 @@ impl Planner {
             names: &mut names,
             stats: &context.stats,
             settings: context.settings,
+            owners: context.assignment.owners().len() as f64,
             shared: Default::default(),
             counted_shared: Default::default(),
             numbered: 0,
@@ -143,6 +144,7 @@ impl Planner {
         };
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         let mut root = early.normalize(root);
+        lowering.share_equal_aggregations(&mut root, &mut shared);
         lowering.drop_repeats(&mut root, &wanted, true);
         lowering.share_stars(&mut root, &mut shared, &context);
         lowering.split_alternatives(&mut root, context.memory_bytes as f64);

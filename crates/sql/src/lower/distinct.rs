@@ -1,49 +1,74 @@
-//! Many DISTINCT aggregates over one table, each in an aggregation of its own.
+//! Many DISTINCT aggregates over one input, which is read again for each of their arguments.
 //!
-//! Otherwise every row is repeated once for each of them, in all of their columns, which is quadratic in their number.
+//! Otherwise every row is repeated once for each argument, in all of their columns, which is quadratic in their number.
 
 use itertools::Itertools;
-use model::{Aggregate, AggregateCall, Column, Result, logical::Logical};
+use model::{Aggregate, AggregateCall, Column, Expr, Result, Type, Value, logical::Logical};
 
-use super::{Builder, Rankings, sharing::is_cheap, tree};
+use super::{Builder, Rankings, is_one_of, sharing::is_cheap, tree};
 
 /// Each aggregation has its own exchange, which for only two costs more than it saves.
 const LEAST_ARGUMENTS: usize = 3;
 
-/// Each also has operators of its own, and they all take memory at once.
-const MOST_ARGUMENTS: usize = 16;
+/// From so many on, it pays to hold an input that cannot simply be scanned again.
+const LEAST_ARGUMENTS_TO_HOLD: usize = 6;
+
+/// Each aggregation also has operators of its own, and they all take memory at once. So beyond this many arguments, those
+/// that are alike share one.
+const MOST_AGGREGATIONS: usize = 16;
+
+/// Each argument counts toward the query's limit of relations.
+const MOST_ARGUMENTS: usize = 1000;
+
+/// The calls that have one list of arguments.
+type Calls = Vec<AggregateCall>;
+
+/// A plan with the columns of its keys, and what gives each of its calls' outputs, or else NULL.
+type Part = (Logical, Vec<Column>, Vec<(Column, Expr)>);
 
 impl Builder {
     /// As `aggregate`, if `input` can be read again for each list of arguments, and will have the same rows.
     pub fn aggregate_apart(
         &mut self,
-        input: &Logical,
+        input: &mut Logical,
         keys: &mut [Column],
         plain: &[AggregateCall],
         distinct: &[AggregateCall],
     ) -> Result<Option<Logical>> {
-        let arguments = distinct.iter().map(|call| &call.args).unique().collect_vec();
-        let is_rereadable = is_cheap(input) && !tree::is_volatile(input) && tree::outer_columns(input).is_empty();
-        if !is_rereadable || !(LEAST_ARGUMENTS..=MOST_ARGUMENTS).contains(&arguments.len()) {
+        let of_arguments = |args| distinct.iter().filter(|call| &call.args == args).cloned().collect_vec();
+        let lists = distinct.iter().map(|call| &call.args).unique().map(of_arguments).collect_vec();
+        let least =
+            if is_cheap(input) && !tree::is_volatile(input) { LEAST_ARGUMENTS } else { LEAST_ARGUMENTS_TO_HOLD };
+        if !(least..=MOST_ARGUMENTS).contains(&lists.len()) || !tree::outer_columns(input).is_empty() {
             return Ok(None);
         }
-        let outputs = plain.iter().chain(distinct).map(|call| call.output).collect_vec();
-        let of_arguments = |args| (Vec::new(), distinct.iter().filter(|call| &call.args == args).cloned().collect());
-        let mut parts: Vec<(Vec<_>, Vec<_>)> = arguments.into_iter().map(of_arguments).collect();
-        parts.extend((!plain.is_empty()).then(|| (plain.to_vec(), Vec::new())));
-        let mut inputs = Vec::new();
-        for (mut plain, mut distinct) in parts {
-            let (copy, renaming) = self.copy(input)?;
-            let mut results = outputs.iter().map(|output| tree::null(output.ty)).collect_vec();
-            for call in plain.iter_mut().chain(&mut distinct) {
-                tree::call_columns_mut(call).for_each(|column| *column = renaming[column]);
-                let at = outputs.iter().position(|&output| output == call.output).expect("it is one of the calls");
-                call.output = self.twin(call.output);
-                results[at] = call.output.into();
+        let (shares, mut classes) = (lists.len() > MOST_AGGREGATIONS, Vec::<Vec<Calls>>::new());
+        for list in lists {
+            match classes.iter_mut().find(|class| shares && are_alike(&class[0], &list)) {
+                Some(class) => class.push(list),
+                None => classes.push(vec![list]),
             }
-            let own_keys = keys.iter().map(|key| renaming[key]).collect_vec();
-            let mut part = self.aggregate(copy, own_keys.clone(), plain, distinct, &Rankings::new());
-            let results = self.compute(&mut part, results);
+        }
+        if classes.len() > MOST_AGGREGATIONS {
+            return Ok(None);
+        }
+        self.make_rereadable(input)?;
+        let mut parts = Vec::new();
+        for class in classes {
+            parts.push(match &class[..] {
+                [only] => self.aggregate_copy(input, keys, Vec::new(), only.clone())?,
+                _ => self.aggregate_alike(input, keys, &class)?,
+            });
+        }
+        if !plain.is_empty() {
+            parts.push(self.aggregate_copy(input, keys, plain.to_vec(), Vec::new())?);
+        }
+        let (outputs, mut inputs) = (plain.iter().chain(distinct).map(|call| call.output).collect_vec(), Vec::new());
+        for (mut part, own_keys, results) in parts {
+            let result = |output: &Column| {
+                results.iter().find(|it| it.0 == *output).map_or(tree::null(output.ty), |it| it.1.clone())
+            };
+            let results = self.compute(&mut part, outputs.iter().map(result));
             inputs.push((part, [own_keys, results].concat()));
         }
         // Each part has a row for every group, so a result's minimum is the only value that it has.
@@ -62,4 +87,59 @@ impl Builder {
             calls,
         )))
     }
+
+    fn aggregate_copy(
+        &mut self,
+        input: &Logical,
+        keys: &[Column],
+        mut plain: Calls,
+        mut distinct: Calls,
+    ) -> Result<Part> {
+        let ((copy, renaming), mut results) = (self.copy(input)?, Vec::new());
+        for call in plain.iter_mut().chain(&mut distinct) {
+            tree::call_columns_mut(call).for_each(|column| *column = renaming[column]);
+            let own = self.twin(call.output);
+            results.push((std::mem::replace(&mut call.output, own), own.into()));
+        }
+        let keys = keys.iter().map(|key| renaming[key]).collect_vec();
+        Ok((self.aggregate(copy, keys.clone(), plain, distinct, &Rankings::new()), keys, results))
+    }
+
+    /// Puts the values of all arguments into one column, and groups by the number of the argument too.
+    fn aggregate_alike(&mut self, input: &Logical, keys: &[Column], class: &[Calls]) -> Result<Part> {
+        let mut inputs = Vec::new();
+        for (number, calls) in class.iter().enumerate() {
+            let (mut copy, renaming) = self.copy(input)?;
+            let mut own = keys.iter().chain(&calls[0].args).map(|column| renaming[column]).collect_vec();
+            own.extend(self.compute(&mut copy, [Expr::Literal(Value::Int(number as i64), Type::Integer)]));
+            inputs.push((copy, own));
+        }
+        let own_keys = keys.iter().map(|&key| self.twin(key)).collect_vec();
+        let (value, number) = (self.twin(class[0][0].args[0]), self.names.column("distinct argument", Type::Integer));
+        if keys.is_empty() {
+            // There is a result even without rows. A NULL makes it, and adds nothing to it.
+            let columns = vec![self.twin(value), self.twin(number)];
+            let rows = (0..class.len()).map(|number| vec![Value::Null, Value::Int(number as i64)]).collect();
+            inputs.push((Logical::Values { columns: columns.clone(), rows }, columns));
+        }
+        let own =
+            |call: &AggregateCall| AggregateCall { args: vec![value], output: self.twin(call.output), ..call.clone() };
+        let (calls, mut results) = (class[0].iter().map(own).collect_vec(), Vec::new());
+        for (at, list) in class.iter().enumerate() {
+            let result = |own: &AggregateCall| tree::when(is_one_of(number, [at]), own.output.into());
+            results.extend(list.iter().map(|call| call.output).zip(calls.iter().map(result)));
+        }
+        let values = Logical::Union { inputs, columns: [&own_keys[..], &[value, number]].concat() };
+        let part = self.aggregate(values, [&own_keys[..], &[number]].concat(), Vec::new(), calls, &Rankings::new());
+        Ok((part, own_keys, results))
+    }
+}
+
+/// Whether both apply the same functions to one argument of the same type.
+fn are_alike(ours: &Calls, theirs: &Calls) -> bool {
+    let shape = |call: &AggregateCall| match (&call.args[..], &call.order[..]) {
+        ([argument], []) => Some((call.function, argument.ty, call.output.ty)),
+        _ => None,
+    };
+    ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(a, b)| shape(a).is_some() && shape(a) == shape(b))
 }

@@ -27,7 +27,7 @@ impl Builder {
         let arguments: Vec<_> = distinct.iter().map(|call| call.args.clone()).unique().collect();
         let is_ranked = |call: &AggregateCall| rankings.contains_key(&call.output);
         let mut weights = HashMap::new();
-        let Some(merges) = plain.iter().map(|call| call.function.merge()).collect::<Option<Vec<_>>>() else {
+        if plain.iter().any(|call| call.function.merge().is_none()) {
             // A call that cannot be computed in parts needs all rows, so repeated values are blanked instead.
             for args in arguments {
                 let partition = [&keys[..], &args].concat();
@@ -42,27 +42,10 @@ impl Builder {
             }
             self.keep_candidates(&mut input, &keys, &mut distinct, rankings, &weights);
             return tree::aggregate(input, keys, [plain, without_fields(distinct)].concat());
-        };
-        // Each row is repeated for each list of arguments, with the other lists blanked. Grouping by all of them
-        // then leaves each list's distinct values, and not the distinct combinations of the lists.
-        if arguments.len() > 1 {
-            let copy = self.repeat(&mut input, "distinct argument", arguments.len());
-            self.blank(&mut input, plain.iter_mut(), &is_one_of(copy, [0]));
-            for (number, args) in arguments.iter().enumerate() {
-                let only = is_one_of(copy, [number]);
-                let blanked = self.compute(&mut input, args.iter().map(|&arg| tree::when(only.clone(), arg.into())));
-                let renaming: tree::Renaming = args.iter().copied().zip(blanked).collect();
-                for call in distinct.iter_mut().filter(|call| call.args == *args) {
-                    tree::call_columns_mut(call).for_each(|column| *column = renaming[column]);
-                }
-            }
         }
+        self.separate_arguments(&mut input, &mut plain, &mut distinct);
         let fine_keys = keys.iter().chain(distinct.iter().flat_map(|call| &call.args)).copied().collect();
-        for (call, function) in plain.iter_mut().zip(merges) {
-            let part = self.twin(call.output);
-            let output = std::mem::replace(&mut call.output, part);
-            distinct.push(AggregateCall { function, args: vec![part], order: Vec::new(), output });
-        }
+        distinct.extend(self.split_calls(&mut plain));
         for value in distinct.iter().filter(|call| is_ranked(call)).map(|call| call.args[0]).unique() {
             let counted = plain.iter().position(|call| call.function == Aggregate::Count && call.args == [value]);
             let at = counted.unwrap_or_else(|| {
@@ -74,6 +57,71 @@ impl Builder {
         let mut values = tree::aggregate(input, fine_keys, plain);
         self.keep_candidates(&mut values, &keys, &mut distinct, rankings, &weights);
         tree::aggregate(values, keys, without_fields(distinct))
+    }
+
+    /// Each row is repeated for each list of arguments, with the other lists blanked. Grouping by all of them
+    /// then leaves each list's distinct values, and not the distinct combinations of the lists.
+    fn separate_arguments(&mut self, input: &mut Logical, plain: &mut [AggregateCall], distinct: &mut [AggregateCall]) {
+        let arguments: Vec<_> = distinct.iter().map(|call| call.args.clone()).unique().collect();
+        if arguments.len() > 1 {
+            let copy = self.repeat(input, "distinct argument", arguments.len());
+            self.blank(input, plain.iter_mut(), &is_one_of(copy, [0]));
+            for (number, args) in arguments.iter().enumerate() {
+                let only = is_one_of(copy, [number]);
+                let blanked = self.compute(input, args.iter().map(|&arg| tree::when(only.clone(), arg.into())));
+                let renaming: tree::Renaming = args.iter().copied().zip(blanked).collect();
+                for call in distinct.iter_mut().filter(|call| call.args == *args) {
+                    tree::call_columns_mut(call).for_each(|column| *column = renaming[column]);
+                }
+            }
+        }
+    }
+
+    /// Makes `calls` give partial results, and returns the calls that merge those.
+    fn split_calls(&mut self, calls: &mut [AggregateCall]) -> Vec<AggregateCall> {
+        let split = |call: &mut AggregateCall| {
+            let (function, part) = (call.function.merge().expect("the caller has checked"), self.twin(call.output));
+            AggregateCall {
+                function,
+                args: vec![part],
+                order: Vec::new(),
+                output: std::mem::replace(&mut call.output, part),
+            }
+        };
+        calls.iter_mut().map(split).collect()
+    }
+
+    /// As `roll_up`, for DISTINCT calls: the rows are repeated for each set only after their repeated values are gone.
+    ///
+    /// A coarser group's distinct values are those of its finest groups. Their counts do not add up, so each set drops
+    /// repeated values once more. With one argument, the rows are already partitioned for that.
+    pub fn roll_up_distinct(
+        &mut self,
+        plan: &mut Logical,
+        keys: &mut Vec<Column>,
+        sets: &[Vec<usize>],
+        (plain, distinct): (&[AggregateCall], &[AggregateCall]),
+    ) -> Option<Column> {
+        // PostgreSQL adds distinct floats in their order.
+        let is_orderless = |call: &AggregateCall| {
+            call.order.is_empty()
+                && !(call.function == Aggregate::Sum && matches!(call.output.ty, Type::Real | Type::Double))
+        };
+        let can_merge = |call: &AggregateCall| call.function.merge().is_some() && call.order.is_empty();
+        let has_finest = sets.iter().any(|set| (0..keys.len()).all(|key| set.contains(&key)));
+        (has_finest && plain.iter().all(can_merge) && distinct.iter().all(is_orderless)).then_some(())?;
+        let (mut parts, mut distinct) = (plain.to_vec(), distinct.to_vec());
+        let with_arguments = |keys: &[Column], calls: &[AggregateCall]| {
+            keys.iter().chain(calls.iter().flat_map(|call| &call.args)).copied().collect_vec()
+        };
+        self.separate_arguments(plan, &mut parts, &mut distinct);
+        let mut merges = self.split_calls(&mut parts);
+        let mut values = tree::aggregate(tree::take(plan), with_arguments(keys, &distinct), parts);
+        let set = self.expand_sets(&mut values, keys, sets, &mut merges.iter_mut().chain(&mut distinct).collect_vec());
+        let (all_keys, totals) = ([&[set], &keys[..]].concat(), self.split_calls(&mut merges));
+        let values = tree::aggregate(values, with_arguments(&all_keys, &distinct), merges);
+        *plan = tree::aggregate(values, all_keys, [without_fields(distinct), totals].concat());
+        Some(set)
     }
 
     /// A sum of floats depends on the order of its terms. An aggregation has no order, but a window adds in its own. So

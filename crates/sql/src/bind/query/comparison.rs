@@ -126,6 +126,12 @@ impl QueryBinder<'_> {
     pub fn quantified(&mut self, left: &ast::Expr, operator: &str, right: &ast::Expr, all: bool) -> Result<Expr> {
         match unnested(right) {
             ast::Expr::Subquery(query) => self.against_subquery(left, operator, query, all),
+            // The array would be searched from its start for every row, where the subquery's rows can be hashed.
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. })
+                if name.to_string().eq_ignore_ascii_case("array") && row_items(left).is_none() =>
+            {
+                self.against_subquery(left, operator, query, all)
+            }
             array => self.against_array(left, operator, array, all),
         }
     }

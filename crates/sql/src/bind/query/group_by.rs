@@ -232,8 +232,13 @@ impl QueryBinder<'_> {
                 output,
             });
         }
-        let may_roll_up = sets.len() > 1 && distinct_calls.is_empty();
-        let mut set = if may_roll_up { self.builder.roll_up(plan, &mut keys, &sets, &plain)? } else { None };
+        let mut set = match (sets.len() > 1, distinct_calls.is_empty()) {
+            (true, true) => self.builder.roll_up(plan, &mut keys, &sets, &plain)?,
+            (true, false) if rankings.is_empty() => {
+                self.builder.roll_up_distinct(plan, &mut keys, &sets, (&plain, &distinct_calls))
+            }
+            _ => None,
+        };
         if set.is_none() {
             let mut calls = plain.iter_mut().chain(&mut distinct_calls).collect_vec();
             set = (sets.len() > 1).then(|| self.builder.expand_sets(plan, &mut keys, &sets, &mut calls));
