@@ -45,7 +45,7 @@ So the loops of fixed-width values, of casts from text, of long numerics and of 
 ## Overflow
 
 063 let arithmetic move, and accepted an overflow in a row that a join would drop. That is also a leak: `WHERE note = 'guess' AND id * 2147483647 > 0` fails exactly if the view hides such a row.
-Now an overflow in a query with a join and such a condition also starts it again, and the second attempt keeps all arithmetic where it was written. A true overflow is then found twice.
+Now an overflow in a query that has such a condition, and a join, a grouping or a window, also starts it again, and the second attempt keeps all arithmetic where it was written. A true overflow is then found twice.
 
 ## What it costs
 

@@ -31,9 +31,13 @@ pub struct EarlyFilters {
     on_error: Option<OnError>,
     /// Within a scan, a condition is estimated from the table's sample. Only a join has use for that.
     has_joins: bool,
+    /// Whether a condition could move below something that drops rows.
+    drops_rows: bool,
     has_volatile_shared: bool,
     /// Whether a condition has been moved with its overflow unmarked, as `is_movable` allows.
     pub moves_overflow: bool,
+    /// Whether one has been marked to restart the statement.
+    pub is_used: bool,
 }
 
 impl EarlyFilters {
@@ -49,8 +53,12 @@ impl EarlyFilters {
                 OnError::Keep
             }),
             has_joins: has(&|it| matches!(it, Logical::Join { .. })),
+            drops_rows: has(&|it| {
+                matches!(it, Logical::Join { .. } | Logical::Aggregate { .. } | Logical::Window { .. })
+            }),
             has_volatile_shared: query.shared.iter().any(|it| any(it, &has_volatile_expr)),
             moves_overflow: false,
+            is_used: false,
         }
     }
 
@@ -64,6 +72,7 @@ impl EarlyFilters {
         if !has_marked {
             return node;
         }
+        self.is_used = self.on_error == Some(OnError::Restart);
         drop_hints(&mut node);
         normalize(node)
     }
@@ -81,7 +90,7 @@ impl EarlyFilters {
             let (mut follows_volatile, mut marked) = (is_below_volatile, Vec::new());
             for condition in condition.clone().conjuncts() {
                 follows_volatile |= is_volatile(&condition);
-                self.moves_overflow |= self.has_joins && can_fail(&condition) && is_movable(&condition);
+                self.moves_overflow |= self.drops_rows && can_fail(&condition) && is_movable(&condition);
                 // A subquery's check for a second row has its own early form: `without_row_checks`.
                 if follows_volatile
                     || is_movable(&condition)

@@ -140,7 +140,9 @@ impl Lowering<'_> {
         let keys = conditions.iter().map(|it| join_key(it, &lefts, &rights)).collect::<Option<Vec<_>>>()?;
         let [left_rows, right_rows] = [left, right].map(|side| self.most_scanned(side));
         let matched = left_rows.min(right_rows * self.partners(left, keys.iter().map(|key| key.0)).unwrap_or(1.0));
-        let pairs = matched * self.partners(right, keys.iter().map(|key| key.1)).unwrap_or(1.0);
+        // An expression such as `id % 5` can make many rows of each value of a unique column.
+        let least = if keys.iter().all(|key| hashes_as(key.1).is_some()) { 1.0 } else { FEW_PARTNERS };
+        let pairs = matched * self.partners(right, keys.iter().map(|key| key.1)).unwrap_or(1.0).max(least);
         // The pairs have the whole rows of the table, and the right side only what is assigned.
         (!keys.is_empty() && pairs > FEW_PAIRS.max(right_rows / 2.0)).then_some(())?;
         let mut exprs = Vec::new();

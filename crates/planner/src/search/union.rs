@@ -29,7 +29,11 @@ impl Search<'_> {
         let inputs = inputs.iter().map(plans).collect_vec();
         let keys = inputs.iter().take(1).flatten().filter_map(|it| key_of(it)).filter(|key| !key.is_empty());
         let by = |key: Vec<usize>| -> Option<Vec<_>> {
-            inputs.iter().map(|plans| plans.iter().find(|it| has_key(it, &key)).cloned()).collect()
+            let follows = |plan: &&Arc<Candidate>| plan.rows() <= FOLLOWING_SHARE * inputs[0][0].rows();
+            let with_key = |plans: &Vec<Arc<Candidate>>| {
+                plans.iter().find(|it| has_key(it, &key)).or(plans.first().filter(follows)).cloned()
+            };
+            inputs.iter().map(with_key).collect()
         };
         let keyed = keys.filter(|_| inputs.iter().any(|plans| plans.len() > 1)).filter_map(by);
         let cheapest = inputs.iter().map(|plans| plans[0].clone()).collect();

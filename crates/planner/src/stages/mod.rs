@@ -164,6 +164,9 @@ impl Planner {
         };
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();
+        if early.is_used {
+            techniques = techniques.with(Technique::EarlyFilters);
+        }
         let scans = shared.iter().flatten().chain([&root]).flat_map(LogicalNode::scans).collect_vec();
         let mut knowledge = Knowledge::new(CommonValues::new(scale));
         if !shared.is_empty() {

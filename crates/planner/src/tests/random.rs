@@ -479,6 +479,12 @@ impl<'a> Generator<'a> {
             2 | 3 if self.suits_rollups => {
                 Expr::call(Function::Case, [self.condition(columns), number, self.literal()], Type::BigInt)
             }
+            // The planner cannot tell that it never fails.
+            4 => {
+                let [one, four] = [1, 4].map(|value| Expr::Literal(Value::Int(value), Type::BigInt));
+                let divisor = Expr::call(Function::Add, [number, one], Type::BigInt);
+                Expr::call(Function::Divide, [four, divisor], Type::BigInt)
+            }
             _ => number,
         }
     }
