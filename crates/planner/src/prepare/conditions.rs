@@ -1,7 +1,7 @@
 //! What can be told of a condition from its text alone.
 
 use expression::{can_fail, fold, is_strict, is_volatile};
-use model::{Column, Comparison, Expr, Function, Type, Value};
+use model::{Column, Comparison, Expr, Function, OnError, Type, Value};
 
 /// An expression that would grow by more stays where it is, and reads the computed columns.
 const MAX_SUBSTITUTED_PARTS: usize = 1000;
@@ -12,7 +12,8 @@ const MAX_SUBSTITUTED_DEPTH: usize = Expr::MAX_DEPTH / 2;
 /// Whether it may be tried on rows that the query would have dropped before reaching it.
 ///
 /// `WHERE b.y <> 0` must keep guarding `a.x / a.y` across a join on `y`, so divisions and casts may not. Arithmetic
-/// that can only overflow may, as in PostgreSQL: otherwise `WHERE price * 2 > 10` would never reach its scan.
+/// that can only overflow may, as in PostgreSQL: otherwise `WHERE price * 2 > 10` would never reach its scan. So may
+/// what `failing` has marked for it.
 pub fn is_movable(expr: &Expr) -> bool {
     !is_volatile(expr) && !can_fail(&without_overflow(expr))
 }
@@ -21,6 +22,8 @@ pub fn is_movable(expr: &Expr) -> bool {
 fn without_overflow(expr: &Expr) -> Expr {
     let Expr::Call { function, args, ty } = expr else { return expr.clone() };
     let function = match function {
+        Function::Tried(OnError::Restart | OnError::Keep) => return Expr::Literal(Value::Null, *ty),
+        Function::Tried(OnError::Raise) => Function::OnlyRow,
         Function::Add | Function::Subtract | Function::Multiply | Function::Negate => Function::Coalesce,
         Function::Cast if args[0].ty().widens_to(*ty) => Function::Coalesce,
         Function::Divide if ty.is_numeric() && is_nonzero_literal(&args[1]) => Function::Coalesce,
@@ -206,7 +209,26 @@ pub fn becomes_null(expr: &Expr, columns: &[Column]) -> bool {
 
 /// The conjuncts of a condition, folded, with `(a AND b) OR (a AND c)` written as `a AND (b OR c)`.
 pub fn split(condition: Expr) -> Vec<Expr> {
-    fold(condition).conjuncts().into_iter().flat_map(factor).map(null_safe).collect()
+    with_inner_negations(fold(condition)).conjuncts().into_iter().flat_map(factor).map(null_safe).collect()
+}
+
+/// `NOT (a OR b)` as `NOT a AND NOT b`, and `NOT (a AND b)` likewise, so that keys and ranges show.
+///
+/// De Morgan's laws hold with NULLs too. But a conjunct is not computed after a NULL, so what is volatile stays as it is.
+fn with_inner_negations(condition: Expr) -> Expr {
+    condition.replace(&mut |part| match part {
+        Expr::Call { function: Function::And | Function::Or, .. } => None,
+        Expr::Call { function: Function::Not, args, .. }
+            if let Expr::Call { function: inner @ (Function::And | Function::Or), args, .. } = &args[0]
+                && !is_volatile(part) =>
+        {
+            let negated =
+                |arg: &Expr| with_inner_negations(fold(Expr::call(Function::Not, [arg.clone()], Type::Boolean)));
+            let opposite = if *inner == Function::And { Function::Or } else { Function::And };
+            Some(Expr::call(opposite, args.iter().map(negated).collect::<Vec<_>>(), Type::Boolean))
+        }
+        _ => Some(part.clone()),
+    })
 }
 
 /// `a = b OR (a IS NULL AND b IS NULL)` is true exactly where `a IS NOT DISTINCT FROM b` is, which can be a join's key.

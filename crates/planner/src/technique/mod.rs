@@ -35,6 +35,7 @@ pub enum Technique {
     Ranges,
     PointLookups,
     ReplicaGroups,
+    EarlyFilters,
 }
 
 const NAMES: [(Technique, &str); 19] = [
@@ -57,6 +58,7 @@ const NAMES: [(Technique, &str); 19] = [
     (Technique::Ranges, "ranges"),
     (Technique::PointLookups, "point_lookups"),
     (Technique::ReplicaGroups, "replica_groups"),
+    (Technique::EarlyFilters, "early_filters"),
 ];
 
 /// A set of techniques. As text, it is their names with commas between them, or `none`, or `all`.
