@@ -38,7 +38,7 @@ pub enum Technique {
     EarlyFilters,
 }
 
-const NAMES: [(Technique, &str); 19] = [
+const NAMES: [(Technique, &str); 20] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
