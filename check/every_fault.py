@@ -1,18 +1,15 @@
-"""Makes every kind of fault once, and judges the records. To save time, as many clusters as the cores allow run side by side, each with a share."""
+"""Makes every kind of fault once, and judges the records. To save time, several clusters run side by side, each with a share."""
 
 import argparse
-import os
 import random
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import record
 from schedule import STEPS
 
 OVERHEAD_S = 8  # What a fault takes beside the time for which it is held, roughly.
-CORES_PER_CLUSTER = 3  # With its clients, one keeps over two busy. The promised times assume that it gets them.
 
 
 def shares(clusters, rng):
@@ -34,16 +31,14 @@ if __name__ == "__main__":
     parser.add_argument("--clusters", type=int, default=6)
     args, options = parser.parse_known_args()
     args.record.mkdir(parents=True)
-
-    def run(number, share):
+    runs = []
+    for number, share in enumerate(shares(args.clusters, random.Random(args.seed))):
         command = [sys.executable, Path(__file__).with_name("run.py"), "--once", "--faults", ",".join(share), *options]
         command += ["--record", args.record / str(number), "--seed", str(args.seed * args.clusters + number)]
-        with open(args.record / f"{number}.txt", "w") as file:
-            return subprocess.run(command, stdout=file, stderr=file).returncode
-
-    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_CLUSTER)) as pool:
-        codes = list(pool.map(run, range(args.clusters), shares(args.clusters, random.Random(args.seed))))
-    for output in (args.record / f"{number}.txt" for number in range(args.clusters)):
+        with open(output := args.record / f"{number}.txt", "w") as file:
+            runs.append((subprocess.Popen(command, stdout=file, stderr=file), output))
+    codes = [process.wait() for process, _ in runs]
+    for _, output in runs:
         print(f"--- {output} ---\n{output.read_text()}")
     missing = unreached(record.read(args.record))
     print(f"These faults were not made: {', '.join(missing)}" if missing else f"All {len(STEPS)} faults were made.")

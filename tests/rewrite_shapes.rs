@@ -11,7 +11,7 @@ use crate::harness::{Client, Cluster, patiently};
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn no_rewrite_changes_an_answer() {
-    let run = std::env::var("SHAPES").unwrap_or("1 800 5".into());
+    let run = std::env::var("SHAPES").unwrap_or("1 1270 5".into());
     let run = Vec::from_iter(run.split(' ').map(|number| number.parse::<u64>().unwrap()));
     let [seed, queries, nodes] = run[..] else { panic!("SHAPES has three numbers") };
     compare(
@@ -33,7 +33,7 @@ async fn no_rewrite_changes_an_answer() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn no_technique_for_many_nodes_changes_an_answer() {
-    compare(2, 300, 32, &["grid", "replica_groups", "broadcast_once", "passed_keys"]).await;
+    compare(2, 475, 32, &["grid", "replica_groups", "broadcast_once", "passed_keys"]).await;
 }
 
 /// `reached` are those that many of the plans use, whatever the samples of the tables are.

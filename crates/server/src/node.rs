@@ -289,7 +289,6 @@ fn ticket_limits(pool_bytes: usize, threads: usize) -> TicketLimits {
     TicketLimits { short: SHORT_TICKETS_PER_HEAVY * heavy, heavy }
 }
 
-/// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.
 /// If `--alone` worked in a larger cluster, it would stay in the options until the day of a restore from an old disk.
 fn check_is_alone(catalog: &Catalog) -> Result<()> {
     let snapshot = catalog.latest();
@@ -300,6 +299,7 @@ fn check_is_alone(catalog: &Catalog) -> Result<()> {
         .with_hint("Give --join the addresses of the other nodes instead."))
 }
 
+/// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.
 fn lock(dir: &Path) -> Result<File> {
     let file = make_private(dir).and_then(|()| File::create(dir.join("lock")));
     let file = file.map_err(|error| failed(format!("cannot use {}", dir.display()), error))?;

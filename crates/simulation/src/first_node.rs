@@ -32,7 +32,7 @@ fn rolled_back(seed: u64, root: &Path, few: usize, machines: usize) -> Cluster {
 fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
     Runner::new(0..6).expect_no_failure(|seed, root| {
         let mut cluster = rolled_back(seed, root, 1, 3);
-        cluster.may_halt = true;
+        cluster.may_be_refused = true;
         cluster.isolate(&[1]);
         match seed % 3 {
             0 => cluster.join(1, [1]),
@@ -53,7 +53,7 @@ fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
 fn a_first_node_with_an_empty_disk_founds_no_cluster_beside_the_one_that_calls_it() {
     Runner::new(0..6).expect_no_failure(|seed, root| {
         let mut cluster = rolled_back(seed, root, 1, 3);
-        cluster.may_halt = true;
+        cluster.may_be_refused = true;
         cluster.wipe(1);
         cluster.run_for(Duration::from_secs([5, 10, 70][seed as usize % 3]));
         cluster.start_as(1, Start::InitUnlessKnown(Vec::new()));

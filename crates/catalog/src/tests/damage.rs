@@ -111,7 +111,9 @@ async fn the_log_of_another_cluster_is_refused_with_or_without_an_identity_besid
     let seed = ours.address(0);
     for complaint in ["belongs to node 1 of cluster", "no identity"] {
         ours.stop(2).await;
-        fs::copy(theirs.dir(0).join("voter.redb"), ours.dir(2).join("voter.redb")).unwrap();
+        for file in ["voter.redb", "voter.wal"] {
+            fs::copy(theirs.dir(0).join(file), ours.dir(2).join(file)).unwrap();
+        }
         if complaint == "no identity" {
             fs::remove_file(ours.dir(2).join("identity")).unwrap();
         }

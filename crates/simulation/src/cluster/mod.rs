@@ -64,6 +64,8 @@ pub struct Cluster {
     pub holds_commits: watch::Sender<bool>,
     /// Whether a node may end because it has met another history.
     pub may_halt: bool,
+    /// Whether a node's options may be refused when it starts.
+    pub may_be_refused: bool,
     network: Arc<Mutex<Network>>,
     machines: Vec<Machine>,
     root: PathBuf,
@@ -129,6 +131,7 @@ impl Cluster {
             leaving: None,
             holds_commits: watch::Sender::new(false),
             may_halt: false,
+            may_be_refused: false,
             network,
             machines: Vec::new(),
             root: root.into(),
@@ -463,7 +466,11 @@ impl Cluster {
     fn supervise(&mut self, machine: usize, now: Duration) {
         if let Some(error) = self.machines[machine - 1].node.as_ref().and_then(|node| node.exit.get().cloned()) {
             self.note(format_args!("n{machine} ends: {error}"));
-            let is_expected = if error.state == SqlState::OBJECT_IN_USE { self.has_clones } else { self.may_halt };
+            let is_expected = match error.state {
+                SqlState::OBJECT_IN_USE => self.has_clones,
+                SqlState::INVALID_PARAMETER_VALUE => self.may_be_refused,
+                _ => self.may_halt,
+            };
             assert!(is_expected, "n{machine} had no reason to end");
             self.stop(machine, false);
             self.machines[machine - 1].exits.push(error);
