@@ -89,11 +89,12 @@ async fn a_large_table_is_copied_and_then_takes_the_changes_since() {
 async fn a_transaction_whose_rewrite_took_later_rows_commits_them_but_cannot_read_them() {
     let cluster = Cluster::start(3).await;
     let (altering, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    other.run("CREATE TABLE another AS SELECT 1 AS id").await;
     for rows in [100, 60_000] {
         other.run("DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, v int)").await;
         other.run(&format!("INSERT INTO t SELECT id, 1 FROM generate_series(1, {rows}) id")).await;
         let rewrite_after = async |write: &str, change: &str| {
-            altering.run("BEGIN; SELECT count(*) FROM t").await;
+            altering.run("BEGIN; SELECT count(*) FROM another").await;
             other.run(write).await;
             patiently(altering.simple_query(&format!("ALTER TABLE t {change}"))).await
         };
@@ -112,5 +113,24 @@ async fn a_transaction_whose_rewrite_took_later_rows_commits_them_but_cannot_rea
 
         rewrite_after("TRUNCATE t", "ADD w int DEFAULT 1").await.unwrap();
         assert_eq!(altering.state("COMMIT").await, "40001");
+    }
+}
+
+#[tokio::test]
+async fn a_rewrite_does_not_let_its_transaction_discard_rows_that_it_has_not_seen() {
+    let cluster = Cluster::start(3).await;
+    let (archiving, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    other.run("CREATE TABLE archive (id int, note text)").await;
+    for rows in [10, 60_000] {
+        other.run("DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, v int, note text)").await;
+        other.run(&format!("INSERT INTO t SELECT id, 1, 'old' FROM generate_series(1, {rows}) id")).await;
+        for (id, discard) in (-3..).zip(["TRUNCATE t", "DROP TABLE t", "ALTER TABLE t DROP note"]) {
+            archiving.run("BEGIN; INSERT INTO archive SELECT id, note FROM t").await;
+            other.run(&format!("INSERT INTO t VALUES ({id}, 1, 'new')")).await;
+            let rest = format!("ALTER TABLE t ALTER v TYPE bigint; {discard}; COMMIT");
+            assert!(!commits(&archiving, &rest).await, "{discard}");
+            archiving.run("ROLLBACK").await;
+        }
+        assert_eq!(other.row("SELECT count(*) FROM t WHERE note = 'new'").await, "3");
     }
 }

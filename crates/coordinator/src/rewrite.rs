@@ -48,11 +48,13 @@ impl Copy<'_> {
     pub async fn run(self, run: &mut Run, transaction: &mut Transaction) -> Result<Copied> {
         let (snapshot, id) = (run.view.snapshot.clone(), self.old.id);
         let (began, unchanged) = (snapshot.version(), self.unchanged_columns());
-        // A later version has none of what the transaction has done to the table.
+        // A later version has none of what the transaction has done to the table. And if it has read the table, it might
+        // go on to discard later rows in the belief that it has seen all.
         let may_follow = snapshot.cluster_version() >= ClusterVersion::V6
             && run.view.pin.snapshot().table_by_id(id).as_ref() == Some(self.old)
             && !snapshot.has_changed_segments(id)
             && !transaction.has_written_to(id)
+            && !transaction.has_read(id)
             && !model::temporary::is_temporary(&self.old.schema);
         let is_small = snapshot.rows(id) <= SMALL_ROWS && snapshot.bytes(id) <= SMALL_BYTES;
         let with_ids = if is_small { None } else { self.with_ids() };

@@ -198,6 +198,10 @@ impl Transaction {
         self.intent.as_ref()
     }
 
+    pub(crate) fn has_read(&self, table: TableId) -> bool {
+        self.read.contains(&table)
+    }
+
     pub(crate) fn has_written_to(&self, table: TableId) -> bool {
         self.writes.iter().any(|(own, _)| own.id == table)
     }
