@@ -25,7 +25,8 @@ impl Shards {
         account: &Account,
     ) -> Result<Written> {
         let (mut input, own_columns) = (in_order(table, input, account), Vec::from_iter(0..table.columns.len()));
-        let (mut load, _writing) = (Load::new(self, snapshot, table, intent, account), self.0.writing.clone());
+        let mut load = Load::new(self, snapshot, table, intent, account);
+        let _listed = self.0.running.list(table.id, load.origin);
         let mut statistics = Collector::new(table.columns.iter().map(|column| column.ty), rand::random());
         let mut reservation = account.reservation();
         while let Some(batch) = input.try_next().await? {
