@@ -61,6 +61,7 @@ async fn a_row_fails_only_if_it_gets_to_the_filter() {
     {
         assert_eq!(ann.row(&count(condition)).await, "400", "{condition}");
     }
+    assert_eq!(ann.row(&count("lpad('a', CASE WHEN store = 'secret' THEN qty END) IS NOT NULL")).await, "0");
     let computed = "SELECT count(*) FROM (SELECT qty * 2 AS twice FROM sold WHERE store = 'secret') s WHERE twice > 0";
     assert_eq!(ann.row(computed).await, "0");
 

@@ -40,10 +40,10 @@ pub const ALL: &[Builtin] = &[
     total!("btrim trim", (text: Text, set: Text) -> Text, text.trim_matches(is_among(set))),
     total!("ltrim", (text: Text, set: Text) -> Text, text.trim_start_matches(is_among(set))),
     total!("rtrim", (text: Text, set: Text) -> Text, text.trim_end_matches(is_among(set))),
-    total!("lpad", (text: Text, width: Int) -> Text, pad(text, width, " ", true)?),
-    total!("rpad", (text: Text, width: Int) -> Text, pad(text, width, " ", false)?),
-    total!("lpad", (text: Text, width: Int, fill: Text) -> Text, pad(text, width, fill, true)?),
-    total!("rpad", (text: Text, width: Int, fill: Text) -> Text, pad(text, width, fill, false)?),
+    fallible!("lpad", (text: Text, width: Int) -> Text, pad(text, width, " ", true)?).failing(may_be_too_wide),
+    fallible!("rpad", (text: Text, width: Int) -> Text, pad(text, width, " ", false)?).failing(may_be_too_wide),
+    fallible!("lpad", (text: Text, width: Int, fill: Text) -> Text, pad(text, width, fill, true)?).failing(may_be_too_wide),
+    fallible!("rpad", (text: Text, width: Int, fill: Text) -> Text, pad(text, width, fill, false)?).failing(may_be_too_wide),
     fallible!("repeat", (text: Text, times: Int) -> Text, repeat(text, times.max(0) as usize)?),
     total!("replace", (text: Text, old: Text, new: Text) -> Text, replace(text, old, new)?),
     total!("translate", (text: Text, old: Text, new: Text) -> Text, translate(text, old, new)?),
@@ -106,6 +106,11 @@ fn character(code: i32) -> Result<char> {
     let code = u32::try_from(code).map_err(|_| invalid("character number must be positive"))?;
     let message = || format!("requested character not valid for encoding: {code}");
     char::from_u32(code).filter(|_| code != 0).ok_or_else(|| Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message()))
+}
+
+/// A short, constant width fits the limit on a value on every node.
+fn may_be_too_wide(args: &[Expr]) -> bool {
+    !matches!(args[1], Expr::Literal(Value::Int(..=4096), _))
 }
 
 fn pad(text: &str, width: i32, fill: &str, on_left: bool) -> Result<String> {
