@@ -26,6 +26,14 @@ We built only the third. The first two fell on reading, not on measurement.
 
 **Where it is on.** On 16 nodes or more, and for a smaller cluster's tables from the 256th on. Below that the files are too few to matter, and a narrow table has a cost: a node must fetch a file before its first scan, which fails on a full disk.
 
-FIGURES
+**Figures,** from single runs on a busy machine, in memory-backed storage.
+
+| | |
+|---|---|
+| 15,000 rows on 16 nodes, by COPY or CREATE TABLE AS | 3 files, where a segment in every shard makes 192 |
+| 5,000 tables of 50 rows on 4 nodes | 26,476 files, of which the first 255 tables account for nearly half |
+| A fifth node joins that cluster, on 4 cores | settled after 12.4 s and 22 core-seconds. Outside tests of the earlier build found a node not filled after 120 s |
+
+Nothing was measured on 100 nodes, nor on Larkspur, so what joins gain or lose in CPU is not known.
 
 **Left open.** A table that has spread, or that an earlier release wrote, is never gathered again. A narrow table with inlined rows is read by shards, since only the shards' replicas are fed those rows.
