@@ -42,6 +42,8 @@ A kernel stops at its first bad row. Finding all of them by running it on smalle
 `1000 / numeric`, with half of the divisors zero, took 1.6 to 1.9 core-seconds that way, against 0.55 to 0.80 with no early filter at all.
 So the loops of fixed-width values, of casts from text, of long numerics and of all one-row functions can give NULL for a bad row and go on. They ask for that only when a row fails, so clean data pays nothing. Runs remain for the few other kernels.
 
+The loop of long numerics was changed after that measurement, and has not been timed again.
+
 ## Overflow
 
 063 let arithmetic move, and accepted an overflow in a row that a join would drop. That is also a leak: `WHERE note = 'guess' AND id * 2147483647 > 0` fails exactly if the view hides such a row.

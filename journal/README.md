@@ -402,3 +402,5 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2205](2205-the-mark-of-our-files.md) The mark of our files
 - [2206](2206-packed-extremes.md) The least and greatest texts of many groups share an allocation
 - [2502](2502-what-the-fixes-since-7cc14ac4-cost.md) What the fixes since 7cc14ac4 cost
+- [2683](2683-conditions-that-can-fail-run-at-the-scan.md) Conditions that can fail run at the scan
+- [2685](2685-the-shapes-that-tools-write.md) The shapes that tools write
