@@ -413,3 +413,11 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2666](2666-the-order-of-a-load.md) A load keeps its order
 - [2683](2683-conditions-that-can-fail-run-at-the-scan.md) Conditions that can fail run at the scan
 - [2685](2685-the-shapes-that-tools-write.md) The shapes that tools write
+- [2620](2620-tests-keep-their-clusters-in-memory.md) Tests keep their clusters in memory, and wait for room
+- [2641](2641-small-tables-are-narrow.md) Small tables are narrow
+- [2642](2642-a-rewrite-beside-its-writers.md) A table is rewritten beside its writers
+- [2704](2704-one-binder-for-each-kind-of-statement.md) One binder for each kind of statement
+- [2705](2705-what-an-update-of-a-wide-row-costs.md) What an UPDATE of a wide row costs
+- [2742](2742-the-night-workload.md) The Night workload
+- [2743](2743-sorts-and-windows-by-ranges.md) Sorts and windows by ranges
+- [2744](2744-the-latest-row-of-each-key.md) The latest row of each key

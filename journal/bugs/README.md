@@ -644,3 +644,12 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2701](2701-a-count-of-zero-meant-not-called.md) A count of zero meant "not called"
 - [2702](2702-a-views-constant-followed-no-rename.md) A view's constant followed no rename
 - [2703](2703-like-all-of-a-subquery.md) LIKE ALL of a subquery was a syntax error
+- [2620](2620-a-test-waited-for-progress-that-never-showed.md) A test waited for progress that never showed
+- [2621](2621-a-stage-was-passed-on-before-its-nodes-were-known.md) A stage was passed on before its nodes were known
+- [2622](2622-the-check-starved-its-own-clusters.md) The check starved its own clusters
+- [2623](2623-a-test-saw-heavy-threads-in-their-equal-turn.md) A test saw heavy threads in their equal turn
+- [2640](2640-a-first-node-that-took-itself-for-the-cluster.md) A first node took itself for the whole cluster
+- [2740](2740-a-cluster-without-a-secret-stored-keys-in-the-clear.md) A cluster without a secret stored a location's keys in the clear
+- [2741](2741-a-partial-aggregation-left-no-room.md) A partial aggregation that reduced nothing left no room for the final one
+- [2760](2760-a-rewrite-hid-later-rows-from-a-truncate.md) A rewrite hid later rows from a TRUNCATE
+- [2761](2761-padding-raised-an-error-for-a-hidden-row.md) Padding raised an error for a hidden row
