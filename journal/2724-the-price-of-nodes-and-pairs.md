@@ -39,6 +39,6 @@ Two clusters of 100 nodes with the same 8 GB were asked in turn, on four cores o
 | with the two largest tables in key order | 422, 416, 402 | 291, 320, 399 | 3.22 | 2.56 |
 
 So the gain is about a fifth, and the worst pair of runs shows none. In the first row the older build's sample gave query 13 a worse plan, which accounts for about 25 ms.
-Most of the gain comes from replica groups. **Expect much less on 400 nodes, which were not measured.** The price of pairs was not measured by itself.
+Most of the gain comes from replica groups. **Expect much less on 400 nodes, which were not measured.** The price of pairs was not measured by itself. These figures include 2725, which was taken back.
 
 On one node of four threads and 2 GB, five runs took 35 to 44 ms, against 34 to 40 for 2668466f. That looked like a cost of 7%. But the later build was compiled incrementally, and such a build without these changes took 36 to 42.

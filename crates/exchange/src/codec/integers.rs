@@ -27,8 +27,8 @@ const PCO_MIN_VALUES: usize = 256;
 const PCO_MIN_FLOATS: usize = 32;
 const PCO_HEADER_BITS: f64 = 400.0;
 
-/// `pco` is several times slower, so it runs only where it promises to save a fifth (journal 2725).
-const PCO_WORTH: f64 = 0.8;
+/// `pco` is several times slower, so it runs only where it promises to save a twentieth.
+const PCO_WORTH: f64 = 0.95;
 
 /// Values that are looked at to judge that, and how many of them make a range.
 const SAMPLE_VALUES: usize = 256;
