@@ -145,7 +145,8 @@ async fn a_queued_query_reads_what_was_built_meanwhile_only_if_its_tables_have_n
         drop(blocker.simple_query_raw(crate::admission::ENDLESS).await.unwrap());
         until("state = 'running' AND stage = 1").await;
         let meanwhile = async {
-            until("state = 'queued'").await;
+            // A statement that waits for only 20 ms keeps its plan.
+            until("state = 'queued' AND queued_seconds > 0.1").await;
             admin.run(write).await;
             admin.run(&format!("CREATE DERIVED TABLE totals AS {TOTALS}")).await;
             drop(blocker);
