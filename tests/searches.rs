@@ -17,7 +17,8 @@ async fn searched_joins_spill_within_the_budget_and_show_in_explain() {
             "searches",
             "1000000|1000000|1000002",
         ),
-        (&format!("SELECT count(*) FROM t a WHERE NOT EXISTS (SELECT {before})"), "searches", "1"),
+        // With only one inequality, the least value would stand for all rows.
+        (&format!("SELECT count(*) FROM t a WHERE NOT EXISTS (SELECT {before} AND b.later > a.k)"), "searches", "1"),
         (&format!("SELECT sum(a.i - (SELECT max(mixed) {before})) FROM t a"), "nearest 1 by", "999999"),
         (
             &format!(
@@ -46,6 +47,7 @@ async fn searched_joins_spill_within_the_budget_and_show_in_explain() {
         assert_eq!(client.row(&spilled).await, "t", "{query}");
         client.run("RESET shardline.query_memory").await;
     }
+    assert_eq!(client.row(&format!("SELECT count(*) FROM t a WHERE NOT EXISTS (SELECT {before})")).await, "1");
     gauge.assert_within(64);
 }
 

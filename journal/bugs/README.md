@@ -654,3 +654,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2760](2760-a-rewrite-hid-later-rows-from-a-truncate.md) A rewrite hid later rows from a TRUNCATE
 - [2761](2761-padding-raised-an-error-for-a-hidden-row.md) Padding raised an error for a hidden row
 - [2780](2780-a-test-outran-a-kept-plan.md) A test outran a kept plan
+- [2781](2781-two-tests-that-met-new-plans.md) Two tests that met new plans
