@@ -106,10 +106,15 @@ async fn a_tables_own_filter_comes_before_the_cast_of_its_key() {
 async fn a_value_that_grows_too_large_tells_nothing_of_a_hidden_row() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
-    client.run(&format!("{TABLES}; {DIRTY}")).await;
+    client.run(TABLES).await;
     client.run("CREATE VIEW sold AS SELECT orders.* FROM orders JOIN items USING (id)").await;
     let long = "a".repeat(30_000);
     let grown = format!("replace(CASE WHEN store = 'secret' THEN '{long}' END, 'a', '{long}')");
-    let outcome = client.simple_query(&format!("SELECT count(*) FROM sold WHERE length({grown}) > 3")).await;
+    let query = format!("SELECT count(*) FROM sold WHERE length({grown}) > 3");
+    assert_eq!(client.row(&query).await, "0");
+
+    client.run(DIRTY).await;
+    let outcome = client.simple_query(&query).await;
     known_bug::shows("a row that a view hides raises no error", outcome.is_ok());
+    assert_eq!(refusal(outcome).code().code(), "54000");
 }

@@ -1,7 +1,8 @@
 //! Small tables, whose few files hold rows of any key, and how they spread.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::harness::{Client, Cluster, eventually};
@@ -10,9 +11,12 @@ fn files(cluster: &Cluster) -> usize {
     (1..=cluster.nodes().len()).map(|node| cluster.segments(node).len()).sum()
 }
 
-/// A slow replica gets a stand-in, so a segment may have more than three files.
-fn segments(cluster: &Cluster) -> usize {
-    BTreeSet::from_iter((1..=cluster.nodes().len()).flat_map(|node| cluster.segments(node).into_values())).len()
+/// Each segment must be on its three replicas. A slow one gets a stand-in, so there may be more copies.
+async fn segments(cluster: &Cluster) -> usize {
+    let copies = || (1..=cluster.nodes().len()).flat_map(|node| cluster.segments(node).into_values()).counts();
+    eventually("every segment has three copies", async || copies().values().all(|&count| count >= 3)).await;
+    assert!(copies().values().all(|&count| count <= 6));
+    copies().len()
 }
 
 async fn is_read_whole(client: &Client, table: &str) -> bool {
@@ -27,11 +31,10 @@ async fn on_a_wide_cluster_a_small_table_is_one_segment_and_a_large_one_goes_str
     client.run("CREATE TABLE copied (k int PRIMARY KEY, name text)").await;
     let lines = String::from_iter((1..=15_000).map(|k| format!("{k}\tname {k}\n")));
     client.copy("COPY copied FROM STDIN", lines).await.unwrap();
-    assert_eq!(segments(&cluster), 2);
-    assert!(files(&cluster) <= 2 * 6);
+    assert_eq!(segments(&cluster).await, 2);
 
     client.run("CREATE TABLE large AS SELECT k, k % 15000 + 1 AS other FROM generate_series(1, 600000) k").await;
-    assert_eq!(segments(&cluster), 2 + 64);
+    assert_eq!(segments(&cluster).await, 2 + 64);
     assert!(is_read_whole(&client, "made").await && !is_read_whole(&client, "large").await);
     for strategy in ["auto", "shuffle", "broadcast"] {
         client.run(&format!("SET shardline.join_strategy = {strategy}")).await;
@@ -152,7 +155,7 @@ async fn a_table_that_has_outgrown_its_limit_spreads_by_itself() {
     let cluster = Cluster::with_narrow_tables(4, "1000", "0").await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT k FROM generate_series(1, 900) k").await;
-    assert_eq!(segments(&cluster), 1);
+    assert_eq!(segments(&cluster).await, 1);
     client.run("INSERT INTO t SELECT k FROM generate_series(901, 1800) k").await;
     eventually("every shard has a segment", async || files(&cluster) >= 16 * 3).await;
     assert!(!is_read_whole(&client, "t").await);
