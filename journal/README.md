@@ -421,3 +421,4 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2742](2742-the-night-workload.md) The Night workload
 - [2743](2743-sorts-and-windows-by-ranges.md) Sorts and windows by ranges
 - [2744](2744-the-latest-row-of-each-key.md) The latest row of each key
+- [2790](2790-where-the-growth-stands.md) Where the work on growth stands
