@@ -23,8 +23,9 @@ impl ClusterVersion {
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
+    pub const V7: Self = Self(7);
     /// The last that this build has.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 
     /// The first version that has all of these.
     pub fn of_all(versions: impl IntoIterator<Item = Self>) -> Self {
