@@ -23,11 +23,14 @@ pub enum Room {
     Alone,
     /// Even those left it too little, so they wait too, for a while. It also waits for earlier short statements.
     Exclusive,
+    /// Nothing: it is a short statement of a transaction that writes, and goes before its tenant's queries.
+    /// Since `ClusterVersion::V7`.
+    Writer,
 }
 
 impl Room {
     pub fn is_alone(self) -> bool {
-        !matches!(self, Self::Percent(_))
+        matches!(self, Self::Alone | Self::Exclusive)
     }
 }
 

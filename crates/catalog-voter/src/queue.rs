@@ -185,7 +185,18 @@ impl Line {
         let has_room = |it: &Entry| self.has_room(it, &holders, Some(it.id) == next_for_room);
         // Others go before one that would shut them out.
         let ready = self.tickets.in_turn(|it| is_ready(it) && has_room(it));
-        ready.into_iter().min_by_key(|&id| self.tickets[id].value.room == Room::Exclusive)
+        let next = ready.into_iter().min_by_key(|&id| self.tickets[id].value.room == Room::Exclusive)?;
+        Some(self.writer_in_place_of(next, &holders).unwrap_or(next))
+    }
+
+    /// A transaction waits once for each of its statements, and meets more conflicts the longer it lasts. So a tenant's
+    /// turn goes to its first writer, until writers have half of the tickets.
+    fn writer_in_place_of(&self, next: ClaimId, holders: &[&Entry]) -> Option<ClaimId> {
+        let (is_writer, tenant) = (|it: &Entry| it.value.room == Room::Writer, &self.tickets[next].key);
+        if 2 * holders.iter().filter(|it| is_writer(it)).count() >= self.tickets.limits.common {
+            return None;
+        }
+        self.tickets.claims(Waiting).find(|it| is_writer(it) && it.key == *tenant).map(|it| it.id)
     }
 
     /// A ticket includes its own part of a node, so only a statement that needs more is counted.
@@ -194,6 +205,7 @@ impl Line {
             Room::Percent(percent) if usize::from(percent) * self.tickets.limits.common <= 100 => 0,
             Room::Percent(percent) => percent.into(),
             Room::Alone | Room::Exclusive => 100,
+            Room::Writer => 0,
         }
     }
 
@@ -429,6 +441,31 @@ mod tests {
         drop(earlier);
         queue.advance();
         assert_eq!(words(&waiter), [Granted]);
+    }
+
+    #[test]
+    fn writers_pass_their_own_tenant_s_queries_until_they_have_half_of_the_tickets() {
+        let mut queue = queue();
+        let (mut running, query) = (claim(&mut queue, Class::Short, 4), claim(&mut queue, Class::Short, 1));
+        let writer = Claim { room: Room::Writer, ..Claim::new("ann", Class::Short, true) };
+        let writers = [(); 3].map(|()| queue.claim(writer.clone()));
+        running.truncate(2);
+        queue.advance();
+        assert_eq!((words(&query), words(&writers)), (vec![Wait], vec![Granted, Granted, Wait]));
+        running.pop();
+        queue.advance();
+        assert_eq!((words(&query), words(&writers)), (vec![Granted], vec![Granted, Granted, Wait]));
+    }
+
+    #[test]
+    fn a_writer_takes_no_other_tenant_s_turn() {
+        let mut queue = queue();
+        let mut running = [claim(&mut queue, Class::Short, 3), claim_as("eve", &mut queue, Class::Short, 1)].concat();
+        let writer = [queue.claim(Claim { room: Room::Writer, ..Claim::new("ann", Class::Short, true) })];
+        let query = claim_as("bob", &mut queue, Class::Short, 1);
+        running.remove(0);
+        queue.advance();
+        assert_eq!((words(&query), words(&writer)), (vec![Granted], vec![Wait]));
     }
 
     #[test]

@@ -35,6 +35,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     Claim, Intent, Pin,
+    backlog::Backlog,
     config::Config,
     host::Host,
     spare_intents::SpareIntents,
@@ -49,6 +50,7 @@ pub struct Catalog {
     spare_intents: Arc<SpareIntents>,
     /// Each `ticket_on_credit` holds one of these.
     credits: Arc<Semaphore>,
+    backlog: Arc<Backlog>,
     _closes_with_the_last_handle: Arc<DropGuard>,
 }
 
@@ -77,6 +79,7 @@ impl Catalog {
             host,
             spare_intents: Arc::default(),
             credits: Arc::new(Semaphore::new(credits)),
+            backlog: Arc::default(),
             _closes_with_the_last_handle: Arc::new(guard),
         })
     }
@@ -163,6 +166,8 @@ impl Catalog {
     /// Waits in the cluster's queue. Hold no other ticket meanwhile. `gives_way` promises to heed
     /// `Ticket::wanted_back`.
     pub async fn ticket(&self, claim: Claim) -> Result<Ticket> {
+        let nodes = self.latest().members().len();
+        let _place = self.backlog.pass(&claim, nodes).await;
         Ticket::wait_for(self.node.clone(), claim).await
     }
 

@@ -10,6 +10,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
 mod admission;
+mod backlog;
 mod catalog;
 mod commits;
 mod config;

@@ -187,7 +187,7 @@ impl Run {
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
         if planned.is_light() {
-            self.ticket.take_on_credit(self.view.intent.is_some());
+            self.ticket.take_on_credit();
         }
         // A query within a replica group takes no more of the cluster than it would have on all nodes.
         let rows_per_node =

@@ -56,6 +56,7 @@ impl Run {
             scope.node.workers,
             lent,
             &view.snapshot,
+            view.intent.is_some(),
         );
         Self {
             scope,

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use catalog::{Catalog, Claim, Class, Room, Snapshot, Ticket};
 use memory::Governor;
-use model::{Assignment, Error, Result, SqlState, Tenant};
+use model::{Assignment, ClusterVersion, Error, Result, SqlState, Tenant};
 use timeouts::{Deadline, QUEUE_CHECK_EVERY, RETRY_PAUSE, WAIT_TO_RUN_ALONE};
 use tokio::time::Instant;
 
@@ -37,6 +37,8 @@ pub struct AdmissionTicket {
     room: Room,
     /// Counted in late tries.
     tries_alone: usize,
+    /// Its transaction writes.
+    is_writer: bool,
     /// The statement waits in vain while a shard of this snapshot has no replica. None if it reads no table.
     pub needs: Option<Arc<Snapshot>>,
 }
@@ -49,9 +51,10 @@ impl AdmissionTicket {
         workers: usize,
         lent: Option<Ticket>,
         snapshot: &Arc<Snapshot>,
+        is_writer: bool,
     ) -> Self {
         let (room, needs) = (Room::Percent(0), Some(snapshot.clone()));
-        Self { catalog, user, workers, granted: lent, overstayed: false, room, tries_alone: 0, needs }
+        Self { catalog, user, workers, granted: lent, overstayed: false, room, tries_alone: 0, is_writer, needs }
     }
 
     /// By the latest catalog, so that an open transaction cannot keep its user in a better group.
@@ -87,7 +90,12 @@ impl AdmissionTicket {
     fn claim(&self, class: Class, can_pause: bool) -> Claim {
         let (mut claim, tenant) = (Claim::new(&self.user, class, class == Class::Short || can_pause), self.tenant());
         match class {
-            Class::Short => claim.tenant.limits.weight = tenant.limits.weight,
+            Class::Short => {
+                claim.tenant.limits.weight = tenant.limits.weight;
+                if self.is_writer && self.catalog.latest().cluster_version() >= ClusterVersion::V7 {
+                    claim.room = Room::Writer;
+                }
+            }
             Class::Heavy => (claim.tenant, claim.room) = (tenant, self.room),
         }
         claim
@@ -130,9 +138,9 @@ impl AdmissionTicket {
 
     /// Lets a lookup pass the queue, if the node has credit left. Most of that is for transactions that write: they would
     /// wait once for each of their statements, and conflict with more writers the longer they last.
-    pub fn take_on_credit(&mut self, is_writer: bool) {
+    pub fn take_on_credit(&mut self) {
         if self.granted.is_none() && !self.overstayed {
-            self.granted = self.catalog.ticket_on_credit(&self.user, is_writer);
+            self.granted = self.catalog.ticket_on_credit(&self.user, self.is_writer);
         }
     }
 
