@@ -10,6 +10,7 @@ mod canceller;
 mod copy;
 mod dependents;
 mod failover;
+mod hot_shards;
 mod keys;
 #[cfg(test)]
 #[allow(dead_code)]

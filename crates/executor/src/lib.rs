@@ -11,6 +11,7 @@ mod client_rows;
 mod fetch;
 mod fragments;
 mod hold;
+mod load;
 mod local_replicas;
 mod local_run;
 mod message;
@@ -21,6 +22,7 @@ mod participant;
 mod partition_wise;
 mod pipeline;
 mod progress;
+mod reassignment;
 mod replica_groups;
 mod report;
 mod roaming;
@@ -42,12 +44,14 @@ pub use answer::Answer;
 pub use attempt::{Attempt, Ended, Finished};
 use catalog::Catalog;
 use exchange::Exchanges;
+pub use load::{Loads, MOST_HOT_SHARDS};
 use memory::{Account, Governor};
 pub use message::Terms;
 use model::{AttemptId, NodeId, Result, ShardMap};
 use parking_lot::Mutex;
 use participant::Participant;
 pub use progress::Progress;
+pub use reassignment::{Reassignment, usable_replicas};
 pub use replica_groups::{Assignments, REPLICA_GROUPS};
 use shards::Shards;
 use tokio::runtime::Handle;
@@ -74,6 +78,7 @@ struct ExecutorState {
     /// How many tasks run one operator side by side.
     workers_per_operator: usize,
     late: fetch::LateNodes,
+    loads: load::LoadBook,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
 }
 
@@ -111,11 +116,14 @@ impl Executor {
             last_assignments: Mutex::default(),
             workers_per_operator,
             late: Default::default(),
+            loads: Default::default(),
             participants: Mutex::default(),
         });
         let (served, io) = (node.clone(), node.transport.io_runtime());
         let _entered = io.enter();
         node.transport.serve(Service::Query, move |_, channel| child::serve(served.clone(), channel));
+        let served = node.clone();
+        node.transport.serve(Service::Load, move |from, channel| load::serve(served.clone(), from, channel));
         let (served, _on_these_threads) = (node.clone(), node.workers.short.enter());
         node.transport.serve(Service::Fetch, move |_, channel| fetch::serve(served.clone(), channel));
         Self(node.clone())
@@ -123,6 +131,10 @@ impl Executor {
 
     pub fn assignments(&self, map: &Arc<ShardMap>, avoided: &[NodeId]) -> Result<Arc<Assignments>> {
         self.0.assignments(map, avoided)
+    }
+
+    pub fn loads(&self) -> Loads {
+        self.0.loads.loads()
     }
 
     /// The attempts that this node takes part in, whoever coordinates them.

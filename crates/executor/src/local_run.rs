@@ -47,6 +47,7 @@ pub struct LocalRun {
 
 impl LocalRun {
     pub fn new(participant: Arc<Participant>, orders: &Orders, input: Option<Batches>) -> Arc<Self> {
+        crate::load::tell(&participant, orders.tree.root);
         let (stage, started) = (&orders.stage, Instant::now());
         let made =
             stage.jobs.iter().filter_map(|job| if let Sink::Hold(hold) = &job.sink { Some(hold.id) } else { None });

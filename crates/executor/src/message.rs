@@ -72,7 +72,7 @@ pub struct Terms {
     pub uncommitted: Vec<Change>,
     /// Nodes that own no shard in this attempt.
     pub avoided: Vec<NodeId>,
-    /// The one whose nodes own the shards. Without one, all nodes do.
+    /// The one whose nodes own the shards. Without one, all nodes do. It may also be the code of a `Reassignment`.
     pub replica_group: Option<u8>,
     /// Replicas that were made after `version`, for shards whose replicas of that time are all out of reach.
     pub later_replicas: Vec<(model::ShardId, model::Replica)>,

@@ -34,6 +34,9 @@ impl Assignments {
 
     pub fn within(&self, group: Option<u8>) -> Result<Arc<Assignment>> {
         let Some(group) = group else { return Ok(self.widest.clone()) };
+        if let Some(reassignment) = crate::Reassignment::of_code(group) {
+            return Ok(Arc::new(reassignment.apply(&self.widest, &self.map, &self.avoided)));
+        }
         let groups = self.groups.get_or_init(|| members(&self.map).map(|members| Arc::new(self.among(members))));
         groups.get(usize::from(group)).cloned().ok_or_else(|| Error::internal("there is no such replica group"))
     }

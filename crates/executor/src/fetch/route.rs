@@ -12,7 +12,7 @@ use model::{
 use operators::Keys;
 
 use super::Part;
-use crate::participant::Participant;
+use crate::{MOST_HOT_SHARDS, participant::Participant, usable_replicas};
 
 /// Each shard that can have a row of use is in exactly one part. This node's own comes last, so that the calls leave first.
 /// `keys` has those of each join above.
@@ -28,16 +28,25 @@ pub(super) fn parts(participant: &Participant, fetch: &Fetch, mut keys: Vec<Vec<
     let is_read = |&position: &usize| {
         is_wanted[position] && fetch.splits.as_ref().is_none_or(|only| only.binary_search(&split(position)).is_ok())
     };
-    let late = participant.node.late.all();
-    let readers = |position: usize| {
+    let read = Vec::from_iter((0..is_wanted.len()).filter(is_read));
+    let (late, loads) = (participant.node.late.all(), participant.node.loads.loads());
+    let readers = |&position: &usize| {
         let (shard, owner) = assignment.shards()[position];
-        let replicas = snapshot.shard(shard).filter(|_| fetch.is_light).into_iter().flat_map(|shard| &shard.replicas);
-        let others = replicas.map(|replica| replica.node).filter(move |it| *it != owner && !terms.avoided.contains(it));
-        let (all, late) = (others.chain([owner]), &late);
-        let are_all_late = !late.is_empty() && all.clone().all(|node| late.contains(&node));
-        all.filter(move |node| are_all_late || !late.contains(node)).map(move |node| (node, position))
+        let replicas = snapshot.shard(shard).into_iter().flat_map(|shard| usable_replicas(shard, &terms.avoided));
+        let mut readers = Vec::from_iter(replicas.filter(|&node| node != owner).chain([owner]));
+        if readers.iter().any(|node| !late.contains(node)) {
+            readers.retain(|node| !late.contains(node));
+        }
+        let all = || readers.iter().copied();
+        let chosen = match fetch.is_light {
+            true => Vec::from_iter(all().filter(|&node| !loads.is_much_busier(node, all()))),
+            false if read.len() <= MOST_HOT_SHARDS => vec![loads.choose(owner, all(), terms.id.query.0)],
+            // Every owner has its share of the work.
+            false => vec![owner],
+        };
+        chosen.into_iter().map(move |node| (node, position))
     };
-    let readers = (0..is_wanted.len()).filter(is_read).flat_map(readers);
+    let readers = read.iter().flat_map(readers);
 
     let part = |(node, positions): (NodeId, Vec<usize>)| {
         let mut keys = keys.concat();

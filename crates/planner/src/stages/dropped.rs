@@ -26,6 +26,22 @@ impl Planner {
         }
         rows
     }
+
+    /// The shards of the scans that read at most so many. A point plan has none, since it names no node.
+    pub fn shards_singled_out(&self, most: usize) -> Vec<model::SplitId> {
+        let mut shards = Vec::new();
+        if let Some(round) = self.rounds.last().filter(|round| !round.plan.any(&Candidate::is_fetch)) {
+            round.plan.walk(&mut |candidate| {
+                if let Step::Source(operator, _) = &candidate.step
+                    && let Operator::Scan(scan) = &**operator
+                    && let model::plan::Source::Table(_) = scan.source
+                {
+                    shards.extend(scan.splits.iter().filter(|only| only.len() <= most).flatten());
+                }
+            });
+        }
+        shards
+    }
 }
 
 /// Only the lowest join above a scan counts, so no row is dropped twice.
