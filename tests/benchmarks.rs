@@ -26,6 +26,15 @@ async fn the_live_workload_is_right_and_can_go_on_where_it_stopped() {
 
 #[tokio::test]
 #[ignore = "needs Python with duckdb"]
+async fn the_workload_of_uneven_tenants_is_right() {
+    let cluster = Cluster::unstarted();
+    let ours = format!("--nodes 3 --domains 3 --dir {} --binary {}", cluster.dir().display(), binary());
+    let report = bench(&format!("{} --checks 100 {ours}", LIVE.replace("live", "tenants"))).await.unwrap();
+    assert!(report.contains(" 0 wrong; 0 requests failed") && !report.contains("checked 0"), "{report}");
+}
+
+#[tokio::test]
+#[ignore = "needs Python with duckdb"]
 async fn a_reader_that_keeps_an_old_snapshot_is_noticed() {
     is_noticed("END TRANSACTION", "SELECT 1", "WRONG: stale").await;
 }

@@ -15,7 +15,7 @@ use clap::{Args, ValueEnum};
 use local::{Build, Local};
 use tempfile::TempDir;
 use workloads::{
-    Harder, Larkspur, Night, Part, Tpcds, Tpch, Workload,
+    Harder, Helpdesk, Larkspur, Night, Part, Tpcds, Tpch, Workload,
     bench::{self, Bench, Event, Launcher, LiveTraffic, Phase, Processes, Traffic, Trouble},
 };
 
@@ -130,6 +130,8 @@ enum Name {
     Harder,
     /// Larkspur with dashboards' joins and small transactions beside the analysts
     Live,
+    /// A help desk with dashboards and small transactions, where one tenant has 15% of the rows. It takes the options of live
+    Tenants,
     /// A parcel carrier's warehouse with text keys and wide rows, the queries of tools, and a night of rebuilds and merges
     Night,
     Tpch,
@@ -177,10 +179,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 async fn measure(arguments: &Arguments, plan: Plan, dsns: Vec<String>, local: Option<&Local>) -> Result<()> {
     let larkspur = || Larkspur::new(arguments.scale, arguments.seed);
+    let helpdesk = || Helpdesk::new(arguments.scale, arguments.seed);
     let (name, workload): (_, Arc<dyn Workload>) = match arguments.workload {
         Name::Larkspur => (Some("larkspur"), Arc::new(larkspur())),
         Name::Harder => (Some("harder"), Arc::new(Harder(larkspur()))),
         Name::Live => (Some("live"), Arc::new(larkspur())),
+        Name::Tenants => (Some("tenants"), Arc::new(helpdesk())),
         Name::Night => (None, Arc::new(Night::new(arguments.scale, arguments.seed))),
         Name::Tpch => (None, Arc::new(Tpch { scale: arguments.scale })),
         Name::Tpcds => (None, Arc::new(Tpcds::new(arguments.scale)?)),
@@ -229,6 +233,9 @@ async fn measure(arguments: &Arguments, plan: Plan, dsns: Vec<String>, local: Op
             }
             Plan::Mix(traffic) => bench::mix(&bench, traffic, launcher).await?,
             Plan::Climb(traffic) => bench::climb(&bench, traffic).await?,
+            Plan::Live(traffic) if arguments.workload == Name::Tenants => {
+                bench::live(&bench, Arc::new(helpdesk()), traffic, launcher).await?
+            }
             Plan::Live(traffic) => bench::live(&bench, Arc::new(larkspur()), traffic, launcher).await?,
         };
         ensure!(all_right, "not every answer was right");
@@ -253,20 +260,25 @@ fn plan(arguments: &Arguments) -> Result<Plan> {
     let loads = events.iter().filter(|&&(_, event)| event == Event::Loads).count();
     ensure!(is_local || loads == events.len(), "with --dsn the only event is loads");
     ensure!(loads <= 1, "loads can start only once");
-    let draws_its_own = workload == Name::Live || (workload == Name::Harder && !per_hour.is_empty());
+    let is_live = matches!(workload, Name::Live | Name::Tenants);
+    let draws_its_own = is_live || (workload == Name::Harder && !per_hour.is_empty());
     ensure!(!draws_its_own || arguments.only.is_empty(), "this mix has all of its shapes, and takes no --only");
 
     if !arguments.beside.is_empty() {
         return Ok(Plan::Beside(Duration::from_secs(seconds[0])));
     }
-    if workload == Name::Live {
+    if is_live {
+        ensure!(
+            workload == Name::Live || per_hour.is_empty(),
+            "this workload has no analysts, and takes no --per-hour"
+        );
         ensure!(per_hour.len() <= 1 && seconds.len() == 1 && !arguments.climb, "the live workload has one phase");
         ensure!(seconds[0] > 0, "--seconds must be above zero");
         ensure!(loads == 0, "the live workload has transactions instead of loads");
         return Ok(Plan::Live(LiveTraffic {
             joins: joins.unwrap_or(1000.0),
             commits: commits.unwrap_or(200.0),
-            analysts: per_hour.first().unwrap_or(&2000.0) / 3600.0,
+            analysts: if workload == Name::Live { per_hour.first().unwrap_or(&2000.0) / 3600.0 } else { 0.0 },
             checks: checks.unwrap_or(2.0),
             connections: connections.map_or(500, usize::from),
             writers: writers.map_or(100, usize::from),
@@ -276,7 +288,7 @@ fn plan(arguments: &Arguments) -> Result<Plan> {
         }));
     }
     let has_live_options = joins.or(commits).or(checks).is_some() || writers.is_some();
-    ensure!(!has_live_options, "--joins, --commits, --writers and --checks need --workload live");
+    ensure!(!has_live_options, "--joins, --commits, --writers and --checks need --workload live or tenants");
     if per_hour.is_empty() {
         let has_mix_options = !arguments.seconds.is_empty() || connections.is_some() || !events.is_empty();
         ensure!(!has_mix_options, "--seconds, --connections and --at need --per-hour");

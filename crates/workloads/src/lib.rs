@@ -5,7 +5,9 @@
 pub mod bench;
 mod client;
 mod dice;
+mod helpdesk;
 mod larkspur;
+mod live;
 mod load;
 mod night;
 mod oracle;
@@ -14,7 +16,9 @@ mod tpch;
 mod write;
 
 pub use client::{Rows, connect, rows};
+pub use helpdesk::Helpdesk;
 pub use larkspur::{Harder, Larkspur};
+pub use live::{Live, Transaction};
 pub use load::{Part, check_loaded, claim, create_tables, load};
 pub use night::Night;
 pub use oracle::{Answer, Oracle};

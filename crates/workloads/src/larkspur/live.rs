@@ -1,18 +1,16 @@
 //! Larkspur as a shop that is open: small transactions, the dashboards' joins, and queries that show what a snapshot holds.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
 use rand::{Rng, rngs::StdRng};
 
-use super::{Larkspur, literals::fill, queries::heading, tables::RESELLER};
+use super::{Larkspur, literals::fill, tables::RESELLER};
 use crate::{
     Query, Rows, Write,
     dice::{DAYS, Dice, day},
+    live::{Live, Transaction, by_count, shapes},
 };
 
 const ORDERS_EACH: u64 = 10;
@@ -21,33 +19,23 @@ const RETURNS_EACH: u64 = 2;
 /// A transaction ships this many orders of the one that it follows, and as many of those that were loaded.
 const SHIPPED_EACH: usize = 3;
 
-/// Seven statements that change about 65 rows of five tables. Its two fields decide all of them.
-///
-/// Transactions only insert, add to amounts, set a constant and delete. So a set of them has one result in whatever order
-/// they commit, as long as each comes after the one that it follows.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Transaction {
-    pub number: u64,
-    /// One that has been acknowledged, some of whose rows it updates and deletes.
-    pub follows: Option<u64>,
-}
+/// A transaction has seven statements, which change about 65 rows of five tables.
+impl Live for Larkspur {
+    fn dashboards(&self) -> Vec<Query> {
+        shapes(include_str!("../../larkspur/dashboards.sql"))
+    }
 
-/// The dashboard that has one row for any order. Asked for an acknowledged one, it shows a stale snapshot by itself.
-pub const ORDER_HEADER: &str = "order_header";
+    fn one_row_dashboard(&self) -> &'static str {
+        "order_header"
+    }
 
-/// The shapes of the dashboards' joins, with their blanks.
-pub fn dashboards() -> Vec<Query> {
-    let shape = |text: &'static str| {
-        let (name, weight) = heading(text);
-        Query { name: name.into(), sql: text.lines().skip(1).join("\n"), class: "short", weight }
-    };
-    include_str!("../../larkspur/dashboards.sql").split("\n\n").map(shape).collect()
-}
+    fn analysts(&self) -> Vec<Query> {
+        self.analysts_shapes()
+    }
 
-impl Larkspur {
-    /// Fills a dashboard's blanks. Keys follow a Zipf law, and those asked for most are those with the most rows.
+    /// Keys follow a Zipf law, and those asked for most are those with the most rows.
     /// Of orders they are the newest, which come from the last of the `acknowledged` transactions.
-    pub(crate) fn dashboard(&self, shape: &str, acknowledged: &[u64], random: &mut StdRng) -> String {
+    fn dashboard(&self, shape: &str, acknowledged: &[u64], random: &mut StdRng) -> String {
         let d = Dice { seed: random.random(), row: 0 };
         let added = acknowledged.len() as u64 * ORDERS_EACH;
         let age = ((added + self.orders) as f64).powf(d.unit(0)) as u64 - 1;
@@ -66,8 +54,7 @@ impl Larkspur {
         fill(&keys.iter().fold(shape.to_owned(), |sql, (blank, key)| sql.replace(blank, key)), random)
     }
 
-    /// The statements of one transaction, or a few that have the same effect as many transactions.
-    pub(crate) fn writes(&self, transactions: &[Transaction]) -> Vec<Write> {
+    fn writes(&self, transactions: &[Transaction]) -> Vec<Write> {
         let insert = |table, rows: &dyn Fn(&Transaction) -> Vec<u8>| Write::Insert {
             table,
             csv: transactions.iter().map(rows).concat(),
@@ -79,6 +66,7 @@ impl Larkspur {
             of_new_orders("web_sessions"),
         ];
         for (times, orders) in by_count(transactions.iter().flat_map(|one| self.shipped(one))) {
+            let orders = orders.iter().join(", ");
             let change = format!("status = 'shipped', total_amount = total_amount + {}", times * 5);
             writes.push(Write::Sql(format!("UPDATE orders SET {change} WHERE order_id IN ({orders})")));
         }
@@ -87,14 +75,14 @@ impl Larkspur {
         writes.push(Write::Sql(format!("DELETE FROM line_items WHERE order_id IN ({sold_out}) AND line_no = 1")));
         writes.push(insert("returns", &|one| self.new_returns(one)));
         for (times, customers) in by_count(transactions.iter().flat_map(|one| self.rewarded(one))) {
+            let customers = customers.iter().join(", ");
             let change = format!("points = points + {}", times * 10);
             writes.push(Write::Sql(format!("UPDATE loyalty_accounts SET {change} WHERE customer_id IN ({customers})")));
         }
         writes
     }
 
-    /// A query for the transactions that a snapshot holds, of those numbered `from` or higher and those in `also`.
-    pub(crate) fn receipts(&self, from: u64, also: &[u64]) -> String {
+    fn receipts(&self, from: u64, also: &[u64]) -> String {
         let first_order = |number| *self.orders_of(number).start();
         let others = also.iter().map(|&number| format!(" OR order_id = {}", first_order(number))).join("");
         let (from, remainder) = (first_order(from), first_order(0) % ORDERS_EACH);
@@ -103,7 +91,7 @@ impl Larkspur {
         )
     }
 
-    pub(crate) fn read_receipts(&self, rows: &Rows) -> Result<Vec<Transaction>> {
+    fn read_receipts(&self, rows: &Rows) -> Result<Vec<Transaction>> {
         let read = |row: &[Option<String>]| {
             let [Some(order), Some(attributes)] = row else { return None };
             let number = order.parse::<u64>().ok()?.checked_sub(self.orders + 1)? / ORDERS_EACH;
@@ -113,9 +101,7 @@ impl Larkspur {
         rows.iter().map(|row| read(row).with_context(|| format!("no transaction wrote the order {row:?}"))).collect()
     }
 
-    /// One row of totals that each of a transaction's statements changes, over the rows of the transactions numbered
-    /// `from` or higher, or else over the whole tables.
-    pub(crate) fn audit(&self, from: Option<u64>) -> String {
+    fn audit(&self, from: Option<u64>) -> String {
         let order = from.map_or(0, |number| *self.orders_of(number).start());
         let first_return = from.map_or(0, |number| self.first_return(number));
         format!(
@@ -128,7 +114,9 @@ impl Larkspur {
              (SELECT sum(customer_id::bigint * points) AS points FROM loyalty_accounts) a"
         )
     }
+}
 
+impl Larkspur {
     fn orders_of(&self, number: u64) -> RangeInclusive<u64> {
         self.orders + number * ORDERS_EACH + 1..=self.orders + (number + 1) * ORDERS_EACH
     }
@@ -169,23 +157,18 @@ impl Larkspur {
     }
 }
 
-/// The keys as lists for IN, by how often they occur.
-fn by_count(keys: impl Iterator<Item = u64>) -> BTreeMap<usize, String> {
-    let groups = keys.sorted().dedup_with_count().into_group_map();
-    groups.into_iter().map(|(times, keys)| (times, keys.iter().join(", "))).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn the_dashboards_are_as_documented() {
-        let shapes = dashboards();
+        let larkspur = Larkspur::new(1.0, 1);
+        let shapes = larkspur.dashboards();
         let weight = |shapes: &[Query]| shapes.iter().map(|shape| shape.weight).sum::<u32>();
         assert_eq!((shapes.len(), weight(&shapes), weight(&shapes[..6]), weight(&shapes[11..])), (12, 100, 50, 5));
         assert!(shapes.iter().all(|shape| (2..=5).contains(&shape.sql.matches("JOIN").count())));
-        assert!(shapes.iter().any(|shape| shape.name == ORDER_HEADER));
+        assert!(shapes.iter().any(|shape| shape.name == larkspur.one_row_dashboard()));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 
 pub use ad_hoc::AD_HOC;
 pub use harder::{Fresh, Harder};
-pub use live::{ORDER_HEADER, Transaction, dashboards};
+pub use literals::fill;
 pub use queries::heading;
 
 use crate::{Query, Workload, Write};

@@ -6,7 +6,7 @@
 use anyhow::Result;
 
 use super::clients::{Clients, Sample};
-use crate::{Oracle, bench::judge::Verdict, larkspur::Transaction};
+use crate::{Oracle, Transaction, bench::judge::Verdict};
 
 /// Bounds the oracle's statements, whose lists grow with the transactions in them.
 const TRANSACTIONS_AT_ONCE: usize = 2000;
@@ -14,7 +14,7 @@ const TRANSACTIONS_AT_ONCE: usize = 2000;
 pub fn check(oracle: &mut Oracle, clients: &Clients, samples: &[Sample]) -> Result<Vec<Verdict>> {
     let ledger = clients.ledger.read();
     let apply = |oracle: &mut Oracle, transactions: &[Transaction]| {
-        transactions.chunks(TRANSACTIONS_AT_ONCE).try_for_each(|some| oracle.apply(clients.larkspur.writes(some)))
+        transactions.chunks(TRANSACTIONS_AT_ONCE).try_for_each(|some| oracle.apply(clients.workload.writes(some)))
     };
     apply(oracle, &clients.earlier)?;
 

@@ -10,15 +10,11 @@ use tokio_postgres::{Client, SimpleQueryMessage, error::SqlState};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ledger::{Ledger, Question, Snapshot};
-use crate::{
-    Larkspur, Query, Rows, Write,
-    larkspur::{ORDER_HEADER, Transaction},
-    rows,
-};
+use crate::{Live, Query, Rows, Transaction, Write, rows};
 
 /// What all clients share.
 pub struct Clients {
-    pub larkspur: Arc<Larkspur>,
+    pub workload: Arc<dyn Live>,
     pub ledger: RwLock<Ledger>,
     /// The transactions that earlier runs have left in the cluster.
     pub earlier: Vec<Transaction>,
@@ -46,16 +42,16 @@ pub struct Sample {
 }
 
 impl Clients {
-    pub async fn new(larkspur: Arc<Larkspur>, client: &Client) -> Result<Self> {
-        let mut earlier = larkspur.read_receipts(&rows(client, &larkspur.receipts(0, &[])).await?)?;
+    pub async fn new(workload: Arc<dyn Live>, client: &Client) -> Result<Self> {
+        let mut earlier = workload.read_receipts(&rows(client, &workload.receipts(0, &[])).await?)?;
         earlier.sort_by_key(|transaction| transaction.number);
         let ledger = RwLock::new(Ledger::new(earlier.last().map_or(0, |last| last.number + 1)));
-        Ok(Self { larkspur, ledger, earlier, texts: Mutex::default() })
+        Ok(Self { workload, ledger, earlier, texts: Mutex::default() })
     }
 
     pub async fn dashboard(&self, client: &Client, shape: &Query, seed: u64, is_sampled: bool) -> Result<Served> {
         let random = &mut StdRng::seed_from_u64(seed);
-        let sql = self.larkspur.dashboard(&shape.sql, &self.ledger.read().acknowledged, random);
+        let sql = self.workload.dashboard(&shape.sql, &self.ledger.read().acknowledged, random);
         let is_repeat = !self.texts.lock().insert(xxh3_64(sql.as_bytes()));
         if is_sampled {
             return Ok(Served { is_repeat, ..self.sample(client, Some(sql)).await? });
@@ -63,10 +59,10 @@ impl Clients {
         let messages = client.simple_query(&sql).await?;
         let count = messages.iter().filter(|message| matches!(message, SimpleQueryMessage::Row(_))).count();
         let fault = match count {
-            _ if shape.name != ORDER_HEADER => None,
-            0 => Some("stale: an acknowledged order is missing".into()),
+            _ if shape.name != self.workload.one_row_dashboard() => None,
+            0 => Some("stale: an acknowledged row is missing".into()),
             1 => None,
-            _ => Some(format!("doubled: an order is there {count} times")),
+            _ => Some(format!("doubled: a row is there {count} times")),
         };
         Ok(Served { fault, is_repeat, ..Served::default() })
     }
@@ -74,20 +70,20 @@ impl Clients {
     /// Asks the query, if there is one, and then finds out what its snapshot held.
     pub async fn sample(&self, client: &Client, sql: Option<String>) -> Result<Served> {
         let question = self.ledger.read().ask_about_recent();
-        let audit = self.larkspur.audit(Some(question.from));
+        let audit = self.workload.audit(Some(question.from));
         self.in_one_snapshot(client, sql, question, audit).await
     }
 
     /// Looks for every transaction of the run, and adds up the whole tables.
     pub async fn audit_all(&self, client: &Client) -> Result<Served> {
         let question = self.ledger.read().ask_about_all();
-        self.in_one_snapshot(client, None, question, self.larkspur.audit(None)).await
+        self.in_one_snapshot(client, None, question, self.workload.audit(None)).await
     }
 
     /// Sends a transaction statement by statement, and again after each conflict.
     pub async fn transact(&self, client: &Client) -> Result<Served> {
         let transaction = self.ledger.write().begin();
-        let statements = self.larkspur.writes(&[transaction]).iter().map(Write::to_sql).collect::<Result<Vec<_>>>()?;
+        let statements = self.workload.writes(&[transaction]).iter().map(Write::to_sql).collect::<Result<Vec<_>>>()?;
         let mut retries = 0;
         let outcome = loop {
             match self.try_once(client, transaction.number, &statements).await {
@@ -141,8 +137,8 @@ impl Clients {
                 None => None,
             };
             let answered = answer.is_some().then(Instant::now);
-            let receipts = rows(client, &self.larkspur.receipts(question.from, &question.also)).await?;
-            let (by, holds) = (answered.unwrap_or_else(Instant::now), self.larkspur.read_receipts(&receipts)?);
+            let receipts = rows(client, &self.workload.receipts(question.from, &question.also)).await?;
+            let (by, holds) = (answered.unwrap_or_else(Instant::now), self.workload.read_receipts(&receipts)?);
             let totals = rows(client, &audit).await?;
             anyhow::Ok(Sample { answer, snapshot: Snapshot { question, by, holds }, audit: (audit, totals) })
         };

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use anyhow::{Result, ensure};
 use tokio::time::Instant;
 
-use crate::larkspur::Transaction;
+use crate::Transaction;
 
 /// A snapshot is asked about this many of the transactions that were acknowledged last, beside those under way.
 const RECENT: usize = 64;

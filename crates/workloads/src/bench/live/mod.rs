@@ -22,10 +22,7 @@ use super::{
     open_loop::{Done, GIVE_UP, Pool, arrivals},
     outside::{Files, Usage},
 };
-use crate::{
-    Larkspur, Query,
-    larkspur::{Fresh, dashboards},
-};
+use crate::{Live, Query, larkspur::Fresh};
 
 /// A request that has queued this long for a connection is never sent. An overloaded run would otherwise last for hours.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -64,12 +61,12 @@ enum Request {
 /// Says whether every request succeeded, and all that was checked was right.
 pub async fn live(
     bench: &Bench,
-    larkspur: Arc<Larkspur>,
+    workload: Arc<dyn Live>,
     traffic: &LiveTraffic,
     launcher: Option<&dyn Launcher>,
 ) -> Result<bool> {
     let (client, nodes) = (bench.connect(0).await?, spared_nodes(bench, &traffic.events)?);
-    let clients = Arc::new(Clients::new(larkspur, &client).await?);
+    let clients = Arc::new(Clients::new(workload, &client).await?);
     let mut streams = Vec::new();
     for (connections, arrivals) in schedule(&clients, traffic).into_iter().filter(|(_, due)| !due.is_empty()) {
         streams.push((Pool::open(bench, connections, nodes, PATIENCE).await?, arrivals));
@@ -117,13 +114,13 @@ fn schedule(clients: &Clients, traffic: &LiveTraffic) -> [(usize, Vec<(Duration,
     let &LiveTraffic { joins, commits, analysts, checks, duration, .. } = traffic;
     // A second run on the same cluster has other literals.
     let random = &mut StdRng::seed_from_u64(traffic.seed ^ ((clients.earlier.len() as u64) << 32));
-    let shapes: Vec<_> = dashboards().into_iter().map(Arc::new).collect();
+    let shapes: Vec<_> = clients.workload.dashboards().into_iter().map(Arc::new).collect();
     let join = |_, random: &mut StdRng| Request::Join {
         shape: shapes.choose_weighted(random, |shape| shape.weight).expect("the shapes have weights").clone(),
         seed: random.random(),
         is_sampled: random.random::<f64>() * joins < checks,
     };
-    let (published, mut fresh) = (clients.larkspur.analysts_shapes(), Fresh::new(random.random()));
+    let (published, mut fresh) = (clients.workload.analysts(), Fresh::new(random.random()));
     let analyst = |_, _: &mut StdRng| Request::Analyst(Arc::new(fresh.one_of(&published, |shape| shape.weight)));
     [
         (traffic.connections, arrivals(joins, duration, random, join)),
