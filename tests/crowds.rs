@@ -29,6 +29,20 @@ async fn spilled_bytes(client: &Client, sql: &str) -> u64 {
 }
 
 #[tokio::test]
+async fn two_thousand_connections_that_each_send_a_query_at_once_all_get_an_answer() {
+    crate::harness::allow_many_files();
+    let cluster = Cluster::start_with(2, "--memory 512MiB --threads 2").await;
+    let mut clients = Vec::new();
+    for _ in 0..100 {
+        clients.extend(join_all((0..20).map(|at| cluster.connect(1 + at % 2))).await);
+    }
+    clients[0].run("CREATE TABLE t AS SELECT n FROM generate_series(1, 20000) n DISTRIBUTED BY (n)").await;
+    let answers =
+        join_all(clients.iter().map(|client| client.row("SELECT count(*) FROM t a JOIN t b USING (n)"))).await;
+    assert!(answers.iter().all(|answer| answer == "20000"));
+}
+
+#[tokio::test]
 async fn queries_that_each_fit_into_the_spill_quota_all_succeed_together() {
     let cluster = Cluster::start_with(1, "--memory 256MiB --threads 2 --spill 32MiB").await;
     let clients = join_all((0..5).map(|_| cluster.connect(1))).await;

@@ -8,6 +8,7 @@ mod admission;
 mod advice;
 mod alter;
 mod backup;
+mod batches;
 mod benchmarks;
 mod browsing;
 mod bytes;

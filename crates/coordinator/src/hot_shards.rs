@@ -37,7 +37,8 @@ impl Run {
     fn reassignment(&self, planned: &Planned, all: &Assignments, avoided: &[NodeId]) -> Option<Reassignment> {
         let loads = Some(self.scope.node.executor.loads()).filter(|loads| !loads.is_empty())?;
         let (singled_out, map) = (planned.planner.shards_singled_out(MOST_HOT_SHARDS), self.view.snapshot.shard_map());
-        let shards = all.widest.shards().iter().enumerate().filter(|(_, it)| singled_out.contains(&SplitId::from(it.0)));
+        let shards =
+            all.widest.shards().iter().enumerate().filter(|(_, it)| singled_out.contains(&SplitId::from(it.0)));
         let (position, &(_, usual)) = shards.max_by(|(_, a), (_, b)| loads.of(a.1).total_cmp(&loads.of(b.1)))?;
         let owner = loads.choose(usual, usable_replicas(&map.shards[position], avoided), self.id.0);
         Reassignment::to(owner, position, map, avoided)

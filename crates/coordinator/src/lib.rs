@@ -6,6 +6,7 @@
 //! It never knows who is asking, or through which protocol.
 
 mod attempts;
+mod batch;
 mod canceller;
 mod copy;
 mod dependents;

@@ -59,7 +59,8 @@ impl Judge for Watching<'_> {
 impl Run {
     pub(crate) fn plan(&self, query: &Query, goal: &Goal, avoided: &[NodeId]) -> Result<Planned> {
         let all = self.scope.node.executor.assignments(self.view.snapshot.shard_map(), avoided)?;
-        self.plan_for_few_nodes(query, goal, &all)?.map_or_else(|| self.plan_on_all_nodes(query, goal, &all, avoided), Ok)
+        self.plan_for_few_nodes(query, goal, &all)?
+            .map_or_else(|| self.plan_on_all_nodes(query, goal, &all, avoided), Ok)
     }
 
     pub(crate) fn plan_on(&self, query: &Query, goal: &Goal, assignment: Arc<Assignment>) -> Result<Planned> {

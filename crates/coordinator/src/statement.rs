@@ -95,6 +95,9 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             let rows = Box::pin(writes::answer_after(run, transaction, *step, query)).await?;
             described(run, || rows.clone().read(run), &output, columns).await
         }
+        Statement::Write(write) if write.rounds.is_some() => {
+            Box::pin(crate::batch::execute(run, transaction, *write)).await
+        }
         Statement::Write(write) => writes::execute(run, transaction, *write).await,
         Statement::Load(insert) => Ok(match Box::pin(perform(run, transaction, *insert)).await? {
             Outcome::Done { rows, .. } => Outcome::Done { tag: "COPY", rows },

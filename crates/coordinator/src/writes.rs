@@ -27,7 +27,7 @@ pub enum StepRows {
 }
 
 pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: Write) -> Result<Outcome> {
-    let Write { tag, table, steps, query, keys, returning } = statement;
+    let Write { tag, table, steps, query, keys, returning, rounds: _ } = statement;
     let (columns, places): (Vec<_>, Vec<_>) = returning.into_iter().unzip();
     let computed = steps.last().map_or(&[][..], |step| &step.query.output);
     let output = Vec::from_iter(places.iter().map(|&at| computed[at]));
@@ -51,14 +51,8 @@ pub async fn write(
     steps: Vec<Step>,
     mut query: Query,
 ) -> Result<(Written, Option<StepRows>)> {
-    let (mut input, mut last, mut explained) = (None, None, Vec::new());
-    for Step { query, draws } in steps {
-        transaction.note_read(&tables_read(&query));
-        let rows = Box::pin(StepRows::of(run, query, input)).await?;
-        explained.append(&mut run.explanation);
-        let drawer = transaction.counters.drawer(&run.scope.node, table, draws);
-        (input, last) = (Some(rows.numbered(run, drawer).await?), Some(rows));
-    }
+    let (mut input, last) = run_steps(run, transaction, table, steps).await?.unzip();
+    let explained = std::mem::take(&mut run.explanation);
     if !only_computes_columns(&query.root) {
         input = feed(&mut query, input).await?;
     }
@@ -66,6 +60,25 @@ pub async fn write(
     let written = run.write(query, table.clone(), input).await?;
     run.explanation.splice(..0, explained);
     Ok((written, last))
+}
+
+/// Gives the input of the query that follows them, and the answer of the last.
+pub(crate) async fn run_steps(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    table: &Arc<Table>,
+    steps: Vec<Step>,
+) -> Result<Option<(Batches, StepRows)>> {
+    let (mut last, mut explained) = (None, Vec::new());
+    for Step { query, draws } in steps {
+        transaction.note_read(&tables_read(&query));
+        let rows = Box::pin(StepRows::of(run, query, last.map(|(input, _)| input))).await?;
+        explained.append(&mut run.explanation);
+        let drawer = transaction.counters.drawer(&run.scope.node, table, draws);
+        last = Some((rows.numbered(run, drawer).await?, rows));
+    }
+    run.explanation.append(&mut explained);
+    Ok(last)
 }
 
 /// For `Statement::Drawing`.
@@ -111,14 +124,7 @@ async fn feed(query: &mut Query, input: Option<Batches>) -> Result<Option<Batche
     let Some(input) = input else { return Ok(None) };
     match shards::gather(input, LISTED_BYTES).await? {
         Ok(few) => {
-            let row =
-                |batch: &RecordBatch, at| batch.columns().iter().map(|array| Value::from_array(array, at)).collect();
-            let rows = Vec::from_iter(few.iter().flat_map(|batch| (0..batch.num_rows()).map(move |at| row(batch, at))));
-            each_leaf(query, &|leaf| {
-                if let Logical::Input { columns } = leaf {
-                    *leaf = Logical::Values { columns: std::mem::take(columns), rows: rows.clone() };
-                }
-            });
+            list_input(query, &Vec::from_iter(few.iter().flat_map(rows_of)));
             Ok(None)
         }
         Err(many) => {
@@ -128,6 +134,18 @@ async fn feed(query: &mut Query, input: Option<Batches>) -> Result<Option<Batche
             Ok(Some(many))
         }
     }
+}
+
+pub(crate) fn rows_of(batch: &RecordBatch) -> impl Iterator<Item = Vec<Value>> {
+    (0..batch.num_rows()).map(|at| batch.columns().iter().map(|array| Value::from_array(array, at)).collect())
+}
+
+pub(crate) fn list_input(query: &mut Query, rows: &[Vec<Value>]) {
+    each_leaf(query, &|leaf| {
+        if let Logical::Input { columns } = leaf {
+            *leaf = Logical::Values { columns: std::mem::take(columns), rows: rows.to_vec() };
+        }
+    });
 }
 
 /// A plan with joins may read a relation more than once, and the input comes only once. So it becomes a shared result.

@@ -64,7 +64,9 @@ mod tests {
                 let moved = Reassignment::of_code(code).unwrap().apply(&usual, &map, &avoided);
                 assert_eq!(moved.shards()[position].1, owner);
                 let owners = || moved.shards().iter().map(|it| it.1);
-                assert!(owners().zip(&map.shards).all(|(owner, it)| usable_replicas(it, &avoided).any(|it| it == owner)));
+                assert!(
+                    owners().zip(&map.shards).all(|(owner, it)| usable_replicas(it, &avoided).any(|it| it == owner))
+                );
                 let changed = owners().zip(usual.shards()).filter(|(new, old)| *new != old.1).count();
                 assert!(changed <= map.shards.len().div_ceil(POSITIONS));
             }

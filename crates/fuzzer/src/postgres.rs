@@ -55,6 +55,11 @@ impl PrivatePostgres {
         format!("host={} user=postgres", self.path().display())
     }
 
+    /// For a client that speaks the protocol itself.
+    pub fn socket(&self) -> PathBuf {
+        self.path().join(".s.PGSQL.5432")
+    }
+
     fn path(&self) -> &Path {
         self.dir.path()
     }

@@ -1,3 +1,4 @@
+mod batches;
 mod commands;
 mod dumps;
 mod upserts;
@@ -260,10 +261,15 @@ impl Session {
     }
 
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+        self.try_to_execute(parsed, Parameters::Values(parameters)).await.inspect_err(|_| self.fail())
+    }
+
+    /// After an error, the caller must undo what it has done.
+    async fn try_to_execute(&mut self, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Outcome> {
         self.latest = (Deadline::default(), Instant::now());
         let outcome = self.latest.0.clone().within(self.run(parsed, parameters)).await;
         self.arrived = None;
-        outcome.and_then(|outcome| outcome.counted(&self.memory)).inspect_err(|_| self.fail())
+        outcome.and_then(|outcome| outcome.counted(&self.memory))
     }
 
     /// Saves the rows of a COPY, and gives their number. To undo it instead, drop it and call `fail`.
@@ -341,7 +347,7 @@ impl Session {
         }
     }
 
-    async fn run(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+    async fn run(&mut self, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Outcome> {
         if let Some(command) = parsed.session_command() {
             return Box::pin(self.command(command)).await;
         }
@@ -354,7 +360,7 @@ impl Session {
         }
         self.transaction.work.start(self.settings.read_only);
         let request = self.request();
-        let work = request.execute(&mut self.transaction, parsed, Parameters::Values(parameters));
+        let work = request.execute(&mut self.transaction, parsed, parameters);
         let mut outcome = request.caller.scope.guard(in_turn(catch_panic(work))).await?;
         self.transaction.work.count_changes(&self.memory)?;
         outcome = self.engine.while_allowed(&self.login, outcome);

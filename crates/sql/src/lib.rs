@@ -37,4 +37,4 @@ pub use statement::{
     LocationCommand, Motion, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, Step, TransactionModes,
     Write,
 };
-pub use statement::{DerivedCommand, NewDerived};
+pub use statement::{Apart, Call, DerivedCommand, NewDerived, Rounds};

@@ -207,6 +207,25 @@ pub struct Write {
     pub keys: KeyUse,
     /// The name and the type of each column of RETURNING, and its place among the outputs of the last step.
     pub returning: Vec<((String, Type), usize)>,
+    /// For a batch with ON CONFLICT. It then returns the position in the batch of each statement that has changed a row.
+    pub rounds: Option<Rounds>,
+}
+
+/// A batch's rows are written in rounds, each of which sees those before it.
+#[derive(Clone, Debug)]
+pub struct Rounds {
+    /// So many of the write's steps run only once. They give the row that each statement proposes, in order.
+    pub proposing_steps: usize,
+    pub apart: Apart,
+}
+
+/// The statements of a batch that must be in different rounds, in their order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Apart {
+    None,
+    /// Those whose proposed rows are equal in these columns.
+    ByKey(Vec<usize>),
+    All,
 }
 
 /// What a write means for its table's unique keys.
@@ -217,6 +236,8 @@ pub enum KeyUse {
     Adds,
     /// It would have done something else had it seen the key, so a race for one is a failure to serialize.
     AddsIfAbsent,
+    /// As that, and it has looked for each key that it adds. So it can only double one of a concurrent writer.
+    AddsAbsent,
 }
 
 /// A part of a write whose rows pass through the coordinator, which alone draws from sequences and answers the client. It
@@ -420,7 +441,13 @@ pub enum Parameters<'a> {
     /// To describe a statement: the types that the client left open are inferred. The result must not be run.
     Declared(&'a [Option<Type>]),
     Values(&'a [(Value, Type)]),
+    /// To run two or more statements as one, of which each `Parsed::may_join` the first. The result has the effect of all
+    /// in their order, or fails. It may fail although none of them would.
+    Batch(&'a [Call]),
 }
+
+/// A statement, with the values of its parameters.
+pub type Call = (crate::Parsed, Vec<(Value, Type)>);
 
 impl Parameters<'_> {
     pub const NONE: Self = Self::Values(&[]);

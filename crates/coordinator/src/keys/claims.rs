@@ -71,7 +71,7 @@ impl Claims {
     /// Notes that so many keys are added. Unless that makes them too many to list, the caller must add their digests.
     pub(super) fn of(&mut self, node: &Coordinator, table: TableId, how: KeyUse, keys: u64) -> Option<&mut Digests> {
         let claim = self.tables.entry(table).or_default();
-        claim.is_conditional |= how == KeyUse::AddsIfAbsent;
+        claim.is_conditional |= matches!(how, KeyUse::AddsIfAbsent | KeyUse::AddsAbsent);
         claim.digests.take_if(|_| self.listed_keys + keys > LISTED_KEYS);
         let digests = claim.digests.as_mut()?;
         self.listed_keys += keys;

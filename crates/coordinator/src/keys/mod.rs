@@ -64,6 +64,9 @@ async fn claim_and_check(
             }
         }
     }
+    if how == KeyUse::AddsAbsent {
+        return Ok(());
+    }
     if are_fresh && !transaction.has_deleted_from(table.id) && is_absent_from_snapshot(run, table, key, new).await? {
         return Ok(());
     }

@@ -7,7 +7,7 @@ use pgwire::messages::{
     startup::ParameterStatus,
 };
 use session::{Held, Outcome, Session, StatementMemory, TransactionStatus};
-use sql::{Parsed, SessionCommand};
+use sql::{Call, Parsed, SessionCommand};
 use tokio::time::Instant;
 
 use super::{
@@ -38,6 +38,9 @@ const SYNTAX_TREE_DIVISOR: usize = 3;
 
 /// After a message that took this long, a session lets others have its thread. Then it is dropped, if its client has left.
 const TURN: Duration = Duration::from_millis(1);
+
+/// So many like statements run as one. Their keys are then still few enough to be looked up.
+pub(super) const MOST_IN_BATCH: usize = 1000;
 
 /// One client's conversation, after its opening.
 pub struct Connection {
@@ -116,7 +119,14 @@ impl Connection {
             let started = Instant::now();
             let ends_statement =
                 matches!(request, Ok(Request::Query(_) | Request::Execute(_) | Request::Sync(_)) | Err(_));
-            let outcome = match request {
+            if self.must_run_before(&request) {
+                if let Err(error) = Box::pin(self.run_deferred()).await {
+                    self.report_and_skip(error).await?;
+                }
+                arrived = Instant::now();
+                self.session.set_arrival(Some(arrived));
+            }
+            let mut outcome = match request {
                 Ok(Request::Terminate(_)) => return Ok(()),
                 Ok(Request::Sync(_)) => self.commit_and_ready().await,
                 request if let Some(cause) = self.skipping.filter(|_| !self.wire.is_broken()) => {
@@ -140,10 +150,11 @@ impl Connection {
                 }
                 Err(error) => Err(error),
             };
+            if outcome.is_err() || self.must_run_now() {
+                outcome = Box::pin(self.run_deferred()).await.and(outcome);
+            }
             if let Err(error) = outcome {
-                self.skipping = Some(error.state);
-                self.report(error)?;
-                self.wire.flush().await?;
+                self.report_and_skip(error).await?;
             } else if self.wire.is_full() {
                 self.flush_early().await?;
             }
@@ -153,6 +164,12 @@ impl Connection {
                 arrived = now;
             }
         }
+    }
+
+    async fn report_and_skip(&mut self, error: Error) -> Result<()> {
+        self.skipping = Some(error.state);
+        self.report(error)?;
+        self.wire.flush().await
     }
 
     /// A BEGIN that is refused leaves a failed transaction, so that what the client sends next does not commit by itself.
@@ -262,7 +279,11 @@ impl Connection {
             if super::extended::changes_answers(&statement) {
                 Box::pin(self.run_bound_queries()).await?;
             }
-            if let Some(mut answer) =
+            let followers = self.followers(&statement, &statements);
+            if followers > 0 {
+                let batch = [statement].into_iter().chain(statements.drain(..followers));
+                Box::pin(self.execute_together(batch.map(|parsed| (parsed, Vec::new())).collect())).await?;
+            } else if let Some(mut answer) =
                 Box::pin(self.execute(&statement, &[], Formats::TEXT, statements.is_empty())).await?
             {
                 // The client may take its time over the rows.
@@ -272,11 +293,29 @@ impl Connection {
                 }
                 self.wire.send(types::row_description(&std::mem::take(&mut answer.columns), &Formats::TEXT))?;
                 self.send_rows(&mut answer.cursor, None, deadline).await?;
-            } else if self.wire.is_full() {
+                continue;
+            }
+            if self.wire.is_full() {
                 self.session.canceller().unless_revoked(self.flush_early()).await?;
             }
         }
         Ok(())
+    }
+
+    /// How many of the `next` statements of a text can run as one with the `first`.
+    fn followers(&self, first: &Parsed, next: &VecDeque<Parsed>) -> usize {
+        let may_begin = !next.is_empty() && first.may_be_in_batch() && self.session.can_execute_together();
+        next.iter().take(MOST_IN_BATCH - 1).take_while(|it| may_begin && it.may_join(first)).count()
+    }
+
+    async fn execute_together(&mut self, calls: Vec<Call>) -> Result<()> {
+        let mut counts = Vec::new();
+        let outcome = self.wire.while_connected(self.session.execute_together(&calls, &mut counts)).await;
+        for count in counts {
+            self.send_completed()?;
+            self.completed = Some(super::rows::counted_tag("INSERT", count));
+        }
+        outcome
     }
 
     /// The memory is for as long as the statements are kept.

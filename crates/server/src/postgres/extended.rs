@@ -2,6 +2,7 @@
 
 mod by_name;
 mod named_portals;
+mod pipelines;
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -41,6 +42,7 @@ const UNWATCHED_BYTES: usize = 16 << 10;
 pub struct Prepared {
     statements: HashMap<String, Arc<Statement>>,
     portals: HashMap<String, Portal>,
+    deferred: Option<pipelines::Deferred>,
 }
 
 /// It is kept as text, which is far smaller than its syntax tree, and bound anew at each execution's snapshot.
@@ -57,6 +59,8 @@ struct Statement {
     /// See `changes_answers`.
     changes_answers: bool,
     is_begin: bool,
+    may_be_in_batch: bool,
+    quotes_relative_time: bool,
     _memory: Held,
 }
 
@@ -135,6 +139,7 @@ impl Connection {
 
     async fn parse(&mut self, parse: Parse) -> Result<()> {
         let Parse { name, query: text, type_oids, .. } = parse;
+        self.note_replacement(name.as_deref().unwrap_or(""));
         self.prepare(name.unwrap_or_default(), text, type_oids).await?;
         self.wire.send(ParseComplete::new())
     }
@@ -184,6 +189,7 @@ impl Connection {
         let is_query = columns.is_some() && statements.iter().all(|it| it.session_command().is_none() && !it.writes());
         let changes_answers = statements.iter().any(changes_answers);
         let is_begin = sql::has_begin(&text);
+        let may_be_in_batch = statements.first().is_some_and(Parsed::may_be_in_batch);
         let prepared_at = self.session.prepared_at();
         let statement = Statement {
             text,
@@ -194,6 +200,8 @@ impl Connection {
             is_query,
             changes_answers,
             is_begin,
+            may_be_in_batch,
+            quotes_relative_time: may_be_in_batch && statements[0].may_quote_a_relative_time(),
             _memory,
         };
         self.prepared.statements.insert(name, Arc::new(statement));
@@ -301,7 +309,9 @@ impl Connection {
                 if portal.statement.changes_answers {
                     Box::pin(self.run_bound_queries()).await?;
                 }
-                portal.progress = self.run(&portal.statement, &portal.parameters, portal.formats.clone()).await?
+                if !self.defer(&mut portal) {
+                    portal.progress = self.run(&portal.statement, &portal.parameters, portal.formats.clone()).await?
+                }
             }
             Progress::Rows(_) => {}
             Progress::Done => {

@@ -178,7 +178,12 @@ impl Wire {
         Ok(rest.first() == Some(&MESSAGE_TYPE_BYTE_SYNC))
     }
 
-    /// The same, for a COPY that has its place on the node, and with it the memory for larger reads.
+    /// Whether the next message has begun to arrive, and begins another statement.
+    pub fn is_statement_next(&self) -> bool {
+        matches!(self.input.first(), Some(&(MESSAGE_TYPE_BYTE_BIND | MESSAGE_TYPE_BYTE_PARSE)))
+    }
+
+    /// As `receive`, for a COPY that has its place on the node, and with it the memory for larger reads.
     pub async fn receive_rows(&mut self) -> Result<Request> {
         self.receive_in_reads_of(COPY_PIECE_BYTES).await
     }

@@ -21,7 +21,7 @@ pub struct Insert {
     pub returning: Vec<ast::SelectItem>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct OnConflict {
     pub arbiter: Arbiter,
     /// None for DO NOTHING.
@@ -30,7 +30,7 @@ pub struct OnConflict {
 }
 
 /// Names the keys whose conflicts are handled.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub enum Arbiter {
     AllKeys,
     /// With the condition that a partial index may have.

@@ -3,6 +3,7 @@
 
 mod alter;
 mod annotations;
+mod batches;
 mod copy;
 mod cursors;
 mod depth;

@@ -13,7 +13,7 @@ use super::{
 use crate::SessionCommand;
 
 /// When a statement was prepared, and under what time zone.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PreparedAt {
     /// Microseconds since 1970, UTC.
     pub now: i64,

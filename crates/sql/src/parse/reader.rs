@@ -298,7 +298,7 @@ fn fold(name: &str, quote: Option<char>) -> String {
 }
 
 /// The name of a table, a view or a function.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Name {
     pub database: Option<String>,
     pub schema: Option<String>,

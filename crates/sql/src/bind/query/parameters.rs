@@ -10,7 +10,7 @@ use sqlparser::ast;
 
 use super::{QueryBinder, draws::calls_a_sequence, expr::unnested, fail};
 use crate::{
-    Parameters,
+    Call, Parameters,
     limits::MAX_PARAMETERS,
     lower::{Columns, tree},
     parse::Cell,
@@ -18,6 +18,8 @@ use crate::{
 
 pub struct Inference<'a> {
     given: Parameters<'a>,
+    /// Empty unless the statement stands for these.
+    batch: &'a [Call],
     types: Vec<Option<Type>>,
     /// Each stand-in, with the position of its parameter.
     stand_ins: HashMap<Column, usize>,
@@ -25,13 +27,29 @@ pub struct Inference<'a> {
     answered: Columns,
 }
 
+impl<'a> QueryBinder<'a> {
+    pub fn batch(&self) -> &'a [Call] {
+        self.parameters.batch
+    }
+
+    /// Binds a row of an INSERT. In a batch, each has the parameters of its own statement.
+    pub fn for_row<T>(&mut self, row: usize, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let Some((_, values)) = self.batch().get(row) else { return bind(self) };
+        let others = std::mem::replace(&mut self.parameters.given, Parameters::Values(values));
+        let bound = bind(self);
+        self.parameters.given = others;
+        bound
+    }
+}
+
 impl<'a> Inference<'a> {
     pub fn new(given: Parameters<'a>) -> Self {
         let types = match given {
             Parameters::Declared(types) => types.iter().map(|ty| ty.filter(|ty| *ty != Type::Unknown)).collect(),
             Parameters::Values(values) => values.iter().map(|(_, ty)| Some(*ty)).collect(),
+            Parameters::Batch(batch) => return Self { batch, ..Self::new(Parameters::NONE) },
         };
-        Self { given, types, stand_ins: HashMap::new(), answered: Columns::new() }
+        Self { given, batch: &[], types, stand_ins: HashMap::new(), answered: Columns::new() }
     }
 
     /// Whether the values are still to come, so that nothing may be concluded from a NULL.

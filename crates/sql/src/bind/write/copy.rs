@@ -47,8 +47,15 @@ impl WriteBinder<'_, '_> {
         let plan = Logical::Scan { alias: found.name.clone(), source: Source::Files(found), columns };
         let given = Given { plan, values, order: Vec::new() };
         let (steps, query) = self.numbered_rows(&self.as_copied(&table, is_parquet), given)?;
-        let insert =
-            crate::Write { tag: "INSERT", table, steps, query, keys: crate::KeyUse::Adds, returning: Vec::new() };
+        let insert = crate::Write {
+            tag: "INSERT",
+            table,
+            steps,
+            query,
+            keys: crate::KeyUse::Adds,
+            returning: Vec::new(),
+            rounds: None,
+        };
         Ok(Statement::Load(Box::new(Statement::Write(Box::new(insert)))))
     }
 

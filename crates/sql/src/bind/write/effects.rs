@@ -169,7 +169,7 @@ impl WriteBinder<'_, '_> {
             self.queries.need_select_to_name(table, &new);
             returned = self.returned(returning, scope, &mut plan, (&written, &order))?;
         } else if are_few {
-            self.queries.end_step(&mut plan, written, &[])?;
+            returned = self.end_listed_step(&mut plan, written, &order)?;
         }
 
         let output = match effects.iter().any(|(_, effect)| effect.updates_any(table.key(), &target)) {
@@ -183,7 +183,15 @@ impl WriteBinder<'_, '_> {
         let keys = if effects.iter().any(adds_keys) { KeyUse::Adds } else { KeyUse::Keeps };
         let (steps, query) =
             (std::mem::take(&mut self.queries.steps), self.queries.builder.finish(plan, output, Vec::new())?);
-        Ok(Statement::Write(Box::new(Write { tag, table: target.table, steps, query, keys, returning: returned })))
+        Ok(Statement::Write(Box::new(Write {
+            tag,
+            table: target.table,
+            steps,
+            query,
+            keys,
+            returning: returned,
+            rounds: None,
+        })))
     }
 
     /// The old row and the new one may belong to different shards, so they travel apart. Where there is only one of them, the

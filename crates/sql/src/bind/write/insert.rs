@@ -61,11 +61,12 @@ impl WriteBinder<'_, '_> {
 
     pub fn insert_into(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Statement> {
         let mut rows = self.proposed(table, insert)?;
+        let rounds = self.begin_rounds(&mut rows, insert)?;
         let keys = match &insert.on_conflict {
             Some(clause @ OnConflict { assignments: Some(list), .. }) => {
-                return self.upsert(rows, insert, clause, list);
+                return self.upsert((rows, rounds), insert, clause, list);
             }
-            Some(clause) => self.skip_conflicts(&mut rows, insert, &clause.arbiter).map(|()| KeyUse::AddsIfAbsent)?,
+            Some(clause) => self.skip_conflicts(&mut rows, insert, &clause.arbiter)?,
             None => KeyUse::Adds,
         };
         let (Proposed { table, mut plan, row, order, are_few, .. }, mut returning) = (rows, Vec::new());
@@ -74,11 +75,11 @@ impl WriteBinder<'_, '_> {
             self.queries.need_select_to_name(&table, &row);
             returning = self.returned(&insert.returning, scope, &mut plan, (&row, &order))?;
         } else if are_few && insert.on_conflict.is_some() {
-            self.queries.end_step(&mut plan, row.clone(), &[])?;
+            returning = self.end_listed_step(&mut plan, row.clone(), &order)?;
         }
         let (steps, query) =
             (std::mem::take(&mut self.queries.steps), self.queries.builder.finish(plan, row, Vec::new())?);
-        Ok(Statement::Write(Box::new(Write { tag: "INSERT", table, steps, query, keys, returning })))
+        Ok(Statement::Write(Box::new(Write { tag: "INSERT", table, steps, query, keys, returning, rounds })))
     }
 
     fn proposed(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Proposed> {
@@ -88,7 +89,7 @@ impl WriteBinder<'_, '_> {
         self.draw_for_row(&table, &mut plan, &mut values, (&kept.collect_vec(), &order))?;
         // A row that has a conflict never reaches the writer, and must be refused for a NULL all the same.
         let row = self.checked_row(&table, &mut plan, values, insert.on_conflict.is_some())?;
-        let is_one = matches!(&insert.source, Source::Rows(rows) if rows.len() == 1);
+        let is_one = self.rows_of(&insert.source).len() == 1;
         Ok(Proposed { table, plan, row, order, is_one, are_few })
     }
 
@@ -99,11 +100,12 @@ impl WriteBinder<'_, '_> {
         keeps_order: bool,
     ) -> Result<Given> {
         let mut targets = self.written_columns(table, columns.as_deref())?;
+        let rows = self.rows_of(source);
         let mut given = match source {
-            Source::Rows(rows) => {
-                let Ok(width) = rows.iter().map(Vec::len).all_equal_value() else { return unequal_lengths() };
+            Source::Rows(_) => {
+                let Ok(width) = rows.iter().map(|row| row.len()).all_equal_value() else { return unequal_lengths() };
                 fit(&mut targets, width, columns.is_some())?;
-                self.listed_rows(table, &targets, rows, keeps_order)?
+                self.listed_rows(table, &targets, &rows, keeps_order)?
             }
             Source::Query(query) => {
                 let rows = self.queries.query(query)?;
@@ -114,8 +116,7 @@ impl WriteBinder<'_, '_> {
             }
         };
         for (index, at) in targets.into_iter().enumerate() {
-            let is_all_default =
-                || matches!(source, Source::Rows(rows) if rows.iter().all(|row| is_default(&row[index])));
+            let is_all_default = || !rows.is_empty() && rows.iter().all(|row| is_default(&row[index]));
             if overridden(table, at, *overriding, is_all_default)? {
                 given.values.remove(&at);
             }
@@ -123,13 +124,7 @@ impl WriteBinder<'_, '_> {
         Ok(given)
     }
 
-    fn listed_rows(
-        &mut self,
-        table: &Table,
-        targets: &[usize],
-        rows: &[Vec<Cell>],
-        keeps_order: bool,
-    ) -> Result<Given> {
+    fn listed_rows(&mut self, table: &Table, targets: &[usize], rows: &[&[Cell]], keeps_order: bool) -> Result<Given> {
         // A cell that draws is bound once for all rows that have it, and a flag says which those are.
         let draws = |&(cell, at): &(&Cell, usize)| match cell {
             Cell::Default => default_draws(table, at),
@@ -144,14 +139,17 @@ impl WriteBinder<'_, '_> {
         let may_draw = !drawing.is_empty() || (0..table.columns.len()).any(|at| default_draws(table, at));
         let is_ordered = rows.len() > 1 && (keeps_order || may_draw);
         let number = is_ordered.then(|| self.queries.builder.names.column("row number", Type::BigInt));
-        let bind_row = |queries: &mut QueryBinder, (at, row): (u64, &Vec<Cell>)| {
+        let bind_row = |queries: &mut QueryBinder, (at, row): (u64, &&[Cell])| {
             let cells = || row.iter().zip(targets.iter().copied());
             queries.widen_for_row(table, cells());
             let flag = |&wanted| Expr::Literal(Value::Boolean(cells().any(|cell| cell == wanted)), Type::Boolean);
             let more = drawing.iter().map(flag).chain(number.map(|_| bigint(at)));
-            let value =
-                |(cell, at)| queries.cell(if drawing.contains(&(cell, at)) { &Cell::Null } else { cell }, table, at);
-            cells().map(value).chain(more.map(Ok)).collect()
+            queries.for_row(at as usize, |queries| {
+                let value = |(cell, at)| {
+                    queries.cell(if drawing.contains(&(cell, at)) { &Cell::Null } else { cell }, table, at)
+                };
+                cells().map(value).chain(more.map(Ok)).collect()
+            })
         };
         let all = [&columns[..], &flags, number.as_slice()].concat();
         let plan = self

@@ -1,5 +1,6 @@
 //! The statements that change rows. Each becomes a query that delivers the changes.
 
+mod batch;
 mod copy;
 mod effects;
 mod insert;

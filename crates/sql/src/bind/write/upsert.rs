@@ -15,7 +15,7 @@ use super::{
     insert::Proposed,
 };
 use crate::{
-    KeyUse, Statement,
+    KeyUse, Rounds, Statement,
     bind::{
         query::{Clause, Scope, scope_of},
         resolve::position,
@@ -68,9 +68,14 @@ impl WriteBinder<'_, '_> {
     }
 
     /// DO NOTHING: drops the rows that share a key with one of the table's, or with an earlier one that is inserted.
-    pub fn skip_conflicts(&mut self, rows: &mut Proposed, insert: &Insert, arbiter: &Arbiter) -> Result<()> {
+    pub fn skip_conflicts(&mut self, rows: &mut Proposed, insert: &Insert, arbiter: &Arbiter) -> Result<KeyUse> {
         let keys = self.arbiters(rows, insert, arbiter)?;
-        for key in &keys {
+        self.drop_conflicting(rows, insert, &keys)?;
+        Ok(key_use(&rows.table, &keys))
+    }
+
+    fn drop_conflicting(&mut self, rows: &mut Proposed, insert: &Insert, keys: &[UniqueKey]) -> Result<()> {
+        for key in keys {
             let (target, scan) = self.target(rows.table.clone(), &insert.alias);
             rows.plan = tree::join(JoinKind::Anti, tree::take(&mut rows.plan), scan, same_key(key, &rows.row, &target));
         }
@@ -109,7 +114,7 @@ impl WriteBinder<'_, '_> {
     /// DO UPDATE.
     pub fn upsert(
         &mut self,
-        rows: Proposed,
+        (rows, mut rounds): (Proposed, Option<Rounds>),
         insert: &Insert,
         clause: &OnConflict,
         assignments: &Assignments,
@@ -121,8 +126,10 @@ impl WriteBinder<'_, '_> {
         scope.append(self.in_written_order(scope_of(&table, Some(&"excluded".into()), &row)))?;
         plan = tree::join(JoinKind::Left, plan, scan, same_key(key, &row, &target));
 
+        let (mut keeps_keys, is_one) = (false, is_one || rounds.is_some());
         let mut statement = self.within(scope, Clause::Plain("UPDATE"), |binder| {
             let update = binder.update(&target, assignments)?;
+            keeps_keys = matches!(&update, Effect::Update(new) if keeps_all_keys(new, &target, (key, &row)));
             let mut acts = Expr::TRUE;
             if let Some(condition) = &clause.condition {
                 let condition = binder
@@ -146,7 +153,11 @@ impl WriteBinder<'_, '_> {
             binder.change_rows("INSERT", target, chosen, (&insert.returning, Scope::default()))
         })?;
         if let Statement::Write(write) = &mut statement {
-            write.keys = KeyUse::AddsIfAbsent;
+            write.keys = if keeps_keys { key_use(&table, std::slice::from_ref(key)) } else { KeyUse::AddsIfAbsent };
+            if let Some(rounds) = &mut rounds {
+                rounds.keep_updates_apart(&write.steps, keeps_keys.then(|| key_of(key, &row)))?;
+            }
+            write.rounds = rounds;
         }
         Ok(statement)
     }
@@ -156,6 +167,20 @@ impl WriteBinder<'_, '_> {
         let number = self.queries.builder.number(plan, WindowFunction::RowNumber, partition, order);
         Expr::from(number).compare(Comparison::Equal, bigint(1))
     }
+}
+
+/// For a statement that adds a row only if it has found none with one of the `arbiters`, and changes no key.
+fn key_use(table: &Table, arbiters: &[UniqueKey]) -> KeyUse {
+    let are_all = table.properties.enforced_keys().all(|(_, key)| arbiters.contains(key));
+    if are_all { KeyUse::AddsAbsent } else { KeyUse::AddsIfAbsent }
+}
+
+/// Whether a row that is updated to `new` has all of its keys still. Tools also set the arbiter to that of the proposed row.
+fn keeps_all_keys(new: &[Expr], target: &Target, (arbiter, proposed): (&UniqueKey, &[Column])) -> bool {
+    let stays = |&at: &usize| {
+        new[at] == target.row[at].into() || arbiter.columns.contains(&at) && new[at] == proposed[at].into()
+    };
+    target.table.properties.enforced_keys().all(|(_, key)| key.columns.iter().all(stays))
 }
 
 fn constraint_named<'a>(table: &'a Table, name: &str) -> Result<&'a UniqueKey> {
