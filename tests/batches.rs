@@ -92,6 +92,10 @@ async fn converse(socket: &mut (impl AsyncRead + AsyncWrite + Unpin), messages: 
             b'E' => body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C")).unwrap(),
             _ => b"",
         };
+        // PostgreSQL casts a statement's parameters for its Bind, and so may fail before it has confirmed that.
+        if kind == b'E' && replies.ends_with(&["2".into(), "n".into()]) {
+            replies.truncate(replies.len() - 2);
+        }
         replies.push(format!("{}{}", kind as char, shown.escape_ascii()));
         if kind == b'Z' {
             return replies;
@@ -131,6 +135,8 @@ async fn random_batches_get_the_replies_and_leave_the_rows_that_they_do_in_postg
     let (random, mut failures) = (&mut StdRng::seed_from_u64(1), 0);
     for (columns, clause) in SHAPES {
         let sql = format!("INSERT INTO t (id, n, note) VALUES ($1, $2, $3) {clause}");
+        let sorted_rows =
+            format!("SELECT * FROM t ORDER BY 1, 2, 3{}", if columns.contains("serial") { ", 4" } else { "" });
         assert!(!compare(columns, query(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t ({columns})"))).await);
         for way in [Way::PreparedOnce, Way::ParsedEachTime, Way::OneText].repeat(6) {
             let is_in_block = random.random();
@@ -152,7 +158,7 @@ async fn random_batches_get_the_replies_and_leave_the_rows_that_they_do_in_postg
             if is_in_block {
                 compare("the end", query("COMMIT")).await;
             }
-            compare(&sql, query("SELECT * FROM t ORDER BY id, n, note")).await;
+            compare(&sql, query(&sorted_rows)).await;
             if random.random_bool(0.3) {
                 compare("emptying", query("DELETE FROM t")).await;
             }
@@ -189,7 +195,7 @@ async fn what_was_prepared_behind_an_error_in_a_batch_does_not_exist() {
     converse(&mut raw, &query(&format!("BEGIN; CREATE TABLE t ({KEYED}); SAVEPOINT s"))).await;
     let statement = |name, n| [parse(name, UPSERT), execute(name, &row(1, n))].concat();
     let messages = [statement("first", 4000), statement("second", 4000), statement("third", 1), framed(SYNC)].concat();
-    assert_eq!(converse(&mut raw, &messages).await.join(" "), "1 2 n CINSERT 0 1 1 2 n E23514 ZE");
+    assert_eq!(converse(&mut raw, &messages).await.join(" "), "1 2 n CINSERT 0 1 1 E23514 ZE");
     converse(&mut raw, &query("ROLLBACK TO s")).await;
     let messages = [execute("second", &row(1, 1)), execute("third", &row(1, 1)), framed(SYNC)].concat();
     assert_eq!(converse(&mut raw, &messages).await.join(" "), "2 n CINSERT 0 1 E26000 ZE");
