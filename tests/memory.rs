@@ -10,7 +10,6 @@ use tokio_postgres::NoTls;
 use crate::{
     gauge::{Gauge, MIB, anonymous_bytes, open_files, spill_files},
     harness::{Client, Cluster, Joins, eventually, patiently, refusal, shardline},
-    known_bug,
 };
 
 pub const SMALLEST: &str = "--memory 64MiB --threads 1";
@@ -301,7 +300,7 @@ async fn too_small_a_budget_is_refused_with_the_minimum() {
 }
 
 #[tokio::test]
-async fn a_transaction_of_thousands_of_segments_commits_and_one_of_too_many_is_refused() {
+async fn a_transaction_writes_more_segments_than_its_node_could_list() {
     let cluster = Cluster::start_with(8, SMALLEST).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
     let columns: String = (0..31).map(|column| format!(", repeat('x', 40) || i AS c{column}")).collect();
@@ -316,16 +315,18 @@ async fn a_transaction_of_thousands_of_segments_commits_and_one_of_too_many_is_r
     client.run("COMMIT").await;
     assert_eq!(client.row("SELECT count(*) FROM wide").await, "50000");
     client.run("BEGIN").await;
-    let mut refused = None;
-    for _ in 0..=1000 {
-        if let Err(error) = client.simple_query(&insert).await {
-            refused = Some(error);
-            break;
+    for round in 0..=1000 {
+        client.run(&insert).await;
+        if round % 100 == 50 {
+            client.run(&format!("DELETE FROM wide WHERE i = {}", round / 100 + 1)).await;
+        }
+        if round == 500 {
+            client.run("SAVEPOINT half").await;
         }
     }
-    known_bug::shows("a transaction may write any number of files", refused.is_none());
-    assert_eq!(refused.unwrap().code().unwrap().code(), "53200");
-    client.run("COMMIT").await;
-    assert_eq!(client.row("SELECT count(*) FROM wide").await, "50000");
+    let totals = "SELECT count(*), count(*) FILTER (WHERE i = 1), sum(length(c30) - 40 - length(i::text)) FROM wide";
+    assert_eq!(client.row(totals).await, "544490|950|0");
+    client.run("ROLLBACK TO half; COMMIT").await;
+    assert_eq!(client.row(totals).await, "298745|450|0");
     gauge.assert_within(64);
 }

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catalog_state::IntentId;
-use model::Version;
+use model::{ClusterVersion, Version};
 
 use crate::protocol::Request;
 
@@ -13,9 +13,9 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    pub fn renewal(&self) -> Option<Request> {
-        let oldest_pin = self.pins.keys().next().copied();
-        (oldest_pin.is_some() || !self.intents.is_empty())
-            .then(|| Request::Renew { oldest_pin, intents: self.intents.iter().copied().collect() })
+    pub fn renewal(&self, version: ClusterVersion) -> Option<Request> {
+        let (pins, intents) = (self.pins.keys().copied(), self.intents.iter().copied());
+        (!self.pins.is_empty() || !self.intents.is_empty())
+            .then(|| Request::renewal(pins.collect(), intents.collect(), version))
     }
 }

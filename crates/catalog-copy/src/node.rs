@@ -152,7 +152,8 @@ impl CatalogNode {
     pub async fn renew_leases(&self) -> Infallible {
         loop {
             sleep(timeouts::RENEW_LEASE_EVERY).await;
-            let renewal = self.holdings.lock().renewal();
+            let version = self.follower.latest().cluster_version();
+            let renewal = self.holdings.lock().renewal(version);
             if let Some(renewal) = renewal
                 && let Err(error) = self.client.ask::<()>(renewal).await
             {

@@ -9,7 +9,7 @@ use catalog_state::{
     state::{Command, Intents, feed::Position},
 };
 use health::{Bulletin, Evidence, Verdict};
-use model::{Error, NodeId, Result, TableId, Version};
+use model::{ClusterVersion, Error, NodeId, Result, TableId, Version};
 use serde::{Deserialize, Serialize};
 use transport::Service;
 
@@ -66,6 +66,10 @@ pub enum Request {
     Inlined(Wanted),
     /// To any voter that has reached `through`, for a `Page` of the table's log.
     Log { table: TableId, after: Version, through: Version },
+    /// As `Renew`, which also keeps the files of all later versions. It needs `ClusterVersion::V7`.
+    RenewEach { pins: Vec<Version>, intents: Vec<IntentId> },
+    /// To the leader, for `Writes` and the `Readable` versions. It needs `ClusterVersion::V7`.
+    WritesAndReadable,
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -96,6 +100,14 @@ pub struct Writes {
 }
 
 impl Request {
+    /// Renews these leases, as exactly as a cluster of this version can.
+    pub fn renewal(pins: Vec<Version>, intents: Vec<IntentId>, version: ClusterVersion) -> Self {
+        match version >= ClusterVersion::V7 {
+            true => Self::RenewEach { pins, intents },
+            false => Self::Renew { oldest_pin: pins.into_iter().min(), intents },
+        }
+    }
+
     /// For a read that any voter can answer, the version that it must have reached.
     pub fn needed_version(&self) -> Option<Version> {
         match *self {
@@ -119,6 +131,7 @@ impl Request {
                 Self::Pin { .. }
                     | Self::Propose(_)
                     | Self::Renew { .. }
+                    | Self::RenewEach { .. }
                     | Self::LatestIncarnation
                     | Self::CheckLeases { .. }
             ),
@@ -148,6 +161,7 @@ impl Request {
             | Self::Contains(_)
             | Self::CheckLeases { .. }
             | Self::Renew { .. }
+            | Self::RenewEach { .. }
             | Self::LatestIncarnation
             | Self::Evidence(_)
             | Self::Bulletin(_)
@@ -156,6 +170,7 @@ impl Request {
             | Self::Compare(..) => Service::Heartbeat,
             Self::Propose(_)
             | Self::Writes
+            | Self::WritesAndReadable
             | Self::Ballast
             | Self::Pull { .. }
             | Self::Segments { .. }

@@ -43,6 +43,7 @@ impl Command {
             Self::Drain(_) | Self::Draw { .. } => V2,
             Self::BeginWrites(_) => V3,
             Self::DrawWithOffset { .. } => ClusterVersion::V5,
+            Self::KeepReadable(_) => ClusterVersion::V7,
         }
     }
 }

@@ -1,5 +1,5 @@
-//! The leader renews a lease for the oldest bookmark, as a node does for its oldest snapshot. That keeps the versions from
-//! there on, with their files and logs.
+//! The leader renews a lease for each bookmark, as a node does for its snapshots. That keeps the files of its version, and
+//! the logs from there on.
 //!
 //! No answer rests on it. Once the GC watermark has passed a bookmark, reading the changes since then is an error.
 
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::voter::Voter;
 
-/// A bookmark holds back the collection of every table's files. So it is let go after this long, or this many versions.
+/// A bookmark keeps every table's files of its version, and the catalog's history since. So it is let go after this long, or this many versions.
 /// Those of small commits then take about half of the room that the catalog has for inlined rows.
 const HELD_FOR: Duration = Duration::from_secs(3600);
 const HELD_VERSIONS: u64 = 100_000;
@@ -21,12 +21,12 @@ const HELD_VERSIONS: u64 = 100_000;
 struct Ages(BTreeMap<Version, Duration>);
 
 impl Ages {
-    /// Gives the oldest that is still to be held, one renewal later.
-    fn tick(&mut self, bookmarks: &[Version], latest: Version, gc_watermark: Version) -> Option<Version> {
+    /// Gives those that are still to be held, one renewal later.
+    fn tick(&mut self, bookmarks: &[Version], latest: Version, gc_watermark: Version) -> Vec<Version> {
         let age = |version| self.0.get(version).map_or(Duration::ZERO, |&age| age + timeouts::RENEW_LEASE_EVERY);
         self.0 = bookmarks.iter().map(|version| (*version, age(version))).collect();
         let oldest = gc_watermark.max(Version(latest.0.saturating_sub(HELD_VERSIONS)));
-        self.0.range(oldest..).find(|(_, age)| **age < HELD_FOR).map(|(&version, _)| version)
+        self.0.range(oldest..).filter(|(_, age)| **age < HELD_FOR).map(|(&version, _)| version).collect()
     }
 }
 
@@ -41,10 +41,10 @@ impl Voter {
             {
                 (bookmarks, read_at) = (read, Some(applied.version));
             }
-            let oldest = ages.tick(&bookmarks, applied.version, applied.gc_watermark);
-            let has_room = |_: &Version| node.follower.latest().members().iter().all(|member| !member.is_full);
-            let held = oldest.filter(has_room);
-            self.office.lock().leases.renew(held, &[]);
+            let held = ages.tick(&bookmarks, applied.version, applied.gc_watermark);
+            if !held.is_empty() && node.follower.latest().members().iter().all(|member| !member.is_full) {
+                self.office.lock().leases.renew_each(&held, &[]);
+            }
         }
     }
 }
@@ -56,9 +56,9 @@ mod tests {
     #[test]
     fn a_bookmark_is_let_go_once_it_is_collected_too_old_or_too_far_behind() {
         let (mut ages, [old, new]) = (Ages::default(), [10, 20].map(Version));
-        assert_eq!(ages.tick(&[old], new, Version(11)), None);
-        assert_eq!(ages.tick(&[old, new], Version(HELD_VERSIONS + 11), old), Some(new));
-        let held = Vec::from_iter(std::iter::from_fn(|| ages.tick(&[old, new], new, old)));
+        assert_eq!(ages.tick(&[old], new, Version(11)), []);
+        assert_eq!(ages.tick(&[old, new], Version(HELD_VERSIONS + 11), old), [new]);
+        let held = Vec::from_iter(std::iter::from_fn(|| ages.tick(&[old, new], new, old).first().copied()));
         assert_eq!((held.len(), &held[717..]), (719, &[old, new][..]));
     }
 }

@@ -8,7 +8,7 @@ use catalog_copy::{Snapshot, claim::Word, node::CatalogNode};
 use catalog_state::{Member, MemberState, Step, state::Command};
 use futures::{StreamExt, future::join_all, stream};
 use health::{Evidence, Verdict};
-use model::{Error, Incarnation, NodeId, Result, Version};
+use model::{ClusterVersion, Error, Incarnation, NodeId, Result, Version};
 use openraft::{
     ChangeMembers, EmptyNode, EntryPayload, Membership, Precondition, ServerState, async_runtime::WatchReceiver,
 };
@@ -169,6 +169,7 @@ impl Voter {
 
     async fn end_leases(&self) -> Infallible {
         let (mut ticks, mut at_last_tick) = (0, self.machine.applied().borrow().version);
+        let mut readable_ticks = 0;
         loop {
             let applied = self.machine.applied().borrow().clone();
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
@@ -182,7 +183,15 @@ impl Voter {
                 let gc_watermark = lapsed.gc_watermark.min(Version(applied.gc_watermark.0 + step));
                 self.propose(Command::Collect(gc_watermark)).await;
                 ticks = if gc_watermark == lapsed.gc_watermark { 0 } else { ticks };
+            } else if !lapsed.readable.held.is_empty()
+                && applied.readable.and(&lapsed.readable) != *applied.readable
+                && readable_ticks >= COLLECT_EVERY_TICKS
+                && applied.cluster_version >= ClusterVersion::V7
+            {
+                self.propose(Command::KeepReadable(lapsed.readable)).await;
+                readable_ticks = 0;
             }
+            readable_ticks += 1;
             at_last_tick = applied.version;
             self.office.lock().queue.tick();
             ticks += 1;

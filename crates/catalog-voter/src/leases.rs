@@ -1,9 +1,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use catalog_state::IntentId;
+use catalog_state::{IntentId, state::readable::Readable};
 use model::Version;
 
 const LEASE_TICKS: usize = timeouts::ticks(timeouts::LEASE, timeouts::LEADER_TICK);
+
+/// They are listed in a command, and in the answer to every sweep. Beyond so many, all later versions keep their files.
+const MOST_HELD_VERSIONS: usize = 1024;
 
 /// Who still needs old versions and open intents. Only the leader knows, and a new leader starts by waiting one lease.
 ///
@@ -14,6 +17,8 @@ pub struct Leases {
     /// For each recent tick, the oldest version that was handed out or renewed during it. So a pin costs no entry and
     /// needs no release, and a query that is shorter than the renewal period sends nothing more.
     oldest: VecDeque<Version>,
+    /// The versions that were renewed one by one, each with the ticks that are left of its lease.
+    held: BTreeMap<Version, usize>,
     /// For how many ticks each open intent has not been renewed.
     silent: BTreeMap<IntentId, usize>,
 }
@@ -22,10 +27,18 @@ pub struct Leases {
 pub struct Lapsed {
     /// No lease covers a version below this.
     pub gc_watermark: Version,
+    /// Nor any other than these.
+    pub readable: Readable,
     pub intents: Vec<IntentId>,
 }
 
 impl Leases {
+    /// Unlike `renew`, it keeps no files for the versions between the pins.
+    pub fn renew_each(&mut self, pins: &[Version], intents: &[IntentId]) {
+        self.held.extend(pins.iter().map(|&pin| (pin, LEASE_TICKS)));
+        self.renew(None, intents);
+    }
+
     pub fn renew(&mut self, oldest_pin: Option<Version>, intents: &[IntentId]) {
         if let (Some(pin), Some(oldest)) = (oldest_pin, self.oldest.back_mut()) {
             *oldest = pin.min(*oldest);
@@ -37,16 +50,23 @@ impl Leases {
 
     pub fn tick(&mut self, latest: Version, open: &BTreeSet<IntentId>) -> Lapsed {
         self.oldest.push_back(latest);
-        let mut gc_watermark = Version(0);
+        let mut from = Version(0);
         if self.oldest.len() > LEASE_TICKS {
-            gc_watermark = self.oldest.iter().copied().fold(latest, Version::min);
+            from = self.oldest.iter().copied().fold(latest, Version::min);
             self.oldest.pop_front();
         }
+        let from = self.held.keys().nth(MOST_HELD_VERSIONS).map_or(from, |&first_unlisted| first_unlisted.min(from));
+        let readable = Readable { from, held: self.held.range(..from).map(|(&version, _)| version).collect() };
+        let gc_watermark = readable.held.first().copied().unwrap_or(from);
+        self.held.retain(|_, ticks| {
+            *ticks -= 1;
+            *ticks > 0
+        });
         self.silent =
             open.iter().map(|intent| (*intent, self.silent.get(intent).map_or(0, |ticks| ticks + 1))).collect();
         let intents =
             self.silent.iter().filter(|(_, ticks)| **ticks >= LEASE_TICKS).map(|(intent, _)| *intent).collect();
-        Lapsed { gc_watermark, intents }
+        Lapsed { gc_watermark, readable, intents }
     }
 }
 
@@ -68,6 +88,20 @@ mod tests {
         assert_eq!(gc_watermarks[30..40], [1, 2, 3, 4, 5, 6, 7, 8, 9, 10]);
         assert_eq!(gc_watermarks[40..80], [10; 40]);
         assert_eq!(gc_watermarks[80], 51);
+    }
+
+    #[test]
+    fn a_pin_that_is_renewed_by_itself_holds_the_watermark_and_no_later_version() {
+        let mut leases = Leases::default();
+        for tick in 1..=100 {
+            let Lapsed { gc_watermark, readable, .. } = leases.tick(Version(tick), &BTreeSet::new());
+            if tick % 5 == 0 && (15..=50).contains(&tick) {
+                leases.renew_each(&[Version(10)], &[]);
+            }
+            assert_eq!(readable.from.0, tick.saturating_sub(30));
+            assert_eq!(readable.contains(Version(10)), tick <= 80);
+            assert_eq!(gc_watermark, if (41..=80).contains(&tick) { Version(10) } else { readable.from });
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ use catalog_state::{
     state::{
         Command, Intents, Outcome, State,
         inventory::Inventory,
+        readable::Readable,
         rows::{FrozenRows, ROWS, ReadRows, Rows, Space},
         small_commits::SmallFeed,
     },
@@ -59,6 +60,7 @@ pub struct Applied {
     /// That of `version`.
     pub epoch: Epoch,
     pub gc_watermark: Version,
+    pub readable: Arc<Readable>,
     pub cluster_version: ClusterVersion,
     pub intents: Intents,
     pub small_feed: Option<Arc<SmallFeed>>,
@@ -280,6 +282,7 @@ impl Applied {
             version: state.records.version,
             epoch: Epoch::of(rows, state.records.version)?,
             gc_watermark: state.records.gc_watermark,
+            readable: Readable::load(rows)?.into(),
             cluster_version: state.cluster_version(),
             intents: state.intents().clone(),
             small_feed: state.small_feed().map(Arc::new),

@@ -240,17 +240,15 @@ impl Voter {
                 // A deposed leader does not know which leases its successor has ended.
                 self.confirmer.is_current().await.then_some(())?;
                 let applied = self.machine.applied().borrow().clone();
-                let has_lapsed = version < applied.gc_watermark || intent.is_some_and(|it| applied.intents.is_over(it));
+                let has_lapsed = version < applied.gc_watermark
+                    || !applied.readable.contains(version)
+                    || intent.is_some_and(|it| applied.intents.is_over(it));
                 if has_lapsed { Answer::Refused(too_old(version)) } else { Answer::done(&()) }
             }
-            Request::Writes => {
-                // Any applied state will do, however stale: an intent that is over stays over.
-                let applied = self.machine.applied().borrow().clone();
-                Answer::done(&Writes {
-                    version: applied.version,
-                    gc_watermark: applied.gc_watermark,
-                    intents: applied.intents,
-                })
+            Request::Writes => Answer::done(&self.writes()),
+            Request::WritesAndReadable => {
+                let readable = self.machine.applied().borrow().readable.clone();
+                Answer::done(&(self.writes(), &*readable))
             }
             Request::Propose(command) => {
                 let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
@@ -264,6 +262,11 @@ impl Voter {
                 // A deposed leader must not swallow renewals that its successor is waiting for.
                 self.confirmer.is_current().await.then_some(())?;
                 self.office.lock().leases.renew(oldest_pin, &intents);
+                Answer::done(&())
+            }
+            Request::RenewEach { pins, intents } => {
+                self.confirmer.is_current().await.then_some(())?;
+                self.office.lock().leases.renew_each(&pins, &intents);
                 Answer::done(&())
             }
             // A leader whose disk hangs cannot even record that it has been deposed. Its successor must hear this.
@@ -282,6 +285,12 @@ impl Voter {
                 return None;
             }
         })
+    }
+
+    /// Any applied state will do, however stale: an intent that is over stays over.
+    fn writes(&self) -> Writes {
+        let applied = self.machine.applied().borrow().clone();
+        Writes { version: applied.version, gc_watermark: applied.gc_watermark, intents: applied.intents }
     }
 
     /// After an error the command may yet be committed.

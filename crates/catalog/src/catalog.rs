@@ -19,6 +19,7 @@ use catalog_state::{
         intents::leaves_intent_open,
         objects::{self, ObjectKey},
         parts,
+        readable::Readable,
         rows::Rows,
     },
 };
@@ -458,11 +459,16 @@ impl Catalog {
 
     /// Which of this node's files must stay.
     pub async fn needed(&self) -> Result<Needed> {
-        let Writes { version, gc_watermark, intents } = self.node.client.ask(Request::Writes).await?;
+        let (Writes { version, gc_watermark, intents }, readable) =
+            match self.latest().cluster_version() >= model::ClusterVersion::V7 {
+                true => self.node.client.ask(Request::WritesAndReadable).await?,
+                false => (self.node.client.ask(Request::Writes).await?, Readable::default()),
+            };
         self.node.reach(version).await?;
         let mut mirror = self.node.follower.mirror.lock();
         mirror.forget_below(gc_watermark);
         mirror.last_intents = intents.clone();
+        mirror.readable = mirror.readable.and(&readable);
         Ok(mirror.needed(intents))
     }
 

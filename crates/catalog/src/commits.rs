@@ -1,5 +1,7 @@
 //! Reading what was committed to a table, a page at a time: its inlined rows, and its log.
 
+use std::sync::Arc;
+
 use catalog_copy::{Snapshot, protocol::Request};
 use catalog_state::{Inlined, LogEntry, Page, Wanted};
 use model::{Result, TableId, Version};
@@ -35,13 +37,19 @@ impl Catalog {
     /// Keeps a version that something else, such as a bookmark, has kept so far.
     pub async fn pin_earlier(&self, version: Version) -> Result<Pin> {
         let pin = self.hold_earlier(version).await?;
-        self.node.client.ask::<()>(Request::Renew { oldest_pin: Some(version), intents: Vec::new() }).await?;
+        let renewal = Request::renewal(vec![version], Vec::new(), self.latest().cluster_version());
+        self.node.client.ask::<()>(renewal).await?;
         self.check_leases(version, None).await.map(|()| pin)
     }
 
     /// As `pin_earlier`, without a call. If the version has been collected already, reading it fails later.
     pub async fn hold_earlier(&self, version: Version) -> Result<Pin> {
-        Ok(Pin::new(self.node.clone(), self.at(version).await?, Default::default()))
+        Ok(self.hold(self.at(version).await?))
+    }
+
+    /// Keeps the files of a recent snapshot. A pin of an earlier version does not.
+    pub fn hold(&self, snapshot: Arc<Snapshot>) -> Pin {
+        Pin::new(self.node.clone(), snapshot, Default::default())
     }
 
     /// The first page of the table's commits after one version and through another. The files of their vectors stay for

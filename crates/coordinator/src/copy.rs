@@ -21,11 +21,7 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use crate::{
-    Run, Transaction, Wait, keys,
-    sequences::Drawer,
-    transaction::{most_segments_bytes, reserve_for},
-};
+use crate::{Run, Transaction, Wait, keys, listings::most_segments_bytes, sequences::Drawer};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
@@ -150,7 +146,7 @@ async fn write_in_rounds(
         let deadline = Deadline::current();
         let input = stream::iter([first]).chain(rest).inspect(move |_| deadline.advance()).map(Ok).boxed();
         written.merge(run.write(query.clone(), drawer.table.clone(), Some(drawer.clone().number(input))).await?);
-        reserve_for(&mut memory, &written.segments, 0)?;
+        run.keep_listings(&drawer.table, &mut written, &mut memory).await?;
         // What it keeps would otherwise grow with every round.
         run.scope.may_inline &= written.kept.is_empty();
         worked += started.elapsed();

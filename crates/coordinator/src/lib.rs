@@ -15,6 +15,7 @@ mod keys;
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
+mod listings;
 mod materialized;
 mod narrow;
 mod node;

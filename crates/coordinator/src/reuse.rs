@@ -159,6 +159,8 @@ pub(crate) struct Offered {
     pub saved_share: f64,
     /// The copies that would have helped the plan that ran.
     wanted: Vec<Demand>,
+    /// Of the later snapshot that the query has moved to.
+    pin: Option<Pin>,
 }
 
 impl Run {
@@ -208,6 +210,7 @@ impl Run {
         let is_same =
             |&id: &TableId| latest.size(id).written <= old.version() && latest.table_by_id(id) == old.table_by_id(id);
         if latest.derived_tables().into_iter().any(is_news) && read.iter().all(is_same) {
+            self.derived.pin = Some(self.scope.node.catalog.hold(latest.clone()));
             self.view.snapshot = latest;
             self.offer_derived(&read);
         }

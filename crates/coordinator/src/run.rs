@@ -210,7 +210,7 @@ impl Run {
         self.scope.tracker.waiting(wait, self.ticket.wait(class, can_pause)).await
     }
 
-    /// Keeps the earlier versions whose changes the query reads.
+    /// Keeps the versions between which are the changes that the query reads.
     pub(crate) async fn pin_changes(&mut self, query: &Query) -> Result<Vec<catalog::Pin>> {
         let (mut unvisited, mut pins) = (Vec::from_iter(query.shared.iter().chain([&query.root])), Vec::new());
         while let Some(logical) = unvisited.pop() {
@@ -218,6 +218,7 @@ impl Run {
                 && !matches!(changes.rows, model::plan::ChangedRows::Own(_))
             {
                 pins.push(Box::pin(self.scope.node.shards.pin_changes(table, *changes)).await?);
+                pins.push(Box::pin(self.scope.node.catalog.hold_earlier(changes.through)).await?);
             }
             unvisited.extend(logical.inputs());
         }

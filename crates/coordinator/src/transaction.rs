@@ -4,7 +4,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use catalog::{Change, Inlined, Intent, Pin, Segment, Snapshot, Ticket};
+use catalog::{Change, Inlined, Intent, Pin, Snapshot, Ticket};
 use memory::{Account, Reservation};
 use model::{
     ClusterVersion,
@@ -16,14 +16,12 @@ use shards::Written;
 use sql::OnCommit;
 use timeouts::Deadline;
 
-use crate::{Coordinator, Scope, TemporarySchema, View, keys, premises, sequences::NewCounters};
-
-/// What a segment takes beside its summary, with the copies that statements and the commit make of it.
-const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
-
-/// The share of the pool that the segments of all open transactions may take. Their statistics have what is left of it:
-/// with more, the node would stop admitting the very statements that end those transactions.
-const SEGMENTS_ONE_IN: usize = 2;
+use crate::{
+    Coordinator, Scope, TemporarySchema, View, keys,
+    listings::{most_segments_bytes, reserve_for},
+    premises,
+    sequences::NewCounters,
+};
 
 /// What kept rows take for each byte that they count for, with the copy that a statement or the commit makes.
 const KEPT_COPIES: usize = 6;
@@ -137,8 +135,19 @@ impl Transaction {
         if self.kept_bytes() > node.shards.inline_limit_bytes() {
             Box::pin(self.spill(node, |_| true)).await?;
         }
+        if writes && self.writes.iter().any(|(_, written)| !written.segments.is_empty()) {
+            Box::pin(self.shrink_listings(node)).await?;
+        }
         self.writes.iter_mut().for_each(|(_, written)| written.kept.coalesce());
         Ok((self.peek(node).await?, lent))
+    }
+
+    async fn shrink_listings(&mut self, node: &Coordinator) -> Result<()> {
+        let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
+        for (table, written) in &mut self.writes {
+            node.shrink_listings((pin.snapshot(), intent.id()), table, written, 0).await;
+        }
+        self.count_writes(node)
     }
 
     fn kept_bytes(&self) -> usize {
@@ -500,29 +509,6 @@ async fn unless_starved<T>(scope: &Scope, commit: impl Future<Output = Result<T>
         outcome = commit => outcome,
         reason = scope.until_starved() => Err(catalog::unknown_outcome().with_detail(reason.message.clone())),
     }
-}
-
-pub fn most_segments_bytes(account: &Account) -> usize {
-    account.governor().pool_bytes() / SEGMENTS_ONE_IN
-}
-
-/// The coordinator keeps the description of every segment until the commit, and cannot spill them.
-pub fn reserve_for<'a>(
-    memory: &mut Reservation,
-    segments: impl IntoIterator<Item = &'a Segment>,
-    kept_bytes: usize,
-) -> Result<()> {
-    let bytes = segments.into_iter().map(|segment| SEGMENT_BYTES + segment.summary.len()).chain([kept_bytes]).sum();
-    let of_others = memory.account().used_bytes() - memory.bytes();
-    if of_others + bytes > most_segments_bytes(memory.account()) {
-        let error = Error::new(
-            SqlState::OUT_OF_MEMORY,
-            "this node's open transactions have written too many files for its memory",
-        );
-        return Err(error.with_hint("Commit more often, or load through several nodes."));
-    }
-    memory.resize(bytes);
-    Ok(())
 }
 
 fn change_bytes(change: &Change) -> usize {

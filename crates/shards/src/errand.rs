@@ -29,6 +29,8 @@ pub(crate) enum Errand {
     Spill { table: Arc<Table>, intent: IntentId, kept: Vec<Arc<Inlined>> },
     /// Narrow segments for what a statement has kept, whose rows have no ids yet.
     WriteNarrow { table: Arc<Table>, intent: IntentId, kept: Vec<Arc<Inlined>> },
+    /// Fewer files for some that the intent has written. It needs `ClusterVersion::V7`.
+    Merge { version: Version, table: Arc<Table>, intent: IntentId, segments: Vec<Segment> },
 }
 
 /// One for each `Errand`.
@@ -100,7 +102,7 @@ impl Shards {
     fn helpers(&self, errand: &Errand) -> Vec<NodeId> {
         let vectors = match errand {
             Errand::ShareARow { vectors, .. } | Errand::NamedAmong { vectors, .. } => &vectors[..],
-            Errand::Spill { .. } | Errand::WriteNarrow { .. } => &[],
+            Errand::Spill { .. } | Errand::WriteNarrow { .. } | Errand::Merge { .. } => &[],
         };
         let lacked = |node| vectors.iter().filter(|it| it.holders.iter().all(|holder| holder.node != node)).count();
         let latest = self.0.catalog.latest();
@@ -134,6 +136,9 @@ impl Shards {
             Errand::WriteNarrow { table, intent, kept } => Done::Spilled(Box::new(
                 Box::pin(self.write_narrow_here(snapshot, table, *intent, kept, account)).await?,
             )),
+            Errand::Merge { version, table, intent, segments } => {
+                Done::Spilled(Box::new(Box::pin(self.merge_here(*version, table, *intent, segments, account)).await?))
+            }
             Errand::Spill { table, intent, kept } => {
                 Done::Spilled(Box::new(Box::pin(self.write_out(snapshot, table, *intent, kept, account)).await?))
             }

@@ -52,6 +52,7 @@ mod stats;
 mod tests;
 mod throttle;
 mod transfer;
+mod uncommitted;
 mod upkeep;
 mod windows;
 mod write;

@@ -63,9 +63,46 @@ fn an_open_transaction_keeps_no_file_that_it_cannot_see() {
         assert!(cluster.segment_files(1) > 0);
         cluster.execute(1, "DROP TABLE unseen").unwrap();
         cluster.run_for(SETTLED);
-        known_bug::shows("files that no snapshot can see leave the disks", cluster.segment_files(1) == 0);
+        assert_eq!(cluster.segment_files(1), 0);
         cluster.holds_commits.send_replace(false);
         cluster.run_for(SETTLED);
         assert_eq!(cluster.segment_files(1), 0);
+    });
+}
+
+#[test]
+fn each_open_transaction_reads_its_rows_after_the_files_between_them_have_gone() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        cluster.execute(1, "CREATE TABLE t (n int)").unwrap();
+        let (go_on, outcomes) = (tokio::sync::watch::Sender::new(false), Arc::new(std::sync::Mutex::new(Vec::new())));
+        let mut files_each = 0;
+        for round in 1..=5 {
+            let rows = 1000 * round;
+            cluster.execute(1, &format!("TRUNCATE t; INSERT INTO t SELECT generate_series(1, {rows})")).unwrap();
+            files_each = cluster.segment_files(1) / round;
+            let (mut may_go_on, outcomes) = (go_on.subscribe(), outcomes.clone());
+            if round % 2 == 0 {
+                cluster.spawn_on(round / 2, async move |engine| {
+                    let mut session = engine.session("simulation", "simulation");
+                    // It divides by zero unless it finds the rows of its snapshot.
+                    let text = format!("BEGIN; SELECT 1 / (count(DISTINCT n) = {rows})::int FROM t");
+                    let statements = sql::parse(&text).unwrap();
+                    for statement in &statements {
+                        session.execute(statement, &[]).await.map(drop).unwrap();
+                    }
+                    may_go_on.wait_for(|&may| may).await.unwrap();
+                    let read = session.execute(&statements[1], &[]).await.map(drop);
+                    outcomes.lock().unwrap().push(read);
+                });
+            }
+            cluster.run_for(Duration::from_secs(1));
+        }
+        cluster.run_for(SETTLED);
+        assert!(files_each > 0);
+        assert_eq!(cluster.segment_files(1), 3 * files_each);
+        go_on.send_replace(true);
+        assert!(cluster.run_until(SETTLED, |_| outcomes.lock().unwrap().len() == 2));
+        assert_eq!(*outcomes.lock().unwrap(), [Ok(()), Ok(())]);
     });
 }

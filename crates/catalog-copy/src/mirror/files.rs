@@ -7,11 +7,12 @@ use catalog_state::{
     segment::{Listing, ManifestId},
     state::{
         Intents, manifests,
+        readable::Readable,
         rows::{FrozenRows, ReadRows, Rows, Space, successor},
     },
 };
 use itertools::Itertools;
-use model::{NodeId, Replica, ShardId, TableId, Version};
+use model::{NodeId, Replica, SegmentKind, ShardId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Mirror;
@@ -24,7 +25,10 @@ const BATCH_LISTINGS: usize = 64;
 #[derive(Serialize, Deserialize)]
 struct File {
     shard: ShardId,
+    added: Version,
     removed: Option<Version>,
+    /// A commit is compared with all deletions since its snapshot, also those that no snapshot sees any more.
+    is_vector: bool,
 }
 
 /// Adds or replaces a listing.
@@ -33,7 +37,8 @@ pub fn put(rows: &mut Rows, me: NodeId, manifest: ManifestId, listing: &Listing)
     if let Some(old) = rows.read::<File>(&file_key(id, manifest))? {
         rows.erase(&unheld_key(old.shard, table, id))?;
     }
-    rows.write(&file_key(id, manifest), &File { shard, removed: listing.removed })?;
+    let is_vector = listing.segment.kind == SegmentKind::Deletions;
+    rows.write(&file_key(id, manifest), &File { shard, added: listing.added, removed: listing.removed, is_vector })?;
     match listing.removed {
         Some(removed) => manifests::touch(rows, manifest, listing, removed)?,
         None if holders.iter().any(|holder| holder.node == me) => {}
@@ -133,6 +138,7 @@ impl Mirror {
         Needed {
             version: self.version(),
             gc_watermark: self.records.gc_watermark,
+            readable: self.readable.clone(),
             intents,
             replicas: self.replicas().collect(),
             last_shard: self.records.last_shard(),
@@ -166,6 +172,7 @@ fn in_batches<Row: serde::de::DeserializeOwned, T>(
 pub struct Needed {
     version: Version,
     gc_watermark: Version,
+    readable: Readable,
     intents: Intents,
     replicas: BTreeSet<(ShardId, u64)>,
     last_shard: Option<ShardId>,
@@ -192,6 +199,9 @@ impl Needed {
     fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
         let prefix = Space::File.key(id.numbers());
         let files = or_stop(self.rows.scan::<File>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
-        files.filter(|file| file.removed.is_none_or(|removed| removed > self.gc_watermark)).map(|file| file.shard)
+        let is_seen = |file: &File, removed| {
+            removed > self.gc_watermark && (file.is_vector || self.readable.sees(file.added, removed))
+        };
+        files.filter(move |file| file.removed.is_none_or(|removed| is_seen(file, removed))).map(|file| file.shard)
     }
 }

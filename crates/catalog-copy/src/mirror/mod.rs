@@ -17,6 +17,7 @@ use catalog_state::{
         feed::{Cursor, Position, Update, too_old},
         manifests,
         objects::{self, ObjectEntry, Overlay},
+        readable::Readable,
         rows::Rows,
     },
 };
@@ -60,6 +61,8 @@ pub struct Mirror {
     collected: Version,
     /// As the leader last gave them. The feed does not carry them.
     pub last_intents: Intents,
+    /// Likewise.
+    pub readable: Readable,
     pub recent: recent::Recent,
 }
 
@@ -94,6 +97,7 @@ impl Mirror {
             unfollowed,
             collected,
             last_intents: Intents::default(),
+            readable: Readable::default(),
             recent: Default::default(),
             unwritten: Vec::new(),
         }

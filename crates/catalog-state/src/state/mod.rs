@@ -29,6 +29,7 @@ pub mod parts;
 mod premises;
 pub mod progress;
 mod quota;
+pub mod readable;
 pub mod removals;
 mod replicas;
 pub mod replication;
@@ -148,6 +149,8 @@ pub enum Command {
         count: u32,
         offset: i64,
     },
+    /// Gives up the files of rows that none of these versions sees.
+    KeepReadable(readable::Readable),
 }
 
 /// All of one commit's changes.
@@ -235,6 +238,7 @@ impl State {
             Command::Drain(node) => self.drain_for_good(rows, node)?,
             Command::Abort(intents) => self.abort(rows, intents)?,
             Command::Move(steps) => self.take_steps(rows, steps)?,
+            Command::KeepReadable(versions) => readable::narrow(rows, &versions)?,
             Command::Collect(gc_watermark) => self.collect(rows, gc_watermark)?,
         }
         Ok(self.records.version.0)

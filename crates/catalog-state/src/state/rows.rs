@@ -71,6 +71,8 @@ pub enum Space {
     KeyTurn = 48,
     /// Table. Only voters have it.
     Hold = 49,
+    /// Only voters have it.
+    Readable = 56,
 }
 
 impl Space {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use arrow::array::ArrayRef;
-use catalog::{Change, Intent, KeyClaim, KeyDigest, NewKeys, concurrent_update};
+use catalog::{Change, Intent, KeyClaim, KeyDigest, NewKeys, Pin, concurrent_update};
 use futures::future::BoxFuture;
 use memory::Reservation;
 use model::{
@@ -130,6 +130,8 @@ struct Checker {
     run: Run,
     tables: Vec<Claimed>,
     checked: Version,
+    /// Of `checked`, whose rows the next check may read.
+    pin: Option<Pin>,
     checks: u32,
     turn: Duration,
     /// The refusal that names another writer's turn, and when it first came.
@@ -170,7 +172,7 @@ pub fn checker(
     let (tables, checked) = (origins.into_iter().filter_map(claimed).collect(), view.snapshot.version());
     let id = QueryId(remix(view.intent.unwrap_or_default().0, 0));
     let run = Run::new(scope.clone(), view, None, id);
-    Box::new(Checker { run, tables, checked, checks: 0, turn: Duration::ZERO, waiting: None, held_up: None })
+    Box::new(Checker { run, tables, checked, pin: None, checks: 0, turn: Duration::ZERO, waiting: None, held_up: None })
 }
 
 impl KeyChecker for Checker {
@@ -220,6 +222,7 @@ impl Checker {
     async fn check_again(&mut self) -> Result<()> {
         let catalog = self.run.scope.node.catalog.clone();
         let (before, latest) = (catalog.at(self.checked).await?, catalog.latest());
+        let pin = catalog.hold(latest.clone());
         let first = RowId { write: self.run.view.intent.unwrap_or_default().0, number: 0 };
         for Claimed { table, written, keys, is_conditional, partitions } in &mut self.tables {
             // The commit finds out by itself that a table is gone.
@@ -249,7 +252,7 @@ impl Checker {
                 }
             }
         }
-        self.checked = latest.version();
+        (self.checked, self.pin) = (latest.version(), Some(pin));
         Ok(())
     }
 }
