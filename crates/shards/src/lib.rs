@@ -41,6 +41,7 @@ mod place;
 mod rebalancer;
 mod release;
 mod repair;
+mod replicate;
 mod rewritten;
 mod room;
 mod running;
